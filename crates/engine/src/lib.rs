@@ -1,0 +1,1 @@
+//! A node's logic: lanes, switch, funding, prices, routes and payments.

@@ -1,0 +1,1 @@
+//! Interledger codecs: ILPv4, STREAM, BTP, ILDCP and CCP.

@@ -1,0 +1,91 @@
+//! The contract between a state machine (a node's logic or a hub's) and the process that runs it.
+//!
+//! Work goes in rounds: any number of network events and requests, then one [`Machine::end_round`].
+//! All that is appended or archived in one round commits together or not at all.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_wire::{Malformed, NetEvent, Network, Now, Time, WallTime};
+
+/// A place in this run's journal. It only grows while the process lives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Something waits for this record.
+    Now,
+    /// It rides with the next commit, or makes one within about a second.
+    Soon,
+}
+
+/// A hash, so that entries spread evenly whoever names them.
+pub type EntryKey = [u8; 16];
+
+/// A row of history: a payment or a movement of money. It outlives checkpoints, and is mirrored too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// A later entry with the same key replaces this one.
+    #[serde(with = "serde_bytes")]
+    pub key: EntryKey,
+    /// Whose history lists it: an account. At most 64 bytes.
+    pub owner: String,
+    pub at: WallTime,
+    #[serde(with = "serde_bytes")]
+    pub value: Vec<u8>,
+}
+
+pub trait Journal {
+    /// Returns the position that [`Journal::committed`] reaches once the record is durable.
+    fn append(&mut self, urgency: Urgency, record: &[u8]) -> Position;
+
+    /// Appends, urgently, an entry to the history. It is never replayed to the machine.
+    fn archive(&mut self, entry: Entry) -> Position;
+
+    /// The value last archived under `key`, durable yet or not. A miss is cheap.
+    fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>>;
+
+    /// Makes all that was appended urgent, and returns the position that covers it.
+    fn flush(&mut self) -> Position;
+
+    fn committed(&self) -> Position;
+
+    /// How long the oldest urgent record that is not yet durable has waited.
+    fn lag(&self, now: Time) -> Duration;
+}
+
+/// All that a machine may touch in a round.
+pub struct Context<'a> {
+    pub now: Now,
+    pub net: &'a mut dyn Network,
+    pub journal: &'a mut dyn Journal,
+}
+
+/// Takes the records that stand for a machine's whole state.
+pub type Checkpoint<'a> = dyn FnMut(&[u8]) + 'a;
+
+pub trait Machine {
+    /// Applies one record of a checkpoint or of the log, before [`Machine::start`]. An error stops the process.
+    fn replay(&mut self, record: &[u8]) -> Result<(), Malformed>;
+
+    /// Gives records whose replay rebuilds the state that all appended records describe. Called between rounds.
+    fn checkpoint(&self, out: &mut Checkpoint<'_>);
+
+    /// Called once, when the journal has caught up with its mirrors and all that was replayed is durable.
+    fn start(&mut self, cx: &mut Context<'_>);
+
+    /// Connections to mirrors never get here.
+    fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>);
+
+    /// Fires timers, and lets out what has become durable. A commit always causes a round.
+    fn end_round(&mut self, cx: &mut Context<'_>);
+
+    /// When the machine wants a round even if nothing happens.
+    fn deadline(&self) -> Option<Time>;
+
+    /// Why the process must stop, if it must.
+    fn halted(&self) -> Option<&str> {
+        None
+    }
+}

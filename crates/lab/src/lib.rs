@@ -1,0 +1,1 @@
+//! Scenarios, the simulator, drills, hostile peers and the audit.

@@ -1,0 +1,1 @@
+//! A hub's logic: accounts and holds.

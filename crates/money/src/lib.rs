@@ -1,0 +1,12 @@
+//! Amounts, rates, rounding and the names of methods.
+//!
+//! Every amount counts billionths of one whole unit of its asset, whatever the hub settles in. No float
+//! touches money. In JSON and TOML an amount is a decimal string of whole units, such as `"12.50"`.
+
+mod amount;
+mod name;
+mod rate;
+
+pub use amount::{Amount, AmountError, SCALE, Total};
+pub use name::{Method, Name, NameError};
+pub use rate::{Ppm, Rate, Round};

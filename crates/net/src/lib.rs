@@ -1,0 +1,1 @@
+//! Framed TLS connections with pinned keys.

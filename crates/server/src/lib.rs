@@ -1,0 +1,1 @@
+//! Node, hub and mirror processes, with the API and the console.

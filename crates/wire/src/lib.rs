@@ -1,0 +1,13 @@
+//! What every Tallow process shares: encoding, keys, time and the shape of a network. No I/O.
+
+mod budget;
+mod codec;
+mod keys;
+mod network;
+mod time;
+
+pub use budget::Budget;
+pub use codec::{Malformed, decode, encode, encode_into};
+pub use keys::{ExchangeKey, KeyError, NodeId, PublicKey, SecretKey, Signature, hmac, sha256};
+pub use network::{Conn, Endpoint, LARGEST_FRAME, NetEvent, Network};
+pub use time::{Now, Time, WallTime, earliest};
