@@ -1,0 +1,131 @@
+//! The TOML files that describe a node, a hub and a mirror, and the key files beside them.
+//!
+//! A relative path in a config counts from the folder that holds the config.
+
+mod key_file;
+mod token;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tallow_wire::{Endpoint, PublicKey};
+
+pub use key_file::{random_bytes, read_key, write_key, write_private};
+pub use token::Token;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub process: ProcessConfig,
+    pub api: ApiConfig,
+    pub feed: Option<FeedConfig>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HubConfig {
+    pub process: ProcessConfig,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MirrorConfig {
+    pub key_file: PathBuf,
+    pub data: PathBuf,
+    pub listen: SocketAddr,
+    /// The processes whose journals this mirror stores. Any other key is turned away.
+    pub clients: Vec<PublicKey>,
+}
+
+/// What a node and a hub both need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProcessConfig {
+    pub key_file: PathBuf,
+    /// The folder of the journal and the history.
+    pub data: PathBuf,
+    pub listen: SocketAddr,
+    /// The `host:port` that invites name, where others cannot reach `listen` as it is written.
+    pub public_address: Option<String>,
+    #[serde(default)]
+    pub mirrors: Vec<Endpoint>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiConfig {
+    pub listen: SocketAddr,
+    pub admin_token: Token,
+    /// Sees all that the admin token sees, and changes nothing.
+    pub read_token: Option<Token>,
+    pub tls: Option<TlsConfig>,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// Where a maker reads prices, unless they are posted to the API.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FeedConfig {
+    /// A file's path, or an `http://` or `https://` URL.
+    pub source: String,
+    pub every_ms: u64,
+}
+
+pub trait Config: Serialize + DeserializeOwned {
+    /// Makes relative paths count from `folder`.
+    fn anchor(&mut self, folder: &Path);
+
+    /// An error shows the line at fault.
+    fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        config.anchor(path.parent().unwrap_or(path));
+        Ok(config)
+    }
+
+    /// Only the owner may read the file, since it can hold tokens.
+    fn write(&self, path: &Path) -> anyhow::Result<()> {
+        write_private(path, &toml::to_string(self)?)
+    }
+}
+
+impl Config for NodeConfig {
+    fn anchor(&mut self, folder: &Path) {
+        anchor(folder, [&mut self.process.key_file, &mut self.process.data]);
+        if let Some(tls) = &mut self.api.tls {
+            anchor(folder, [&mut tls.certificate, &mut tls.key]);
+        }
+        if let Some(feed) = self.feed.as_mut().filter(|feed| !feed.source.contains("://")) {
+            feed.source = folder.join(&feed.source).display().to_string();
+        }
+    }
+}
+
+impl Config for HubConfig {
+    fn anchor(&mut self, folder: &Path) {
+        anchor(folder, [&mut self.process.key_file, &mut self.process.data]);
+    }
+}
+
+impl Config for MirrorConfig {
+    fn anchor(&mut self, folder: &Path) {
+        anchor(folder, [&mut self.key_file, &mut self.data]);
+    }
+}
+
+fn anchor(folder: &Path, paths: [&mut PathBuf; 2]) {
+    for path in paths {
+        *path = folder.join(&*path);
+    }
+}

@@ -1,0 +1,160 @@
+//! How other threads put requests to the thread that runs the logic.
+
+use std::mem;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Waker;
+
+use tokio::sync::oneshot;
+
+/// Requests that may wait for the next round. More are refused.
+pub const MOST_QUEUED: usize = 32_768;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    #[error("the node has too many requests waiting: try again shortly")]
+    Busy,
+    #[error("the node is still catching up with its mirrors: try again shortly")]
+    Starting,
+    /// The request may or may not have taken effect.
+    #[error("the node is stopping: ask again, with the same idempotency key, once it is back")]
+    Stopping,
+}
+
+/// A request, and where its reply goes if anyone waits for one.
+pub(crate) type Letter<Q, R> = (Q, Option<oneshot::Sender<R>>);
+
+struct Queue<Q, R> {
+    letters: Vec<Letter<Q, R>>,
+    closed: Option<Unavailable>,
+}
+
+struct Shared<Q, R> {
+    queue: Mutex<Queue<Q, R>>,
+    waker: Waker,
+}
+
+impl<Q, R> Shared<Q, R> {
+    fn queue(&self) -> MutexGuard<'_, Queue<Q, R>> {
+        self.queue.lock().expect("nothing panics while it holds the queue")
+    }
+}
+
+/// Cheap to clone. Requests reach the logic in the order that they were sent.
+pub struct Handle<Q, R>(Arc<Shared<Q, R>>);
+
+impl<Q, R> Clone for Handle<Q, R> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+/// A reply on its way.
+pub struct Pending<R>(oneshot::Receiver<R>);
+
+impl<R> Pending<R> {
+    pub async fn reply(self) -> Result<R, Unavailable> {
+        self.0.await.map_err(|_| Unavailable::Stopping)
+    }
+}
+
+impl<Q, R> Handle<Q, R> {
+    pub async fn ask(&self, request: Q) -> Result<R, Unavailable> {
+        let (sender, receiver) = oneshot::channel();
+        self.post([(request, Some(sender))])?;
+        Pending(receiver).reply().await
+    }
+
+    /// The replies come in the order of the requests.
+    pub async fn ask_all(&self, requests: Vec<Q>) -> Result<Vec<R>, Unavailable> {
+        let mut replies = Vec::with_capacity(requests.len());
+        for pending in self.submit(requests)? {
+            replies.push(pending.reply().await?);
+        }
+        Ok(replies)
+    }
+
+    /// Queues all of the requests or none, for a caller that takes each reply as it comes.
+    pub fn submit(&self, requests: Vec<Q>) -> Result<Vec<Pending<R>>, Unavailable> {
+        let (letters, pending): (Vec<_>, _) = (requests.into_iter())
+            .map(|request| {
+                let (sender, receiver) = oneshot::channel();
+                ((request, Some(sender)), Pending(receiver))
+            })
+            .unzip();
+        self.post(letters).map(|()| pending)
+    }
+
+    /// Queues a request whose reply nobody needs.
+    pub fn tell(&self, request: Q) -> Result<(), Unavailable> {
+        self.post([(request, None)])
+    }
+
+    /// Whether the node is taking requests.
+    pub fn ready(&self) -> Result<(), Unavailable> {
+        self.0.queue().closed.map_or(Ok(()), Err)
+    }
+
+    fn post(
+        &self,
+        letters: impl IntoIterator<Item = Letter<Q, R>, IntoIter: ExactSizeIterator>,
+    ) -> Result<(), Unavailable> {
+        let (letters, mut queue) = (letters.into_iter(), self.0.queue());
+        queue.closed.map_or(Ok(()), Err)?;
+        if queue.letters.len() + letters.len() > MOST_QUEUED {
+            return Err(Unavailable::Busy);
+        }
+        let first = queue.letters.is_empty();
+        queue.letters.extend(letters);
+        drop(queue);
+        if first {
+            self.0.waker.wake_by_ref();
+        }
+        Ok(())
+    }
+}
+
+/// The logic thread's end. It refuses requests until it is opened, and again once it is dropped.
+pub struct Inbox<Q, R>(Arc<Shared<Q, R>>);
+
+impl<Q, R> Inbox<Q, R> {
+    pub fn new(waker: Waker) -> Self {
+        let queue = Queue { letters: Vec::new(), closed: Some(Unavailable::Starting) };
+        Self(Arc::new(Shared { queue: Mutex::new(queue), waker }))
+    }
+
+    pub fn handle(&self) -> Handle<Q, R> {
+        Handle(self.0.clone())
+    }
+
+    pub fn open(&self) {
+        self.0.queue().closed = None;
+    }
+
+    pub fn take(&self) -> Vec<Letter<Q, R>> {
+        mem::take(&mut self.0.queue().letters)
+    }
+}
+
+impl<Q, R> Drop for Inbox<Q, R> {
+    fn drop(&mut self) {
+        *self.0.queue() = Queue { letters: Vec::new(), closed: Some(Unavailable::Stopping) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_does_not_fit_is_refused_whole() {
+        let inbox = Inbox::<(), ()>::new(Waker::noop().clone());
+        let handle = inbox.handle();
+        assert_eq!(handle.tell(()), Err(Unavailable::Starting));
+        inbox.open();
+        handle.tell(()).unwrap();
+        assert_eq!(handle.submit(vec![(); MOST_QUEUED]).err(), Some(Unavailable::Busy));
+        assert_eq!(inbox.take().len(), 1);
+        drop(inbox);
+        assert_eq!(handle.tell(()), Err(Unavailable::Stopping));
+    }
+}
