@@ -1,0 +1,39 @@
+//! What a hub's operator chooses.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Name, SCALE};
+use tallow_wire::PublicKey;
+
+/// So that an account's balances always fit one update.
+pub const MOST_ASSETS: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The key that opens accounts, brings outside money in, takes it out, and reads everything.
+    pub operator: PublicKey,
+    /// Each asset, and the decimals that it moves in.
+    pub assets: BTreeMap<Name, u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SettingsError {
+    #[error("a hub keeps 1 to {MOST_ASSETS} assets, not {0}")]
+    AssetCount(usize),
+    #[error("{0} has {1} decimals: an asset has 0 to {SCALE}")]
+    Decimals(Name, u8),
+}
+
+impl Settings {
+    pub fn check(&self) -> Result<(), SettingsError> {
+        if !(1..=MOST_ASSETS).contains(&self.assets.len()) {
+            return Err(SettingsError::AssetCount(self.assets.len()));
+        }
+        match self.assets.iter().find(|(_, decimals)| **decimals > SCALE) {
+            Some((asset, decimals)) => Err(SettingsError::Decimals(*asset, *decimals)),
+            None => Ok(()),
+        }
+    }
+}
