@@ -1,0 +1,65 @@
+//! The encryption and the preimages of one STREAM connection.
+
+use std::fmt;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
+
+use super::{Kind, Packet};
+
+const IV: usize = 12;
+const TAG: usize = 16;
+
+/// What derives from a shared secret, expanded once.
+pub struct Keys {
+    encryption: LessSafeKey,
+    fulfillment: hmac::Key,
+}
+
+impl Keys {
+    pub fn new(shared_secret: &[u8; 32]) -> Self {
+        let secret = hmac::Key::new(hmac::HMAC_SHA256, shared_secret);
+        let encryption =
+            UnboundKey::new(&AES_256_GCM, hmac::sign(&secret, b"ilp_stream_encryption").as_ref());
+        let fulfillment = hmac::sign(&secret, b"ilp_stream_fulfillment");
+        Self {
+            encryption: LessSafeKey::new(encryption.expect("SHA-256 gives an AES-256 key")),
+            fulfillment: hmac::Key::new(hmac::HMAC_SHA256, fulfillment.as_ref()),
+        }
+    }
+
+    /// Gives the IV, the tag and then the ciphertext. Neither end may use one IV for two plaintexts.
+    pub fn seal(&self, iv: [u8; IV], plaintext: &[u8]) -> Vec<u8> {
+        let mut sealed = [&iv[..], &[0; TAG], plaintext].concat();
+        let (header, text) = sealed.split_at_mut(IV + TAG);
+        let tag =
+            self.encryption.seal_in_place_separate_tag(Nonce::assume_unique_for_key(iv), Aad::empty(), text);
+        header[IV..].copy_from_slice(tag.expect("a packet is far below the limit of AES-GCM").as_ref());
+        sealed
+    }
+
+    pub fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+        let (iv, rest) = sealed.split_first_chunk::<IV>()?;
+        let (tag, ciphertext) = rest.split_first_chunk::<TAG>()?;
+        let mut text = [ciphertext, tag].concat();
+        self.encryption.open_in_place(Nonce::assume_unique_for_key(*iv), Aad::empty(), &mut text).ok()?;
+        text.truncate(ciphertext.len());
+        Some(text)
+    }
+
+    /// The packet in the data of an ILP packet of this kind, unless it is forged or was meant for another kind.
+    pub fn open_packet(&self, kind: Kind, sealed: &[u8]) -> Option<Packet> {
+        Packet::decode(&self.open(sealed)?).ok().filter(|packet| packet.kind == kind)
+    }
+
+    /// What fulfills the Prepare that carries `sealed`.
+    pub fn preimage(&self, sealed: &[u8]) -> [u8; 32] {
+        hmac::sign(&self.fulfillment, sealed).as_ref().try_into().expect("SHA-256 is 32 bytes")
+    }
+}
+
+impl fmt::Debug for Keys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Keys").finish_non_exhaustive()
+    }
+}
