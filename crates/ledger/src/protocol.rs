@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 use tallow_money::{Name, Total};
 use tallow_wire::{Malformed, PublicKey, WallTime};
 
-/// The first byte of every frame.
-pub const VERSION: u8 = 1;
 /// The most orders in one batch.
 pub const LARGEST_BATCH: usize = 1024;
 /// The most rows in one page or update. A shorter page is the last.
 pub const PAGE: usize = 1024;
+/// The same for a statement, whose lines come from disk.
+pub const STATEMENT_PAGE: usize = 256;
 
 /// Chosen by the caller. A key moves money once, however often and however late it is sent again.
 pub type MovementKey = [u8; 16];
@@ -199,16 +199,18 @@ pub enum Refusal {
     KeyReused,
 }
 
-/// A frame of either direction, as bytes that start with [`VERSION`].
+/// A frame or a stored value, as bytes that start with the version of its format.
 pub trait Frame: Serialize + DeserializeOwned {
+    const VERSION: u8 = 1;
+
     fn to_bytes(&self) -> Vec<u8> {
-        tallow_wire::encode(&(VERSION, self))
+        tallow_wire::encode(&(Self::VERSION, self))
     }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
         match bytes.split_first() {
-            Some((&VERSION, body)) => tallow_wire::decode(body),
-            _ => Err(Malformed(format!("not version {VERSION} of the hub protocol"))),
+            Some((version, body)) if *version == Self::VERSION => tallow_wire::decode(body),
+            _ => Err(Malformed(format!("it is not in version {} of the hub's format", Self::VERSION))),
         }
     }
 }
