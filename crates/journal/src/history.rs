@@ -1,0 +1,16 @@
+//! The index of a journal's archive. It holds nothing that cannot be built again from the archive.
+
+use std::io;
+
+use crate::{Entry, EntryKey};
+
+pub trait History {
+    /// The `end` of the last [`History::add`] that the index still has. After a restart it may be any earlier one.
+    fn indexed(&self) -> u64;
+
+    /// Takes committed entries, oldest first, which reach to byte `end` of the archive. An error stops the process.
+    fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()>;
+
+    /// The value last added under `key`. An error stops the process.
+    fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>>;
+}

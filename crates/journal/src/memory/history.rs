@@ -1,0 +1,27 @@
+use std::collections::HashMap;
+use std::io;
+
+use crate::{Entry, EntryKey, History};
+
+/// An index that forgets everything, so its process builds it again from the archive at each start.
+#[derive(Debug, Default)]
+pub struct MemoryHistory {
+    values: HashMap<EntryKey, Vec<u8>>,
+    indexed: u64,
+}
+
+impl History for MemoryHistory {
+    fn indexed(&self) -> u64 {
+        self.indexed
+    }
+
+    fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
+        self.values.extend(entries.into_iter().map(|entry| (entry.key, entry.value)));
+        self.indexed = end;
+        Ok(())
+    }
+
+    fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.values.get(key).cloned())
+    }
+}

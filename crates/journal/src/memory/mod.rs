@@ -1,0 +1,9 @@
+//! Stand-ins that live in memory, for the simulator and for testing a [`Machine`](crate::Machine) alone.
+
+mod bench;
+mod disk;
+mod history;
+
+pub use bench::{Bench, MemoryJournal, RecordingNetwork};
+pub use disk::MemoryDisk;
+pub use history::MemoryHistory;

@@ -1,0 +1,34 @@
+//! The contract between a process's logic and its driver, which is the server or the simulator.
+
+use tallow_wire::{NetEvent, Network, Now, Time};
+
+use crate::Disk;
+
+/// The world, as a driver lends it for one call.
+pub struct Io<'a> {
+    pub now: Now,
+    pub net: &'a mut dyn Network,
+    pub disk: &'a mut dyn Disk,
+}
+
+/// A [`Process`](crate::Process) or a [`Mirror`](crate::Mirror).
+///
+/// A driver calls `start`, then runs rounds: any number of `on_net`, then one `end_round`, then it writes to its
+/// sockets. A round is due after `start`, after a network event or a disk completion, and at the deadline.
+pub trait Service {
+    /// Reads the disk.
+    fn start(&mut self, io: &mut Io<'_>);
+
+    fn on_net(&mut self, io: &mut Io<'_>, event: NetEvent<'_>);
+
+    fn end_round(&mut self, io: &mut Io<'_>);
+
+    /// It may lie in the past, which asks for another round at once.
+    fn deadline(&self) -> Option<Time>;
+
+    /// Whether it has caught up, and answers.
+    fn is_ready(&self) -> bool;
+
+    /// Why the process must exit, if it must. The driver checks this before it writes to its sockets.
+    fn halted(&self) -> Option<&str>;
+}

@@ -1,0 +1,50 @@
+//! What a journal is told when its process starts.
+
+use serde::{Deserialize, Serialize};
+use tallow_wire::{Endpoint, SecretKey};
+
+/// Which copies a commit waits for while all are well. The others follow in batches, and stand in for a late one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Eager {
+    /// The own disk and the first mirror.
+    OwnDisk,
+    /// Two mirrors, each of which shares one sync among many journals.
+    #[default]
+    Mirrors,
+}
+
+/// How large things grow before they are recycled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sizes {
+    /// Every write to the log starts at a multiple of this, so that it cannot tear an earlier one.
+    pub sector_bytes: usize,
+    /// No checkpoint is taken before this much follows the last one.
+    pub log_bytes: usize,
+}
+
+impl Sizes {
+    pub const REAL: Self = Self { sector_bytes: 4096, log_bytes: 512 << 10 };
+    /// For simulated disks: little memory, and frequent checkpoints.
+    pub const SMALL: Self = Self { sector_bytes: 64, log_bytes: 8 << 10 };
+}
+
+#[derive(Clone, Debug)]
+pub struct JournalSettings {
+    /// Names the journal at its mirrors, and seals it.
+    pub key: SecretKey,
+    /// None, two or three.
+    pub mirrors: Vec<Endpoint>,
+    /// Random, and new at every start. It tells twins apart, and keeps their sealing keys apart.
+    pub entropy: u64,
+    pub eager: Eager,
+    pub sizes: Sizes,
+    /// Starts from the one copy that is left when two are lost, though it may lack the last commits.
+    pub accept_loss: bool,
+}
+
+impl JournalSettings {
+    pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, entropy: u64) -> Self {
+        Self { key, mirrors, entropy, eager: Eager::default(), sizes: Sizes::REAL, accept_loss: false }
+    }
+}
