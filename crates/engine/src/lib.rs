@@ -1,1 +1,36 @@
 //! A node's logic: lanes, switch, funding, prices, routes and payments.
+//!
+//! [`Node`] has no socket, file, clock or randomness of its own, so the server and the simulator run the
+//! same code. Start reading at [`books`], which holds the rules that bound a node's loss.
+#![allow(dead_code)]
+
+mod address;
+pub mod books;
+mod event;
+pub mod frame;
+mod history;
+mod node;
+pub mod prices {
+    #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    pub struct MakerSettings;
+    impl MakerSettings {
+        pub fn check(&self) -> Result<(), String> {
+            Ok(())
+        }
+    }
+    #[derive(Clone, Debug)]
+    pub struct Reading;
+}
+mod record;
+mod request;
+
+mod settings;
+mod view;
+
+pub use address::{Address, AddressError};
+pub use event::Event;
+pub use history::{Activity, Credit, Failure, Payment, PaymentState, Payout, PayoutState, Receipt};
+pub use node::{Engine, Node};
+pub use request::{Minimum, Mode, Order, Output, Quote, QuotedHop, Refusal, Reply, Request, Ticket};
+pub use settings::{Account, Change, Gateway, Limits, Peer, Settings};
+pub use view::{AccountView, BalanceView, LaneView, PeerView, Status, Traffic};

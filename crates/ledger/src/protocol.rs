@@ -36,6 +36,20 @@ pub struct Hold {
 }
 
 impl Hold {
+    /// All that the payee has taken or can take.
+    pub fn credit(&self) -> Total {
+        self.funded.saturating_sub(self.released)
+    }
+
+    /// The later of two reports. One may be late, so a lower counter is no news.
+    pub fn merged(self, other: Self) -> Self {
+        Self {
+            funded: self.funded.max(other.funded),
+            captured: self.captured.max(other.captured),
+            released: self.released.max(other.released),
+        }
+    }
+
     /// The money that is still locked in it.
     pub fn locked(&self) -> Total {
         self.funded.saturating_sub(self.captured + self.released)

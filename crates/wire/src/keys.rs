@@ -80,7 +80,17 @@ public_bytes!(
     /// An X25519 key, from which a payment's sender and receiver derive their STREAM secret.
     ExchangeKey, 32, "an exchange key"
 );
+public_bytes!(
+    /// What is stored of a bearer token.
+    TokenHash, 32, "the hash of a token"
+);
 public_bytes!(Signature, 64, "a signature");
+
+impl TokenHash {
+    pub fn of(token: &str) -> Self {
+        Self(sha256(token.as_bytes()))
+    }
+}
 
 impl PublicKey {
     pub fn node_id(&self) -> NodeId {

@@ -1,0 +1,271 @@
+//! The books: a node's own count of each lane, and the five rules that bound its loss.
+//!
+//! 1. Fund only up to `credit <= owed + H` ([`Lane::fund_limit`]).
+//! 2. Send only within the peer's credit and the cap ([`Lane::can_send`]).
+//! 3. Admit only within the credit that the hub has reported, and the cap ([`Lane::can_admit`]).
+//! 4. Count a Fulfill once, and let nothing that depends on it out before it is durable (`switch`).
+//! 5. Capture up to `earned`; release only what is unused, and journal it first ([`Books::release`]).
+//!
+//! The counters here run ahead of the disk. Whoever acts on one holds the act until
+//! `Journal::flush` has committed.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::{Context, Urgency};
+pub use tallow_ledger::Hold;
+use tallow_money::{Amount, Method, Total};
+use tallow_wire::PublicKey;
+
+use crate::record::Record;
+use crate::settings::Limits;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LaneId(u32);
+
+/// What is journalled of a lane. Every field only grows, and outlives the link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Fulfilled packets that this node sent, and what its operator has written off.
+    pub owed: Total,
+    pub written_off: Total,
+    /// Fulfilled packets that this node received.
+    pub earned: Total,
+    /// What this node has decided to release of `hold_in`, whether or not the hub knows yet.
+    pub released: Total,
+    /// The hold that this node pays into: the highest counters that the hub has reported.
+    pub hold_out: Hold,
+    /// The same for the hold that the peer pays into.
+    pub hold_in: Hold,
+}
+
+/// Packets in flight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub value: Total,
+    pub count: u32,
+}
+
+#[derive(Debug)]
+pub struct Lane {
+    pub peer: PublicKey,
+    pub method: Method,
+    /// `None` once the lane is closed.
+    pub limits: Option<Limits>,
+    pub weight: u16,
+    /// The operator has stopped new packets and top-ups.
+    pub frozen: bool,
+    /// A packet was refused for want of credit since funding last looked. Funding clears it.
+    pub starved: bool,
+    pub flying_out: Load,
+    pub flying_in: Load,
+    counters: Counters,
+    changed: bool,
+}
+
+/// Why a lane takes no more just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Full {
+    Closed,
+    Credit,
+    Value,
+    Count,
+}
+
+#[derive(Debug, Default)]
+pub struct Books {
+    lanes: Vec<Lane>,
+    by_peer: BTreeMap<(PublicKey, Method), LaneId>,
+    changed: Vec<LaneId>,
+}
+
+impl Load {
+    pub fn of(value: Amount, parts: usize) -> Self {
+        Self { value: value.total(), count: parts.try_into().expect("a bundle has few parts") }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.value += other.value;
+        self.count += other.count;
+    }
+
+    pub fn remove(&mut self, other: Self) {
+        self.value -= other.value;
+        self.count -= other.count;
+    }
+
+    fn fits(mut self, more: Self, cap: Total, count: u32) -> Result<(), Full> {
+        self.add(more);
+        match (self.value > cap, self.count > count) {
+            (true, _) => Err(Full::Value),
+            (_, true) => Err(Full::Count),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Lane {
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// The limits, unless the lane is closed or frozen.
+    pub fn open_limits(&self) -> Option<&Limits> {
+        self.limits.as_ref().filter(|_| !self.frozen)
+    }
+
+    /// Rule 1: the highest total to which `hold_out` may be funded. Nothing that the peer captures raises it.
+    pub fn fund_limit(&self) -> Total {
+        let hold_limit = self.open_limits().map_or(Total::ZERO, |limits| limits.hold);
+        self.counters.owed + hold_limit + self.counters.hold_out.released
+    }
+
+    /// Credit that this node can still spend.
+    pub fn sendable(&self) -> Total {
+        self.counters.hold_out.credit().saturating_sub(self.counters.owed + self.flying_out.value)
+    }
+
+    /// Rule 2.
+    pub fn can_send(&self, load: Load) -> Result<(), Full> {
+        let limits = self.open_limits().ok_or(Full::Closed)?;
+        self.flying_out.fits(load, limits.cap, limits.count)?;
+        if load.value <= self.sendable() { Ok(()) } else { Err(Full::Credit) }
+    }
+
+    /// Credit that the peer can still spend: the hub's word for `funded`, and our own for releases.
+    pub fn unused(&self) -> Total {
+        let Counters { earned, released, hold_in, .. } = self.counters;
+        hold_in.funded.saturating_sub(released + earned + self.flying_in.value)
+    }
+
+    /// Rule 3.
+    pub fn can_admit(&self, load: Load) -> Result<(), Full> {
+        let limits = self.open_limits().ok_or(Full::Closed)?;
+        self.flying_in.fits(load, limits.cap_in.unwrap_or(limits.cap), limits.count)?;
+        if load.value <= self.unused() { Ok(()) } else { Err(Full::Credit) }
+    }
+
+    /// What the peer could take now beyond what it is owed.
+    pub fn exposure(&self) -> Total {
+        self.counters.hold_out.credit().saturating_sub(self.counters.owed)
+    }
+
+    /// What the peer has taken beyond what it is owed, or may yet be owed for packets in flight.
+    pub fn loss(&self) -> Total {
+        self.counters.hold_out.captured.saturating_sub(self.counters.owed + self.flying_out.value)
+    }
+}
+
+impl Books {
+    pub fn find(&self, peer: PublicKey, method: Method) -> Option<LaneId> {
+        self.by_peer.get(&(peer, method)).copied()
+    }
+
+    /// Every lane that was ever open.
+    pub fn iter(&self) -> impl Iterator<Item = (LaneId, &Lane)> {
+        (0..).map(LaneId).zip(&self.lanes)
+    }
+
+    /// Lanes are numbered in the order in which journalled settings first name them.
+    pub(crate) fn find_or_add(&mut self, peer: PublicKey, method: Method) -> LaneId {
+        *self.by_peer.entry((peer, method)).or_insert_with(|| {
+            self.lanes.push(Lane {
+                peer,
+                method,
+                limits: None,
+                weight: 1,
+                frozen: false,
+                starved: false,
+                flying_out: Load::default(),
+                flying_in: Load::default(),
+                counters: Counters::default(),
+                changed: false,
+            });
+            LaneId(u32::try_from(self.lanes.len() - 1).expect("lanes are added by hand"))
+        })
+    }
+
+    /// Asks funding to look at this lane.
+    pub(crate) fn touch(&mut self, id: LaneId) {
+        if !std::mem::replace(&mut self[id].changed, true) {
+            self.changed.push(id);
+        }
+    }
+
+    /// The next lane whose counters, limits or `starved` flag have changed since it was last returned.
+    pub(crate) fn pop_changed(&mut self) -> Option<LaneId> {
+        let id = self.changed.pop()?;
+        self[id].changed = false;
+        Some(id)
+    }
+
+    pub(crate) fn starve(&mut self, id: LaneId) {
+        self[id].starved = true;
+        self.touch(id);
+    }
+
+    pub(crate) fn count_owed(&mut self, id: LaneId, amount: Amount) {
+        self[id].counters.owed += amount;
+        self.touch(id);
+    }
+
+    pub(crate) fn count_earned(&mut self, id: LaneId, amount: Amount) {
+        let Counters { earned, released, hold_in, .. } = &mut self[id].counters;
+        *earned += amount;
+        assert!(*earned + *released <= hold_in.funded, "earned more than the peer's hold covers");
+        self.touch(id);
+    }
+
+    /// Takes the hub's word, and never the peer's, for the hold that this node pays into.
+    pub(crate) fn observe_out(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
+        self.amend(cx, id, |counters| counters.hold_out = counters.hold_out.merged(hold));
+    }
+
+    /// The same for the hold that the peer pays into.
+    pub(crate) fn observe_in(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
+        self.amend(cx, id, |counters| counters.hold_in = counters.hold_in.merged(hold));
+    }
+
+    /// Rule 5: gives up at most `most` of the peer's unused credit, and returns how much.
+    pub(crate) fn release(&mut self, cx: &mut Context<'_>, id: LaneId, most: Total) -> Total {
+        let amount = most.min(self[id].unused());
+        self.amend(cx, id, |counters| counters.released += amount);
+        amount
+    }
+
+    /// The operator accepts the lane's known loss, which lets rule 1 fund that much again.
+    pub(crate) fn write_off(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {
+        assert!(amount <= self[id].loss(), "only a known loss is written off");
+        self.amend(cx, id, |counters| {
+            counters.owed += amount;
+            counters.written_off += amount;
+        });
+    }
+
+    fn amend(&mut self, cx: &mut Context<'_>, id: LaneId, change: impl FnOnce(&mut Counters)) {
+        let before = self[id].counters;
+        change(&mut self[id].counters);
+        if self[id].counters != before {
+            Record::Counters(id, self[id].counters).append(cx, Urgency::Soon);
+            self.touch(id);
+        }
+    }
+
+    pub(crate) fn replay(&mut self, id: LaneId, counters: Counters) {
+        self[id].counters = counters;
+    }
+}
+
+impl Index<LaneId> for Books {
+    type Output = Lane;
+    fn index(&self, id: LaneId) -> &Lane {
+        &self.lanes[id.0 as usize]
+    }
+}
+
+impl IndexMut<LaneId> for Books {
+    fn index_mut(&mut self, id: LaneId) -> &mut Lane {
+        &mut self.lanes[id.0 as usize]
+    }
+}

@@ -1,0 +1,44 @@
+//! What a node tells its operator without being asked.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::PublicKey;
+
+use crate::history::Activity;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// A payment ended or arrived, or a credit or payout was made.
+    Activity(Activity),
+    PeerUp {
+        peer: PublicKey,
+    },
+    PeerDown {
+        peer: PublicKey,
+    },
+    HubUp {
+        hub: Name,
+    },
+    HubDown {
+        hub: Name,
+    },
+    /// Little is left of the credit that this node can spend with the peer.
+    HoldLow {
+        peer: PublicKey,
+        method: Method,
+        sendable: Total,
+    },
+    /// The hub account cannot give every lane its top-up.
+    AccountShort {
+        method: Method,
+        balance: Total,
+        wanted: Total,
+    },
+    /// The peer has captured more than it is owed.
+    Drift {
+        peer: PublicKey,
+        method: Method,
+        loss: Total,
+    },
+}

@@ -1,0 +1,129 @@
+//! What peers say to each other on a link. No frame carries a balance.
+
+use serde::{Deserialize, Serialize};
+use tallow_ilp::{Code, Reject, address};
+use tallow_money::{Amount, Method};
+use tallow_wire::{NodeId, Time, sha256};
+
+pub const MOST_PARTS: usize = 256;
+pub const MOST_HOPS: usize = 12;
+/// ILP's own limit for one packet. Here it covers all the parts of a bundle together.
+pub const MOST_DATA: usize = tallow_ilp::LARGEST_DATA;
+const LONGEST_MESSAGE: usize = 8_191;
+
+/// Names a bundle on one link. Its sender derives it, so a bundle that is sent again has the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BundleId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame<'a> {
+    /// Opens a link and tests it. It and its answer carry their sender's monotonic clock.
+    Ping(Time),
+    Pong(Time),
+    Prepare(#[serde(borrow)] Bundle<'a>),
+    Fulfill(BundleId, #[serde(borrow)] Vec<Proof<'a>>),
+    Reject(BundleId, Rejection),
+    /// These Fulfills are on the sender's disk, so it will not ask for them again.
+    Forget(Vec<BundleId>),
+    /// Asks the peer to release what it does not need of its hold in this method.
+    Release(Method),
+    Gossip(#[serde(with = "serde_bytes")] &'a [u8]),
+    Prices(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// ILP Prepares that travel together, and are admitted, fulfilled or rejected together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle<'a> {
+    pub id: BundleId,
+    /// On the clock of the node that receives this frame, less the time that its answer needs to travel.
+    pub deadline: Time,
+    /// It was sent before, on an earlier connection, so the next hop may have it already.
+    pub resent: bool,
+    pub method: Method,
+    /// The hops after the node that receives this frame.
+    pub route: Vec<Hop>,
+    pub destination: &'a str,
+    #[serde(borrow)]
+    pub parts: Vec<Part<'a>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hop {
+    pub node: NodeId,
+    pub method: Method,
+    /// With less than this reaching `node`, the sender's minimum is out of reach.
+    pub least: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part<'a> {
+    pub amount: Amount,
+    #[serde(with = "serde_bytes")]
+    pub condition: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    pub data: &'a [u8],
+}
+
+/// The Fulfill of one part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof<'a> {
+    #[serde(with = "serde_bytes")]
+    pub preimage: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    pub data: &'a [u8],
+}
+
+/// An ILP Reject, and how far away it was made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    /// 0 if the sender of this frame made it. It is hearsay.
+    pub distance: u8,
+    pub reject: Reject,
+}
+
+impl Bundle<'_> {
+    /// The sum of the parts, or the limit that the bundle breaks.
+    pub fn value(&self) -> Result<Amount, &'static str> {
+        if self.parts.is_empty() || self.parts.len() > MOST_PARTS {
+            return Err("a bundle has 1 to 256 parts");
+        }
+        if self.route.len() >= MOST_HOPS {
+            return Err("a route has at most 12 hops");
+        }
+        if self.destination.len() > address::LONGEST {
+            return Err("a destination has at most 1,023 bytes");
+        }
+        if self.parts.iter().map(|part| part.data.len()).sum::<usize>() > MOST_DATA {
+            return Err("a bundle has at most 32,767 bytes of data");
+        }
+        let sum = self.parts.iter().try_fold(Amount::ZERO, |sum, part| sum.checked_add(part.amount));
+        sum.ok_or("the parts add up to more than an amount can hold")
+    }
+
+    pub fn is_fulfilled_by(&self, proofs: &[Proof<'_>]) -> bool {
+        proofs.len() == self.parts.len()
+            && proofs.iter().map(|proof| proof.data.len()).sum::<usize>() <= MOST_DATA
+            && self.parts.iter().zip(proofs).all(|(part, proof)| sha256(&proof.preimage) == part.condition)
+    }
+}
+
+impl Rejection {
+    /// Made by this node.
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Reject::new(code, "", message).into()
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        let Reject { code, triggered_by, message, data } = &self.reject;
+        code.0.iter().all(u8::is_ascii_graphic)
+            && (triggered_by.is_empty() || address::is_valid(triggered_by))
+            && message.len() <= LONGEST_MESSAGE
+            && data.len() <= MOST_DATA
+    }
+}
+
+impl From<Reject> for Rejection {
+    fn from(reject: Reject) -> Self {
+        Self { distance: 0, reject }
+    }
+}

@@ -1,0 +1,128 @@
+//! What an account's history lists. Each entry's value is one encoded [`Activity`].
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::{Context, Entry, EntryKey, Position};
+use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::{PublicKey, WallTime, decode, encode, sha256};
+
+use crate::request::Order;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Activity {
+    Sent(Box<Payment>),
+    Received(Receipt),
+    Credit(Credit),
+    Payout(Payout),
+}
+
+/// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payment {
+    pub order: Order,
+    pub at: WallTime,
+    pub state: PaymentState,
+    /// Unknown until the first quote, if the order gave a slippage.
+    pub minimum: Option<Amount>,
+    /// Taken from the account.
+    pub sent: Amount,
+    /// Credited to the receiver, by its own authenticated word.
+    pub delivered: Amount,
+    /// Packets that the receiver took.
+    pub packets: u32,
+    /// Bundles that left this node.
+    pub attempts: u32,
+    /// The links that the last bundle's route crossed.
+    pub hops: u8,
+    /// Why the last attempt failed, unless the payment is complete.
+    pub failure: Option<Failure>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentState {
+    Pending,
+    Complete,
+    /// A streamed payment of which only some arrived.
+    Partial,
+    /// Nothing arrived, nothing will, and nothing was charged.
+    Failed,
+    /// Ended by the operator. More than `delivered` may have arrived.
+    Abandoned,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// An ILP code: F08 for too large, F04 for under the minimum, F02 for no route.
+    pub code: String,
+    pub message: String,
+}
+
+/// A payment as its receiver sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub account: Name,
+    pub method: Method,
+    pub at: WallTime,
+    /// Credited to the account so far.
+    pub delivered: Amount,
+    /// How much of the sender's amount that stands for, in the sender's method.
+    pub taken: Amount,
+    /// Nothing more will be taken.
+    pub closed: bool,
+    pub memo: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    pub account: Name,
+    pub key: String,
+    pub method: Method,
+    pub amount: Total,
+    pub at: WallTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payout {
+    pub account: Name,
+    pub key: String,
+    pub method: Method,
+    pub amount: Total,
+    pub to: PublicKey,
+    pub at: WallTime,
+    pub state: PayoutState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PayoutState {
+    /// Taken from the account, and waiting for the hub.
+    Pending,
+    Paid,
+    /// The hub refused for good, for this reason, and the account has the money back.
+    Returned(String),
+}
+
+/// Each kind of request has its own keys, and so has each account.
+pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
+    let hash = sha256([kind, account.as_str(), key].join("\0").as_bytes());
+    *hash.first_chunk().expect("a hash is longer than a key")
+}
+
+impl Activity {
+    pub(crate) fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Self> {
+        cx.journal.find(key).map(|value| decode(&value).expect("the history holds what we wrote"))
+    }
+
+    pub(crate) fn archive(&self, cx: &mut Context<'_>, key: EntryKey) -> Position {
+        let (owner, at) = match self {
+            Self::Sent(payment) => (payment.order.account.as_str(), payment.at),
+            // A payment that was closed before anything arrived is in nobody's history.
+            Self::Received(receipt) if receipt.taken == Amount::ZERO => ("", receipt.at),
+            Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
+            Self::Credit(credit) => (credit.account.as_str(), credit.at),
+            Self::Payout(payout) => (payout.account.as_str(), payout.at),
+        };
+        cx.journal.archive(Entry { key, owner: owner.into(), at, value: encode(self) })
+    }
+}

@@ -1,0 +1,246 @@
+//! What customers and the operator ask of a node, and what it tells them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_ilp::{Fulfill, Prepare, Reject};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_wire::{NodeId, PublicKey};
+
+use crate::address::Address;
+use crate::event::Event;
+use crate::frame::BundleId;
+use crate::history::{Credit, Payment, Payout};
+use crate::prices::Reading;
+use crate::settings::{Account, Change, Settings};
+use crate::view::{AccountView, PeerView, Status};
+
+pub const LONGEST_KEY: usize = 128;
+pub const LONGEST_MEMO: usize = 256;
+pub const LONGEST_TIMEOUT_S: u32 = 3600;
+
+/// Chosen by the caller. Each request gets exactly one [`Output::Reply`] with its ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// A payment, or a swap if `to` is the sender's own account in another method.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub account: Name,
+    /// The same key with the same order names the same payment, for ever.
+    pub key: String,
+    pub from: Method,
+    pub to: Address,
+    /// What the account pays, fees included.
+    pub amount: Amount,
+    pub minimum: Minimum,
+    pub mode: Mode,
+    /// The largest part. Without it, parts are as large as the route allows.
+    pub packet: Option<Amount>,
+    pub memo: String,
+    /// No attempt starts later than this many seconds after the payment was accepted.
+    pub timeout_s: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Minimum {
+    /// The least that must arrive, in the receiver's method.
+    Amount(Amount),
+    /// This far under the node's quote at the start, rounded down.
+    Slippage(Ppm),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// The receiver gets everything or nothing.
+    #[default]
+    Whole,
+    /// Each packet meets the minimum as a rate, and the result says how much got through.
+    Streamed,
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Answers [`Reply::Quote`].
+    Quote {
+        from: Method,
+        to: Address,
+        amount: Amount,
+    },
+    /// Answers [`Reply::Payment`] when the payment ends, or after `wait` with the payment still pending.
+    Pay {
+        order: Order,
+        wait: Duration,
+    },
+    /// Answers [`Reply::Payment`] at once.
+    Payment {
+        account: Name,
+        key: String,
+    },
+    /// The operator ends a payment whose receiver will not say what arrived. Answers [`Reply::Payment`].
+    Abandon {
+        account: Name,
+        key: String,
+    },
+    /// The operator adds to a customer's balance, once for each key. Answers [`Reply::Credit`].
+    Credit {
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+    },
+    /// Moves a balance to the hub account `to`, once for each key. Answers [`Reply::Payout`] as soon as the
+    /// payout is durable, with its state; asking again gives the state then.
+    Payout {
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+        to: PublicKey,
+    },
+
+    /// An account's own ILP client sends a packet. Answers [`Reply::Packet`].
+    Send {
+        account: Name,
+        prepare: Prepare,
+    },
+    /// The client's answer to an [`Output::Deliver`]. With no client connected, answer T01.
+    Answer {
+        id: BundleId,
+        answer: Result<Fulfill, Reject>,
+    },
+
+    Change(Change),
+    /// Applies what was edited in the settings file since it was last read.
+    Reload(Box<Settings>),
+    Freeze {
+        peer: Name,
+        frozen: bool,
+    },
+    /// At most the lane's known loss.
+    WriteOff {
+        peer: Name,
+        method: Method,
+        amount: Total,
+    },
+    Feed(Reading),
+    /// Refuses new work from now on, and answers when nothing is in flight.
+    Drain,
+
+    Status,
+    Peers,
+    Account(Name),
+    /// A page of accounts, by name.
+    Accounts {
+        after: Option<Name>,
+    },
+    Settings,
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Done,
+    Quote(Quote),
+    Payment(Box<Payment>),
+    Credit(Credit),
+    Payout(Payout),
+    Packet(Result<Fulfill, Reject>),
+    Status(Box<Status>),
+    Peers(Vec<PeerView>),
+    Account(AccountView),
+    Accounts(Vec<AccountView>),
+    Settings(Box<Settings>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quote {
+    pub from: Method,
+    pub amount: Amount,
+    pub to: Address,
+    pub delivered: Amount,
+    pub route: Vec<QuotedHop>,
+}
+
+/// What reaches one node on the route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotedHop {
+    pub node: NodeId,
+    pub method: Method,
+    pub amount: Amount,
+}
+
+/// The request changed nothing, and its key is still free.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("the key {0:?} was already used for a different request")]
+    KeyReused(String),
+    #[error("the account has {available} {method} available, and needs {needed}")]
+    Insufficient { method: Method, available: Total, needed: Total },
+    /// A quote found no route or no price.
+    #[error("{0}")]
+    Unreachable(String),
+    /// Worth trying again shortly.
+    #[error("{0}")]
+    Busy(&'static str),
+}
+
+/// Nothing comes out before the records that it depends on are durable.
+#[derive(Clone, Debug)]
+pub enum Output {
+    Reply(Ticket, Result<Reply, Refusal>),
+    /// A packet for an account's own ILP client.
+    Deliver {
+        id: BundleId,
+        account: Name,
+        prepare: Prepare,
+    },
+    /// Every account at start, and then each one that changes, so that tokens can be checked elsewhere.
+    Account(Name, Option<Account>),
+    Event(Event),
+}
+
+impl Order {
+    /// A whole payment that accepts 1% under its quote, and is tried for 30 s.
+    pub fn new(account: Name, key: impl Into<String>, from: Method, to: Address, amount: Amount) -> Self {
+        Self {
+            account,
+            key: key.into(),
+            from,
+            to,
+            amount,
+            minimum: Minimum::Slippage(Ppm(10_000)),
+            mode: Mode::Whole,
+            packet: None,
+            memo: String::new(),
+            timeout_s: 30,
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Refusal> {
+        check_key(&self.key)?;
+        let cause = if self.amount == Amount::ZERO || self.packet == Some(Amount::ZERO) {
+            "the amount and the packet size must be above zero".into()
+        } else if matches!(self.minimum, Minimum::Slippage(slippage) if slippage > Ppm::WHOLE) {
+            "the slippage is over 1,000,000 ppm".into()
+        } else if self.memo.len() > LONGEST_MEMO {
+            format!("the memo is over {LONGEST_MEMO} bytes")
+        } else if !(1..=LONGEST_TIMEOUT_S).contains(&self.timeout_s) {
+            format!("the timeout must be 1 to {LONGEST_TIMEOUT_S} seconds")
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Invalid(cause))
+    }
+}
+
+pub(crate) fn check_key(key: &str) -> Result<(), Refusal> {
+    if key.is_empty() || key.len() > LONGEST_KEY {
+        return Err(Refusal::Invalid(format!("an idempotency key has 1 to {LONGEST_KEY} bytes")));
+    }
+    Ok(())
+}

@@ -1,0 +1,336 @@
+//! What an operator decides, and the changes that can be made to it while the node runs.
+//!
+//! These types are stored in the journal as well as read from TOML, so fields are only ever appended.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallow_ilp::address;
+use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
+
+use crate::prices::MakerSettings;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Taken from each packet that is forwarded from one peer to another.
+    pub fee_ppm: Ppm,
+    pub hubs: BTreeMap<Name, Endpoint>,
+    pub peers: BTreeMap<Name, Peer>,
+    pub accounts: BTreeMap<Name, Account>,
+    /// Address prefixes of other Interledger networks. The longest match wins.
+    pub routes: BTreeMap<String, Gateway>,
+    pub maker: Option<MakerSettings>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    pub key: PublicKey,
+    /// Without one, this node waits for the peer to dial.
+    pub address: Option<String>,
+    /// The peer's claim on top-ups when money is short.
+    #[serde(default = "Peer::default_weight")]
+    pub weight: u16,
+    #[serde(default)]
+    pub lanes: BTreeMap<Method, Limits>,
+}
+
+/// The most that the peer can cost on this lane is `hold + cap`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// `H`: how far the peer's hold is funded beyond what the peer is owed.
+    pub hold: Total,
+    /// `C`: the value in flight to the peer.
+    pub cap: Total,
+    /// The value in flight from the peer, which has prepaid it. Defaults to `cap`.
+    pub cap_in: Option<Total>,
+    /// The packets in flight, each way.
+    #[serde(default = "default_count")]
+    pub count: u32,
+    pub largest_packet: Amount,
+}
+
+/// A customer, or a connector of another Interledger network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Account {
+    /// The method of the account's own ILP packets. Its payments may use any.
+    pub method: Method,
+    pub token_sha256: TokenHash,
+    /// How far below zero the balance in `method` may go: the most that the account can cost the node.
+    #[serde(default)]
+    pub overdraft: Total,
+    /// The balance above which no more packets are delivered to the account's own ILP client.
+    pub ceiling: Option<Total>,
+    /// The largest of the account's own ILP packets.
+    #[serde(default = "Account::default_largest_packet")]
+    pub largest_packet: Amount,
+    /// How many of the account's own ILP packets may be in flight, each way.
+    #[serde(default = "default_count")]
+    pub count: u32,
+}
+
+/// Where packets for another network leave the mesh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Gateway {
+    /// A connector with an account at this node.
+    Account(Name),
+    /// Another node, which has a route of its own for the prefix.
+    Node { id: NodeId, method: Method },
+}
+
+/// One journalled change. `None` removes; counters and balances outlive a removal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Fee(Ppm),
+    Hub(Name, Option<Endpoint>),
+    /// Adds or updates the lanes that it lists, and leaves the peer's other lanes as they are.
+    Peer(Name, Option<Peer>),
+    /// Removing a lane closes it: the rest of each hold goes back to its payer.
+    Lane(Name, Method, Option<Limits>),
+    Account(Name, Option<Account>),
+    Route(String, Option<Gateway>),
+    Maker(Option<MakerSettings>),
+}
+
+pub const MOST_PEERS: usize = 1024;
+pub const MOST_LANES_PER_PEER: usize = 64;
+pub const MOST_ACCOUNTS: usize = 1_000_000;
+pub const MOST_ROUTES: usize = 10_000;
+const HIGHEST_FEE: Ppm = Ppm(100_000);
+
+const fn default_count() -> u32 {
+    16_384
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            fee_ppm: Ppm(100),
+            hubs: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            maker: None,
+        }
+    }
+}
+
+impl Peer {
+    pub fn new(key: PublicKey, address: Option<String>) -> Self {
+        Self { key, address, weight: Self::default_weight(), lanes: BTreeMap::new() }
+    }
+
+    const fn default_weight() -> u16 {
+        1
+    }
+
+    fn without_lanes(&self) -> Self {
+        Self { weight: self.weight, ..Self::new(self.key, self.address.clone()) }
+    }
+}
+
+impl Limits {
+    /// A cap of half the hold, and packets of up to a tenth of it.
+    pub fn for_hold(hold: Total) -> Self {
+        let largest_packet = Total(hold.0 / 10).saturating_amount();
+        Self { hold, cap: Total(hold.0 / 2), cap_in: None, count: default_count(), largest_packet }
+    }
+
+    pub fn bound(&self) -> Total {
+        self.hold + self.cap
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.largest_packet.total() > self.cap {
+            return Err(format!("largest_packet {} is over the cap of {}", self.largest_packet, self.cap));
+        }
+        if self.count == 0 {
+            return Err("count is 0, so no packet could ever pass".into());
+        }
+        Ok(())
+    }
+}
+
+impl Account {
+    pub fn new(method: Method, token: &str) -> Self {
+        Self {
+            method,
+            token_sha256: TokenHash::of(token),
+            overdraft: Total::ZERO,
+            ceiling: None,
+            largest_packet: Self::default_largest_packet(),
+            count: default_count(),
+        }
+    }
+
+    const fn default_largest_packet() -> Amount {
+        Amount::whole(100)
+    }
+}
+
+impl Settings {
+    /// Says what is wrong with a whole file's settings.
+    pub fn check(&self) -> Result<(), String> {
+        let mut built = Self::default();
+        self.changes_since(&Self::default()).into_iter().try_for_each(|change| {
+            built.check_change(&change)?;
+            built.apply(change);
+            Ok(())
+        })
+    }
+
+    /// The changes that turn `old` into `self`, in an order in which each is valid. A file that was not
+    /// edited gives none, so a restart never undoes a limit that was lowered through the API.
+    pub(crate) fn changes_since(&self, old: &Self) -> Vec<Change> {
+        let (hubs_gone, hubs) = differences(&old.hubs, &self.hubs);
+        let (peers_gone, peers) = differences(&old.peers, &self.peers);
+        let (accounts_gone, accounts) = differences(&old.accounts, &self.accounts);
+        let (routes_gone, routes) = differences(&old.routes, &self.routes);
+
+        let mut changes: Vec<_> = routes_gone.map(|prefix| Change::Route(prefix, None)).collect();
+        changes.extend(accounts_gone.map(|name| Change::Account(name, None)));
+        changes.extend(peers_gone.map(|name| Change::Peer(name, None)));
+        changes.extend((self.fee_ppm != old.fee_ppm).then_some(Change::Fee(self.fee_ppm)));
+        changes.extend(hubs.map(|(name, hub)| Change::Hub(name, Some(hub))));
+        for (name, peer) in peers {
+            let blank = peer.without_lanes();
+            let before = old.peers.get(&name);
+            if before.is_none_or(|before| before.without_lanes() != blank) {
+                changes.push(Change::Peer(name, Some(blank.clone())));
+            }
+            let (lanes_gone, lanes) = differences(&before.unwrap_or(&blank).lanes, &peer.lanes);
+            changes.extend(lanes_gone.map(|method| Change::Lane(name, method, None)));
+            changes.extend(lanes.map(|(method, limits)| Change::Lane(name, method, Some(limits))));
+        }
+        changes.extend(accounts.map(|(name, account)| Change::Account(name, Some(account))));
+        changes.extend(routes.map(|(prefix, gateway)| Change::Route(prefix, Some(gateway))));
+        changes.extend((self.maker != old.maker).then(|| Change::Maker(self.maker.clone())));
+        changes.extend(hubs_gone.map(|name| Change::Hub(name, None)));
+        changes
+    }
+
+    pub(crate) fn check_change(&self, change: &Change) -> Result<(), String> {
+        match change {
+            Change::Fee(fee) if *fee > HIGHEST_FEE => Err(format!("fee_ppm is over {}", HIGHEST_FEE.0)),
+            Change::Hub(name, Some(hub)) => {
+                match self.hubs.iter().find(|(n, h)| h.key == hub.key && *n != name) {
+                    Some((other, _)) => Err(format!("hub {name} has the same key as hub {other}")),
+                    None => Ok(()),
+                }
+            }
+            Change::Peer(name, Some(peer)) => self.check_peer(*name, peer),
+            Change::Lane(name, method, Some(limits)) => {
+                let peer = self.peers.get(name).ok_or_else(|| format!("there is no peer named {name}"))?;
+                has_room(&peer.lanes, method, MOST_LANES_PER_PEER, "lanes with one peer")?;
+                self.check_lane(*name, *method, limits)
+            }
+            Change::Account(name, Some(_)) => has_room(&self.accounts, name, MOST_ACCOUNTS, "accounts"),
+            Change::Route(prefix, Some(gateway)) => self.check_route(prefix, gateway),
+            Change::Maker(Some(maker)) => maker.check(),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_peer(&self, name: Name, peer: &Peer) -> Result<(), String> {
+        has_room(&self.peers, &name, MOST_PEERS, "peers")?;
+        if let Some((other, _)) = self.peers.iter().find(|(n, p)| p.key == peer.key && **n != name) {
+            return Err(format!("peer {name} has the same key as peer {other}"));
+        }
+        if self.hubs.values().any(|hub| hub.key == peer.key) {
+            return Err(format!("peer {name} has the key of a hub"));
+        }
+        let known = self.peers.get(&name);
+        if known.is_some_and(|known| known.key != peer.key) {
+            return Err(format!("peer {name} has another key: remove it first, or use a new name"));
+        }
+        let kept =
+            known.map_or(0, |known| known.lanes.keys().filter(|m| !peer.lanes.contains_key(m)).count());
+        if kept + peer.lanes.len() > MOST_LANES_PER_PEER {
+            return Err(format!("a node has at most {MOST_LANES_PER_PEER} lanes with one peer"));
+        }
+        if peer.weight == 0 {
+            return Err(format!("peer {name} has weight 0: use 1 or more"));
+        }
+        peer.lanes.iter().try_for_each(|(method, limits)| self.check_lane(name, *method, limits))
+    }
+
+    fn check_lane(&self, peer: Name, method: Method, limits: &Limits) -> Result<(), String> {
+        let hub = method.hub();
+        let checked = if self.hubs.contains_key(&hub) {
+            limits.check()
+        } else {
+            Err(format!("there is no hub named {hub}"))
+        };
+        checked.map_err(|cause| format!("lane {method} with peer {peer}: {cause}"))
+    }
+
+    fn check_route(&self, prefix: &String, gateway: &Gateway) -> Result<(), String> {
+        has_room(&self.routes, prefix, MOST_ROUTES, "routes")?;
+        if !address::is_valid_prefix(prefix) {
+            return Err(format!("route {prefix:?} is not the start of an ILP address"));
+        }
+        match gateway {
+            Gateway::Account(name) if !self.accounts.contains_key(name) => {
+                Err(format!("route {prefix}: there is no account named {name}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn apply(&mut self, change: Change) {
+        match change {
+            Change::Fee(fee) => self.fee_ppm = fee,
+            Change::Hub(name, hub) => set(&mut self.hubs, name, hub),
+            Change::Peer(name, mut peer) => {
+                if let (Some(peer), Some(mut known)) = (&mut peer, self.peers.remove(&name)) {
+                    known.lanes.append(&mut peer.lanes);
+                    peer.lanes = known.lanes;
+                }
+                set(&mut self.peers, name, peer);
+            }
+            Change::Lane(name, method, limits) => {
+                if let Some(peer) = self.peers.get_mut(&name) {
+                    set(&mut peer.lanes, method, limits);
+                }
+            }
+            Change::Account(name, account) => set(&mut self.accounts, name, account),
+            Change::Route(prefix, gateway) => set(&mut self.routes, prefix, gateway),
+            Change::Maker(maker) => self.maker = maker,
+        }
+    }
+
+    /// The gateway of the longest route that covers `destination`, by whole segments.
+    pub(crate) fn gateway(&self, destination: &str) -> Option<Gateway> {
+        address::prefixes(destination).find_map(|prefix| self.routes.get(prefix).copied())
+    }
+}
+
+fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
+}
+
+fn has_room<K: Ord, V>(map: &BTreeMap<K, V>, key: &K, most: usize, things: &str) -> Result<(), String> {
+    if map.len() < most || map.contains_key(key) {
+        Ok(())
+    } else {
+        Err(format!("a node has at most {most} {things}"))
+    }
+}
+
+/// The keys that are gone, and the entries that are new or differ.
+fn differences<'a, K: Ord + Clone, V: PartialEq + Clone>(
+    old: &'a BTreeMap<K, V>,
+    new: &'a BTreeMap<K, V>,
+) -> (impl Iterator<Item = K> + 'a, impl Iterator<Item = (K, V)> + 'a) {
+    let gone = old.keys().filter(|key| !new.contains_key(key)).cloned();
+    let changed = new.iter().filter(|(key, value)| old.get(key) != Some(value));
+    (gone, changed.map(|(key, value)| (key.clone(), value.clone())))
+}

@@ -1,0 +1,91 @@
+//! What a node shows of itself.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::{NodeId, PublicKey};
+
+use crate::address::Address;
+use crate::books::{Counters, Load};
+use crate::settings::Limits;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub id: NodeId,
+    pub key: PublicKey,
+    pub peers: usize,
+    pub peers_up: usize,
+    /// Open lanes, and those of them that have credit to send on.
+    pub lanes: usize,
+    pub lanes_funded: usize,
+    /// Nodes in the route table, this one included.
+    pub known_nodes: usize,
+    pub pending_payments: usize,
+    pub pending_payouts: usize,
+    pub bundles_in_flight: usize,
+    pub commit_lag_us: u64,
+    pub traffic: Traffic,
+}
+
+/// Counts since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Fulfilled packets that this node passed on, or sent for its customers.
+    pub packets_sent: u64,
+    /// Fulfilled packets that ended at this node.
+    pub packets_received: u64,
+    /// Bundles that this node refused or let expire, by ILP code.
+    pub rejected: BTreeMap<String, u64>,
+    pub payments_complete: u64,
+    pub payments_incomplete: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerView {
+    /// A peer that was removed has no name, and is listed while it still has lanes in the books.
+    pub name: Option<Name>,
+    pub key: PublicKey,
+    pub id: NodeId,
+    pub up: bool,
+    pub frozen: bool,
+    pub lanes: Vec<LaneView>,
+}
+
+/// One asset on one hub. The bound for a peer on a hub is the sum of its lanes there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneView {
+    pub method: Method,
+    /// `None` once the lane is closed.
+    pub limits: Option<Limits>,
+    /// The most that the peer can cost: the hold limit plus the cap. What was funded under a higher limit
+    /// stays exposed until it is spent or released, and the bound shows that too.
+    pub bound: Total,
+    /// What the peer could take now beyond what it is owed.
+    pub exposure: Total,
+    /// What it has taken beyond what it is owed.
+    pub loss: Total,
+    pub sendable: Total,
+    pub receivable: Total,
+    pub flying_out: Load,
+    pub flying_in: Load,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountView {
+    pub name: Name,
+    /// In the account's home method.
+    pub address: Address,
+    pub balances: Vec<BalanceView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BalanceView {
+    pub method: Method,
+    pub balance: Total,
+    /// How far the balance is below zero.
+    pub overdrawn: Total,
+    /// Set aside for payments and packets that have not ended.
+    pub reserved: Total,
+}
