@@ -1,1 +1,37 @@
-//! Framed TLS connections with pinned keys.
+//! Framed TLS connections with pinned keys, for one thread that works in rounds.
+//!
+//! A round is [`Transport::wait`], [`Transport::deliver`], any number of sends, then [`Transport::flush`].
+//! Both ends prove an Ed25519 key. Whether a key is welcome is for the caller to say, by closing.
+
+mod arrivals;
+mod client;
+mod connection;
+mod dialler;
+mod greeting;
+mod listener;
+mod sockets;
+mod tls;
+
+use std::io;
+use std::time::Duration;
+
+use tallow_wire::{NetEvent, Network};
+
+pub use client::Client;
+pub use connection::{Fault, MOST_UNSENT};
+pub use sockets::Sockets;
+
+/// Takes a round's events, and may answer them at once.
+pub type Receiver<'a> = dyn FnMut(&mut dyn Network, NetEvent<'_>) + 'a;
+
+/// A network as the loop that drives it sees it.
+pub trait Transport: Network {
+    /// Sleeps until something arrives, a waker is called or the time is up, and reads what is ready.
+    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()>;
+
+    /// Hands over what has been read.
+    fn deliver(&mut self, receiver: &mut Receiver<'_>);
+
+    /// Writes once to each connection that has frames queued.
+    fn flush(&mut self);
+}

@@ -1,0 +1,211 @@
+//! One socket, its TLS session, and the frames that it carries: a 32-bit big-endian length, then the bytes.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use rustix::net::sockopt;
+use tallow_wire::{LARGEST_FRAME, PublicKey};
+
+/// A connection with more bytes than this waiting to be written is closed.
+pub const MOST_UNSENT: usize = 8 << 20;
+/// What one connection may bring in one round. The rest waits in the kernel.
+const READ_BUDGET: usize = 256 << 10;
+/// Buffers that grew past this are freed once empty, so that idle connections stay small.
+const IDLE_BUFFER: usize = 4 << 10;
+/// Left alone, TCP backs off for minutes, and a healed path would stay unused that long.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+/// Why a connection ended, or never came up.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("closed by the other end")]
+    Closed,
+    #[error("closed by this end")]
+    Dismissed,
+    #[error("no answer in time")]
+    TimedOut,
+    #[error("a frame of {0} bytes is over the limit of {LARGEST_FRAME}")]
+    FrameTooLarge(usize),
+    #[error("over {MOST_UNSENT} bytes are waiting to be sent")]
+    Backlog,
+    #[error("the first frame is not a greeting")]
+    BadGreeting,
+    #[error("another connection to the same key takes precedence")]
+    Superseded,
+    #[error("too many connections in too short a time")]
+    Storm,
+}
+
+pub struct Connection {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    /// Plain text that does not yet make a whole frame.
+    partial: Vec<u8>,
+    /// This round's frames. They are sealed together, so that they share TLS records.
+    queued: Vec<u8>,
+    /// Sealed bytes that the socket had no room for.
+    unsent: usize,
+    /// No event will tell of the end of the stream a second time, so reading must go on until it is met.
+    pub hung_up: bool,
+}
+
+impl Connection {
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
+        sockopt::set_tcp_keepintvl(&socket, UNACKNOWLEDGED_TIMEOUT)?;
+        #[cfg(target_os = "linux")]
+        sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_TIMEOUT.as_millis() as u32)?;
+        tls.set_buffer_limit(None);
+        Ok(Self { socket, tls, partial: Vec::new(), queued: Vec::new(), unsent: 0, hung_up: false })
+    }
+
+    pub fn socket(&mut self) -> &mut TcpStream {
+        &mut self.socket
+    }
+
+    /// The other end's key, once the handshake is over.
+    pub fn proven_key(&self) -> Result<Option<PublicKey>, Fault> {
+        Ok((!self.tls.is_handshaking()).then(|| crate::tls::proven_key(&self.tls)).transpose()?)
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.unsent
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    pub fn wants_write(&self) -> bool {
+        self.tls.wants_write()
+    }
+
+    pub fn queue(&mut self, frame: &[u8]) -> Result<(), Fault> {
+        if frame.len() > LARGEST_FRAME {
+            return Err(Fault::FrameTooLarge(frame.len()));
+        }
+        if self.unsent + self.queued.len() + frame.len() > MOST_UNSENT {
+            return Err(Fault::Backlog);
+        }
+        self.queued.extend_from_slice(&(frame.len() as u32).to_be_bytes());
+        self.queued.extend_from_slice(frame);
+        Ok(())
+    }
+
+    pub fn write(&mut self) -> Result<(), Fault> {
+        self.tls.writer().write_all(&self.queued)?;
+        self.queued.clear();
+        self.queued.shrink_to(IDLE_BUFFER);
+        self.unsent = 0;
+        while self.tls.wants_write() && self.unsent == 0 {
+            match self.tls.write_tls(&mut self.socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.unsent = self.tls.process_new_packets()?.tls_bytes_to_write();
+                }
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+                _ => {}
+            }
+        }
+        // TLS makes replies of its own, to key updates, and these must not pile up either.
+        if self.unsent > MOST_UNSENT { Err(Fault::Backlog) } else { Ok(()) }
+    }
+
+    /// Hands over the frames that have arrived. Returns whether the budget ran out with more to read.
+    pub fn read(&mut self, scratch: &mut [u8], on_frame: &mut impl FnMut(&[u8])) -> Result<bool, Fault> {
+        let mut taken = 0;
+        while taken < READ_BUDGET {
+            let length = match self.socket.read(scratch) {
+                Ok(0) => return Err(Fault::Closed),
+                Ok(length) => length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                Err(error) => return Err(error.into()),
+            };
+            self.unseal(&scratch[..length], on_frame)?;
+            // A short read has emptied the socket, and asking again would double the system calls.
+            if length < scratch.len() && !self.hung_up {
+                return Ok(false);
+            }
+            taken += length;
+        }
+        Ok(true)
+    }
+
+    fn unseal(&mut self, mut sealed: &[u8], on_frame: &mut impl FnMut(&[u8])) -> Result<(), Fault> {
+        while !sealed.is_empty() {
+            self.tls.read_tls(&mut sealed)?;
+            let state = self.tls.process_new_packets()?;
+            let mut reader = self.tls.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let length = plain.len();
+                split_frames(&mut self.partial, plain, on_frame)?;
+                reader.consume(length);
+            }
+            if state.peer_has_closed() {
+                return Err(Fault::Closed);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Hands over every frame that `plain` completes, and keeps the rest in `partial`.
+fn split_frames(partial: &mut Vec<u8>, plain: &[u8], on_frame: &mut impl FnMut(&[u8])) -> Result<(), Fault> {
+    if partial.is_empty() {
+        partial.extend_from_slice(&plain[whole_frames(plain, on_frame)?..]);
+    } else {
+        partial.extend_from_slice(plain);
+        partial.drain(..whole_frames(partial, on_frame)?);
+        if partial.is_empty() {
+            partial.shrink_to(IDLE_BUFFER);
+        }
+    }
+    Ok(())
+}
+
+/// Returns how many bytes the whole frames took.
+fn whole_frames(bytes: &[u8], on_frame: &mut impl FnMut(&[u8])) -> Result<usize, Fault> {
+    let mut rest = bytes;
+    while let Some((length, body)) = rest.split_first_chunk() {
+        let length = u32::from_be_bytes(*length) as usize;
+        if length > LARGEST_FRAME {
+            return Err(Fault::FrameTooLarge(length));
+        }
+        let Some((frame, after)) = body.split_at_checked(length) else { break };
+        on_frame(frame);
+        rest = after;
+    }
+    Ok(bytes.len() - rest.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_are_the_same_however_the_stream_is_cut() {
+        let stream = b"\0\0\0\x03one\0\0\0\0\0\0\0\x05three\0\0";
+        for size in 1..=stream.len() {
+            let (mut partial, mut frames) = (Vec::new(), Vec::new());
+            for plain in stream.chunks(size) {
+                split_frames(&mut partial, plain, &mut |frame| frames.push(frame.to_vec())).unwrap();
+            }
+            assert_eq!(frames, [&b"one"[..], b"", b"three"]);
+            assert_eq!(partial, [0, 0]);
+        }
+    }
+
+    #[test]
+    fn a_frame_over_the_limit_is_refused_by_its_length_alone() {
+        let length = (LARGEST_FRAME as u32 + 1).to_be_bytes();
+        assert!(matches!(split_frames(&mut Vec::new(), &length, &mut |_| ()), Err(Fault::FrameTooLarge(_))));
+    }
+}

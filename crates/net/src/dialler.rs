@@ -1,0 +1,154 @@
+//! Which endpoints to dial, and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::mpsc;
+use std::task::Waker;
+use std::thread;
+use std::time::Duration;
+
+use tallow_wire::{Conn, Endpoint, PublicKey, Time};
+
+use crate::Fault;
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+/// The pause grows to this at once, and past it only for an endpoint that has been gone for minutes.
+const USUAL_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A connection that ends sooner than this does not end the outage, so one that is turned away backs off too.
+const STEADY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Waiting(Time),
+    Resolving,
+    Dialling(Conn),
+    Up(Time),
+}
+
+struct Target {
+    address: String,
+    state: State,
+    /// When the outage began.
+    gone_since: Time,
+    fault: Option<String>,
+}
+
+type Resolved = (PublicKey, io::Result<SocketAddr>);
+
+pub struct Dialler {
+    targets: BTreeMap<PublicKey, Target>,
+    /// May hold entries that no longer match their target's state.
+    schedule: BTreeSet<(Time, PublicKey)>,
+    resolved: (mpsc::Sender<Resolved>, mpsc::Receiver<Resolved>),
+    waker: Waker,
+}
+
+impl Dialler {
+    pub fn new(waker: Waker) -> Self {
+        Self { targets: BTreeMap::new(), schedule: BTreeSet::new(), resolved: mpsc::channel(), waker }
+    }
+
+    pub fn keep(&mut self, now: Time, endpoint: &Endpoint, is_up: bool) {
+        let known = self.targets.get(&endpoint.key);
+        if known.is_some_and(|target| target.address == endpoint.address) {
+            return;
+        }
+        let idle = if is_up { State::Up(now) } else { State::Waiting(now) };
+        let state = self.attempt(endpoint.key).map_or(idle, State::Dialling);
+        let target = Target { address: endpoint.address.clone(), state, gone_since: now, fault: None };
+        self.targets.insert(endpoint.key, target);
+        self.schedule.insert((now, endpoint.key));
+    }
+
+    pub fn forget(&mut self, key: PublicKey) {
+        self.targets.remove(&key);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.schedule.first().map(|(at, _)| *at)
+    }
+
+    /// The connection being dialled to this key.
+    pub fn attempt(&self, key: PublicKey) -> Option<Conn> {
+        match self.targets.get(&key)?.state {
+            State::Dialling(conn) => Some(conn),
+            _ => None,
+        }
+    }
+
+    pub fn fault(&self, key: PublicKey) -> Option<&str> {
+        self.targets.get(&key)?.fault.as_deref()
+    }
+
+    /// The next endpoint to dial. The caller reports back with `dialling` or `lost`.
+    pub fn next_due(&mut self, now: Time) -> Option<Resolved> {
+        while self.deadline().is_some_and(|at| at <= now) {
+            let (at, key) = self.schedule.pop_first()?;
+            let Some(target) = self.targets.get_mut(&key) else { continue };
+            if target.state != State::Waiting(at) {
+                continue;
+            }
+            target.state = State::Resolving;
+            if let Ok(address) = target.address.parse() {
+                return Some((key, Ok(address)));
+            }
+            // The system's resolver blocks, so each name gets a thread for as long as it takes.
+            let (name, results, waker) =
+                (target.address.clone(), self.resolved.0.clone(), self.waker.clone());
+            let lookup = move || results.send((key, resolve(&name))).map(|()| waker.wake());
+            if let Err(error) = thread::Builder::new().name("resolve".into()).spawn(lookup) {
+                return Some((key, Err(error)));
+            }
+        }
+        let is_awaited = |key| self.targets.get(&key).is_some_and(|target| target.state == State::Resolving);
+        self.resolved.1.try_iter().find(|(key, _)| is_awaited(*key))
+    }
+
+    pub fn dialling(&mut self, key: PublicKey, conn: Conn) {
+        self.targets.entry(key).and_modify(|target| target.state = State::Dialling(conn));
+    }
+
+    pub fn up(&mut self, now: Time, key: PublicKey) {
+        self.targets.entry(key).and_modify(|target| target.state = State::Up(now));
+    }
+
+    /// An attempt failed, or the connection ended.
+    pub fn lost(&mut self, now: Time, key: PublicKey, fault: &Fault) {
+        let Some(target) = self.targets.get_mut(&key) else { return };
+        if matches!(target.state, State::Up(since) if now.since(since) >= STEADY) {
+            (target.gone_since, target.fault) = (now, None);
+        }
+        let text = Some(fault.to_string());
+        if target.fault != text && !matches!(fault, Fault::Superseded) {
+            tracing::info!(?key, address = ?target.address, %fault, "no connection: dialling again");
+            target.fault = text;
+        }
+        let at = now + pause(now.since(target.gone_since)).mul_f64(0.5 + fastrand::f64() / 2.0);
+        target.state = State::Waiting(at);
+        self.schedule.insert((at, key));
+    }
+}
+
+fn pause(gone_for: Duration) -> Duration {
+    (gone_for / 2).clamp(SHORTEST_PAUSE, USUAL_PAUSE).max(gone_for / 120).min(LONGEST_PAUSE)
+}
+
+/// Picks at random, so that a dead address among several does not block the rest.
+fn resolve(name: &str) -> io::Result<SocketAddr> {
+    let addresses: Vec<_> = name.to_socket_addrs()?.collect();
+    fastrand::choice(addresses).ok_or_else(|| io::Error::new(ErrorKind::NotFound, "the name has no address"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pause_stays_within_a_second_for_two_minutes_and_then_grows() {
+        let after = |seconds| pause(Duration::from_secs(seconds));
+        assert_eq!([after(0), after(2), after(120)], [SHORTEST_PAUSE, USUAL_PAUSE, USUAL_PAUSE]);
+        assert_eq!([after(1200), after(86_400)], [Duration::from_secs(10), LONGEST_PAUSE]);
+    }
+}

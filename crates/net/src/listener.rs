@@ -1,0 +1,89 @@
+//! Takes incoming sockets, at a rate that leaves the process time for its real work.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use tallow_wire::{Budget, Time};
+
+const HANDSHAKES: Budget = Budget::new(1000, 4000);
+const HANDSHAKES_BY_ADDRESS: Budget = Budget::new(500, 2000);
+/// Handshakes are slow beside packets, so a round takes only a few.
+const ACCEPTS_PER_ROUND: usize = 32;
+const BACKLOG: i32 = 4096;
+/// How long to leave the socket alone when the process is out of files or memory.
+const ERROR_PAUSE: Duration = Duration::from_millis(100);
+const MOST_BUDGETS: usize = 4096;
+
+/// A budget for each of an open-ended set of callers. All are forgotten when there are too many.
+pub struct Budgets<K> {
+    fresh: Budget,
+    callers: HashMap<K, Budget>,
+}
+
+impl<K: Hash + Eq> Budgets<K> {
+    pub fn new(fresh: Budget) -> Self {
+        Self { fresh, callers: HashMap::new() }
+    }
+
+    pub fn take(&mut self, now: Time, caller: K) -> bool {
+        if self.callers.len() >= MOST_BUDGETS {
+            self.callers.clear();
+        }
+        self.callers.entry(caller).or_insert_with(|| self.fresh.clone()).take(now, 1)
+    }
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    /// When to accept next, if callers may be waiting.
+    pub due: Option<Time>,
+    handshakes: Budget,
+    by_address: Budgets<IpAddr>,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Self> {
+        let mut socket = TcpListener::bind(address)?;
+        rustix::net::listen(&socket, BACKLOG)?;
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        Ok(Self {
+            socket,
+            due: None,
+            handshakes: HANDSHAKES,
+            by_address: Budgets::new(HANDSHAKES_BY_ADDRESS),
+        })
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// A caller over budget is dropped before it costs any cryptography.
+    pub fn accept(&mut self, now: Time) -> Vec<TcpStream> {
+        let mut accepted = Vec::new();
+        for _ in 0..ACCEPTS_PER_ROUND {
+            if self.due.is_none_or(|due| due > now) {
+                break;
+            }
+            match self.socket.accept() {
+                Ok((socket, from)) => {
+                    if self.by_address.take(now, from.ip()) && self.handshakes.take(now, 1) {
+                        accepted.push(socket);
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.due = Some(now + ERROR_PAUSE);
+                }
+            }
+        }
+        accepted
+    }
+}

@@ -1,0 +1,153 @@
+//! Real sockets on loopback.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use tallow_net::{MOST_UNSENT, Sockets, Transport};
+use tallow_wire::{Conn, Endpoint, LARGEST_FRAME, NetEvent, Network, SecretKey};
+
+struct End {
+    sockets: Sockets,
+    endpoint: Endpoint,
+    conn: Option<Conn>,
+    ups: usize,
+    frames: Vec<Vec<u8>>,
+}
+
+impl End {
+    fn new(seed: u8) -> Self {
+        let key = SecretKey::from_seed([seed; 32]);
+        let sockets = Sockets::new(&key, Some(SocketAddr::from(([127, 0, 0, 1], 0)))).unwrap();
+        let endpoint = Endpoint { key: key.public(), address: sockets.address().unwrap().to_string() };
+        Self { sockets, endpoint, conn: None, ups: 0, frames: Vec::new() }
+    }
+
+    /// Checks the order of events as it goes. The frame `close` closes the connection.
+    fn round(&mut self) {
+        self.sockets.wait(Some(Duration::ZERO)).unwrap();
+        self.sockets.deliver(&mut |net, event| match event {
+            NetEvent::Up(conn, _) => {
+                assert_eq!(self.conn.replace(conn), None);
+                self.ups += 1;
+            }
+            NetEvent::Frame(conn, b"close") => net.close(conn),
+            NetEvent::Frame(conn, frame) => {
+                assert_eq!(self.conn, Some(conn));
+                self.frames.push(frame.to_vec());
+            }
+            NetEvent::Down(conn) => assert_eq!(self.conn.take(), Some(conn)),
+        });
+        self.sockets.flush();
+    }
+
+    fn send(&mut self, frame: &[u8]) {
+        self.sockets.send(self.conn.unwrap(), frame);
+    }
+}
+
+fn run_until(a: &mut End, b: &mut End, done: impl Fn(&End, &End) -> bool) {
+    let give_up = Instant::now() + Duration::from_secs(30);
+    while !done(a, b) {
+        assert!(Instant::now() < give_up, "no progress");
+        if fastrand::bool() { a.round() } else { b.round() }
+    }
+}
+
+fn both_up(a: &End, b: &End) -> bool {
+    a.conn.is_some() && b.conn.is_some()
+}
+
+fn pair() -> (End, End) {
+    let (mut a, mut b) = (End::new(1), End::new(2));
+    a.sockets.keep(&b.endpoint);
+    run_until(&mut a, &mut b, both_up);
+    (a, b)
+}
+
+#[test]
+fn frames_arrive_whole_and_in_order_through_a_full_socket() {
+    let (mut a, mut b) = pair();
+    let sizes = [0, 1, 4096, 70_000, LARGEST_FRAME].into_iter().cycle().take(100);
+    let frames: Vec<_> = sizes.enumerate().map(|(index, size)| vec![index as u8; size]).collect();
+    frames.iter().for_each(|frame| a.send(frame));
+    run_until(&mut a, &mut b, |_, b| b.frames.len() == frames.len());
+    assert!(b.frames == frames);
+    assert_eq!(a.sockets.unsent(a.conn.unwrap()), 0);
+}
+
+#[test]
+fn two_ends_that_dial_at_once_settle_on_one_connection() {
+    for seed in 0..200 {
+        fastrand::seed(seed);
+        let (mut a, mut b) = (End::new(1), End::new(2));
+        a.sockets.keep(&b.endpoint);
+        b.sockets.keep(&a.endpoint);
+        run_until(&mut a, &mut b, both_up);
+        a.send(b"ping");
+        b.send(b"pong");
+        run_until(&mut a, &mut b, |a, b| a.frames.len() + b.frames.len() == 2);
+        assert_eq!((a.ups, b.ups), (1, 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_restarted_peer_replaces_its_stale_connection() {
+    let (mut a, _silent) = pair();
+    let mut restarted = End::new(2);
+    restarted.sockets.keep(&a.endpoint);
+    run_until(&mut a, &mut restarted, both_up);
+    a.send(b"welcome back");
+    run_until(&mut a, &mut restarted, |_, restarted| !restarted.frames.is_empty());
+    assert_eq!(a.ups, 2);
+}
+
+#[test]
+fn no_frame_follows_a_close_and_the_dialler_comes_back() {
+    let (mut a, mut b) = pair();
+    [&b"before"[..], b"close", b"after"].into_iter().for_each(|frame| a.send(frame));
+    run_until(&mut a, &mut b, |a, b| a.ups == 2 && both_up(a, b));
+    assert_eq!(b.frames, [b"before"]);
+}
+
+#[test]
+fn a_listener_with_another_key_is_refused() {
+    let (mut a, mut b) = (End::new(1), End::new(2));
+    let expected = SecretKey::from_seed([3; 32]).public();
+    a.sockets.keep(&Endpoint { key: expected, ..b.endpoint.clone() });
+    run_until(&mut a, &mut b, |a, _| a.sockets.fault(expected).is_some());
+    assert!(a.sockets.fault(expected).unwrap().contains("not the pinned one"));
+    assert_eq!((a.ups, b.ups), (0, 0));
+}
+
+#[test]
+fn a_host_name_is_resolved() {
+    let (mut a, mut b) = (End::new(1), End::new(2));
+    let address = b.endpoint.address.replace("127.0.0.1", "localhost");
+    a.sockets.keep(&Endpoint { address, ..b.endpoint.clone() });
+    run_until(&mut a, &mut b, both_up);
+}
+
+#[test]
+fn a_peer_that_does_not_read_is_dropped() {
+    let (mut a, _deaf) = pair();
+    let mut most = 0;
+    while let Some(conn) = a.conn {
+        most = most.max(a.sockets.unsent(conn));
+        a.send(&[0; LARGEST_FRAME]);
+        a.round();
+    }
+    assert!((MOST_UNSENT / 2..=MOST_UNSENT).contains(&most));
+}
+
+#[test]
+fn a_caller_that_does_not_speak_tls_is_dropped_and_others_carry_on() {
+    let (mut a, mut b) = pair();
+    let mut stranger = TcpStream::connect(&b.endpoint.address).unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    run_until(&mut a, &mut b, |_, _| matches!((&stranger).read(&mut [0; 64]), Ok(0)));
+    a.send(b"still here");
+    run_until(&mut a, &mut b, |_, b| !b.frames.is_empty());
+    assert_eq!(b.ups, 1);
+}
