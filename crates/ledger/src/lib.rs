@@ -11,6 +11,10 @@ mod protocol;
 mod record;
 mod sessions;
 mod settings;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
+#[cfg(test)]
+mod tests;
 
 pub use hub::Hub;
 pub use ledger::{Ledger, MOST_HOLDS_FUNDED};
