@@ -1,1 +1,7 @@
 //! Scenarios, the simulator, drills, hostile peers and the audit.
+
+pub mod market;
+pub mod plan;
+pub mod report;
+pub mod scenario;
+pub mod traffic;

@@ -1,0 +1,59 @@
+//! The true price of every asset: a seeded random walk, with the scenario's jumps on top.
+
+use std::f64::consts::TAU;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tallow_money::Amount;
+
+use crate::plan::{DOLLAR, Plan, Schedule, Target};
+use crate::traffic::Payment;
+
+/// The walk goes on for this long after the traffic. Then it retraces its steps, to and fro, for ever.
+const TAIL: Duration = Duration::from_secs(600);
+const MOST_STEPS: usize = 100_000;
+
+#[derive(Clone, Debug)]
+pub struct Market {
+    step: Duration,
+    /// For each method, its price in dollars after each step.
+    walks: Vec<Vec<f64>>,
+    schedule: Schedule,
+}
+
+impl Market {
+    pub fn new(plan: &Plan) -> Self {
+        let prices = &plan.scenario.prices;
+        let step = Duration::from_millis(prices.reprice_ms.into());
+        let steps = ((plan.end() + TAIL).div_duration_f64(step) as usize).clamp(2, MOST_STEPS);
+        let walk = |method: usize| {
+            let volatility = if method == DOLLAR { 0.0 } else { prices.volatility_ppm / 1e6 };
+            let mut rng = plan.rng("market", method);
+            let next = |price: &f64| Some(price * (volatility * normal(&mut rng)).exp());
+            std::iter::successors(Some(plan.methods[method].usd), next).take(steps).collect()
+        };
+        Self { step, walks: (0..plan.methods.len()).map(walk).collect(), schedule: plan.schedule.clone() }
+    }
+
+    /// The dollars that one whole unit is worth, at a time on the run's clock. Zero gives the opening price.
+    pub fn usd(&self, method: usize, at: Duration) -> f64 {
+        let walk = &self.walks[method];
+        let last = walk.len() - 1;
+        let step = (at.as_micros() / self.step.as_micros()) as usize % (2 * last);
+        walk[step.min(2 * last - step)] * self.schedule.factor(Target::Price(method), at)
+    }
+
+    /// What a payment lost against the true prices when it was due. `None` if nothing was sent.
+    pub fn cost_ppm(&self, plan: &Plan, payment: &Payment, sent: Amount, delivered: Amount) -> Option<i64> {
+        let worth =
+            |amount: Amount, node: usize| amount.0 as f64 * self.usd(plan.nodes[node].home, payment.due);
+        let kept = worth(delivered, payment.receiver) / worth(sent, payment.sender);
+        (sent > Amount::ZERO).then(|| ((1.0 - kept) * 1e6).round() as i64)
+    }
+}
+
+/// A standard normal draw, by the Box-Muller transform.
+fn normal(rng: &mut ChaCha8Rng) -> f64 {
+    (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt() * (TAU * rng.random::<f64>()).cos()
+}

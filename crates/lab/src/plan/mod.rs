@@ -1,0 +1,200 @@
+//! A scenario made concrete: every process, key, lane, limit and fault, as a pure function of the seed.
+//!
+//! Every machine of a drill works out the same plan, so none needs to be told anything. Times are on the
+//! run's clock, which starts when the network is ready: the measured time begins at [`WARM_UP`].
+
+mod demand;
+mod lanes;
+mod placement;
+mod schedule;
+mod topology;
+mod world;
+
+use std::fmt;
+use std::time::Duration;
+
+pub use demand::Demand;
+pub use lanes::Lane;
+pub use placement::Placement;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+pub use schedule::{Condition, Episode, Schedule, Target};
+use serde::{Deserialize, Serialize};
+use tallow_money::Name;
+use tallow_wire::{PublicKey, SecretKey, hmac};
+pub use world::{DOLLAR, PlannedMethod};
+
+use crate::scenario::Scenario;
+
+/// Traffic runs for this long before any of it is counted.
+pub const WARM_UP: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Process {
+    Mirror(usize),
+    Hub(usize),
+    Node(usize),
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Mirror(index) => write!(f, "mirror{index}"),
+            Self::Hub(index) => write!(f, "hub{index}"),
+            Self::Node(index) => write!(f, "node{index}"),
+        }
+    }
+}
+
+/// Nodes, hubs, methods and lanes name each other by their places in these lists.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub methods: Vec<PlannedMethod>,
+    pub hubs: Vec<PlannedHub>,
+    /// The makers come first.
+    pub nodes: Vec<PlannedNode>,
+    pub lanes: Vec<Lane>,
+    pub demand: Demand,
+    pub placement: Placement,
+    pub schedule: Schedule,
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedHub {
+    pub name: Name,
+    pub key: PublicKey,
+    pub country: usize,
+    /// Packets a second that are expected to cross lanes held here.
+    pub load: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedNode {
+    pub key: PublicKey,
+    pub country: usize,
+    /// The method that its customer sends and receives in.
+    pub home: usize,
+    pub pricing: Pricing,
+    pub peers: Vec<usize>,
+    pub lanes: Vec<usize>,
+    /// Packets a second that it is expected to send, forward or receive.
+    pub load: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Pricing {
+    /// It converts nothing.
+    Relay,
+    /// A maker with its own feed of the market.
+    Feed,
+    /// A maker that prices from the snapshots of these peers.
+    Follower(Vec<usize>),
+}
+
+impl PlannedNode {
+    pub fn is_maker(&self) -> bool {
+        self.pricing != Pricing::Relay
+    }
+}
+
+impl Plan {
+    /// `machines` decides only where processes run, and how many mirrors there are.
+    pub fn new(scenario: Scenario, machines: usize) -> Self {
+        let methods = world::methods(&scenario.network);
+        let mut nodes = world::nodes(&scenario);
+        topology::link(&scenario, &mut nodes);
+        let lanes = lanes::lay(&scenario.network, &mut nodes);
+        let mut plan = Self {
+            hubs: world::hubs(&scenario),
+            demand: Demand::new(&scenario, &nodes),
+            placement: Placement::default(),
+            schedule: Schedule::default(),
+            scenario,
+            methods,
+            nodes,
+            lanes,
+        };
+        world::choose_followers(&mut plan);
+        plan.placement = Placement::new(&plan, machines);
+        plan.schedule = Schedule::new(&plan);
+        plan
+    }
+
+    /// Mirrors, then hubs, then nodes: a good order to start them in.
+    pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
+        ((0..self.placement.mirrors()).map(Process::Mirror))
+            .chain((0..self.hubs.len()).map(Process::Hub))
+            .chain((0..self.nodes.len()).map(Process::Node))
+    }
+
+    pub fn secret_key(&self, process: Process) -> SecretKey {
+        secret_key(self.scenario.seed, process)
+    }
+
+    /// The key that may deposit and withdraw at every hub.
+    pub fn treasury_key(&self) -> SecretKey {
+        secret_key(self.scenario.seed, "treasury")
+    }
+
+    /// A stream of draws that no other purpose or index disturbs.
+    pub fn rng(&self, purpose: &str, index: usize) -> ChaCha8Rng {
+        rng(self.scenario.seed, purpose, index)
+    }
+
+    /// When the last payment may be due.
+    pub fn end(&self) -> Duration {
+        WARM_UP + Duration::from_secs_f64(self.scenario.traffic.seconds)
+    }
+
+    /// The methods in which a node has lanes, in order.
+    pub fn methods_of(&self, node: usize) -> Vec<usize> {
+        let node = &self.nodes[node];
+        sorted(node.lanes.iter().map(|&lane| self.lanes[lane].method).chain([node.home]))
+    }
+
+    /// The hubs at which a node has an account, in order.
+    pub fn hubs_of(&self, node: usize) -> Vec<usize> {
+        sorted(self.methods_of(node).into_iter().map(|method| self.methods[method].hub))
+    }
+
+    /// Mirrors have no country: they are near whoever uses them.
+    pub fn country_of(&self, process: Process) -> Option<usize> {
+        match process {
+            Process::Mirror(_) => None,
+            Process::Hub(hub) => Some(self.hubs[hub].country),
+            Process::Node(node) => Some(self.nodes[node].country),
+        }
+    }
+
+    /// The delay added to a round trip between two processes.
+    pub fn round_trip(&self, a: Process, b: Process) -> Duration {
+        match (self.country_of(a), self.country_of(b)) {
+            (Some(a), Some(b)) => world::round_trip(&self.scenario, a, b),
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+fn secret(seed: u64, purpose: impl fmt::Display) -> [u8; 32] {
+    hmac(&seed.to_le_bytes(), purpose.to_string().as_bytes())
+}
+
+fn secret_key(seed: u64, owner: impl fmt::Display) -> SecretKey {
+    SecretKey::from_seed(secret(seed, format_args!("key of {owner}")))
+}
+
+fn rng(seed: u64, purpose: &str, index: usize) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(secret(seed, format_args!("draws for {purpose} {index}")))
+}
+
+fn sorted(items: impl Iterator<Item = usize>) -> Vec<usize> {
+    items.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+}
+
+/// The places in a list, from the highest score down. Ties keep their order.
+fn ranked(scores: impl Iterator<Item = f64>) -> Vec<usize> {
+    let mut places: Vec<_> = scores.enumerate().collect();
+    places.sort_by(|a, b| b.1.total_cmp(&a.1));
+    places.into_iter().map(|(place, _)| place).collect()
+}

@@ -1,0 +1,199 @@
+//! The scenario's events with their targets chosen, and what they add up to at any moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use super::{DOLLAR, Plan, Process, WARM_UP, ranked};
+use crate::scenario::{Act, Disk, Event, Fault, Pick, Role};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Target {
+    Process(Process),
+    /// The price of one method's asset.
+    Price(usize),
+    Traffic,
+}
+
+/// One fault on one target, on the run's clock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Episode {
+    pub from: Duration,
+    /// `Duration::MAX` if it is never undone.
+    pub until: Duration,
+    pub fault: Fault,
+}
+
+/// All that is wrong with a process at one moment. Overlapping events add up.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Condition {
+    /// With the disk of the earliest kill that is in force. Only the kill that finds the process alive counts.
+    pub dead: Option<Disk>,
+    pub paused: bool,
+    /// Nothing that it sends arrives.
+    pub mute: bool,
+    /// Nothing that is sent to it arrives.
+    pub deaf: bool,
+    pub sync_delay: Duration,
+    pub disk_full: bool,
+    pub skew_ms: i64,
+    pub feed_stalled: bool,
+    /// The `funding` of a `short` event.
+    pub short: Option<f64>,
+    pub acts: BTreeSet<Act>,
+}
+
+impl Condition {
+    pub fn at(episodes: &[Episode], at: Duration) -> Self {
+        let mut now = Self::default();
+        for fault in in_force(episodes, at) {
+            match *fault {
+                Fault::Kill(disk) => now.dead = now.dead.or(Some(disk)),
+                Fault::Pause => now.paused = true,
+                Fault::Cut { one_way } => (now.mute, now.deaf) = (true, now.deaf || !one_way),
+                Fault::DiskSlow { ms } => now.sync_delay += Duration::from_secs_f64(ms / 1e3),
+                Fault::DiskFull => now.disk_full = true,
+                Fault::Short { funding } => {
+                    now.short = Some(now.short.map_or(funding, |other| other.min(funding)))
+                }
+                Fault::FeedStall => now.feed_stalled = true,
+                Fault::ClockSkew { ms } => now.skew_ms += ms,
+                Fault::Hostile(ref acts) => now.acts.extend(acts),
+                Fault::Surge { .. } | Fault::PriceJump { .. } => {}
+            }
+        }
+        now
+    }
+
+    /// Honest, running and not cut off. A full disk stops a process, so it is not running.
+    pub fn is_sound(&self) -> bool {
+        self.acts.is_empty() && self.dead.is_none() && !self.paused && !self.mute && !self.disk_full
+    }
+}
+
+fn in_force(episodes: &[Episode], at: Duration) -> impl Iterator<Item = &Fault> {
+    episodes
+        .iter()
+        .filter(move |episode| (episode.from..episode.until).contains(&at))
+        .map(|episode| &episode.fault)
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Schedule {
+    episodes: BTreeMap<Target, Vec<Episode>>,
+}
+
+impl Schedule {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let mut episodes = BTreeMap::<_, Vec<_>>::new();
+        for (index, event) in plan.scenario.events.iter().enumerate() {
+            let from = WARM_UP + Duration::from_secs_f64(event.at_s);
+            // Even the shortest kill is a kill.
+            let lasts = |for_s| Duration::from_secs_f64(for_s).max(Duration::from_millis(1));
+            let until = event.for_s.map_or(Duration::MAX, |for_s| from + lasts(for_s));
+            for target in targets(plan, event, index) {
+                episodes.entry(target).or_default().push(Episode { from, until, fault: event.fault.clone() });
+            }
+        }
+        episodes.values_mut().for_each(|episodes| episodes.sort_by_key(|episode| episode.from));
+        Self { episodes }
+    }
+
+    /// Earliest first.
+    pub fn episodes(&self, target: Target) -> &[Episode] {
+        self.episodes.get(&target).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn condition(&self, process: Process, at: Duration) -> Condition {
+        Condition::at(self.episodes(Target::Process(process)), at)
+    }
+
+    /// Every moment at which a process's condition may change, in order.
+    pub fn changes(&self) -> BTreeSet<(Duration, Process)> {
+        let mut changes = BTreeSet::new();
+        for (target, episodes) in &self.episodes {
+            let Target::Process(process) = *target else { continue };
+            let edges = episodes.iter().flat_map(|episode| [episode.from, episode.until]);
+            changes.extend(edges.filter(|&at| at < Duration::MAX).map(|at| (at, process)));
+        }
+        changes
+    }
+
+    /// Whether a node is hostile at any time.
+    pub fn is_hostile(&self, node: usize) -> bool {
+        let episodes = self.episodes(Target::Process(Process::Node(node)));
+        episodes.iter().any(|episode| matches!(episode.fault, Fault::Hostile(_)))
+    }
+
+    /// What the surges multiply the traffic by, or the jumps a price.
+    pub fn factor(&self, target: Target, at: Duration) -> f64 {
+        let factor = |fault: &Fault| match *fault {
+            Fault::Surge { times } => times,
+            Fault::PriceJump { ppm } => 1.0 + ppm / 1e6,
+            _ => 1.0,
+        };
+        in_force(self.episodes(target), at).map(factor).product()
+    }
+
+    /// The first moment after `at` when [`Schedule::factor`] may change.
+    pub fn next_change(&self, target: Target, at: Duration) -> Duration {
+        let edges = self.episodes(target).iter().flat_map(|episode| [episode.from, episode.until]);
+        edges.filter(|&edge| edge > at).min().unwrap_or(Duration::MAX)
+    }
+}
+
+fn targets(plan: &Plan, event: &Event, index: usize) -> Vec<Target> {
+    let (mut order, target): (_, fn(usize) -> Target) = match (&event.fault, event.role) {
+        (Fault::Surge { .. }, _) => return vec![Target::Traffic],
+        (Fault::PriceJump { .. }, _) => {
+            return busiest_assets(plan).take(event.count).map(Target::Price).collect();
+        }
+        (_, Role::Node) => (nodes(plan, event.pick, index), |node| Target::Process(Process::Node(node))),
+        (_, Role::Hub) => (busiest_hubs(plan), |hub| Target::Process(Process::Hub(hub))),
+        (_, Role::Mirror) => (busiest_mirrors(plan), |mirror| Target::Process(Process::Mirror(mirror))),
+    };
+    if event.pick == Pick::Random {
+        order.sort_unstable();
+        order.shuffle(&mut plan.rng("event", index));
+    }
+    order.into_iter().take(event.count).map(target).collect()
+}
+
+fn nodes(plan: &Plan, pick: Pick, event: usize) -> Vec<usize> {
+    let mut nodes = Vec::from_iter(0..plan.nodes.len());
+    nodes.shuffle(&mut plan.rng("event", event));
+    match pick {
+        Pick::Random => {}
+        Pick::Busiest => nodes = ranked(plan.nodes.iter().map(|node| node.load)),
+        Pick::Widest => nodes = ranked(plan.nodes.iter().map(|node| node.peers.len() as f64)),
+        Pick::Makers => nodes.retain(|&node| plan.nodes[node].is_maker()),
+        Pick::OnHub => {
+            let hubs = busiest_hubs(plan);
+            nodes.sort_by_cached_key(|&node| {
+                let own = plan.hubs_of(node);
+                hubs.iter().position(|hub| own.contains(hub))
+            });
+        }
+    }
+    nodes
+}
+
+fn busiest_hubs(plan: &Plan) -> Vec<usize> {
+    ranked(plan.hubs.iter().map(|hub| hub.load))
+}
+
+fn busiest_mirrors(plan: &Plan) -> Vec<usize> {
+    let mut loads = vec![0.0; plan.placement.mirrors()];
+    for (index, node) in plan.nodes.iter().enumerate() {
+        plan.placement.mirrors_of(Process::Node(index)).iter().for_each(|&mirror| loads[mirror] += node.load);
+    }
+    ranked(loads.into_iter())
+}
+
+fn busiest_assets(plan: &Plan) -> impl Iterator<Item = usize> {
+    let mut flows = vec![0.0; plan.methods.len()];
+    plan.lanes.iter().for_each(|lane| flows[lane.method] += lane.flow_usd[0] + lane.flow_usd[1]);
+    ranked(flows.into_iter()).into_iter().filter(|&method| method != DOLLAR)
+}

@@ -1,0 +1,193 @@
+//! The report of a drill or a simulation. What was not measured is `None`, and `null` in JSON: never zero.
+
+mod histogram;
+mod tally;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+pub use histogram::Histogram;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+pub use tally::{Answer, Tally};
+
+use crate::scenario::Bounds;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub offered: u64,
+    pub fulfilled: u64,
+    pub fulfilled_per_s: f64,
+    pub fulfilled_share: Option<f64>,
+    pub rejected: BTreeMap<String, u64>,
+    pub unanswered: u64,
+    pub excluded: u64,
+    pub mean_hops: Option<f64>,
+    pub latency_ms: Latency,
+    pub payments: Payments,
+    pub senders_served_share: Option<f64>,
+    pub capital: Capital,
+    pub funding: Funding,
+    pub processes: Option<usize>,
+    pub cores: Option<usize>,
+    pub start_up_s: Option<f64>,
+    pub cpu_us_per_hop: Option<f64>,
+    pub node_rss_mib: Memory,
+    pub timeline: Vec<Second>,
+    pub audit: Audit,
+    pub missed: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latency {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+    pub max: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Payments {
+    pub offered: u64,
+    pub complete: u64,
+    pub partial: u64,
+    pub complete_share: Option<f64>,
+    pub cost_ppm_p50: Option<i64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Capital {
+    pub hold_limits_usd: Option<f64>,
+    pub settled_usd: Option<f64>,
+    pub settlement_lag_ms_p99: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Funding {
+    pub jain_index: Option<f64>,
+    pub longest_starved_ms: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Memory {
+    pub p50: Option<f64>,
+    pub max: Option<f64>,
+}
+
+/// The packets that were due in one second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Second {
+    pub s: u32,
+    pub offered: u64,
+    pub fulfilled: u64,
+    pub p99_ms: Option<f64>,
+    pub rejected: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Audit {
+    pub violations: Vec<String>,
+    pub worst_loss_over_bound: Option<f64>,
+    pub lanes_with_drift: Option<u64>,
+    pub drift_usd: Option<f64>,
+    pub lanes_dead: Option<u64>,
+    pub acknowledged_but_lost: Option<u64>,
+    pub paid_twice: Option<u64>,
+    pub swaps_below_minimum: Option<u64>,
+    pub bad_snapshots_accepted: Option<u64>,
+    pub stale_swaps: Option<u64>,
+    pub worst_price_loss_over_budget: Option<f64>,
+    pub settlements_lost: Option<u64>,
+    pub money_created: Option<u64>,
+}
+
+impl Report {
+    /// Fills `missed`. A field that was not measured misses.
+    pub fn judge(&mut self, expect: &BTreeMap<String, Bounds>) {
+        let json = self.to_json();
+        self.missed = (expect.iter())
+            .filter_map(|(field, bounds)| match (number(&json, field), bounds.min, bounds.max) {
+                (None, ..) => Some(format!("{field} was not measured")),
+                (Some(value), Some(min), _) if value < min => {
+                    Some(format!("{field} is {value}, under {min}"))
+                }
+                (Some(value), _, Some(max)) if value > max => Some(format!("{field} is {value}, over {max}")),
+                _ => None,
+            })
+            .collect();
+    }
+
+    fn to_json(&self) -> Value {
+        serde_json::to_value(self).expect("a report is plain data")
+    }
+}
+
+/// Whether an `[expect]` key could name a number in some report.
+pub(crate) fn has_number(field: &str) -> bool {
+    let report = Report { timeline: vec![Second::default()], ..Report::default() };
+    let steps = field.split('.').map(|step| if step.parse::<u32>().is_ok() { "0" } else { step });
+    let field = steps.collect::<Vec<_>>().join(".");
+    find(&report.to_json(), &field).is_some_and(|value| !value.is_object())
+}
+
+/// A list counts as its length.
+fn number(report: &Value, field: &str) -> Option<f64> {
+    match find(report, field)? {
+        Value::Array(items) => Some(items.len() as f64),
+        value => value.as_f64(),
+    }
+}
+
+/// A reject code that never came up counts as zero.
+fn find(report: &Value, field: &str) -> Option<Value> {
+    let is_code = field.rsplit('.').nth(1) == Some("rejected");
+    report.pointer(&format!("/{}", field.replace('.', "/"))).cloned().or_else(|| is_code.then(|| 0.into()))
+}
+
+fn ratio(part: u64, whole: u64) -> Option<f64> {
+    (whole > 0).then(|| part as f64 / whole as f64)
+}
+
+/// A figure with this many decimals, or a dash.
+fn figure(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".into(), |value| format!("{value:.decimals$}"))
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let percent = |share: Option<f64>| figure(share.map(|share| share * 100.0), 3);
+        let Self { offered, fulfilled, fulfilled_per_s, rejected, unanswered, excluded, payments, .. } = self;
+        let (share, hops) = (percent(self.fulfilled_share), figure(self.mean_hops, 2));
+        writeln!(
+            f,
+            "packets   {fulfilled} of {offered} ({share}%), {fulfilled_per_s:.0}/s over {hops} hops"
+        )?;
+        writeln!(f, "          rejected {rejected:?}, unanswered {unanswered}, excluded {excluded}")?;
+        let Payments { offered, complete, partial, .. } = payments;
+        let (share, served) = (percent(payments.complete_share), percent(self.senders_served_share));
+        writeln!(
+            f,
+            "payments  {complete} of {offered} ({share}%), {partial} partial; {served}% of senders served"
+        )?;
+        let Latency { p50, p99, p999, max } = self.latency_ms;
+        let [p50, p99, p999, max] = [p50, p99, p999, max].map(|ms| figure(ms, 1));
+        writeln!(f, "latency   p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")?;
+        if let (Some(processes), Some(cores)) = (self.processes, self.cores) {
+            let [start, cpu, rss] =
+                [self.start_up_s, self.cpu_us_per_hop, self.node_rss_mib.p50].map(|value| figure(value, 1));
+            write!(f, "cost      {processes} processes on {cores} cores, ready in {start} s; ")?;
+            writeln!(f, "{cpu} µs of CPU a hop; median node {rss} MiB")?;
+        }
+        self.missed.iter().try_for_each(|miss| writeln!(f, "MISSED    {miss}"))?;
+        write!(f, "{}", self.audit)
+    }
+}
+
+impl fmt::Display for Audit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))?;
+        let verdict = if self.violations.is_empty() { "clean" } else { "FAILED" };
+        let (loss, drift) = (figure(self.worst_loss_over_bound, 3), figure(self.drift_usd, 2));
+        write!(f, "audit     {verdict}: worst loss {loss} of its bound, drift {drift} USD")
+    }
+}

@@ -1,0 +1,200 @@
+//! One `[[event]]` table: what goes wrong, to whom, and for how long.
+
+use serde::{Deserialize, Serialize};
+
+use super::{LONGEST_S, ScenarioError, within};
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Table")]
+pub struct Event {
+    pub at_s: f64,
+    /// `None` is never undone.
+    pub for_s: Option<f64>,
+    pub role: Role,
+    pub pick: Pick,
+    pub count: usize,
+    pub fault: Fault,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Node,
+    Hub,
+    Mirror,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Pick {
+    #[default]
+    Random,
+    Busiest,
+    Widest,
+    Makers,
+    OnHub,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fault {
+    Kill(Disk),
+    Pause,
+    Cut { one_way: bool },
+    DiskSlow { ms: f64 },
+    DiskFull,
+    Short { funding: f64 },
+    Surge { times: f64 },
+    PriceJump { ppm: f64 },
+    FeedStall,
+    ClockSkew { ms: i64 },
+    Hostile(Vec<Act>),
+}
+
+/// What a killed process finds when it comes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Disk {
+    #[default]
+    Kept,
+    UnsyncedLost,
+    Old,
+    Empty,
+    Corrupt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Act {
+    CaptureAll,
+    NeverFund,
+    Overspend,
+    FulfilLate,
+    FulfilTwice,
+    BadPreimage,
+    Stall,
+    Jam,
+    Squeeze,
+    Skim,
+    Dust,
+    Replay,
+    ReconnectStorm,
+    Garbage,
+    StalePrices,
+    ForgedPrices,
+    LyingPrices,
+    FalseRoutes,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum Kind {
+    Kill,
+    Pause,
+    Cut,
+    HubKill,
+    HubPause,
+    HubCut,
+    MirrorKill,
+    MirrorPause,
+    DiskSlow,
+    DiskFull,
+    Short,
+    Surge,
+    PriceJump,
+    FeedStall,
+    ClockSkew,
+    Hostile,
+}
+
+/// The table as it is written. Each kind takes its own extra keys, and one left over is an error.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Table {
+    at_s: f64,
+    kind: Kind,
+    for_s: Option<f64>,
+    #[serde(default)]
+    pick: Pick,
+    count: Option<usize>,
+    disk: Option<Disk>,
+    one_way: Option<bool>,
+    ms: Option<f64>,
+    funding: Option<f64>,
+    times: Option<f64>,
+    ppm: Option<f64>,
+    acts: Option<Vec<Act>>,
+}
+
+impl Table {
+    fn take_fault(&mut self) -> Result<Fault, String> {
+        fn needed<T>(value: &mut Option<T>, key: &str) -> Result<T, String> {
+            value.take().ok_or_else(|| format!("this kind of event needs `{key}`"))
+        }
+        Ok(match self.kind {
+            Kind::Kill | Kind::HubKill | Kind::MirrorKill => {
+                Fault::Kill(self.disk.take().unwrap_or_default())
+            }
+            Kind::Pause | Kind::HubPause | Kind::MirrorPause => Fault::Pause,
+            Kind::Cut | Kind::HubCut => Fault::Cut { one_way: self.one_way.take().unwrap_or_default() },
+            Kind::DiskSlow => Fault::DiskSlow { ms: needed(&mut self.ms, "ms")? },
+            Kind::DiskFull => {
+                self.ms = None; // The two disk events share their keys.
+                Fault::DiskFull
+            }
+            Kind::Short => Fault::Short { funding: needed(&mut self.funding, "funding")? },
+            Kind::Surge => Fault::Surge { times: needed(&mut self.times, "times")? },
+            Kind::PriceJump => Fault::PriceJump { ppm: needed(&mut self.ppm, "ppm")? },
+            Kind::FeedStall => Fault::FeedStall,
+            Kind::ClockSkew => Fault::ClockSkew { ms: needed(&mut self.ms, "ms")? as i64 },
+            Kind::Hostile => Fault::Hostile(needed(&mut self.acts, "acts")?),
+        })
+    }
+
+    fn left_over(&self) -> Option<&'static str> {
+        let keys = [
+            ("disk", self.disk.is_some()),
+            ("one_way", self.one_way.is_some()),
+            ("ms", self.ms.is_some()),
+            ("funding", self.funding.is_some()),
+            ("times", self.times.is_some()),
+            ("ppm", self.ppm.is_some()),
+            ("acts", self.acts.is_some()),
+        ];
+        keys.into_iter().find_map(|(key, set)| set.then_some(key))
+    }
+}
+
+impl TryFrom<Table> for Event {
+    type Error = String;
+
+    fn try_from(mut table: Table) -> Result<Self, String> {
+        let fault = table.take_fault()?;
+        if let Some(key) = table.left_over() {
+            return Err(format!("this kind of event has no key `{key}`"));
+        }
+        let role = match table.kind {
+            Kind::HubKill | Kind::HubPause | Kind::HubCut => Role::Hub,
+            Kind::MirrorKill | Kind::MirrorPause => Role::Mirror,
+            _ => Role::Node,
+        };
+        let Table { at_s, for_s, pick, count, .. } = table;
+        if role != Role::Node && !matches!(pick, Pick::Random | Pick::Busiest) {
+            return Err("for hubs and mirrors, `pick` is \"random\" or \"busiest\"".into());
+        }
+        Ok(Self { at_s, for_s, role, pick, count: count.unwrap_or(1), fault })
+    }
+}
+
+impl Event {
+    pub(super) fn check(&self) -> Result<(), ScenarioError> {
+        within("at_s", self.at_s, 0.0..=LONGEST_S)?;
+        within("for_s", self.for_s.unwrap_or_default(), 0.0..=LONGEST_S)?;
+        match self.fault {
+            Fault::DiskSlow { ms } => within("ms", ms, 0.0..=LONGEST_S * 1e3),
+            Fault::ClockSkew { ms } => within("ms", ms as f64, -1e12..=1e12),
+            Fault::Short { funding } => within("funding", funding, 0.0..=1e6),
+            Fault::Surge { times } => within("times", times, 0.0..=1e6),
+            Fault::PriceJump { ppm } => within("ppm", ppm, -999_999.0..=1e9),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! A scenario file: a network, its traffic and what goes wrong, in terms of the world and not of Tallow.
+
+mod event;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+pub use event::{Act, Disk, Event, Fault, Pick, Role};
+use serde::{Deserialize, Serialize};
+
+const MOST_NODES: f64 = 1e6;
+const MOST_METHODS: f64 = 1e3;
+/// A week. It keeps every time far from overflow.
+const LONGEST_S: f64 = 604_800.0;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("`{key}` is {value}, and must be from {least} to {most}")]
+    Range { key: &'static str, value: f64, least: f64, most: f64 },
+    #[error("`expect` names {0:?}, which is not a number in the report")]
+    Expect(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(default = "one")]
+    pub seed: u64,
+    pub network: Network,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub prices: Prices,
+    pub traffic: Traffic,
+    #[serde(default, rename = "event")]
+    pub events: Vec<Event>,
+    #[serde(default)]
+    pub expect: BTreeMap<String, Bounds>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub nodes: usize,
+    pub hubs: usize,
+    pub methods: usize,
+    pub countries: usize,
+    #[serde(default = "default::peers")]
+    pub peers: [usize; 2],
+    #[serde(default = "default::maker_share")]
+    pub maker_share: f64,
+    #[serde(default = "default::follower_share")]
+    pub follower_share: f64,
+    #[serde(default = "default::funding")]
+    pub funding: f64,
+    #[serde(default = "default::treasury_s")]
+    pub treasury_s: f64,
+    #[serde(default = "default::mirrors")]
+    pub mirrors: usize,
+    #[serde(default)]
+    pub wan_ms: [f64; 2],
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    pub hold_s: f64,
+    pub hold_floor_usd: f64,
+    pub cap_share: f64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { hold_s: 20.0, hold_floor_usd: 1000.0, cap_share: 0.5 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Prices {
+    pub reprice_ms: u32,
+    pub valid_ms: u32,
+    pub volatility_ppm: f64,
+}
+
+impl Default for Prices {
+    fn default() -> Self {
+        Self { reprice_ms: 1000, valid_ms: 3000, volatility_ppm: 100.0 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    pub seconds: f64,
+    pub packets_per_s: f64,
+    #[serde(default = "one")]
+    pub sender_zipf: f64,
+    #[serde(default = "one")]
+    pub corridor_zipf: f64,
+    #[serde(default = "default::swap_share")]
+    pub swap_share: f64,
+    #[serde(default = "default::packets_per_payment")]
+    pub packets_per_payment: [u32; 2],
+    #[serde(default = "default::packet_usd")]
+    pub packet_usd: [f64; 2],
+    #[serde(default = "default::slippage_ppm")]
+    pub slippage_ppm: u32,
+    #[serde(default = "default::whole_share")]
+    pub whole_share: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bounds {
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}
+
+fn one<T: From<u8>>() -> T {
+    T::from(1)
+}
+
+/// Serde takes a field's default only from a function.
+mod default {
+    macro_rules! defaults {
+        ($($key:ident: $kind:ty = $value:expr;)*) => {$(pub fn $key() -> $kind { $value })*};
+    }
+
+    defaults! {
+        peers: [usize; 2] = [10, 200];
+        maker_share: f64 = 0.05;
+        follower_share: f64 = 0.3;
+        funding: f64 = 4.0;
+        treasury_s: f64 = 2.0;
+        mirrors: usize = 2;
+        swap_share: f64 = 0.8;
+        packets_per_payment: [u32; 2] = [1, 20];
+        packet_usd: [f64; 2] = [0.05, 20.0];
+        slippage_ppm: u32 = 10_000;
+        whole_share: f64 = 0.8;
+    }
+}
+
+impl FromStr for Scenario {
+    type Err = ScenarioError;
+
+    fn from_str(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.check()?;
+        Ok(scenario)
+    }
+}
+
+impl Scenario {
+    /// Reading a file does this. Call it again after changing a field.
+    pub fn check(&self) -> Result<(), ScenarioError> {
+        self.network.check()?;
+        self.traffic.check()?;
+        within("hold_s", self.limits.hold_s, 0.0..=LONGEST_S)?;
+        within("hold_floor_usd", self.limits.hold_floor_usd, 0.0..=1e12)?;
+        within("cap_share", self.limits.cap_share, 0.0..=1e3)?;
+        within("reprice_ms", self.prices.reprice_ms.into(), 1.0..=LONGEST_S * 1e3)?;
+        within("valid_ms", self.prices.valid_ms.into(), 1.0..=LONGEST_S * 1e3)?;
+        within("volatility_ppm", self.prices.volatility_ppm, 0.0..=1e6)?;
+        self.events.iter().try_for_each(Event::check)?;
+        match self.expect.keys().find(|field| !crate::report::has_number(field)) {
+            Some(field) => Err(ScenarioError::Expect(field.clone())),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Network {
+    fn check(&self) -> Result<(), ScenarioError> {
+        within("nodes", self.nodes as f64, 2.0..=MOST_NODES)?;
+        within("hubs", self.hubs as f64, 1.0..=MOST_METHODS)?;
+        within("methods", self.methods as f64, 1.0..=MOST_METHODS)?;
+        within("countries", self.countries as f64, 1.0..=MOST_METHODS)?;
+        ordered("peers", self.peers.map(|peers| peers as f64), 1.0..=MOST_NODES)?;
+        within("maker_share", self.maker_share, 0.0..=1.0)?;
+        within("follower_share", self.follower_share, 0.0..=1.0)?;
+        within("funding", self.funding, 0.0..=1e6)?;
+        within("treasury_s", self.treasury_s, 0.0..=f64::INFINITY)?;
+        within("mirrors", self.mirrors as f64, 0.0..=8.0)?;
+        ordered("wan_ms", self.wan_ms, 0.0..=60_000.0)
+    }
+}
+
+impl Traffic {
+    fn check(&self) -> Result<(), ScenarioError> {
+        within("seconds", self.seconds, 0.001..=LONGEST_S)?;
+        within("packets_per_s", self.packets_per_s, 0.0..=1e9)?;
+        within("sender_zipf", self.sender_zipf, 0.0..=20.0)?;
+        within("corridor_zipf", self.corridor_zipf, 0.0..=20.0)?;
+        within("swap_share", self.swap_share, 0.0..=1.0)?;
+        ordered("packets_per_payment", self.packets_per_payment.map(f64::from), 1.0..=1e6)?;
+        ordered("packet_usd", self.packet_usd, 0.0..=1e9)?;
+        within("slippage_ppm", self.slippage_ppm.into(), 0.0..=1e6)?;
+        within("whole_share", self.whole_share, 0.0..=1.0)
+    }
+}
+
+fn within(key: &'static str, value: f64, range: RangeInclusive<f64>) -> Result<(), ScenarioError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(ScenarioError::Range { key, value, least: *range.start(), most: *range.end() })
+}
+
+fn ordered(
+    key: &'static str,
+    [low, high]: [f64; 2],
+    range: RangeInclusive<f64>,
+) -> Result<(), ScenarioError> {
+    within(key, low, range.clone())?;
+    within(key, high, low..=*range.end())
+}

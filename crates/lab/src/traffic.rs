@@ -1,0 +1,143 @@
+//! The payments that a scenario offers, on an open loop.
+//!
+//! Each sender is a Poisson process with draws of its own, so any machine can draw any set of senders,
+//! and gets the same payments as a run on one machine would.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use tallow_money::Amount;
+
+use crate::plan::{Plan, Process, Target};
+use crate::scenario;
+
+/// From the sender's home method to the receiver's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payment {
+    pub sender: usize,
+    pub receiver: usize,
+    /// Counts this sender's payments from zero.
+    pub number: u64,
+    /// On the run's clock.
+    pub due: Duration,
+    pub packets: u32,
+    /// What each packet carries.
+    pub packet: Amount,
+    pub whole: bool,
+}
+
+impl Payment {
+    /// Draws all but the sender and the time.
+    pub fn draw(plan: &Plan, sender: usize, rng: &mut ChaCha8Rng) -> Self {
+        let traffic = &plan.scenario.traffic;
+        let method = &plan.methods[plan.nodes[sender].home];
+        let [fewest, most] = traffic.packets_per_payment;
+        let packets = (log_uniform(fewest.into(), f64::from(most) + 1.0, rng) as u32).clamp(fewest, most);
+        let [least, most] =
+            traffic.packet_usd.map(|usd| if usd == 0.0 { method.in_usd(method.unit()) } else { usd });
+        let packet = method.worth(log_uniform(least, most, rng)).max(method.unit()).saturating_amount();
+        Self {
+            sender,
+            receiver: plan.demand.draw_receiver(sender, rng),
+            number: 0,
+            due: Duration::ZERO,
+            packets,
+            packet: packet.min(Amount(u64::MAX / u64::from(packets))),
+            whole: rng.random_bool(traffic.whole_share),
+        }
+    }
+
+    pub fn amount(&self) -> Amount {
+        Amount(self.packet.0 * u64::from(self.packets))
+    }
+
+    /// How many of its packets went through, if the sender was charged `sent`.
+    pub fn packets_in(&self, sent: Amount) -> u32 {
+        (sent.min(self.amount()).0 / self.packet.0) as u32
+    }
+
+    /// Whether the scenario had both ends honest, running and not cut off when it was due.
+    pub fn counts(&self, plan: &Plan) -> bool {
+        [self.sender, self.receiver]
+            .iter()
+            .all(|&end| plan.schedule.condition(Process::Node(end), self.due).is_sound())
+    }
+}
+
+fn log_uniform(least: f64, most: f64, rng: &mut ChaCha8Rng) -> f64 {
+    least * (most / least).powf(rng.random())
+}
+
+/// Before any surge.
+pub fn payments_per_s(traffic: &scenario::Traffic) -> f64 {
+    let [fewest, most] = traffic.packets_per_payment.map(f64::from);
+    let weighted = (fewest as u32..=most as u32).map(f64::from).map(|size| size * (1.0 / size).ln_1p());
+    let mean_packets = weighted.sum::<f64>() / ((most + 1.0) / fewest).ln();
+    traffic.packets_per_s / mean_packets
+}
+
+/// The payments of some senders, in the order that they are due, from the warm-up to the end.
+pub struct Traffic {
+    senders: Vec<Sender>,
+    /// When each sender's next payment is due, with its place in `senders`.
+    next: BinaryHeap<Reverse<(Duration, usize)>>,
+}
+
+struct Sender {
+    node: usize,
+    per_s: f64,
+    drawn: u64,
+    rng: ChaCha8Rng,
+}
+
+impl Traffic {
+    pub fn new(plan: &Plan, senders: impl IntoIterator<Item = usize>) -> Self {
+        let per_s = payments_per_s(&plan.scenario.traffic);
+        let sender = |node| Sender {
+            node,
+            per_s: per_s * plan.demand.sends[node],
+            drawn: 0,
+            rng: plan.rng("traffic", node),
+        };
+        let mut traffic =
+            Self { senders: senders.into_iter().map(sender).collect(), next: BinaryHeap::new() };
+        (0..traffic.senders.len()).for_each(|place| traffic.schedule(plan, place, Duration::ZERO));
+        traffic
+    }
+
+    /// `None` once all are drawn.
+    pub fn next_due(&self) -> Option<Duration> {
+        self.next.peek().map(|&Reverse((due, _))| due)
+    }
+
+    /// The next payment, if it is due by `now`.
+    pub fn pop(&mut self, plan: &Plan, now: Duration) -> Option<Payment> {
+        self.next_due().filter(|&due| due <= now)?;
+        let Reverse((due, place)) = self.next.pop()?;
+        let sender = &mut self.senders[place];
+        let payment =
+            Payment { number: sender.drawn, due, ..Payment::draw(plan, sender.node, &mut sender.rng) };
+        sender.drawn += 1;
+        self.schedule(plan, place, due);
+        Some(payment)
+    }
+
+    /// Spends an exponential draw at the sender's rate, which changes at the edges of each surge.
+    fn schedule(&mut self, plan: &Plan, place: usize, mut at: Duration) {
+        let sender = &mut self.senders[place];
+        let mut left = -(1.0 - sender.rng.random::<f64>()).ln();
+        while at < plan.end() {
+            let per_s = sender.per_s * plan.schedule.factor(Target::Traffic, at);
+            let until = plan.schedule.next_change(Target::Traffic, at).min(plan.end());
+            let expected = per_s * (until - at).as_secs_f64();
+            if left < expected {
+                return self.next.push(Reverse((at + Duration::from_secs_f64(left / per_s), place)));
+            }
+            (left, at) = (left - expected, until);
+        }
+    }
+}
