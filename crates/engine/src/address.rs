@@ -6,6 +6,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tallow_money::{Method, Name};
 use tallow_wire::NodeId;
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
 
 pub const PREFIX: &str = "g.tallow";
 
@@ -67,6 +69,14 @@ impl<'de> Deserialize<'de> for Address {
         Ok(Self { node, method, account })
     }
 }
+
+impl PartialSchema for Address {
+    fn schema() -> RefOr<Schema> {
+        String::schema()
+    }
+}
+
+impl ToSchema for Address {}
 
 #[cfg(test)]
 mod tests {

@@ -17,6 +17,7 @@ use tallow_journal::{Context, Urgency};
 pub use tallow_ledger::Hold;
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::PublicKey;
+use utoipa::ToSchema;
 
 use crate::record::Record;
 use crate::settings::Limits;
@@ -25,7 +26,7 @@ use crate::settings::Limits;
 pub struct LaneId(u32);
 
 /// What is journalled of a lane. Every field only grows, and outlives the link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
     /// Fulfilled packets that this node sent, and what its operator has written off.
     pub owed: Total,
@@ -41,7 +42,7 @@ pub struct Counters {
 }
 
 /// Packets in flight.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Load {
     pub value: Total,
     pub count: u32,

@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Entry, EntryKey, Position};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime, decode, encode, sha256};
+use utoipa::ToSchema;
 
 use crate::request::Order;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Activity {
     Sent(Box<Payment>),
@@ -17,7 +18,7 @@ pub enum Activity {
 }
 
 /// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payment {
     pub order: Order,
     pub at: WallTime,
@@ -38,7 +39,7 @@ pub struct Payment {
     pub failure: Option<Failure>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentState {
     Pending,
@@ -51,7 +52,7 @@ pub enum PaymentState {
     Abandoned,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
     /// An ILP code: F08 for too large, F04 for under the minimum, F02 for no route.
     pub code: String,
@@ -59,7 +60,7 @@ pub struct Failure {
 }
 
 /// A payment as its receiver sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     pub account: Name,
     pub method: Method,
@@ -73,7 +74,7 @@ pub struct Receipt {
     pub memo: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Credit {
     pub account: Name,
     pub key: String,
@@ -82,7 +83,7 @@ pub struct Credit {
     pub at: WallTime,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payout {
     pub account: Name,
     pub key: String,
@@ -93,7 +94,7 @@ pub struct Payout {
     pub state: PayoutState,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PayoutState {
     /// Taken from the account, and waiting for the hub.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallow_ilp::{Fulfill, Prepare, Reject};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{NodeId, PublicKey};
+use utoipa::ToSchema;
 
 use crate::address::Address;
 use crate::event::Event;
@@ -24,7 +25,7 @@ pub const LONGEST_TIMEOUT_S: u32 = 3600;
 pub struct Ticket(pub u64);
 
 /// A payment, or a swap if `to` is the sender's own account in another method.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Order {
     pub account: Name,
     /// The same key with the same order names the same payment, for ever.
@@ -42,7 +43,8 @@ pub struct Order {
     pub timeout_s: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum Minimum {
     /// The least that must arrive, in the receiver's method.
     Amount(Amount),
@@ -50,7 +52,7 @@ pub enum Minimum {
     Slippage(Ppm),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// The receiver gets everything or nothing.
@@ -153,7 +155,7 @@ pub enum Reply {
     Settings(Box<Settings>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Quote {
     pub from: Method,
     pub amount: Amount,
@@ -163,7 +165,7 @@ pub struct Quote {
 }
 
 /// What reaches one node on the route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct QuotedHop {
     pub node: NodeId,
     pub method: Method,

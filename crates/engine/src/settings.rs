@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 use tallow_ilp::address;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
+use utoipa::ToSchema;
 
 use crate::prices::MakerSettings;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Taken from each packet that is forwarded from one peer to another.
@@ -21,10 +22,11 @@ pub struct Settings {
     pub accounts: BTreeMap<Name, Account>,
     /// Address prefixes of other Interledger networks. The longest match wins.
     pub routes: BTreeMap<String, Gateway>,
+    #[schema(value_type = Option<Object>)]
     pub maker: Option<MakerSettings>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Peer {
     pub key: PublicKey,
@@ -38,7 +40,7 @@ pub struct Peer {
 }
 
 /// The most that the peer can cost on this lane is `hold + cap`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     /// `H`: how far the peer's hold is funded beyond what the peer is owed.
@@ -54,7 +56,7 @@ pub struct Limits {
 }
 
 /// A customer, or a connector of another Interledger network.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Account {
     /// The method of the account's own ILP packets. Its payments may use any.
@@ -74,7 +76,7 @@ pub struct Account {
 }
 
 /// Where packets for another network leave the mesh.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Gateway {
     /// A connector with an account at this node.

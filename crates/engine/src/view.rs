@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, PublicKey};
+use utoipa::ToSchema;
 
 use crate::address::Address;
 use crate::books::{Counters, Load};
 use crate::settings::Limits;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub id: NodeId,
     pub key: PublicKey,
@@ -29,7 +30,7 @@ pub struct Status {
 }
 
 /// Counts since the process started.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Traffic {
     /// Fulfilled packets that this node passed on, or sent for its customers.
     pub packets_sent: u64,
@@ -41,7 +42,7 @@ pub struct Traffic {
     pub payments_incomplete: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PeerView {
     /// A peer that was removed has no name, and is listed while it still has lanes in the books.
     pub name: Option<Name>,
@@ -53,7 +54,7 @@ pub struct PeerView {
 }
 
 /// One asset on one hub. The bound for a peer on a hub is the sum of its lanes there.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LaneView {
     pub method: Method,
     /// `None` once the lane is closed.
@@ -72,7 +73,7 @@ pub struct LaneView {
     pub counters: Counters,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountView {
     pub name: Name,
     /// In the account's home method.
@@ -80,7 +81,7 @@ pub struct AccountView {
     pub balances: Vec<BalanceView>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BalanceView {
     pub method: Method,
     pub balance: Total,

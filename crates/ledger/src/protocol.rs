@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_money::{Name, Total};
 use tallow_wire::{Malformed, PublicKey, WallTime};
+use utoipa::ToSchema;
 
 /// The most orders in one batch.
 pub const LARGEST_BATCH: usize = 1024;
@@ -28,7 +29,7 @@ pub struct HoldId {
 }
 
 /// Three counters that only grow, with `captured + released <= funded`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Hold {
     pub funded: Total,
     pub captured: Total,

@@ -6,6 +6,7 @@ use std::ops::{Add, AddAssign, Sub, SubAssign};
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use utoipa::ToSchema;
 
 use crate::{Rate, Round};
 
@@ -14,12 +15,14 @@ pub const SCALE: u8 = 9;
 const ONE: u128 = 10u128.pow(SCALE as u32);
 
 /// What one packet or payment carries. Peers choose it, so it has no `+`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+#[schema(value_type = String, example = "12.50")]
 pub struct Amount(pub u64);
 
 /// A counter, balance or limit. Its `+` and `-` halt on overflow: [`Total::MAX`] bounds every total that
 /// is decoded, so only a broken invariant gets there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+#[schema(value_type = String, example = "12.50")]
 pub struct Total(pub u128);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -6,15 +6,18 @@ use std::str::FromStr;
 
 use arrayvec::ArrayString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use utoipa::ToSchema;
 
 const LONGEST: usize = 32;
 
 /// The name of an account, a peer, a hub or an asset.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+#[schema(value_type = String, example = "amina")]
 pub struct Name(ArrayString<LONGEST>);
 
 /// One asset on one hub: `KES@nairobi`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+#[schema(value_type = String, example = "KES@nairobi")]
 pub struct Method(ArrayString<LONGEST>);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

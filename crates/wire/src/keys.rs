@@ -27,7 +27,8 @@ pub struct KeyError {
 macro_rules! public_bytes {
     ($(#[$doc:meta])* $name:ident, $size:literal, $kind:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, utoipa::ToSchema)]
+        #[schema(value_type = String)]
         pub struct $name(pub [u8; $size]);
 
         impl fmt::Display for $name {

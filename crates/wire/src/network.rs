@@ -1,6 +1,7 @@
 //! What the logic asks of a network. Real sockets and the simulator both provide it.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::PublicKey;
 
@@ -12,7 +13,7 @@ pub const LARGEST_FRAME: usize = 256 * 1024;
 pub struct Conn(pub u64);
 
 /// Where a process listens (`host:port`), and the key that it must prove.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Endpoint {
     pub key: PublicKey,
