@@ -2,5 +2,11 @@
 
 pub mod config;
 mod handle;
+mod hub_client;
+mod logs;
+mod runtime;
 
 pub use handle::{Handle, Inbox, MOST_QUEUED, Pending, Unavailable};
+pub use hub_client::{HubClient, HubError};
+pub use logs::start_logs;
+pub use runtime::{Direct, Harness, NodeAccess, NodeHandle, run_hub, run_mirror, run_node};

@@ -8,10 +8,12 @@ mod token;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tallow_journal::Eager;
 use tallow_wire::{Endpoint, PublicKey};
 
 pub use key_file::{random_bytes, read_key, write_key, write_private};
@@ -23,12 +25,15 @@ pub struct NodeConfig {
     pub process: ProcessConfig,
     pub api: ApiConfig,
     pub feed: Option<FeedConfig>,
+    #[serde(default)]
+    pub node: tallow_engine::Settings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HubConfig {
     pub process: ProcessConfig,
+    pub hub: tallow_ledger::Settings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +58,38 @@ pub struct ProcessConfig {
     pub public_address: Option<String>,
     #[serde(default)]
     pub mirrors: Vec<Endpoint>,
+    #[serde(default)]
+    pub eager: Eager,
+    /// Starts from the one copy of the journal that is left, though it may lack the last commits.
+    #[serde(default)]
+    pub accept_loss: bool,
+    /// How far a round may be stretched under load. Zero never holds one back.
+    #[serde(default = "ProcessConfig::default_longest_round_ms")]
+    pub longest_round_ms: u8,
+}
+
+impl ProcessConfig {
+    pub fn new(key_file: PathBuf, data: PathBuf, listen: SocketAddr, mirrors: Vec<Endpoint>) -> Self {
+        let (eager, longest_round_ms) = (Eager::default(), Self::default_longest_round_ms());
+        Self {
+            key_file,
+            data,
+            listen,
+            public_address: None,
+            mirrors,
+            eager,
+            accept_loss: false,
+            longest_round_ms,
+        }
+    }
+
+    pub fn longest_round(&self) -> Duration {
+        Duration::from_millis(self.longest_round_ms.into())
+    }
+
+    const fn default_longest_round_ms() -> u8 {
+        5
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

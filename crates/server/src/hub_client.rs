@@ -1,0 +1,142 @@
+//! A blocking client of a hub, for its operator and for tools.
+//!
+//! Every request may be repeated, so one whose connection drops is sent again until the time is up.
+
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use tallow_ledger::{
+    Balance, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, Movement, MovementKey, Order, Outcome, PAGE,
+    Refusal, Reply, Request, STATEMENT_PAGE, ToHub,
+};
+use tallow_money::{Name, Total};
+use tallow_net::Client;
+use tallow_wire::{Endpoint, Malformed, PublicKey, SecretKey};
+
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+
+type Balances = Vec<((PublicKey, Name), Balance)>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum HubError {
+    /// The request may or may not have taken effect.
+    #[error("cannot reach the hub at {0}")]
+    Unreachable(#[from] io::Error),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("the hub's answer makes no sense: {0}")]
+    Malformed(String),
+}
+
+impl From<Malformed> for HubError {
+    fn from(error: Malformed) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+/// A hub keeps one connection for each key, so two clients with the same key push each other off.
+pub struct HubClient {
+    client: Client,
+    timeout: Duration,
+    last_id: u64,
+}
+
+impl HubClient {
+    /// `timeout` is for each request, connecting included.
+    pub fn new(key: &SecretKey, hub: Endpoint, timeout: Duration) -> io::Result<Self> {
+        Ok(Self { client: Client::new(key, hub)?, timeout, last_id: 0 })
+    }
+
+    pub fn make(&mut self, key: MovementKey, movement: Movement) -> Result<Total, HubError> {
+        Ok(self.orders(&[Order::Move { key, movement }])?[0]?)
+    }
+
+    /// Takes any number of orders, and gives one outcome for each.
+    pub fn orders(&mut self, orders: &[Order]) -> Result<Vec<Outcome>, HubError> {
+        let mut outcomes = Vec::new();
+        for batch in orders.chunks(LARGEST_BATCH) {
+            match self.request(Request::Batch { sequence: 0, orders: batch.to_vec() })? {
+                Reply::Batch(more) if more.len() == batch.len() => outcomes.extend(more),
+                _ => return Err(mismatch()),
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// One account's, or everyone's. Pages are read one after another, so the hub may change between them.
+    pub fn balances(&mut self, account: Option<PublicKey>) -> Result<Balances, HubError> {
+        all_pages(PAGE, |last| match self.request(Request::Balances { account, after: key_of(last) })? {
+            Reply::Balances(page) => Ok(page),
+            _ => Err(mismatch()),
+        })
+    }
+
+    pub fn holds(&mut self, account: Option<PublicKey>) -> Result<Vec<(HoldId, Hold)>, HubError> {
+        all_pages(PAGE, |last| match self.request(Request::Holds { account, after: key_of(last) })? {
+            Reply::Holds(page) => Ok(page),
+            _ => Err(mismatch()),
+        })
+    }
+
+    /// The lines that follow line number `after`.
+    pub fn statement(&mut self, account: PublicKey, after: u64) -> Result<Vec<Line>, HubError> {
+        all_pages(STATEMENT_PAGE, |last: Option<&Line>| {
+            match self
+                .request(Request::Statement { account, after: last.map_or(after, |line| line.number) })?
+            {
+                Reply::Statement(page) => Ok(page),
+                _ => Err(mismatch()),
+            }
+        })
+    }
+
+    pub fn request(&mut self, request: Request) -> Result<Reply, HubError> {
+        self.last_id += 1;
+        let (frame, deadline) =
+            (ToHub { id: self.last_id, request }.to_bytes(), Instant::now() + self.timeout);
+        loop {
+            self.client.send(&frame, deadline)?;
+            match self.answer(deadline)? {
+                Some(Reply::Refused(Refusal::Busy)) if Instant::now() < deadline => thread::sleep(BUSY_PAUSE),
+                Some(Reply::Refused(refusal)) => return Err(refusal.into()),
+                Some(reply) => return Ok(reply),
+                None => {}
+            }
+        }
+    }
+
+    /// The answer to the last request, unless the connection ends first.
+    fn answer(&mut self, deadline: Instant) -> Result<Option<Reply>, HubError> {
+        while let Some(frame) = self.client.receive(deadline)? {
+            match FromHub::from_bytes(&frame)? {
+                FromHub::Answer { id, reply } if id == self.last_id => return Ok(Some(reply)),
+                FromHub::Unreadable(cause) => return Err(HubError::Malformed(cause)),
+                FromHub::Answer { .. } | FromHub::Update(_) => {}
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn mismatch() -> HubError {
+    HubError::Malformed("it does not fit the request".into())
+}
+
+fn key_of<K: Copy, V>(row: Option<&(K, V)>) -> Option<K> {
+    row.map(|(key, _)| *key)
+}
+
+fn all_pages<T>(
+    full_page: usize,
+    mut page_after: impl FnMut(Option<&T>) -> Result<Vec<T>, HubError>,
+) -> Result<Vec<T>, HubError> {
+    let mut rows = Vec::new();
+    loop {
+        let page = page_after(rows.last())?;
+        let is_last = page.len() < full_page;
+        rows.extend(page);
+        if is_last {
+            return Ok(rows);
+        }
+    }
+}

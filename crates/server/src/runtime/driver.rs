@@ -1,0 +1,103 @@
+//! The two halves of a round, which are the same for a node, a hub and a mirror.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::task::Waker;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tallow_journal::memory::MemoryDisk;
+use tallow_journal::{Io, Service};
+use tallow_net::{Sockets, Transport};
+use tallow_wire::{Now, SecretKey, Time, WallTime, earliest};
+
+use super::Harness;
+use super::pace::Pace;
+
+pub struct Driver<'a> {
+    harness: &'a dyn Harness,
+    net: Box<dyn Transport>,
+    disk: MemoryDisk,
+    waker: Waker,
+    started: Instant,
+    pace: Pace,
+    ready: bool,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(
+        key: &SecretKey,
+        listen: SocketAddr,
+        _data: &Path,
+        longest_round: Duration,
+        harness: &'a dyn Harness,
+    ) -> anyhow::Result<Self> {
+        raise_open_file_limit();
+        let sockets =
+            Sockets::new(key, Some(listen)).with_context(|| format!("cannot listen on {listen}"))?;
+        tracing::info!(key = %key.public(), %listen, "starting");
+        Ok(Self {
+            harness,
+            waker: sockets.waker(),
+            net: harness.transport(sockets),
+            disk: MemoryDisk::default(),
+            started: Instant::now(),
+            pace: Pace::new(longest_round),
+            ready: false,
+        })
+    }
+
+    /// Causes a round, from any thread.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    pub fn now(&self) -> Now {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.harness.clock(Now { time: Time(0) + self.started.elapsed(), wall: WallTime(0) + since_1970 })
+    }
+
+    pub fn io(&mut self) -> Io<'_> {
+        Io { now: self.now(), net: &mut *self.net, disk: &mut self.disk }
+    }
+
+    pub fn start(&mut self, service: &mut impl Service) -> anyhow::Result<()> {
+        service.start(&mut self.io());
+        self.finish(service)
+    }
+
+    /// Waits until a round is due, at `latest` if that is set, and steps through all that has arrived.
+    pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<()> {
+        thread::sleep(self.pace.pause(self.now().time));
+        let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));
+        self.net.wait(timeout).context("cannot wait for the network")?;
+        let (now, disk) = (self.now(), &mut self.disk);
+        self.pace.begin_round(now.time);
+        self.net.deliver(&mut |net, event| service.on_net(&mut Io { now, net, disk }, event));
+        Ok(())
+    }
+
+    /// Commits, and writes once to each connection.
+    pub fn finish(&mut self, service: &mut impl Service) -> anyhow::Result<()> {
+        service.end_round(&mut self.io());
+        if let Some(cause) = service.halted() {
+            bail!("{cause}");
+        }
+        self.net.flush();
+        if !self.ready && service.is_ready() {
+            self.ready = true;
+            tracing::info!(after = ?self.started.elapsed(), "ready");
+        }
+        Ok(())
+    }
+}
+
+/// Many systems start a process with 1,024, which a hub outgrows.
+fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,94 @@
+//! Runs a node, a hub or a mirror on real sockets, files and clocks.
+//!
+//! The calling thread runs the logic and its sockets, in rounds. Disk writes have threads of their own, and one
+//! side thread takes signals and serves HTTP.
+
+mod driver;
+mod node;
+mod pace;
+mod side;
+
+use std::path::Path;
+use std::time::Duration;
+
+use tallow_journal::{JournalSettings, Machine, Mirror, Process, Sizes};
+use tallow_ledger::Hub;
+use tallow_net::{Sockets, Transport};
+use tallow_wire::{Now, SecretKey};
+
+use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
+use driver::Driver;
+pub use node::{NodeAccess, NodeHandle, run_node};
+use side::{Side, Signal};
+
+/// A mirror's delay adds to its clients', and its syncs batch its work already.
+const MIRROR_ROUND: Duration = Duration::from_millis(1);
+
+/// Stands between a process and the world, so that a test can disturb either.
+pub trait Harness {
+    fn transport(&self, sockets: Sockets) -> Box<dyn Transport> {
+        Box::new(sockets)
+    }
+
+    fn clock(&self, now: Now) -> Now {
+        now
+    }
+}
+
+/// Changes nothing.
+pub struct Direct;
+
+impl Harness for Direct {}
+
+/// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors from the file again.
+pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
+    let HubConfig { process: config, hub } = HubConfig::read(path)?;
+    let key = read_key(&config.key_file)?;
+    let mut driver = Driver::new(&key, config.listen, &config.data, config.longest_round(), harness)?;
+    let side = Side::<HubConfig>::spawn(path, driver.waker(), std::future::pending)?;
+    let mut process = journalled(Hub::new(hub)?, key, &config)?;
+    driver.start(&mut process)?;
+    loop {
+        driver.receive(&mut process, None)?;
+        match side.signal()? {
+            Some(Signal::Stop) => return Ok(()),
+            Some(Signal::Reload(config)) => set_mirrors(&mut process, &mut driver, config.process),
+            None => {}
+        }
+        driver.finish(&mut process)?;
+    }
+}
+
+/// Returns at SIGTERM or SIGINT. SIGHUP reads the clients from the file again.
+pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
+    let config = MirrorConfig::read(path)?;
+    let key = read_key(&config.key_file)?;
+    let mut driver = Driver::new(&key, config.listen, &config.data, MIRROR_ROUND, harness)?;
+    let side = Side::<MirrorConfig>::spawn(path, driver.waker(), std::future::pending)?;
+    let mut mirror = Mirror::new(config.clients, Sizes::REAL);
+    driver.start(&mut mirror)?;
+    loop {
+        driver.receive(&mut mirror, None)?;
+        match side.signal()? {
+            Some(Signal::Stop) => return Ok(()),
+            Some(Signal::Reload(config)) => mirror.set_clients(&mut driver.io(), config.clients),
+            None => {}
+        }
+        driver.finish(&mut mirror)?;
+    }
+}
+
+fn journalled<M: Machine>(machine: M, key: SecretKey, config: &ProcessConfig) -> anyhow::Result<Process<M>> {
+    let settings = JournalSettings {
+        eager: config.eager,
+        accept_loss: config.accept_loss,
+        ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
+    };
+    Ok(Process::new(settings, machine, Box::new(tallow_journal::memory::MemoryHistory::default())))
+}
+
+fn set_mirrors<M: Machine>(process: &mut Process<M>, driver: &mut Driver<'_>, config: ProcessConfig) {
+    if let Err(cause) = process.set_mirrors(&mut driver.io(), config.mirrors) {
+        tracing::error!(cause, "the mirrors stay as they were");
+    }
+}

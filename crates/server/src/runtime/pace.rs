@@ -1,0 +1,68 @@
+//! When the next round may begin.
+//!
+//! A round costs a sync and a write for each link, however little it carries. So rounds are immediate while they
+//! take a small share of the time, and beyond that they are spaced out, so that each carries more.
+
+use std::time::Duration;
+
+use tallow_wire::Time;
+
+/// Rounds are spaced out once they take more than one part in this many of the time.
+const SHARE: u32 = 20;
+/// An idle process saves up this much time, so that a burst of rounds is not held back.
+const SAVED: Duration = Duration::from_millis(50);
+
+pub struct Pace {
+    longest: Duration,
+    began: Time,
+    /// When the rounds so far will have been paid for.
+    paid_at: Time,
+}
+
+impl Pace {
+    /// No round is held back further than `longest` from the start of the one before.
+    pub fn new(longest: Duration) -> Self {
+        Self { longest, began: Time(0), paid_at: Time(0) }
+    }
+
+    pub fn begin_round(&mut self, now: Time) {
+        self.began = now;
+    }
+
+    /// How long to leave input to gather, after a round that ended at `now`.
+    pub fn pause(&mut self, now: Time) -> Duration {
+        let cost = (now.since(self.began) * SHARE).min(self.longest);
+        self.paid_at = self.paid_at.max(self.began - SAVED) + cost;
+        self.paid_at.since(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The pauses between rounds of `work`, with input always waiting.
+    fn pauses(work: Duration) -> Vec<Duration> {
+        let (mut pace, mut now) = (Pace::new(Duration::from_millis(5)), Time(1_000_000));
+        let round = |_| {
+            pace.begin_round(now);
+            let pause = pace.pause(now + work);
+            now = now + work + pause;
+            pause
+        };
+        (0..100).map(round).collect()
+    }
+
+    #[test]
+    fn rounds_are_immediate_after_a_rest_and_stretch_under_load() {
+        let light = pauses(Duration::from_micros(100));
+        assert_eq!(light[..20], [Duration::ZERO; 20]);
+        assert_eq!(light[99], Duration::from_micros(1900));
+    }
+
+    #[test]
+    fn a_round_is_never_stretched_past_the_longest() {
+        assert_eq!(pauses(Duration::from_millis(2))[99], Duration::from_millis(3));
+        assert_eq!(pauses(Duration::from_millis(6))[99], Duration::ZERO);
+    }
+}

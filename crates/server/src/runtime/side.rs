@@ -1,0 +1,71 @@
+//! The thread beside the logic. It takes signals, reads the config again, and runs whatever is asynchronous.
+
+use std::path::Path;
+use std::sync::mpsc;
+use std::task::Waker;
+use std::thread;
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::config::Config;
+
+pub enum Signal<C> {
+    Stop,
+    Reload(C),
+}
+
+pub struct Side<C>(mpsc::Receiver<anyhow::Result<Signal<C>>>);
+
+impl<C: Config + Send + 'static> Side<C> {
+    /// If `work` ends, the process must too.
+    pub fn spawn<F: Future<Output = anyhow::Result<()>>>(
+        path: &Path,
+        waker: Waker,
+        work: impl FnOnce() -> F + Send + 'static,
+    ) -> anyhow::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listen = |kind| runtime.block_on(async { signal(kind) });
+        let mut terminate = listen(SignalKind::terminate())?;
+        let mut interrupt = listen(SignalKind::interrupt())?;
+        let mut hang_up = listen(SignalKind::hangup())?;
+        let (path, (sender, receiver)) = (path.to_owned(), mpsc::channel());
+        let tell = move |signal| sender.send(signal).map(|()| waker.wake_by_ref()).is_ok();
+
+        let run = move || {
+            runtime.block_on(async {
+                let mut work = std::pin::pin!(work());
+                loop {
+                    let signal = tokio::select! {
+                        _ = terminate.recv() => Signal::Stop,
+                        _ = interrupt.recv() => Signal::Stop,
+                        _ = hang_up.recv() => match reread(&path) {
+                            Some(config) => Signal::Reload(config),
+                            None => continue,
+                        },
+                        ended = &mut work => return tell(ended.map(|()| Signal::Stop)),
+                    };
+                    tell(Ok(signal));
+                }
+            })
+        };
+        thread::Builder::new().name("side".into()).spawn(run).context("cannot start a thread")?;
+        Ok(Self(receiver))
+    }
+
+    /// Of signals that came together the last counts, unless one says to stop.
+    pub fn signal(&self) -> anyhow::Result<Option<Signal<C>>> {
+        let mut last = None;
+        while !matches!(last, Some(Signal::Stop))
+            && let Ok(signal) = self.0.try_recv()
+        {
+            last = Some(signal?);
+        }
+        Ok(last)
+    }
+}
+
+fn reread<C: Config>(path: &Path) -> Option<C> {
+    tracing::info!("reading the config again");
+    C::read(path).inspect_err(|error| tracing::error!("the config stays as it was: {error:#}")).ok()
+}
