@@ -10,17 +10,7 @@ mod event;
 pub mod frame;
 mod history;
 mod node;
-pub mod prices {
-    #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-    pub struct MakerSettings;
-    impl MakerSettings {
-        pub fn check(&self) -> Result<(), String> {
-            Ok(())
-        }
-    }
-    #[derive(Clone, Debug)]
-    pub struct Reading;
-}
+pub mod prices;
 mod record;
 mod request;
 

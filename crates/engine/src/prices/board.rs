@@ -1,0 +1,157 @@
+//! A maker's ladders, and the arithmetic of a swap across two of them.
+//!
+//! A swap sells one method at its bid ladder and buys another at its ask ladder. Both ladders are measured
+//! in value at the mid price, and all share one shape, so a method takes only three numbers to publish.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Amount, Method, Name, Ppm};
+use utoipa::ToSchema;
+
+use super::Price;
+
+/// A board has at most this many ladders and other prices together.
+pub const MOST_PRICES: usize = 64;
+pub const RUNGS: u32 = 4;
+pub(super) const MILLION: u128 = Ppm::WHOLE.0 as u128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Board {
+    pub unit: Name,
+    pub shape: Shape,
+    /// In the order of their methods.
+    pub ladders: Vec<Ladder>,
+    /// The mid prices of assets that the maker does not trade, for its followers.
+    pub others: Vec<(Name, Price)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    pub spread: Ppm,
+    pub step: Ppm,
+    /// The value that one rung holds.
+    pub rung: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ladder {
+    pub method: Method,
+    /// None while the maker has no price that it believes.
+    pub mid: Option<Price>,
+    pub depth: Sides,
+}
+
+/// A value in the maker's unit for each side of a ladder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sides {
+    /// The maker takes the method.
+    pub bid: Amount,
+    /// The maker gives it.
+    pub ask: Amount,
+}
+
+/// Why a maker does not convert. The first four pass with time.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = SwapRefusal)]
+pub enum Refusal {
+    #[error("the maker has no live price")]
+    Stale,
+    #[error("the maker's ladder is not deep enough")]
+    NoDepth,
+    #[error("the maker is at its position limit")]
+    PositionLimit,
+    #[error("the maker has used up its loss budget")]
+    LossLimit,
+    #[error("the maker does not convert between these methods")]
+    UnknownPair,
+    #[error("the amount converts to nothing")]
+    Nothing,
+    #[error("the amount converts to more than a packet can carry")]
+    Overflow,
+}
+
+/// A swap as the ladders price it, whatever their depth.
+pub(super) struct Swap {
+    pub given: Amount,
+    /// The depth that it takes from both ladders.
+    pub value: Amount,
+    /// Whether both have that much left.
+    pub fits: bool,
+    pub bid_ladder: usize,
+    pub ask_ladder: usize,
+}
+
+impl Shape {
+    /// How far from the mid price a rung lies.
+    pub fn offset(&self, rung: u32) -> u128 {
+        u128::from(self.spread.0) + u128::from(self.step.0) * u128::from(rung)
+    }
+
+    /// The two sides together never take a whole swap.
+    pub(super) fn is_sound(&self) -> bool {
+        2 * self.offset(RUNGS - 1) < MILLION
+    }
+
+    /// What the rungs above `used` charge for `worth`, in millionths of its measure (amount times price).
+    fn charge(&self, used: Amount, worth: u128) -> u128 {
+        let start = u128::from(used.0) * Price::STEPS;
+        let beyond = |rung: u32| {
+            let edge = u128::from(self.rung.0) * Price::STEPS * u128::from(rung);
+            (start + worth).saturating_sub(edge).min(worth)
+        };
+        worth * self.offset(0) + (1..RUNGS).map(beyond).sum::<u128>() * u128::from(self.step.0)
+    }
+}
+
+impl Board {
+    pub(super) fn is_sound(&self) -> bool {
+        self.shape.is_sound()
+            && self.ladders.len() + self.others.len() <= MOST_PRICES
+            && self.ladders.is_sorted_by(|a, b| a.method < b.method)
+    }
+
+    /// Every asset that has a price, once for each place that it appears in.
+    pub fn mids(&self) -> impl Iterator<Item = (Name, Price)> {
+        let traded = self.ladders.iter().filter_map(|ladder| Some((ladder.method.asset(), ladder.mid?)));
+        traded.chain(self.others.iter().copied()).chain([(self.unit, Price::ONE)])
+    }
+
+    pub(super) fn find(&self, method: Method) -> Result<usize, Refusal> {
+        self.ladders.binary_search_by(|ladder| ladder.method.cmp(&method)).or(Err(Refusal::UnknownPair))
+    }
+
+    /// What `amount` buys at the top of the ladders.
+    pub fn quote(&self, from: Method, to: Method, amount: Amount) -> Result<Amount, Refusal> {
+        let swap = self.swap(from, to, amount, &[])?;
+        if swap.fits { Ok(swap.given) } else { Err(Refusal::NoDepth) }
+    }
+
+    /// `used` is the depth already taken from each ladder. Every rounding favours the maker.
+    pub(super) fn swap(
+        &self,
+        from: Method,
+        to: Method,
+        amount: Amount,
+        used: &[Sides],
+    ) -> Result<Swap, Refusal> {
+        let (bid_ladder, ask_ladder) = (self.find(from)?, self.find(to)?);
+        let (bid, ask) = (&self.ladders[bid_ladder], &self.ladders[ask_ladder]);
+        let (from_mid, to_mid) = bid.mid.zip(ask.mid).ok_or(Refusal::Stale)?;
+        let used = |ladder: usize| used.get(ladder).copied().unwrap_or_default();
+        let (bid_used, ask_used) = (used(bid_ladder).bid, used(ask_ladder).ask);
+
+        let worth = u128::from(amount.0) * from_mid.steps();
+        // A value that fits an amount keeps `worth` under 2^104, which leaves room for the charges.
+        let value = Amount(u64::try_from(worth.div_ceil(Price::STEPS)).or(Err(Refusal::Overflow))?);
+        let charge = self.shape.charge(bid_used, worth) + self.shape.charge(ask_used, worth);
+        let given = (worth - charge.div_ceil(MILLION)) / to_mid.steps();
+        let given = Amount(u64::try_from(given).or(Err(Refusal::Overflow))?);
+        if given == Amount::ZERO && amount != Amount::ZERO {
+            return Err(Refusal::Nothing);
+        }
+        let room = bid.depth.bid.saturating_sub(bid_used).min(ask.depth.ask.saturating_sub(ask_used));
+        Ok(Swap { given, value, fits: value <= room, bid_ladder, ask_ladder })
+    }
+}

@@ -1,0 +1,280 @@
+//! How snapshots travel: pushed to peers that subscribe, and fetched along a route by anyone else.
+//!
+//! Nothing floods. A node takes a snapshot only from its maker under a subscription, or as the one answer to
+//! an ask, so a peer cannot make it check more signatures than it chose to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tallow_journal::Urgency;
+use tallow_wire::{Budget, NodeId, Now, Time, earliest, encode};
+
+use super::asks::{Ask, Asks, Waiter};
+use super::cache::{Cache, Offer, Rejection};
+use super::refresh::{ASK_GAP, Refresh};
+use super::snapshot::{Held, Message, Parcel, millis};
+use super::{Counters, Port, PriceEvent, Record};
+
+const LONGEST_ROUTE: usize = 16;
+/// For each link. A relay may speak for many senders, each with many makers.
+const REQUESTS: Budget = Budget::new(500, 500);
+const SIGNATURES: Budget = Budget::new(400, 400);
+/// A copy with less life than this is not worth handing to a node that has none.
+const WORTH_SENDING: Duration = Duration::from_millis(500);
+/// For this long after a start, an ask that brings a snapshot from before it is repeated.
+const WARM_UP: Duration = Duration::from_secs(2);
+
+struct Link {
+    requests: Budget,
+    signatures: Budget,
+    is_up: bool,
+}
+
+enum Effect {
+    Send(NodeId, Vec<u8>),
+    Append(Record),
+    Event(PriceEvent),
+}
+
+#[derive(Default)]
+pub(super) struct Exchange {
+    pub cache: Cache,
+    pub refresh: Refresh,
+    pub counters: Counters,
+    /// A link's budgets outlive its connection, or reconnecting would refill them.
+    links: BTreeMap<NodeId, Link>,
+    pub subscribers: BTreeSet<NodeId>,
+    subscriptions: BTreeSet<NodeId>,
+    asks: Asks,
+    /// Asks to repeat at `repeat_at`, because their answers were older than this process.
+    repeats: Vec<Ask>,
+    repeat_at: Option<Time>,
+    /// Asks whose link is gone.
+    lost: Vec<Ask>,
+    effects: Vec<Effect>,
+}
+
+impl Exchange {
+    pub fn link_up(&mut self, now: Time, peer: NodeId) {
+        self.cache.started.get_or_insert(now);
+        let new = Link { requests: REQUESTS, signatures: SIGNATURES, is_up: true };
+        self.links.entry(peer).or_insert(new).is_up = true;
+        if self.subscriptions.contains(&peer) {
+            self.send(peer, &Message::Subscribe(true));
+        }
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.links.entry(peer).and_modify(|link| link.is_up = false);
+        self.subscribers.remove(&peer);
+        self.lost.extend(self.asks.link_down(peer));
+        if self.subscriptions.contains(&peer) {
+            self.refresh.plan(peer, Time(0));
+        }
+    }
+
+    pub fn set_subscriptions(&mut self, makers: BTreeSet<NodeId>) {
+        let changed: Vec<NodeId> = makers.symmetric_difference(&self.subscriptions).copied().collect();
+        for maker in changed {
+            if self.is_linked(maker) {
+                self.send(maker, &Message::Subscribe(makers.contains(&maker)));
+            } else if makers.contains(&maker) {
+                self.refresh.plan(maker, Time(0));
+            }
+        }
+        self.subscriptions = makers;
+    }
+
+    pub fn publish(&mut self, now: Time, own: &Held, port: &mut impl Port) {
+        let push = encode(&Message::Push(own.parcel(now)));
+        self.subscribers.iter().for_each(|peer| port.send(*peer, &push));
+    }
+
+    /// `own` is this node's own live snapshot. Returns the maker whose snapshot was accepted, if one was.
+    pub fn receive(
+        &mut self,
+        now: Now,
+        peer: NodeId,
+        message: Message<'_>,
+        own: Option<&Held>,
+    ) -> Option<NodeId> {
+        match message {
+            Message::Subscribe(false) => drop(self.subscribers.remove(&peer)),
+            Message::Subscribe(true) => {
+                if self.subscribers.insert(peer)
+                    && self.allows_request(now.time, peer)
+                    && let Some(own) = own
+                {
+                    self.send(peer, &Message::Push(own.parcel(now.time)));
+                }
+            }
+            Message::Ask { id, via, lasting_ms } => {
+                if self.allows_request(now.time, peer) {
+                    self.serve(now.time, peer, id, &via, Duration::from_millis(lasting_ms.into()), own);
+                }
+            }
+            Message::Push(parcel) if self.subscriptions.contains(&peer) => {
+                return self.consider(now, peer, &Offer { maker: peer, parcel, since: now.time }).ok();
+            }
+            Message::Push(_) => self.counters.reject(Rejection::Unsolicited),
+            Message::Answer { id, parcel } => return self.take_answer(now, peer, id, parcel),
+        }
+        None
+    }
+
+    /// Asks for a better snapshot than the one held, unless that was tried a moment ago.
+    pub fn fetch(&mut self, now: Time, via: &[NodeId]) {
+        let Some(&maker) = via.last() else { return };
+        let is_recent = self.refresh.makers.get(&maker).is_some_and(|it| now.since(it.active) < ASK_GAP);
+        if is_recent && self.cache.live(now, maker).is_some() {
+            return self.effects.push(Effect::Event(PriceEvent::Arrived { maker }));
+        }
+        self.ask(now, via, self.better_than_held(now, maker), Waiter::Own);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let at_once = (!self.effects.is_empty() || !self.lost.is_empty()).then_some(Time(0));
+        earliest([at_once, self.asks.deadline(), self.refresh.deadline(), self.repeat_at])
+    }
+
+    pub fn poll(&mut self, now: Time, port: &mut impl Port) {
+        self.cache.started.get_or_insert(now);
+        while let Some(ask) = self.lost.pop().or_else(|| self.asks.timed_out(now)) {
+            self.finish(now, ask);
+        }
+        if self.repeat_at.take_if(|at| *at <= now).is_some() {
+            for ask in std::mem::take(&mut self.repeats) {
+                // No copy lasts this long, so the ask reaches the maker.
+                ask.waiters.iter().for_each(|waiter| self.ask(now, &ask.via, Duration::MAX, *waiter));
+            }
+        }
+        while let Some(maker) = self.refresh.due(now) {
+            self.renew(now, maker, port);
+        }
+        for effect in self.effects.drain(..) {
+            match effect {
+                Effect::Send(peer, bytes) => port.send(peer, &bytes),
+                Effect::Append(record) => drop(port.append(Urgency::Soon, record)),
+                Effect::Event(event) => port.event(event),
+            }
+        }
+    }
+
+    fn renew(&mut self, now: Time, maker: NodeId, port: &mut impl Port) {
+        let is_subscribed = self.subscriptions.contains(&maker);
+        let via = match (self.is_linked(maker), is_subscribed) {
+            (true, true) => return,
+            (true, false) => Some(vec![maker]),
+            (false, _) => self.refresh.makers.get(&maker).and_then(|interest| interest.via.clone()),
+        };
+        match via.or_else(|| port.route_to(maker)).filter(|via| via.last() == Some(&maker)) {
+            Some(via) => self.ask(now, &via, self.better_than_held(now, maker), Waiter::Own),
+            None if is_subscribed => self.refresh.keep_up(now, maker, None),
+            None => {}
+        }
+    }
+
+    fn better_than_held(&self, now: Time, maker: NodeId) -> Duration {
+        self.cache.live(now, maker).map_or(Duration::ZERO, |held| held.left(now)) + WORTH_SENDING
+    }
+
+    fn serve(
+        &mut self,
+        now: Time,
+        peer: NodeId,
+        id: u64,
+        via: &[NodeId],
+        lasting: Duration,
+        own: Option<&Held>,
+    ) {
+        let parcel = match via {
+            [] | [_] => own.map(|own| own.parcel(now)),
+            [_, onward @ ..] => {
+                let copy =
+                    self.cache.live(now, onward[onward.len() - 1]).filter(|held| held.left(now) >= lasting);
+                let Some(copy) = copy else { return self.ask(now, onward, lasting, Waiter::Peer(peer, id)) };
+                Some(copy.parcel(now))
+            }
+        };
+        self.effects.push(Effect::Send(peer, encode(&Message::Answer { id, parcel })));
+    }
+
+    fn ask(&mut self, now: Time, via: &[NodeId], lasting: Duration, waiter: Waiter) {
+        let maker = via[via.len() - 1];
+        let via = if self.is_linked(maker) { &[maker] } else { via };
+        let can_ask = via.len() <= LONGEST_ROUTE
+            && self.is_linked(via[0])
+            && self.cache.make_room(now, maker, waiter != Waiter::Own);
+        if !can_ask {
+            self.finish(now, Ask { via: via.to_vec(), sent: now, waiters: vec![waiter] });
+        } else if let Some(id) = self.asks.join(now, via, waiter) {
+            self.counters.asks_sent += 1;
+            self.send(via[0], &Message::Ask { id, via: via.to_vec(), lasting_ms: millis(lasting) });
+        }
+    }
+
+    fn take_answer(&mut self, now: Now, peer: NodeId, id: u64, parcel: Option<Parcel<'_>>) -> Option<NodeId> {
+        let Some(ask) = self.asks.answered(peer, id) else {
+            self.counters.reject(Rejection::Unsolicited);
+            return None;
+        };
+        // Counting from the ask leaves the answer's time in transit out of the snapshot's life.
+        let offer = parcel.map(|parcel| Offer { maker: ask.maker(), parcel, since: ask.sent });
+        let verdict = offer.map(|offer| self.consider(now, peer, &offer));
+        let is_warming_up = self.cache.started.is_some_and(|started| now.time < started + WARM_UP);
+        if is_warming_up && verdict == Some(Err(Rejection::BeforeStart)) {
+            self.repeats.push(ask);
+            self.repeat_at.get_or_insert(now.time + ASK_GAP);
+        } else {
+            self.finish(now.time, ask);
+        }
+        verdict?.ok()
+    }
+
+    fn consider(&mut self, now: Now, peer: NodeId, offer: &Offer<'_>) -> Result<NodeId, Rejection> {
+        let link = self.links.get_mut(&peer).ok_or(Rejection::Unsolicited)?;
+        let verdict = self.cache.accept(now, offer, &mut link.signatures);
+        let head = verdict.inspect_err(|why| self.counters.reject(*why))?;
+        self.counters.accepted += 1;
+        self.effects.push(Effect::Append(Record::Seen { maker: offer.maker, sequence: head.sequence }));
+        self.effects.push(Effect::Event(PriceEvent::Accepted(head)));
+        Ok(offer.maker)
+    }
+
+    /// Gives every waiter the best that this node now has.
+    fn finish(&mut self, now: Time, ask: Ask) {
+        let maker = ask.maker();
+        let held = self.cache.live(now, maker);
+        for waiter in &ask.waiters {
+            self.effects.push(match (*waiter, held) {
+                (Waiter::Peer(peer, id), _) => Effect::Send(
+                    peer,
+                    encode(&Message::Answer { id, parcel: held.map(|held| held.parcel(now)) }),
+                ),
+                (Waiter::Own, Some(_)) => Effect::Event(PriceEvent::Arrived { maker }),
+                (Waiter::Own, None) => Effect::Event(PriceEvent::Failed { maker, via: ask.via.clone() }),
+            });
+        }
+        if ask.waiters.contains(&Waiter::Own) {
+            let worked = held.is_some() && self.cache.makers[&maker].touched >= ask.sent;
+            self.refresh.note_answer(now, maker, worked.then_some(ask.via), now.since(ask.sent));
+            if self.subscriptions.contains(&maker) {
+                self.refresh.keep_up(now, maker, held);
+            }
+        }
+    }
+
+    fn is_linked(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_up)
+    }
+
+    fn allows_request(&mut self, now: Time, peer: NodeId) -> bool {
+        let allowed = self.links.get_mut(&peer).is_some_and(|link| link.requests.take(now, 1));
+        self.counters.asks_dropped += u64::from(!allowed);
+        allowed
+    }
+
+    fn send(&mut self, peer: NodeId, message: &Message<'_>) {
+        self.effects.push(Effect::Send(peer, encode(message)));
+    }
+}

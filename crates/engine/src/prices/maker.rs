@@ -1,0 +1,191 @@
+//! The maker's side: reprices, signs, and converts at its own live ladders.
+
+use std::collections::BTreeSet;
+
+use tallow_journal::Urgency;
+use tallow_money::{Amount, Method, Total};
+use tallow_wire::{Now, SecretKey, Time};
+
+use super::board::{Board, Ladder, MOST_PRICES, Sides};
+use super::cache::Cache;
+use super::risk::{Risk, worth};
+use super::sequence::Sequence;
+use super::snapshot::{Head, Held, Snapshot};
+use super::source::{Mids, Source};
+use super::{Fill, MakerSettings, Port, PriceEvent, Reading, Record, Refusal};
+
+pub(super) struct Maker {
+    key: SecretKey,
+    pub settings: Option<MakerSettings>,
+    pub risk: Risk,
+    pub sequence: Sequence,
+    source: Source,
+    /// The last snapshot signed, until it expires.
+    pub current: Option<Held>,
+    /// The depth taken from each of its ladders.
+    pub used: Vec<Sides>,
+    /// When the next repricing falls on an even beat.
+    beat: Time,
+    due: Option<Time>,
+}
+
+impl Maker {
+    pub fn new(key: &SecretKey) -> Self {
+        Self {
+            key: key.clone(),
+            settings: None,
+            risk: Risk::default(),
+            sequence: Sequence::default(),
+            source: Source::default(),
+            current: None,
+            used: Vec::new(),
+            beat: Time(0),
+            due: None,
+        }
+    }
+
+    pub fn configure(&mut self, settings: Option<MakerSettings>) -> Result<(), String> {
+        if settings == self.settings {
+            return Ok(());
+        }
+        if let Some(new) = &settings {
+            new.check()?;
+            if let Some(old) = self.risk.positions.unit.filter(|old| *old != new.unit) {
+                if !self.risk.is_flat() {
+                    return Err(format!(
+                        "clear the positions and the loss in {old} before changing the unit"
+                    ));
+                }
+                self.risk.positions = Default::default();
+            }
+        }
+        let terms = |settings: &MakerSettings| (settings.unit, settings.valid_ms, settings.follow.clone());
+        if settings.as_ref().map(terms) != self.settings.as_ref().map(terms) {
+            (self.source, self.current) = (Source::default(), None);
+        }
+        self.due = settings.as_ref().map(|_| Time(0));
+        self.settings = settings;
+        Ok(())
+    }
+
+    pub fn feed(&mut self, now: Now, reading: Reading) -> Result<(), String> {
+        let settings = self.settings.as_ref().ok_or("this node is not a maker")?;
+        if self.source.feed(now, settings, reading)? {
+            self.note_news();
+        }
+        Ok(())
+    }
+
+    /// News may come half a period before the beat. So repricing falls into step with the source, and a
+    /// snapshot starts out with nearly all of its reading's life.
+    pub fn note_news(&mut self) {
+        self.due = self.settings.as_ref().map(|settings| self.beat - settings.period() / 2);
+    }
+
+    pub fn live(&self, now: Time) -> Option<&Held> {
+        self.current.as_ref().filter(|held| held.is_live(now))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let repricing = self.due.filter(|_| !self.sequence.is_waiting());
+        tallow_wire::earliest([repricing, self.current.as_ref().map(|held| held.until)])
+    }
+
+    /// Returns whether there is a new snapshot.
+    pub fn poll(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {
+        let is_due = self.due.is_some_and(|due| due <= now.time) && self.sequence.is_ready(now.wall, port);
+        let repriced = is_due && self.reprice(now, cache, port);
+        if self.current.take_if(|held| !held.is_live(now.time)).is_some() {
+            port.event(PriceEvent::Stale);
+        }
+        if std::mem::take(&mut self.risk.unsaved) {
+            port.append(Urgency::Soon, Record::Positions(self.risk.positions.clone()));
+        }
+        repriced
+    }
+
+    fn reprice(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {
+        self.due = None;
+        let Some(settings) = &self.settings else { return false };
+        let Some(mids) = self.source.mids(now.time, settings, cache, &self.risk) else { return false };
+        let was_over_budget = self.risk.is_over_budget(settings);
+        self.risk.revalue(settings, &mids.prices, |method| port.outside_flow(method));
+        if self.risk.is_over_budget(settings) && !was_over_budget {
+            port.event(PriceEvent::LossLimit);
+        }
+
+        let head = Head {
+            maker: self.key.public(),
+            sequence: self.sequence.take(),
+            issued: now.wall,
+            read_at: mids.read_at,
+            expires: (now.wall + mids.until.since(now.time)).min(mids.read_at + settings.validity()),
+        };
+        let snapshot = Snapshot { head, board: board(settings, &mids, &self.risk, port) };
+        self.used = vec![Sides::default(); snapshot.board.ladders.len()];
+        self.current = Some(Held { bytes: snapshot.seal(&self.key), snapshot, until: mids.until });
+        self.beat = self.beat.max(now.time) + settings.period();
+        // Without news the ladders are still refilled, for as long as the old reading lives.
+        self.due = Some(self.beat + settings.period() / 4);
+        true
+    }
+
+    /// The fill that `convert` would make, and the ladders that it would take from.
+    pub fn price(&self, now: Time, from: Method, to: Method, taken: Amount) -> Result<Priced, Refusal> {
+        let settings = self.settings.as_ref().ok_or(Refusal::UnknownPair)?;
+        let Some(Held { snapshot, .. }) = self.live(now) else {
+            let is_traded = settings.methods.contains(&from) && settings.methods.contains(&to);
+            return Err(if is_traded { Refusal::Stale } else { Refusal::UnknownPair });
+        };
+        let swap = snapshot.board.swap(from, to, taken, &self.used)?;
+        let fill =
+            Fill { from, to, taken, given: swap.given, value: swap.value, sequence: snapshot.head.sequence };
+        self.risk.check(settings, &fill)?;
+        if swap.fits { Ok((fill, swap.bid_ladder, swap.ask_ladder)) } else { Err(Refusal::NoDepth) }
+    }
+
+    pub fn convert(&mut self, now: Time, from: Method, to: Method, taken: Amount) -> Result<Fill, Refusal> {
+        let (fill, bid, ask) = self.price(now, from, to, taken)?;
+        self.risk.reserve(&fill);
+        self.used[bid].bid.0 += fill.value.0;
+        self.used[ask].ask.0 += fill.value.0;
+        Ok(fill)
+    }
+
+    pub fn cancel(&mut self, fill: &Fill) {
+        self.risk.release(fill);
+        let Some(Held { snapshot, .. }) = &self.current else { return };
+        if snapshot.head.sequence == fill.sequence
+            && let (Ok(bid), Ok(ask)) = (snapshot.board.find(fill.from), snapshot.board.find(fill.to))
+        {
+            self.used[bid].bid.0 -= fill.value.0;
+            self.used[ask].ask.0 -= fill.value.0;
+        }
+    }
+}
+
+type Priced = (Fill, usize, usize);
+
+/// Offers no more than the position limits allow and the maker can pay out.
+fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk, port: &impl Port) -> Board {
+    let ladder = |&method: &Method| {
+        let mid = mids.prices.get(&method.asset()).copied();
+        let room = risk.room(settings, method.asset());
+        let depth = mid.filter(|_| !risk.is_over_budget(settings)).map(|mid| {
+            let offer = |quantity: Total| worth(quantity, mid).saturating_amount().min(settings.depth);
+            Sides { bid: offer(room.inward), ask: offer(room.outward.min(port.fundable(method))) }
+        });
+        Ladder { method, mid, depth: depth.unwrap_or_default() }
+    };
+    let listed: BTreeSet<_> = settings.methods.iter().map(Method::asset).chain([settings.unit]).collect();
+    let others = mids.prices.iter().filter(|(asset, _)| !listed.contains(asset));
+    Board {
+        unit: settings.unit,
+        shape: settings.shape(),
+        ladders: settings.methods.iter().map(ladder).collect(),
+        others: others
+            .map(|(asset, mid)| (*asset, *mid))
+            .take(MOST_PRICES - settings.methods.len())
+            .collect(),
+    }
+}

@@ -1,0 +1,244 @@
+//! Prices: making them, passing them on, and quoting from them.
+//!
+//! Promises: no expired, superseded, forged or future-dated snapshot is accepted; a maker converts only at its
+//! own live ladders and inside its own limits; and a price lives no longer than the feed reading behind it.
+//! It assumes that honest wall clocks agree to within [`CLOCK_TOLERANCE`]. When they do not, swaps stop.
+//!
+//! Only [`Prices::poll`] touches the [`Port`], so call it at the end of every round.
+
+mod asks;
+mod board;
+mod cache;
+mod exchange;
+mod maker;
+mod price;
+mod refresh;
+mod risk;
+mod sequence;
+mod settings;
+mod snapshot;
+mod source;
+mod view;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::{Position, Urgency};
+use tallow_money::{Amount, Method, Total};
+use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, decode, earliest};
+
+pub use board::{Board, Ladder, Refusal, Shape, Sides};
+pub use cache::Rejection;
+use exchange::Exchange;
+use maker::Maker;
+pub use price::{Price, PriceError, Reading};
+pub use risk::{Adjustment, Fill, Positions};
+pub use settings::MakerSettings;
+pub use snapshot::{CLOCK_TOLERANCE, Head, Message, Parcel, Sealed, Snapshot};
+pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
+
+/// What prices need from the rest of the node.
+pub trait Port {
+    fn send(&mut self, peer: NodeId, bytes: &[u8]);
+    fn append(&mut self, urgency: Urgency, record: Record) -> Position;
+    fn committed(&self) -> Position;
+    /// From a peer of this node to the maker, over any lanes.
+    fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>>;
+    /// How much of a method the node could pay out: its hub balance and the unused credit of its lanes.
+    fn fundable(&self, method: Method) -> Total;
+    /// All that was ever deposited to and withdrawn from the node's hub account from outside.
+    fn outside_flow(&self, method: Method) -> (Total, Total);
+    fn event(&mut self, event: PriceEvent);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// This node has signed no snapshot with a higher sequence number.
+    Reserved(u64),
+    Seen {
+        maker: NodeId,
+        sequence: u64,
+    },
+    /// Replaces all earlier ones, and the fills before it.
+    Positions(Positions),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PriceEvent {
+    /// A fetch has ended and the maker's snapshot is live.
+    Arrived { maker: NodeId },
+    /// A fetch has ended without one. The maker has no price, or a node on the way withheld it.
+    Failed { maker: NodeId, via: Vec<NodeId> },
+    /// Another maker's snapshot passed every check.
+    Accepted(Head),
+    /// This node's own price has expired, and it has stopped converting.
+    Stale,
+    /// This node has used up its loss budget, and has stopped converting.
+    LossLimit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QuoteError {
+    #[error("no live snapshot of the maker is at hand")]
+    Missing,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+pub struct Prices {
+    id: NodeId,
+    maker: Maker,
+    exchange: Exchange,
+    /// The operator's subscriptions, beside the makers that are followed.
+    watched: BTreeSet<NodeId>,
+}
+
+impl Prices {
+    pub fn new(key: &SecretKey) -> Self {
+        let id = key.public().node_id();
+        Self { id, maker: Maker::new(key), exchange: Exchange::default(), watched: BTreeSet::new() }
+    }
+
+    /// Makes this node a maker, or stops it being one. Positions and loss outlive any change.
+    pub fn configure(&mut self, settings: Option<MakerSettings>) -> Result<(), String> {
+        if settings.as_ref().is_some_and(|settings| settings.follow.contains(&self.id)) {
+            return Err("a maker cannot follow itself".into());
+        }
+        self.maker.configure(settings)?;
+        self.resubscribe();
+        Ok(())
+    }
+
+    /// Keeps the snapshots of exactly these makers fresh even when no payment uses them.
+    pub fn subscribe(&mut self, makers: impl IntoIterator<Item = NodeId>) {
+        self.watched = makers.into_iter().filter(|maker| *maker != self.id).collect();
+        self.resubscribe();
+    }
+
+    pub fn feed(&mut self, now: Now, reading: Reading) -> Result<(), String> {
+        self.maker.feed(now, reading)
+    }
+
+    /// The next [`Prices::poll`] journals it.
+    pub fn adjust(&mut self, adjustment: Adjustment) {
+        self.maker.risk.adjust(adjustment);
+        self.maker.note_news();
+    }
+
+    pub fn link_up(&mut self, now: Now, peer: PublicKey) {
+        self.exchange.link_up(now.time, peer.node_id());
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.exchange.link_down(peer);
+    }
+
+    /// A bad snapshot is counted and dropped. Only bytes that are no message at all are an error.
+    pub fn receive(&mut self, now: Now, peer: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
+        let accepted = self.exchange.receive(now, peer, decode(bytes)?, self.maker.live(now.time));
+        if accepted.is_some_and(|maker| self.followed().any(|followed| followed == maker)) {
+            self.maker.note_news();
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self, now: Now, port: &mut impl Port) {
+        self.exchange.poll(now.time, port);
+        if self.maker.poll(now, &self.exchange.cache, port)
+            && let Some(own) = self.maker.live(now.time)
+        {
+            self.exchange.counters.published += 1;
+            self.exchange.publish(now.time, own, port);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.maker.deadline(), self.exchange.deadline()])
+    }
+
+    /// Takes depth and reserves position. Every fill must end in [`Prices::cancel`] or [`Prices::settle`].
+    /// Nothing converts to nothing at any price, so that queries pass a maker whose feed has stalled.
+    pub fn convert(&mut self, now: Now, from: Method, to: Method, amount: Amount) -> Result<Fill, Refusal> {
+        if amount == Amount::ZERO {
+            return Ok(Fill { from, to, taken: amount, given: amount, value: amount, sequence: 0 });
+        }
+        let fill = self.maker.convert(now.time, from, to, amount);
+        fill.inspect_err(|why| *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1)
+    }
+
+    pub fn cancel(&mut self, fill: Fill) {
+        self.maker.cancel(&fill);
+    }
+
+    /// Call this in the same round that journals the fill.
+    pub fn settle(&mut self, fill: Fill) {
+        self.maker.risk.release(&fill);
+        self.maker.risk.book(&fill);
+    }
+
+    /// What `maker` would give for `amount`. A maker that is quoted steadily is refreshed before it expires.
+    pub fn quote(
+        &mut self,
+        now: Now,
+        maker: NodeId,
+        from: Method,
+        to: Method,
+        amount: Amount,
+    ) -> Result<Amount, QuoteError> {
+        if amount == Amount::ZERO {
+            return Ok(amount);
+        }
+        if maker == self.id {
+            return Ok(self.maker.price(now.time, from, to, amount)?.0.given);
+        }
+        let held = self.exchange.cache.live(now.time, maker).ok_or(QuoteError::Missing)?;
+        self.exchange.refresh.note_use(now.time, maker, held);
+        Ok(held.snapshot.board.quote(from, to, amount)?)
+    }
+
+    /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about
+    /// a second [`PriceEvent::Arrived`] or [`PriceEvent::Failed`] follows. Repeated calls share one ask.
+    pub fn fetch(&mut self, now: Now, via: &[NodeId]) {
+        self.exchange.fetch(now.time, via);
+    }
+
+    pub fn replay(&mut self, record: Record) {
+        match record {
+            Record::Reserved(sequence) => self.maker.sequence.replay(sequence),
+            Record::Seen { maker, sequence } => self.exchange.cache.replay(maker, sequence),
+            Record::Positions(positions) => self.maker.risk.positions = positions,
+        }
+    }
+
+    pub fn replay_fill(&mut self, fill: Fill) {
+        self.maker.risk.book(&fill);
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
+        let positions = Record::Positions(self.maker.risk.positions.clone());
+        self.exchange.cache.records().chain(self.maker.sequence.record()).chain([positions])
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.exchange.counters
+    }
+
+    pub fn view(&self, now: Now) -> PricesView {
+        let own = self.maker.current.iter().map(|held| SnapshotView::new(now, held, &self.maker.used));
+        let others = self.exchange.cache.makers.values().filter_map(|known| known.held.as_ref());
+        PricesView {
+            snapshots: own.chain(others.map(|held| SnapshotView::new(now, held, &[]))).collect(),
+            risk: self.maker.settings.as_ref().map(|settings| RiskView::new(settings, &self.maker.risk)),
+            subscribers: self.exchange.subscribers.len(),
+            counters: self.counters().clone(),
+        }
+    }
+
+    fn followed(&self) -> impl Iterator<Item = NodeId> {
+        self.maker.settings.iter().flat_map(|settings| settings.follow.iter().copied())
+    }
+
+    fn resubscribe(&mut self) {
+        self.exchange.set_subscriptions(self.followed().chain(self.watched.iter().copied()).collect());
+    }
+}

@@ -1,0 +1,151 @@
+//! What an operator decides about making prices.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_wire::NodeId;
+use utoipa::ToSchema;
+
+use super::board::{MOST_PRICES, RUNGS, Shape};
+use super::snapshot::LONGEST_VALIDITY;
+
+const MOST_FOLLOWED: usize = 15;
+const SHORTEST_REPRICE_MS: u32 = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MakerSettings {
+    /// The asset in which prices, `depth` and `loss_budget` are counted. It need not be traded.
+    pub unit: Name,
+    /// The maker converts between any two of these.
+    pub methods: BTreeSet<Method>,
+    /// The value that each side of each ladder offers between two repricings.
+    pub depth: Amount,
+    /// Swaps stop while the maker is this far under its best result.
+    pub loss_budget: Total,
+    /// How far each traded asset may be long or short. Each is in that asset, so no false price stretches it.
+    pub position_limits: BTreeMap<Name, Total>,
+    /// From the mid price to the best bid, and to the best ask. A swap pays both.
+    #[serde(default = "defaults::spread")]
+    pub spread_ppm: Ppm,
+    /// How much worse each further quarter of the depth is.
+    #[serde(default = "defaults::step")]
+    pub step_ppm: Ppm,
+    #[serde(default = "defaults::reprice_ms")]
+    pub reprice_ms: u32,
+    /// How long after the feed's reading a price may be used.
+    #[serde(default = "defaults::valid_ms")]
+    pub valid_ms: u32,
+    /// The makers whose median is this maker's price. With none, it has its own feed.
+    #[serde(default)]
+    pub follow: BTreeSet<NodeId>,
+    /// Most of those followed must agree this closely, and a larger move is not believed at once.
+    #[serde(default = "defaults::band")]
+    pub band_ppm: Ppm,
+    /// How long a move beyond the band must last. The asset is not traded meanwhile.
+    #[serde(default = "defaults::confirm_ms")]
+    pub confirm_ms: u32,
+}
+
+mod defaults {
+    use super::Ppm;
+
+    pub fn spread() -> Ppm {
+        Ppm(500)
+    }
+    pub fn step() -> Ppm {
+        Ppm(200)
+    }
+    pub fn reprice_ms() -> u32 {
+        1000
+    }
+    pub fn valid_ms() -> u32 {
+        3000
+    }
+    pub fn band() -> Ppm {
+        Ppm(20_000)
+    }
+    pub fn confirm_ms() -> u32 {
+        1500
+    }
+}
+
+impl MakerSettings {
+    /// A maker with its own feed, and the default spread and times.
+    pub fn new(
+        unit: Name,
+        methods: BTreeSet<Method>,
+        depth: Amount,
+        loss_budget: Total,
+        position_limits: BTreeMap<Name, Total>,
+    ) -> Self {
+        Self {
+            unit,
+            methods,
+            depth,
+            loss_budget,
+            position_limits,
+            spread_ppm: defaults::spread(),
+            step_ppm: defaults::step(),
+            reprice_ms: defaults::reprice_ms(),
+            valid_ms: defaults::valid_ms(),
+            follow: BTreeSet::new(),
+            band_ppm: defaults::band(),
+            confirm_ms: defaults::confirm_ms(),
+        }
+    }
+
+    /// What a swap at the top of both ladders costs: the spread to announce.
+    pub fn swap_cost(&self) -> Ppm {
+        Ppm(self.spread_ppm.0.saturating_mul(2))
+    }
+
+    pub fn check(&self) -> Result<(), String> {
+        let require = |holds: bool, fix: String| if holds { Ok(()) } else { Err(fix) };
+        let longest_ms = LONGEST_VALIDITY.as_millis();
+        require(
+            (2..=MOST_PRICES).contains(&self.methods.len()),
+            format!("a maker needs 2 to {MOST_PRICES} methods"),
+        )?;
+        for asset in self.methods.iter().map(Method::asset) {
+            require(self.position_limits.contains_key(&asset), format!("add {asset} to position_limits"))?;
+        }
+        require(self.depth > Amount::ZERO, "depth must be more than 0".into())?;
+        require(self.loss_budget > Total::ZERO, "loss_budget must be more than 0".into())?;
+        require(
+            self.shape().is_sound(),
+            format!("spread_ppm plus {} times step_ppm must be under 500000", RUNGS - 1),
+        )?;
+        require(
+            self.reprice_ms >= SHORTEST_REPRICE_MS,
+            format!("reprice_ms must be at least {SHORTEST_REPRICE_MS}"),
+        )?;
+        require(
+            self.reprice_ms < self.valid_ms && self.validity() <= LONGEST_VALIDITY,
+            format!("valid_ms must be more than reprice_ms and at most {longest_ms}"),
+        )?;
+        require(self.follow.len() <= MOST_FOLLOWED, format!("follow at most {MOST_FOLLOWED} makers"))
+    }
+
+    pub(super) fn shape(&self) -> Shape {
+        Shape {
+            spread: self.spread_ppm,
+            step: self.step_ppm,
+            rung: Amount(self.depth.0.div_ceil(RUNGS.into())),
+        }
+    }
+
+    pub(super) fn period(&self) -> Duration {
+        Duration::from_millis(self.reprice_ms.into())
+    }
+
+    pub(super) fn validity(&self) -> Duration {
+        Duration::from_millis(self.valid_ms.into())
+    }
+
+    pub(super) fn position_limit(&self, asset: Name) -> Total {
+        self.position_limits.get(&asset).copied().unwrap_or_default()
+    }
+}

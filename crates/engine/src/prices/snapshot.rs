@@ -1,0 +1,122 @@
+//! A signed, sequenced, expiring board, and the messages that carry it between peers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+use tallow_wire::{NodeId, Now, PublicKey, SecretKey, Signature, Time, WallTime, decode, encode};
+
+use super::Board;
+
+pub const LARGEST_SNAPSHOT: usize = 4096;
+pub const LONGEST_VALIDITY: Duration = Duration::from_secs(60);
+/// How far ahead of this node's clock a snapshot or a reading may be dated.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
+const PURPOSE: &str = "snapshot 1";
+
+/// All that the cheap checks need. The times are on the maker's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub maker: PublicKey,
+    pub sequence: u64,
+    pub issued: WallTime,
+    /// When the oldest feed reading behind it was taken, through any chain of followers.
+    pub read_at: WallTime,
+    pub expires: WallTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    pub head: Head,
+    pub board: Board,
+}
+
+/// A snapshot's bytes, split but not yet believed.
+pub struct Sealed<'a> {
+    pub head: Head,
+    board: &'a [u8],
+    text: &'a [u8],
+    signature: Signature,
+}
+
+/// A snapshot on its way to a peer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Parcel<'a> {
+    /// How long the sender would still use it. This keeps a slow wall clock from lengthening its life.
+    pub left_ms: u32,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message<'a> {
+    /// Turns on or off a `Push` of each of the receiver's own snapshots.
+    Subscribe(bool),
+    Push(#[serde(borrow)] Parcel<'a>),
+    /// `via` starts at the receiver and ends at the maker. A copy that lasts `lasting_ms` will do.
+    Ask {
+        id: u64,
+        via: Vec<NodeId>,
+        lasting_ms: u32,
+    },
+    Answer {
+        id: u64,
+        parcel: Option<Parcel<'a>>,
+    },
+}
+
+/// A snapshot that this node signed or verified.
+pub(super) struct Held {
+    pub snapshot: Snapshot,
+    pub bytes: Vec<u8>,
+    /// Its expiry, fixed on the monotonic clock so that no jump of the wall clock revives it.
+    pub until: Time,
+}
+
+impl Snapshot {
+    pub fn seal(&self, key: &SecretKey) -> Vec<u8> {
+        let mut bytes = encode(&(self.head, Bytes::new(&encode(&self.board))));
+        bytes.extend(key.sign(PURPOSE, &bytes).0);
+        bytes
+    }
+}
+
+impl<'a> Sealed<'a> {
+    pub fn split(bytes: &'a [u8]) -> Option<Self> {
+        let (text, signature) = bytes.split_last_chunk().filter(|_| bytes.len() <= LARGEST_SNAPSHOT)?;
+        let (head, board) = decode::<(Head, &Bytes)>(text).ok()?;
+        Some(Self { head, board, text, signature: Signature(*signature) })
+    }
+
+    pub fn is_genuine(&self) -> bool {
+        self.head.maker.verifies(PURPOSE, self.text, &self.signature)
+    }
+
+    pub fn open(&self) -> Option<Snapshot> {
+        Some(Snapshot { head: self.head, board: decode(self.board).ok().filter(Board::is_sound)? })
+    }
+}
+
+impl Held {
+    pub fn is_live(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    pub fn left(&self, now: Time) -> Duration {
+        self.until.since(now)
+    }
+
+    pub fn parcel(&self, now: Time) -> Parcel<'_> {
+        Parcel { left_ms: millis(self.left(now)), bytes: &self.bytes }
+    }
+}
+
+/// When a wall time falls on the monotonic clock. The wall clock drops fractions of a millisecond, so this
+/// errs early by one.
+pub(super) fn monotonic(now: Now, wall: WallTime) -> Time {
+    now.time + wall.since(now.wall) - Duration::from_millis(1)
+}
+
+pub(super) fn millis(span: Duration) -> u32 {
+    span.as_millis().try_into().unwrap_or(u32::MAX)
+}

@@ -1,0 +1,145 @@
+//! What operators see of prices: ladders, their age, the maker's risk, and counts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::{NodeId, Now};
+use utoipa::ToSchema;
+
+use super::board::{MILLION, RUNGS, Shape, Sides};
+use super::risk::{Risk, positive, worth};
+use super::snapshot::{Held, millis};
+use super::{MakerSettings, Price, Refusal, Rejection};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PricesView {
+    /// This node's own first, if it has one.
+    pub snapshots: Vec<SnapshotView>,
+    pub risk: Option<RiskView>,
+    pub subscribers: usize,
+    pub counters: Counters,
+}
+
+/// Since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Counters {
+    pub published: u64,
+    pub accepted: u64,
+    pub rejected: BTreeMap<Rejection, u64>,
+    pub asks_sent: u64,
+    /// Peers' requests that were over their link's budget.
+    pub asks_dropped: u64,
+    pub swaps_refused: BTreeMap<Refusal, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotView {
+    pub maker: NodeId,
+    pub unit: Name,
+    pub sequence: u64,
+    /// Since the feed reading behind it.
+    pub age_ms: u32,
+    /// Zero once it has expired.
+    pub left_ms: u32,
+    pub ladders: Vec<LadderView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LadderView {
+    pub method: Method,
+    pub mid: Option<Price>,
+    /// Best first.
+    pub bids: Vec<Rung>,
+    pub asks: Vec<Rung>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Rung {
+    pub price: Price,
+    /// In the maker's unit.
+    pub value: Amount,
+}
+
+/// All values are in the maker's unit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RiskView {
+    pub unit: Name,
+    pub loss: Total,
+    pub loss_budget: Total,
+    /// The most that wrong prices can cost until positions are next worked off: the budget, and every position
+    /// limit at the last price.
+    pub bound: Total,
+    pub positions: Vec<PositionView>,
+}
+
+/// Quantities of the asset itself. At most one of `long` and `short` is above zero.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PositionView {
+    pub asset: Name,
+    pub long: Total,
+    pub short: Total,
+    pub limit: Total,
+}
+
+impl Counters {
+    pub(super) fn reject(&mut self, why: Rejection) {
+        *self.rejected.entry(why).or_default() += 1;
+    }
+}
+
+impl SnapshotView {
+    pub(super) fn new(now: Now, held: &Held, used: &[Sides]) -> Self {
+        let (head, board) = (&held.snapshot.head, &held.snapshot.board);
+        let ladders = board.ladders.iter().enumerate().map(|(index, ladder)| {
+            let used = used.get(index).copied().unwrap_or_default();
+            let side = |used, depth, price: fn(u128, u128) -> u128| {
+                ladder.mid.map_or(Vec::new(), |mid| rungs(&board.shape, mid, used, depth, price))
+            };
+            LadderView {
+                method: ladder.method,
+                mid: ladder.mid,
+                bids: side(used.bid, ladder.depth.bid, |mid, kept| mid * kept / MILLION),
+                asks: side(used.ask, ladder.depth.ask, |mid, kept| (mid * MILLION).div_ceil(kept)),
+            }
+        });
+        Self {
+            maker: head.maker.node_id(),
+            unit: board.unit,
+            sequence: head.sequence,
+            age_ms: millis(now.wall.since(head.read_at)),
+            left_ms: millis(held.left(now.time)),
+            ladders: ladders.collect(),
+        }
+    }
+}
+
+/// What is left of one side. `price` gets the mid price and the millionths of a swap that the rung passes on.
+fn rungs(shape: &Shape, mid: Price, used: Amount, depth: Amount, price: fn(u128, u128) -> u128) -> Vec<Rung> {
+    let edge = |rung: u32| Amount(shape.rung.0.saturating_mul(rung.into())).max(used).min(depth);
+    let rung = |rung: u32| {
+        let value = edge(rung + 1).saturating_sub(edge(rung));
+        let price = Price::from_steps(price(mid.steps(), MILLION - shape.offset(rung)))?;
+        (value > Amount::ZERO).then_some(Rung { price, value })
+    };
+    (0..RUNGS).filter_map(rung).collect()
+}
+
+impl RiskView {
+    pub(super) fn new(settings: &MakerSettings, risk: &Risk) -> Self {
+        let limits = || settings.position_limits.iter().map(|(asset, limit)| (*asset, *limit));
+        let position = |(asset, limit)| {
+            let quantity = risk.positions.assets.get(&asset).map_or(0, |held| held.quantity);
+            PositionView { asset, long: positive(quantity), short: positive(-quantity), limit }
+        };
+        let at_stake: Total =
+            limits().filter_map(|(asset, limit)| Some(worth(limit, risk.mark(asset)?))).sum();
+        Self {
+            unit: settings.unit,
+            loss: risk.positions.loss,
+            loss_budget: settings.loss_budget,
+            bound: settings.loss_budget + at_stake,
+            positions: limits().map(position).collect(),
+        }
+    }
+}
