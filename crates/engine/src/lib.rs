@@ -13,6 +13,7 @@ mod node;
 pub mod prices;
 mod record;
 mod request;
+pub mod routes;
 
 mod settings;
 mod view;

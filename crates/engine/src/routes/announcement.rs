@@ -1,0 +1,117 @@
+//! A node's signed profile.
+//!
+//! The signature is checked when something first depends on it, not on arrival. A node uses a small part
+//! of its table, and checking all of it would be most of the cost of a start.
+
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use tallow_wire::{
+    ExchangeKey, Malformed, NodeId, PublicKey, SecretKey, Signature, decode, encode_into, sha256,
+};
+
+use super::terms::Terms;
+use super::{NodeInfo, Profile};
+
+const VERSION: u8 = 1;
+const PURPOSE: &str = "announcement";
+const SIGNATURE_BYTES: usize = 64;
+/// Above the size of an announcement with the most lanes and methods.
+pub(super) const LARGEST_ANNOUNCEMENT: usize = 58 * 1024;
+
+/// Names an announcement by its content.
+pub(super) type Fingerprint = [u8; 8];
+
+/// What lies between the version and the signature.
+#[derive(Serialize, Deserialize)]
+struct Body<'a> {
+    key: PublicKey,
+    exchange_key: ExchangeKey,
+    sequence: u64,
+    #[serde(borrow)]
+    terms: Terms<'a>,
+}
+
+/// Well formed, but perhaps forged.
+#[derive(Debug)]
+pub(super) struct Announcement {
+    pub node: NodeId,
+    pub hash: [u8; 16],
+    sequence: u64,
+    bytes: Box<[u8]>,
+    genuine: OnceLock<bool>,
+}
+
+impl Announcement {
+    pub fn sign(key: &SecretKey, sequence: u64, profile: &Profile) -> Self {
+        let terms = Terms::pack(profile);
+        let mut bytes = vec![VERSION];
+        encode_into(
+            &Body { key: key.public(), exchange_key: key.exchange_key(), sequence, terms },
+            &mut bytes,
+        );
+        bytes.extend(key.sign(PURPOSE, &bytes).0);
+        Self { genuine: true.into(), ..Self::parse(&bytes).expect("our own announcement is well formed") }
+    }
+
+    pub fn parse(bytes: &[u8]) -> Result<Self, Malformed> {
+        if bytes.len() > LARGEST_ANNOUNCEMENT {
+            return Err(Malformed(format!("an announcement is over {LARGEST_ANNOUNCEMENT} bytes")));
+        }
+        let body = read_body(bytes)?;
+        body.terms.check()?;
+        Ok(Self {
+            node: body.key.node_id(),
+            hash: *sha256(bytes).first_chunk().expect("SHA-256 is 32 bytes"),
+            sequence: body.sequence,
+            bytes: bytes.into(),
+            genuine: OnceLock::new(),
+        })
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        *self.hash.first_chunk().expect("a hash is longer than a fingerprint")
+    }
+
+    pub fn terms(&self) -> Terms<'_> {
+        self.body().terms
+    }
+
+    /// The hash decides between twins, so that every node keeps the same one.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        (self.sequence, self.hash) > (other.sequence, other.hash)
+    }
+
+    /// Checks the signature, the first time.
+    pub fn is_genuine(&self) -> bool {
+        *self.genuine.get_or_init(|| {
+            let (signed, signature) = self.bytes.split_last_chunk().expect("checked when it was parsed");
+            self.body().key.verifies(PURPOSE, signed, &Signature(*signature))
+        })
+    }
+
+    pub fn is_known_forged(&self) -> bool {
+        self.genuine.get() == Some(&false)
+    }
+
+    pub fn info(&self) -> Option<NodeInfo> {
+        let Body { key, exchange_key, sequence, terms } = self.body();
+        self.is_genuine().then_some(NodeInfo { key, exchange_key, fee: terms.fee, sequence })
+    }
+
+    fn body(&self) -> Body<'_> {
+        read_body(&self.bytes).expect("checked when it was parsed")
+    }
+}
+
+fn read_body(bytes: &[u8]) -> Result<Body<'_>, Malformed> {
+    match bytes.split_last_chunk::<SIGNATURE_BYTES>() {
+        Some(([VERSION, body @ ..], _)) => decode(body),
+        Some(([version, ..], _)) => Err(Malformed(format!("an announcement has unknown version {version}"))),
+        _ => Err(Malformed("an announcement is cut short".into())),
+    }
+}

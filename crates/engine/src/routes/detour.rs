@@ -1,0 +1,45 @@
+//! Tolls that steer one payment away from the paths that it has tried.
+
+use super::Path;
+use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
+use super::tree::{Cost, HOP_PRICE};
+
+/// A path goes this far out of its way to keep off one node or lane that was tried.
+const DETOUR: Cost = 3 * HOP_PRICE;
+/// Only a payment's latest paths count.
+const MOST_AVOIDED: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Detour {
+    /// How many of the paths tried went through each node.
+    visits: Vec<u8>,
+    visited: Vec<NodeIndex>,
+    /// Where each path's first lane led. The other lanes leave a node that is counted in `visits`.
+    first_lanes: Vec<VertexIndex>,
+}
+
+impl Detour {
+    pub fn reset(&mut self, graph: &Graph, tried: &[Path]) {
+        self.visited.drain(..).for_each(|node| self.visits[node as usize] = 0);
+        self.visits.resize(graph.nodes().len(), 0);
+        self.first_lanes.clear();
+        tried.iter().rev().take(MOST_AVOIDED).for_each(|path| self.avoid(graph, path));
+    }
+
+    pub fn avoid(&mut self, graph: &Graph, path: &Path) {
+        let [first, ..] = *path.steps else { return };
+        self.first_lanes.extend(graph.port(first.node, first.method));
+        for node in path.steps.iter().rev().skip(1).filter_map(|step| graph.node_index(step.node)) {
+            self.visits[node as usize] = self.visits[node as usize].saturating_add(1);
+            self.visited.push(node);
+        }
+    }
+
+    pub fn toll(&self, graph: &Graph, home: NodeIndex, hop: Hop) -> Cost {
+        let times = match graph.owner(hop.from) {
+            node if node == home => self.first_lanes.iter().filter(|port| **port == hop.to).count() as Cost,
+            node => self.visits[node as usize].into(),
+        };
+        times * DETOUR
+    }
+}

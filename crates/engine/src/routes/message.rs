@@ -1,0 +1,81 @@
+//! What peers say to keep their tables alike: a version byte, then one message.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+use tallow_wire::{Malformed, decode, encode_into};
+
+use super::announcement::{Fingerprint, LARGEST_ANNOUNCEMENT};
+use super::table::Position;
+
+const VERSION: u8 = 1;
+/// No gossip payload is longer.
+pub const LARGEST_GOSSIP: usize = 60 * 1024;
+/// The most fingerprints in a listing.
+pub(super) const MOST_LISTED: usize = 4096;
+/// The most fingerprints in a fetch.
+pub(super) const MOST_FETCHED: usize = 512;
+
+const _: () = assert!(LARGEST_ANNOUNCEMENT + 1024 < LARGEST_GOSSIP);
+const _: () = assert!(MOST_LISTED * size_of::<Fingerprint>() + 1024 < LARGEST_GOSSIP);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub head: Position,
+    pub digest: u128,
+    pub nodes: u32,
+}
+
+/// An answer repeats its request's `tag`, so that a late one is not taken for the next.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Message<'a> {
+    /// Sent when the link comes up and when the table has changed. Nothing else is sent unasked.
+    Summary(Summary),
+    List {
+        tag: u32,
+        after: Position,
+    },
+    Listing {
+        tag: u32,
+        through: Position,
+        #[serde(with = "serde_bytes")]
+        fingerprints: &'a [u8],
+    },
+    Fetch {
+        tag: u32,
+        #[serde(with = "serde_bytes")]
+        fingerprints: &'a [u8],
+    },
+    /// The last message of an answer says how many of the fingerprints the answer has dealt with.
+    Fetched {
+        tag: u32,
+        #[serde(borrow)]
+        announcements: Vec<&'a Bytes>,
+        dealt_with: Option<u16>,
+    },
+}
+
+impl<'a> Message<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![VERSION];
+        encode_into(self, &mut bytes);
+        bytes
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        match bytes {
+            _ if bytes.len() > LARGEST_GOSSIP => {
+                Err(Malformed(format!("gossip over {LARGEST_GOSSIP} bytes")))
+            }
+            [VERSION, message @ ..] => decode(message),
+            [version, ..] => Err(Malformed(format!("gossip of unknown version {version}"))),
+            [] => Err(Malformed("empty gossip".into())),
+        }
+    }
+}
+
+pub(super) fn read_fingerprints(bytes: &[u8], most: usize) -> Result<&[Fingerprint], Malformed> {
+    match bytes.as_chunks() {
+        (fingerprints, []) if fingerprints.len() <= most => Ok(fingerprints),
+        _ => Err(Malformed(format!("{} bytes are not a list of at most {most} fingerprints", bytes.len()))),
+    }
+}

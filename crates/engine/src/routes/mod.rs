@@ -1,0 +1,133 @@
+//! Which nodes and lanes exist, and which path a payment should take.
+//!
+//! Nodes gossip signed announcements of what changes rarely, and the first node of a payment picks its whole
+//! path. Nothing here is journalled: a restarted node pulls the table from its peers and learns again whom
+//! to avoid. No path or key is handed out until the signatures behind it have been checked.
+
+mod announcement;
+mod detour;
+mod finder;
+mod gossip;
+mod graph;
+mod message;
+mod neighbour;
+mod path;
+mod planner;
+mod profile;
+mod pull;
+mod reputation;
+mod search;
+mod serve;
+mod table;
+mod terms;
+mod tree;
+
+use std::time::Duration;
+
+use tallow_wire::{Malformed, NodeId, Now, SecretKey, Time};
+
+use announcement::Announcement;
+use finder::Finder;
+use gossip::Gossip;
+pub use message::LARGEST_GOSSIP;
+pub use path::{LONGEST_PATH, NoRoute, Outcome, Path, Refusal, Step, Want};
+pub use planner::{Choices, Planner};
+pub use profile::{Conversions, NodeInfo, Offer, Profile};
+pub use table::TABLE_BYTES;
+use table::Table;
+pub use terms::{MOST_LANES, MOST_METHODS};
+pub use tree::{HOP_PRICE, TIE_SPREAD};
+
+/// A table that has caught up counts as settled once it has gained no node for this long.
+const QUIET: Duration = Duration::from_secs(1);
+/// After this long it counts as settled whatever the peers do.
+const LONGEST_UNSETTLED: Duration = Duration::from_secs(30);
+
+pub struct Routes {
+    key: SecretKey,
+    table: Table,
+    gossip: Gossip,
+    finder: Finder,
+    /// When this node first announced a lane. Without one it has nobody to hear from.
+    joined: Option<Time>,
+}
+
+impl Routes {
+    pub fn new(key: &SecretKey) -> Self {
+        Self::with_capacity(key, TABLE_BYTES)
+    }
+
+    /// With a bound on the table other than [`TABLE_BYTES`].
+    pub fn with_capacity(key: &SecretKey, table_bytes: usize) -> Self {
+        let home = key.public().node_id();
+        let (table, finder) = (Table::new(home, table_bytes), Finder::new(home));
+        Self { key: key.clone(), table, gossip: Gossip::new(), finder, joined: None }
+    }
+
+    /// A changed profile needs a higher sequence than any before it. The same pair again causes no gossip.
+    pub fn announce(&mut self, now: Now, sequence: u64, profile: Profile) {
+        self.table.set_own(Announcement::sign(&self.key, sequence, &profile));
+        self.gossip.wake(now.time);
+        if !profile.lanes.is_empty() {
+            self.joined.get_or_insert(now.time);
+        }
+    }
+
+    /// Paths begin only on links that are up.
+    pub fn link_up(&mut self, now: Now, peer: NodeId) {
+        self.gossip.link_up(now.time, peer);
+        self.finder.set_link(peer, true);
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.gossip.link_down(peer);
+        self.finder.set_link(peer, false);
+    }
+
+    /// Takes what the peer's [`Routes::poll`] sent. An honest peer never causes an error.
+    pub fn receive(&mut self, now: Now, peer: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
+        self.gossip.receive(now.time, peer, bytes, &mut self.table)
+    }
+
+    /// Call it every round: it returns at once when nothing is due. Payloads must arrive in order, and may be
+    /// lost only with their link.
+    pub fn poll(&mut self, now: Now, send: &mut dyn FnMut(NodeId, &[u8])) {
+        self.gossip.poll(now.time, &self.table, send);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.gossip.deadline
+    }
+
+    /// This node included.
+    pub fn known_nodes(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Whether [`NoRoute::Unknown`] can be believed. Paths can be found well before.
+    pub fn settled(&self, now: Now) -> bool {
+        self.joined.is_none_or(|joined| {
+            let quiet = self.gossip.last_learnt + QUIET <= now.time;
+            joined + LONGEST_UNSETTLED <= now.time || (quiet && self.gossip.caught_up())
+        })
+    }
+
+    pub fn node(&self, node: NodeId) -> Option<NodeInfo> {
+        self.table.get(node)?.info()
+    }
+
+    /// The cheapest path that `usable` accepts. Each refusal steers the next offer away from that path.
+    pub fn find(
+        &mut self,
+        now: Now,
+        want: &Want<'_>,
+        usable: &mut dyn FnMut(&Path) -> bool,
+    ) -> Result<Path, NoRoute> {
+        self.finder.find(now.time, &self.table, want, usable)
+    }
+
+    /// Report every try, deliveries too: they are what clears a node that only passed a failure on.
+    pub fn report(&mut self, now: Now, path: &Path, outcome: Outcome) {
+        self.finder.report(now.time, path, outcome);
+    }
+}

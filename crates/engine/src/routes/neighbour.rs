@@ -1,0 +1,164 @@
+//! Gossip with one peer, and the budgets that bound what it can cost.
+
+use serde_bytes::Bytes;
+use tallow_wire::{Budget, Malformed, Time};
+
+use super::announcement::Announcement;
+use super::message::{MOST_FETCHED, MOST_LISTED, Message, Summary, read_fingerprints};
+use super::pull::{Progress, Pull};
+use super::serve::Request;
+use super::table::{Admission, Position, TABLE_BYTES, Table};
+
+/// Each way on each link: one whole table at once, then 256 KiB a second.
+const BYTES: Budget = Budget::new(256 << 10, TABLE_BYTES as u32);
+/// What a contested announcement counts as, in bytes, for the signatures that it makes us check.
+const CONTEST_BYTES: usize = 2_500;
+/// The least that a message counts as.
+const MESSAGE_BYTES: usize = 1_000;
+/// What a request must find left in the budget before any work is done for it.
+const REQUEST_BYTES: usize = 16 << 10;
+
+pub(super) struct Neighbour {
+    /// The budgets outlive a connection, or reconnecting would refill them.
+    taken: Budget,
+    served: Budget,
+    /// Pulls are numbered, and the peer whose last one is oldest is next.
+    pub last_pull: u32,
+    /// Whether our table has at some time held all of this peer's.
+    pub caught_up: bool,
+    pub session: Option<Session>,
+}
+
+/// What lasts as long as one connection.
+#[derive(Default)]
+pub(super) struct Session {
+    /// The head of our table when we last sent a summary.
+    pub told: Option<Position>,
+    heard: Option<Summary>,
+    /// We hold all that the peer had up to here.
+    cursor: Position,
+    pub pull: Option<Pull>,
+    /// An honest peer has one request open, so a second replaces the first.
+    request: Option<Request>,
+}
+
+impl Neighbour {
+    pub fn new() -> Self {
+        Self { taken: BYTES, served: BYTES, last_pull: 0, caught_up: false, session: None }
+    }
+
+    /// Returns whether the message brought a node that the table did not know.
+    pub fn receive(&mut self, now: Time, bytes: &[u8], table: &mut Table) -> Result<bool, Malformed> {
+        let message = Message::decode(bytes)?;
+        let Some(session) = &mut self.session else { return Ok(false) };
+        match message {
+            Message::Summary(summary) => session.heard = Some(summary),
+            Message::List { tag, after } => session.request = Some(Request::List { tag, after }),
+            Message::Fetch { tag, fingerprints } => {
+                let fingerprints = read_fingerprints(fingerprints, MOST_FETCHED)?.to_vec();
+                session.request = Some(Request::Fetch { tag, fingerprints });
+            }
+            Message::Listing { tag, through, fingerprints } => {
+                let listed = read_fingerprints(fingerprints, MOST_LISTED)?;
+                if let Some(pull) = self.answered(now, tag, bytes.len()) {
+                    pull.on_listing(through, listed);
+                }
+            }
+            Message::Fetched { tag, announcements, dealt_with } => {
+                let Some(pull) = self.answered(now, tag, bytes.len()) else { return Ok(false) };
+                if let Some(count) = dealt_with {
+                    pull.on_fetched(count.into());
+                }
+                return self.admit(now, &announcements, table).inspect_err(|_| self.abandon_pull());
+            }
+        }
+        Ok(false)
+    }
+
+    /// The pull that an answer belongs to, unless it is late, unasked for or over the budget.
+    fn answered(&mut self, now: Time, tag: u32, bytes: usize) -> Option<&mut Pull> {
+        let pull = &mut self.session.as_mut()?.pull;
+        pull.as_ref().filter(|pull| pull.tag == tag)?;
+        if !charge(&mut self.taken, now, bytes) {
+            *pull = None;
+        }
+        pull.as_mut()
+    }
+
+    fn admit(&mut self, now: Time, announcements: &[&Bytes], table: &mut Table) -> Result<bool, Malformed> {
+        let mut learnt = false;
+        for bytes in announcements {
+            match table.admit(Announcement::parse(bytes)?) {
+                Admission::New => learnt = true,
+                Admission::Contested if !charge(&mut self.taken, now, CONTEST_BYTES) => {
+                    self.abandon_pull();
+                    break;
+                }
+                Admission::Contested | Admission::Ignored => {}
+            }
+        }
+        Ok(learnt)
+    }
+
+    fn abandon_pull(&mut self) {
+        if let Some(session) = &mut self.session {
+            session.pull = None;
+        }
+    }
+
+    /// Answers the open request and returns the bytes sent. Over the budget it is dropped, and the peer
+    /// turns to another.
+    pub fn serve(&mut self, now: Time, table: &Table, send: &mut dyn FnMut(&[u8])) -> usize {
+        let Some(request) = self.session.as_mut().and_then(|session| session.request.take()) else {
+            return 0;
+        };
+        if !charge(&mut self.served, now, REQUEST_BYTES) {
+            return 0;
+        }
+        let messages = request.answer(table);
+        let affordable = messages.iter().take_while(|message| charge(&mut self.served, now, message.len()));
+        affordable.inspect(|message| send(message)).map(Vec::len).sum()
+    }
+
+    /// Takes the pull a step further, and sees whether any is still needed.
+    pub fn advance(&mut self, now: Time, table: &Table, send: &mut dyn FnMut(&[u8])) {
+        let Some(session) = &mut self.session else { return };
+        session.pull.take_if(|pull| pull.expires() <= now);
+        match session.pull.as_mut().map(|pull| pull.advance(table)) {
+            Some(Progress::Ask(request)) => send(&request),
+            Some(Progress::Done(through)) => (session.cursor, session.pull) = (through, None),
+            Some(Progress::Waiting) | None => {}
+        }
+        let Some(heard) = session.heard else { return };
+        if heard.digest == table.digest() {
+            session.cursor = session.cursor.max(heard.head);
+        }
+        self.caught_up |= session.cursor >= heard.head;
+    }
+}
+
+impl Session {
+    /// The size of the peer's table, if it may hold something that ours lacks and nobody is asking.
+    pub fn has_news(&self) -> Option<u32> {
+        self.heard.filter(|heard| self.cursor < heard.head && self.pull.is_none()).map(|heard| heard.nodes)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.request.is_some() || self.pull.as_ref().is_some_and(Pull::is_ready)
+    }
+
+    pub fn start_pull(&mut self, now: Time, tag: u32, backwards: bool) -> Vec<u8> {
+        let (pull, request) = Pull::start(now, tag, self.cursor, backwards);
+        self.pull = Some(pull);
+        request
+    }
+
+    /// Makes the next pull list the peer's whole table again.
+    pub fn rewind(&mut self) {
+        self.cursor = 0;
+    }
+}
+
+fn charge(budget: &mut Budget, now: Time, bytes: usize) -> bool {
+    budget.take(now, bytes.max(MESSAGE_BYTES) as u32)
+}

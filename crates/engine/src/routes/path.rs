@@ -1,0 +1,83 @@
+//! What a payment asks of the routes, what it gets, and what it tells them afterwards.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallow_money::{Amount, Method, Ppm};
+use tallow_wire::NodeId;
+
+/// No path has more steps.
+pub const LONGEST_PATH: usize = 12;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Want<'a> {
+    pub from: Method,
+    /// This node itself, for a swap.
+    pub to: NodeId,
+    pub to_method: Method,
+    /// The paths on which this payment has failed. Their hops are used again only for want of others.
+    pub avoid: &'a [Path],
+}
+
+/// The lanes from this node to a destination. No node appears twice, and this node only at the end of a swap.
+///
+/// A node converts where the method changes between two steps. So does the source if the first step's
+/// method is not the one that it pays in, and the destination if the last step's is not the one wanted.
+/// A path has no steps when this node is the destination and needs nobody's help.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Path {
+    pub steps: Arc<[Step]>,
+}
+
+/// The lane on which `node` receives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub node: NodeId,
+    pub method: Method,
+    /// What `node` takes when it forwards.
+    pub fee: Ppm,
+    /// The lower of the two ends' hints.
+    pub largest_packet: Amount,
+    pub largest_bundle: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoRoute {
+    /// Final, once [`super::Routes::settled`] holds.
+    #[error("no announced lanes lead to that node and method")]
+    Unknown,
+    #[error("no route to that node can be used just now")]
+    Refused,
+}
+
+/// How one try on a path ended. In `by`, 0 is this node and `i` is `steps[i - 1].node`. It is hearsay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// `shortfall` is how much less arrived than the fees and prices of the path promised.
+    Delivered {
+        shortfall: Ppm,
+        took: Duration,
+    },
+    Refused {
+        by: usize,
+        kind: Refusal,
+    },
+    /// `by` gave up waiting for the hop after it.
+    TimedOut {
+        by: Option<usize>,
+    },
+    /// The receiver got less than the minimum.
+    Short,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// A lane into or out of the hop is out of credit or over its cap.
+    Full,
+    /// The hop's link to the next one is down.
+    Unreachable,
+    Busy,
+    /// The hop cannot convert, or not at the price expected.
+    Price,
+    Other,
+}

@@ -1,0 +1,84 @@
+//! The asking side of gossip: list what a peer has learnt since the last time, then fetch what is missing.
+
+use std::time::Duration;
+
+use tallow_wire::Time;
+
+use super::announcement::Fingerprint;
+use super::message::{MOST_FETCHED, Message};
+use super::table::{Position, Table};
+
+/// A pull that takes longer is given up. What it brought is kept.
+const LONGEST_PULL: Duration = Duration::from_secs(5);
+
+pub(super) struct Pull {
+    pub tag: u32,
+    pub started: Time,
+    /// A pull that runs beside another works from the far end, so that few announcements come twice.
+    backwards: bool,
+    stage: Stage,
+}
+
+enum Stage {
+    Listing,
+    /// The first `asked` of `missing` are on their way.
+    Fetching {
+        through: Position,
+        missing: Vec<Fingerprint>,
+        asked: usize,
+    },
+}
+
+pub(super) enum Progress {
+    Waiting,
+    Ask(Vec<u8>),
+    /// All that the peer had up to this position is here.
+    Done(Position),
+}
+
+impl Pull {
+    /// Returns the pull and its first request.
+    pub fn start(now: Time, tag: u32, after: Position, backwards: bool) -> (Self, Vec<u8>) {
+        (Self { tag, started: now, backwards, stage: Stage::Listing }, Message::List { tag, after }.encode())
+    }
+
+    pub fn expires(&self) -> Time {
+        self.started + LONGEST_PULL
+    }
+
+    /// Whether an answer has come, so that [`Pull::advance`] has something to do.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.stage, Stage::Fetching { asked: 0, .. })
+    }
+
+    pub fn on_listing(&mut self, through: Position, listed: &[Fingerprint]) {
+        if matches!(self.stage, Stage::Listing) {
+            let mut missing = listed.to_vec();
+            if self.backwards {
+                missing.reverse();
+            }
+            self.stage = Stage::Fetching { through, missing, asked: 0 };
+        }
+    }
+
+    pub fn on_fetched(&mut self, dealt_with: usize) {
+        if let Stage::Fetching { missing, asked, .. } = &mut self.stage {
+            // At least one, or a peer could keep a pull turning on the spot.
+            missing.drain(..dealt_with.max(1).min(std::mem::take(asked)));
+        }
+    }
+
+    pub fn advance(&mut self, table: &Table) -> Progress {
+        let Stage::Fetching { through, missing, asked: asked @ 0 } = &mut self.stage else {
+            return Progress::Waiting;
+        };
+        missing.retain(|fingerprint| !table.holds(fingerprint));
+        *asked = missing.len().min(MOST_FETCHED);
+        match &missing[..*asked] {
+            [] => Progress::Done(*through),
+            batch => {
+                Progress::Ask(Message::Fetch { tag: self.tag, fingerprints: batch.as_flattened() }.encode())
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! What this node's own payments have taught it about others, as tolls that fade.
+//!
+//! A refusal costs one quick retry, so its toll is gone in seconds. A stall or a skim costs time or money,
+//! and its toll lasts longer each time. Nobody's word on who was at fault is taken as proof: the blame is
+//! shared among the nodes of the path, and those that have been delivering take little of it.
+
+use std::time::Duration;
+
+use tallow_money::Ppm;
+use tallow_wire::Time;
+
+use super::graph::{Graph, NodeIndex};
+use super::tree::{Cost, HOP_PRICE};
+use super::{Outcome, Refusal};
+
+/// The toll on a node that is said to be dead, busy or unable to convert.
+const NODE_REFUSAL: Cost = 16 * HOP_PRICE;
+/// The toll on a link that is said to be full.
+const LINK_REFUSAL: Cost = 4 * HOP_PRICE;
+const REFUSAL_HALF_LIFE: Duration = Duration::from_millis(500);
+
+/// The toll on a node that takes all the blame for a stall or a short delivery.
+const HARM: Cost = 32 * HOP_PRICE;
+/// The same for a refusal, which may be a lie about who refused, or the end of a false route.
+const REFUSAL_HARM: Cost = 2 * HOP_PRICE;
+/// The same for a delivery that was far slower than usual.
+const SLOW_HARM: Cost = 4 * HOP_PRICE;
+/// It doubles with each strike.
+const HARM_HALF_LIFE: Duration = Duration::from_secs(2);
+const MOST_STRIKES: u8 = 6;
+/// Failures closer together than this are one strike: a crash fails all that was in flight at once.
+const STRIKE_GAP: Duration = Duration::from_secs(2);
+
+/// A smaller toll counts as none, so that first choices come back.
+const LEAST_TOLL: Cost = HOP_PRICE / 8;
+const MOST_TOLL: Cost = 4 * HARM;
+/// A run of this many deliveries takes back a strike.
+const PROVEN: u8 = 32;
+/// Prices move while a packet travels, so a smaller shortfall is nobody's fault.
+const FAIR_SHORTFALL: Ppm = Ppm(1_000);
+/// A delivery is slow if it took this long, and eight times as long as usual.
+const SLOW: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Reputation {
+    /// One place for each node of the graph. Most stay empty.
+    records: Vec<Option<Box<Record>>>,
+    usual_delay: Duration,
+}
+
+#[derive(Default)]
+struct Record {
+    refusals: Fading,
+    /// Refusals on the links that leave this node.
+    links: Vec<(NodeIndex, Fading)>,
+    harm: Fading,
+    strikes: u8,
+    struck: Option<Time>,
+    deliveries: u8,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Fading {
+    toll: Cost,
+    at: Time,
+}
+
+impl Fading {
+    /// Halves in each half-life, along a straight line.
+    fn get(self, now: Time, half_life: Duration) -> Cost {
+        if self.toll == 0 {
+            return 0;
+        }
+        let sixteenths = now.0.saturating_sub(self.at.0) / (half_life.as_micros() as u64 / 16);
+        let whole = self.toll >> (sixteenths / 16).min(31);
+        whole - whole * (sixteenths % 16) as Cost / 32
+    }
+
+    fn change(&mut self, now: Time, half_life: Duration, change: impl FnOnce(Cost) -> Cost) {
+        *self = Self { toll: change(self.get(now, half_life)).min(MOST_TOLL), at: now };
+    }
+
+    /// Refusals that come together have one cause, so they do not add up.
+    fn refuse(&mut self, now: Time, toll: Cost) {
+        self.change(now, REFUSAL_HALF_LIFE, |before| before.max(toll));
+    }
+}
+
+impl Record {
+    fn half_life(&self) -> Duration {
+        HARM_HALF_LIFE * (1 << self.strikes)
+    }
+
+    /// How likely this node is to be the cause of a failure, against others on the same path.
+    fn suspicion(&self, now: Time) -> u64 {
+        let unproven = 4 * HOP_PRICE / (1 + Cost::from(self.deliveries));
+        (unproven + self.harm.get(now, self.half_life())).into()
+    }
+
+    fn deliver(&mut self, now: Time) {
+        self.refusals = Fading::default();
+        self.harm.change(now, self.half_life(), |harm| harm * 3 / 4);
+        self.deliveries = (self.deliveries + 1).min(PROVEN);
+        if self.deliveries == PROVEN {
+            self.strikes = self.strikes.saturating_sub(1);
+        }
+    }
+
+    /// The toll goes by the square of the share, so that it falls on the likely culprit and spares the rest.
+    fn blame(&mut self, now: Time, harm: Cost, percent: Cost) {
+        self.harm.change(now, self.half_life(), |before| before + harm * percent * percent / 10_000);
+        self.deliveries -= (Cost::from(self.deliveries) * percent).div_ceil(100) as u8;
+        if harm > SLOW_HARM && percent >= 25 && self.struck.is_none_or(|at| at + STRIKE_GAP <= now) {
+            (self.strikes, self.struck) = ((self.strikes + 1).min(MOST_STRIKES), Some(now));
+        }
+    }
+}
+
+impl Reputation {
+    /// Moves the records to their nodes' places in a new graph. Tolls on links are brief, and are dropped.
+    pub fn carry_over(mut self, old: &Graph, new: &Graph) -> Self {
+        let mut take = |id| self.records[old.node_index(id)? as usize].take();
+        let mut records: Vec<_> = new.nodes().iter().map(|node| take(node.id)).collect();
+        records.iter_mut().flatten().for_each(|record| record.links.clear());
+        Self { records, ..self }
+    }
+
+    /// The toll for leaving `from` on its link to `to`.
+    pub fn toll(&self, now: Time, from: NodeIndex, to: NodeIndex) -> Cost {
+        let Some(record) = &self.records[from as usize] else { return 0 };
+        let link = record.links.iter().find(|(peer, _)| *peer == to);
+        let toll = record.refusals.get(now, REFUSAL_HALF_LIFE)
+            + record.harm.get(now, record.half_life())
+            + link.map_or(0, |(_, refusals)| refusals.get(now, REFUSAL_HALF_LIFE));
+        if toll < LEAST_TOLL { 0 } else { toll }
+    }
+
+    /// `nodes` is this node and then each step's, so that an outcome's `by` is a place in it.
+    pub fn learn(&mut self, now: Time, nodes: &[NodeIndex], outcome: Outcome) {
+        match outcome {
+            Outcome::Delivered { shortfall, took } => self.delivered(now, nodes, shortfall, took),
+            Outcome::Refused { by, kind } => self.refused(now, nodes, by, kind),
+            Outcome::Short => self.share_blame(now, nodes, HARM, |_| 1),
+            Outcome::TimedOut { by: None } => self.share_blame(now, nodes, HARM, |_| 1),
+            // An honest hop gives up in time to say so. The silent one is next, or one before it is lying.
+            Outcome::TimedOut { by: Some(by) } => {
+                self.share_blame(now, nodes, HARM, |place| match place - 1 {
+                    before if before == by => 16,
+                    before if before < by => 4,
+                    _ => 1,
+                })
+            }
+        }
+    }
+
+    fn delivered(&mut self, now: Time, nodes: &[NodeIndex], shortfall: Ppm, took: Duration) {
+        let slow = took > SLOW.max(self.usual_delay * 8);
+        self.usual_delay = (self.usual_delay * 15 + took.min(SLOW * 4)) / 16;
+        if shortfall > FAIR_SHORTFALL {
+            self.share_blame(now, nodes, shortfall.0.saturating_mul(8).min(HARM), |_| 1);
+        } else if slow {
+            self.share_blame(now, nodes, SLOW_HARM, |_| 1);
+        } else {
+            nodes.iter().skip(1).for_each(|node| self.record(*node).deliver(now));
+        }
+    }
+
+    fn refused(&mut self, now: Time, nodes: &[NodeIndex], by: usize, kind: Refusal) {
+        // A `by` beyond the path is a lie, and leaves only the shared blame.
+        let at = |place: Option<usize>| nodes.get(place?).copied();
+        let (before, refuser, after) = (at(by.checked_sub(1)), at(Some(by)), at(by.checked_add(1)));
+        match kind {
+            Refusal::Full => {
+                self.refuse_link(now, before.zip(refuser), LINK_REFUSAL);
+                self.refuse_link(now, refuser.zip(after), LINK_REFUSAL);
+            }
+            Refusal::Unreachable => {
+                self.refuse_link(now, refuser.zip(after), NODE_REFUSAL);
+                self.refuse_node(now, after.filter(|node| *node != nodes[0]));
+            }
+            Refusal::Busy | Refusal::Price | Refusal::Other => {
+                self.refuse_node(now, refuser.filter(|node| *node != nodes[0]));
+            }
+        }
+        if by > 0 {
+            self.share_blame(now, nodes, REFUSAL_HARM, |place| if place == by { 2 } else { 1 });
+        }
+    }
+
+    fn refuse_node(&mut self, now: Time, node: Option<NodeIndex>) {
+        if let Some(node) = node {
+            self.record(node).refusals.refuse(now, NODE_REFUSAL);
+        }
+    }
+
+    fn refuse_link(&mut self, now: Time, link: Option<(NodeIndex, NodeIndex)>, toll: Cost) {
+        let Some((from, to)) = link else { return };
+        let links = &mut self.record(from).links;
+        links.retain(|(peer, refusals)| *peer != to && refusals.get(now, REFUSAL_HALF_LIFE) >= LEAST_TOLL);
+        links.push((to, Fading { toll, at: now }));
+    }
+
+    /// `hearsay` weighs each place on the path, from 1.
+    fn share_blame(&mut self, now: Time, nodes: &[NodeIndex], harm: Cost, hearsay: impl Fn(usize) -> u64) {
+        let others = nodes.iter().enumerate().filter(|(_, node)| **node != nodes[0]);
+        let weights: Vec<_> =
+            others.map(|(place, node)| (*node, hearsay(place) * self.record(*node).suspicion(now))).collect();
+        let total: u64 = weights.iter().map(|(_, weight)| weight).sum();
+        for (node, weight) in weights {
+            self.record(node).blame(now, harm, (100 * weight / total) as Cost);
+        }
+    }
+
+    fn record(&mut self, node: NodeIndex) -> &mut Record {
+        self.records[node as usize].get_or_insert_default()
+    }
+}

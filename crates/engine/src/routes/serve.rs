@@ -1,0 +1,54 @@
+//! The answering side of gossip.
+
+use serde_bytes::Bytes;
+
+use super::announcement::{Fingerprint, LARGEST_ANNOUNCEMENT};
+use super::message::{MOST_LISTED, Message};
+use super::table::{Position, Table};
+
+/// An answer has at most this many messages, so that packets do not wait long behind it.
+const MOST_MESSAGES: usize = 4;
+/// The most that postcard puts before an announcement.
+const LENGTH_BYTES: usize = 3;
+
+pub(super) enum Request {
+    List { tag: u32, after: Position },
+    Fetch { tag: u32, fingerprints: Vec<Fingerprint> },
+}
+
+impl Request {
+    pub fn answer(&self, table: &Table) -> Vec<Vec<u8>> {
+        match self {
+            Self::List { tag, after } => vec![listing(table, *tag, *after)],
+            Self::Fetch { tag, fingerprints } => fetched(table, *tag, fingerprints),
+        }
+    }
+}
+
+fn listing(table: &Table, tag: u32, after: Position) -> Vec<u8> {
+    let mut later = table.after(after);
+    let listed: Vec<_> = later.by_ref().take(MOST_LISTED).map(|(_, held)| held.fingerprint()).collect();
+    let through = later.next().map_or(table.head(), |(position, _)| position - 1);
+    Message::Listing { tag, through, fingerprints: listed.as_flattened() }.encode()
+}
+
+fn fetched(table: &Table, tag: u32, fingerprints: &[Fingerprint]) -> Vec<Vec<u8>> {
+    let (mut messages, mut announcements, mut bytes, mut dealt_with) = (Vec::new(), Vec::new(), 0, 0);
+    for fingerprint in fingerprints {
+        if let Some(held) = table.find(fingerprint) {
+            let size = held.bytes().len() + LENGTH_BYTES;
+            if bytes + size > LARGEST_ANNOUNCEMENT + LENGTH_BYTES {
+                if messages.len() + 1 == MOST_MESSAGES {
+                    break;
+                }
+                messages.push(Message::Fetched { tag, announcements, dealt_with: None }.encode());
+                (announcements, bytes) = (Vec::new(), 0);
+            }
+            announcements.push(Bytes::new(held.bytes()));
+            bytes += size;
+        }
+        dealt_with += 1;
+    }
+    messages.push(Message::Fetched { tag, announcements, dealt_with: Some(dealt_with) }.encode());
+    messages
+}

@@ -1,0 +1,149 @@
+//! The newest announcement of each node, in the order in which they arrived.
+//!
+//! A node's first announcement is taken on trust. When two disagree the signature decides, so a forgery
+//! never displaces the real one, and gives way to it on sight.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use tallow_wire::NodeId;
+
+use super::announcement::{Announcement, Fingerprint};
+use super::graph::Graph;
+
+/// The bytes that a table may hold: room for about 40,000 nodes of 25 lanes.
+pub const TABLE_BYTES: usize = 32 << 20;
+/// What an entry costs beside its announcement.
+const ENTRY_BYTES: usize = 192;
+
+/// A place in one table's order of arrival. It starts again with the process.
+pub(super) type Position = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    /// The first that was heard of this node.
+    New,
+    /// It differs from the one held, which may have cost a signature check.
+    Contested,
+    Ignored,
+}
+
+pub(super) struct Table {
+    home: NodeId,
+    log: BTreeMap<Position, Arc<Announcement>>,
+    by_node: HashMap<NodeId, Position>,
+    by_fingerprint: HashMap<Fingerprint, Position>,
+    head: Position,
+    digest: u128,
+    bytes: usize,
+    capacity: usize,
+}
+
+impl Table {
+    pub fn new(home: NodeId, capacity: usize) -> Self {
+        let (log, by_node, by_fingerprint) = Default::default();
+        Self { home, log, by_node, by_fingerprint, head: 0, digest: 0, bytes: 0, capacity }
+    }
+
+    pub fn len(&self) -> usize {
+        self.log.len()
+    }
+
+    /// Moves with every change.
+    pub fn head(&self) -> Position {
+        self.head
+    }
+
+    /// The same for tables with the same announcements.
+    pub fn digest(&self) -> u128 {
+        self.digest
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Announcement> {
+        self.by_node.get(&node).map(|position| &*self.log[position])
+    }
+
+    pub fn find(&self, fingerprint: &Fingerprint) -> Option<&Announcement> {
+        self.by_fingerprint.get(fingerprint).map(|position| &*self.log[position])
+    }
+
+    pub fn holds(&self, fingerprint: &Fingerprint) -> bool {
+        self.by_fingerprint.contains_key(fingerprint)
+    }
+
+    /// What arrived after `position`, oldest first and less the known forgeries.
+    pub fn after(&self, position: Position) -> impl Iterator<Item = (Position, &Arc<Announcement>)> {
+        let later = self.log.range((Bound::Excluded(position), Bound::Unbounded));
+        later.map(|(position, held)| (*position, held)).filter(|(_, held)| !held.is_known_forged())
+    }
+
+    /// The graph, and the announcement behind each of its nodes.
+    pub fn graph(&self) -> (Graph, Vec<Arc<Announcement>>) {
+        let mut sources: Vec<_> = self.after(0).map(|(_, held)| Arc::clone(held)).collect();
+        sources.sort_unstable_by_key(|held| held.node);
+        (Graph::new(sources.iter().map(|held| (held.node, held.terms())).collect()), sources)
+    }
+
+    pub fn set_own(&mut self, own: Announcement) {
+        if !self.holds(&own.fingerprint()) {
+            self.put(own);
+        }
+    }
+
+    pub fn admit(&mut self, offered: Announcement) -> Admission {
+        if offered.node == self.home || self.holds(&offered.fingerprint()) {
+            return Admission::Ignored;
+        }
+        let Some(held) = self.get(offered.node) else {
+            self.put(offered);
+            return Admission::New;
+        };
+        // A forged sequence must not shut out the real ones, so a loss on sequence alone is not final.
+        if (offered.supersedes(held) || !held.is_genuine()) && offered.is_genuine() {
+            self.put(offered);
+        }
+        Admission::Contested
+    }
+
+    /// If the table is over its bound, drops the nodes of least standing and returns true.
+    pub fn prune(&mut self) -> bool {
+        if self.bytes <= self.capacity {
+            return false;
+        }
+        let (graph, _) = self.graph();
+        let standing = graph.standing(self.home);
+        let rank = |node| graph.node_index(node).map_or(0, |index| standing[index as usize]);
+        let others = self.log.iter().filter(|(_, held)| held.node != self.home);
+        // Among equals the newest go first, so that a flood does not wash out what was here before it.
+        let mut order: Vec<_> = others.rev().map(|(_, held)| held.node).collect();
+        order.sort_by_cached_key(|node| rank(*node));
+        for node in order {
+            if self.bytes <= self.capacity / 8 * 7 {
+                break;
+            }
+            self.remove(node);
+        }
+        self.head += 1;
+        true
+    }
+
+    fn put(&mut self, announcement: Announcement) {
+        self.remove(announcement.node);
+        self.head += 1;
+        self.digest = self.digest.wrapping_add(u128::from_be_bytes(announcement.hash));
+        self.bytes += announcement.bytes().len() + ENTRY_BYTES;
+        self.by_node.insert(announcement.node, self.head);
+        self.by_fingerprint.insert(announcement.fingerprint(), self.head);
+        self.log.insert(self.head, Arc::new(announcement));
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        let Some(held) = self.by_node.remove(&node).and_then(|position| self.log.remove(&position)) else {
+            return;
+        };
+        self.digest = self.digest.wrapping_sub(u128::from_be_bytes(held.hash));
+        self.bytes -= held.bytes().len() + ENTRY_BYTES;
+        self.by_fingerprint.remove(&held.fingerprint());
+    }
+}

@@ -1,0 +1,133 @@
+//! A profile in the packed form that is signed, stored and read in place.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Amount, Method, Ppm};
+use tallow_wire::{Malformed, NodeId};
+
+use super::Profile;
+
+/// The most lanes that one node announces.
+pub const MOST_LANES: usize = 2_500;
+/// The most methods that one node announces.
+pub const MOST_METHODS: usize = 128;
+
+/// The method's place in the list, the peer, and two hints.
+const LANE_BYTES: usize = 1 + 16 + 2 + 2;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Terms<'a> {
+    pub fee: Ppm,
+    pub spread: Ppm,
+    /// In rising order.
+    pub methods: Vec<Held>,
+    /// In rising order of method, then of peer.
+    #[serde(borrow, with = "serde_bytes")]
+    lanes: Cow<'a, [u8]>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Held {
+    pub method: Method,
+    pub converted: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lane {
+    /// A place in [`Terms::methods`].
+    pub method: u8,
+    pub peer: NodeId,
+    pub largest_packet: Hint,
+    pub largest_bundle: Hint,
+}
+
+/// An amount to three significant digits, as `1000 * exponent + digits`. Round figures stay exact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Hint(u16);
+
+impl Hint {
+    fn at_most(amount: Amount) -> Self {
+        let exponent = amount.0.checked_ilog10().unwrap_or(0).saturating_sub(2);
+        Self(1000 * exponent as u16 + (amount.0 / 10u64.pow(exponent)) as u16)
+    }
+
+    pub fn amount(self) -> Amount {
+        Amount(10u64.saturating_pow((self.0 / 1000).into()).saturating_mul((self.0 % 1000).into()))
+    }
+}
+
+impl Lane {
+    fn pack(self) -> [u8; LANE_BYTES] {
+        let mut bytes = [self.method; LANE_BYTES];
+        bytes[1..17].copy_from_slice(&self.peer.0);
+        bytes[17..19].copy_from_slice(&self.largest_packet.0.to_be_bytes());
+        bytes[19..].copy_from_slice(&self.largest_bundle.0.to_be_bytes());
+        bytes
+    }
+
+    fn unpack(&[method, peer @ .., a, b, c, d]: &[u8; LANE_BYTES]) -> Self {
+        let hint = |bytes| Hint(u16::from_be_bytes(bytes));
+        Self { method, peer: NodeId(peer), largest_packet: hint([a, b]), largest_bundle: hint([c, d]) }
+    }
+
+    fn order(&self) -> (u8, u128) {
+        (self.method, u128::from_be_bytes(self.peer.0))
+    }
+}
+
+impl Terms<'_> {
+    /// Leaves out whatever is over [`MOST_LANES`] and [`MOST_METHODS`].
+    pub fn pack(profile: &Profile) -> Self {
+        let converted = profile.converts.as_ref().map_or(&[][..], |converts| &converts.methods);
+        let named: BTreeSet<_> = profile.lanes.iter().map(|offer| &offer.method).chain(converted).collect();
+        if profile.lanes.len() > MOST_LANES || named.len() > MOST_METHODS {
+            tracing::warn!("only {MOST_LANES} lanes in {MOST_METHODS} methods are announced");
+        }
+        let held = |method: &Method| Held { method: *method, converted: converted.contains(method) };
+        let methods: Vec<_> = named.into_iter().take(MOST_METHODS).map(held).collect();
+
+        let offers = profile.lanes.iter().filter_map(|offer| {
+            Some(Lane {
+                method: methods.binary_search_by(|held| held.method.cmp(&offer.method)).ok()? as u8,
+                peer: offer.peer,
+                largest_packet: Hint::at_most(offer.largest_packet),
+                largest_bundle: Hint::at_most(offer.largest_bundle),
+            })
+        });
+        let mut lanes: Vec<_> = offers.take(MOST_LANES).collect();
+        lanes.sort_by_key(Lane::order);
+        lanes.dedup_by_key(|lane| lane.order());
+        Self {
+            fee: profile.fee.min(Ppm::WHOLE),
+            spread: profile.converts.as_ref().map_or(Ppm(0), |converts| converts.spread.min(Ppm::WHOLE)),
+            methods,
+            lanes: lanes.into_iter().flat_map(Lane::pack).collect(),
+        }
+    }
+
+    pub fn lanes(&self) -> impl ExactSizeIterator<Item = Lane> {
+        self.lanes.as_chunks().0.iter().map(Lane::unpack)
+    }
+
+    /// Refuses terms that [`Terms::pack`] could not have made.
+    pub fn check(&self) -> Result<(), Malformed> {
+        let fault = if self.lanes().len() > MOST_LANES || self.methods.len() > MOST_METHODS {
+            "too many lanes or methods"
+        } else if self.fee.max(self.spread) > Ppm::WHOLE {
+            "a fee or spread over 100%"
+        } else if !self.lanes.len().is_multiple_of(LANE_BYTES) {
+            "a lane that is cut short"
+        } else if !self.methods.is_sorted_by(|a, b| a.method < b.method)
+            || !self.lanes().is_sorted_by(|a, b| a.order() < b.order())
+        {
+            "lanes or methods that are repeated or out of order"
+        } else if self.lanes().any(|lane| usize::from(lane.method) >= self.methods.len()) {
+            "a lane in a method that it does not list"
+        } else {
+            return Ok(());
+        };
+        Err(Malformed(format!("an announcement has {fault}")))
+    }
+}

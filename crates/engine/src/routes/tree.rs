@@ -1,0 +1,107 @@
+//! What a path costs, and the cheapest way from one port to every vertex.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use tallow_wire::NodeId;
+
+use super::LONGEST_PATH;
+use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
+
+/// Parts per million of the amount sent.
+pub(super) type Cost = u32;
+
+/// What a hop costs beside its fee. Each one is a sync, two messages and a chance to fail.
+pub const HOP_PRICE: u32 = 500;
+/// Each source adds less than this to each node's price, always the same for the pair. So ties fall
+/// differently for different senders, and the same way for all of one sender's payments.
+pub const TIE_SPREAD: u32 = 64;
+
+pub(super) const UNREACHED: Cost = Cost::MAX;
+
+/// What experience adds to the announced cost of a hop.
+pub(super) trait Tolls: Fn(Hop) -> Cost {}
+impl<T: Fn(Hop) -> Cost> Tolls for T {}
+
+pub(super) struct Tree {
+    pub source: VertexIndex,
+    pub home: NodeIndex,
+    salt: u64,
+    cost: Vec<Cost>,
+    parent: Vec<VertexIndex>,
+}
+
+impl Tree {
+    /// Dijkstra's search. Its paths never return to the source's node, but may pass another twice.
+    pub fn grow(graph: &Graph, source: VertexIndex, tolls: &impl Tolls) -> Self {
+        let (home, vertices) = (graph.owner(source), graph.vertex_count());
+        let salt = bits(graph.node(home).id).rotate_left(32);
+        let mut tree =
+            Self { source, home, salt, cost: vec![UNREACHED; vertices], parent: vec![0; vertices] };
+        tree.cost[source as usize] = 0;
+        let mut queue = BinaryHeap::from([Reverse((0, source))]);
+        while let Some(Reverse((cost, from))) = queue.pop() {
+            if cost > tree.cost(from) {
+                continue;
+            }
+            for to in graph.edges(from).iter().map(|edge| edge.to) {
+                if tree.cost(to) <= cost || (graph.owner(to) == home && graph.owner(from) != home) {
+                    continue;
+                }
+                let cost = add(cost, tree.price(graph, Hop { from, to }, tolls));
+                if cost < tree.cost(to) {
+                    (tree.cost[to as usize], tree.parent[to as usize]) = (cost, from);
+                    queue.push(Reverse((cost, to)));
+                }
+            }
+        }
+        tree
+    }
+
+    pub fn cost(&self, vertex: VertexIndex) -> Cost {
+        self.cost[vertex as usize]
+    }
+
+    /// The cost of one edge. A node is paid for on the way out, so a destination costs nothing.
+    pub fn price(&self, graph: &Graph, edge: Hop, tolls: &impl Tolls) -> Cost {
+        let owner = graph.owner(edge.from);
+        let node = graph.node(owner);
+        if owner == graph.owner(edge.to) {
+            return if graph.is_desk(edge.to) { node.spread.0 } else { 0 };
+        }
+        let tie =
+            (bits(node.id) ^ self.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - TIE_SPREAD.ilog2());
+        add(HOP_PRICE + node.fee.0 + tie as Cost, tolls(edge))
+    }
+
+    /// The tree's own way to `target`, if it is a legal path and has grown no dearer since.
+    pub fn branch(&self, graph: &Graph, target: VertexIndex, tolls: &impl Tolls) -> Option<Vec<Hop>> {
+        if self.cost(target) == UNREACHED {
+            return None;
+        }
+        let (mut hops, mut cost, mut to) = (Vec::<Hop>::with_capacity(LONGEST_PATH), 0, target);
+        while to != self.source {
+            let hop = Hop { from: self.parent[to as usize], to };
+            cost = add(cost, self.price(graph, hop, tolls));
+            if graph.owner(hop.from) != graph.owner(to) {
+                let repeats = hops.iter().any(|later| graph.owner(later.to) == graph.owner(hop.from));
+                if repeats || hops.len() == LONGEST_PATH {
+                    return None;
+                }
+                hops.push(hop);
+            }
+            to = hop.from;
+        }
+        hops.reverse();
+        (cost <= self.cost(target)).then_some(hops)
+    }
+}
+
+/// However dear a path is, it still counts as reached.
+pub(super) fn add(a: Cost, b: Cost) -> Cost {
+    a.saturating_add(b).min(UNREACHED - 1)
+}
+
+fn bits(id: NodeId) -> u64 {
+    u128::from_le_bytes(id.0) as u64
+}
