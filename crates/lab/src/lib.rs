@@ -5,3 +5,4 @@ pub mod plan;
 pub mod report;
 pub mod scenario;
 pub mod traffic;
+pub mod treasury;

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use tallow_engine::prices::{MOST_PRICES, Price, Reading};
 use tallow_money::Amount;
+use tallow_wire::WallTime;
 
-use crate::plan::{DOLLAR, Plan, Schedule, Target};
+use crate::plan::{DOLLAR, Plan, Pricing, Process, Schedule, Target};
 use crate::traffic::Payment;
 
 /// The walk goes on for this long after the traffic. Then it retraces its steps, to and fro, for ever.
@@ -42,6 +44,23 @@ impl Market {
         let last = walk.len() - 1;
         let step = (at.as_micros() / self.step.as_micros()) as usize % (2 * last);
         walk[step.min(2 * last - step)] * self.schedule.factor(Target::Price(method), at)
+    }
+
+    /// What a node's own feed says, unless it has none or it is stalled. `read_at` is by the node's clock.
+    pub fn reading(&self, plan: &Plan, node: usize, at: Duration, read_at: WallTime) -> Option<Reading> {
+        let stalled = || plan.schedule.condition(Process::Node(node), at).feed_stalled;
+        if plan.nodes[node].pricing != Pricing::Feed || stalled() {
+            return None;
+        }
+        // Its followers may trade other assets, so it hears of as many as a snapshot holds.
+        let traded = Some(plan.traded(node)).filter(|traded| !traded.is_empty())?;
+        let others = (0..plan.methods.len()).filter(|method| !traded.contains(method));
+        let price = |method: usize| {
+            let steps = self.usd(method, at) * Price::STEPS as f64;
+            Some((plan.methods[method].name.asset(), Price::from_steps(steps as u128)?))
+        };
+        let prices = traded.iter().copied().chain(others).take(MOST_PRICES).filter_map(price).collect();
+        Some(Reading { prices, read_at })
     }
 
     /// What a payment lost against the true prices when it was due. `None` if nothing was sent.

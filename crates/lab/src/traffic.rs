@@ -10,9 +10,10 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tallow_money::Amount;
+use tallow_engine::{Minimum, Mode, Order, PaymentState};
+use tallow_money::{Amount, Ppm, Round, Total};
 
-use crate::plan::{Plan, Process, Target};
+use crate::plan::{Plan, Process, Target, customer};
 use crate::scenario;
 
 /// From the sender's home method to the receiver's.
@@ -34,25 +35,52 @@ impl Payment {
     /// Draws all but the sender and the time.
     pub fn draw(plan: &Plan, sender: usize, rng: &mut ChaCha8Rng) -> Self {
         let traffic = &plan.scenario.traffic;
-        let method = &plan.methods[plan.nodes[sender].home];
+        let method = plan.home(sender);
         let [fewest, most] = traffic.packets_per_payment;
         let packets = (log_uniform(fewest.into(), f64::from(most) + 1.0, rng) as u32).clamp(fewest, most);
-        let [least, most] =
-            traffic.packet_usd.map(|usd| if usd == 0.0 { method.in_usd(method.unit()) } else { usd });
-        let packet = method.worth(log_uniform(least, most, rng)).max(method.unit()).saturating_amount();
+        let [least, most] = method.packet_usd(traffic);
+        let packet = method.worth(log_uniform(least, most, rng)).max(method.unit());
         Self {
             sender,
             receiver: plan.demand.draw_receiver(sender, rng),
             number: 0,
             due: Duration::ZERO,
             packets,
-            packet: packet.min(Amount(u64::MAX / u64::from(packets))),
+            packet: packet
+                .min(Total((u64::MAX / u64::from(packets)).into()).round_to(method.decimals, Round::Down))
+                .saturating_amount(),
             whole: rng.random_bool(traffic.whole_share),
         }
     }
 
     pub fn amount(&self) -> Amount {
         Amount(self.packet.0 * u64::from(self.packets))
+    }
+
+    /// The idempotency key. A payment that is sent again streamed needs another.
+    pub fn key(&self) -> String {
+        format!("{}{}", if self.whole { 'w' } else { 's' }, self.number)
+    }
+
+    pub fn order(&self, plan: &Plan) -> Order {
+        Order {
+            minimum: Minimum::Slippage(Ppm(plan.scenario.traffic.slippage_ppm)),
+            mode: if self.whole { Mode::Whole } else { Mode::Streamed },
+            packet: Some(self.packet),
+            ..Order::new(
+                customer(),
+                self.key(),
+                plan.home(self.sender).name,
+                plan.address(self.receiver),
+                self.amount(),
+            )
+        }
+    }
+
+    /// The same payment streamed, if this one was whole and ended in this state and code as too large.
+    pub fn sequel(&self, state: PaymentState, code: &str) -> Option<Self> {
+        (self.whole && state == PaymentState::Failed && code == "F08")
+            .then_some(Self { whole: false, ..*self })
     }
 
     /// How many of its packets went through, if the sender was charged `sent`.

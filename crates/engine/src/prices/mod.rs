@@ -27,14 +27,14 @@ use tallow_journal::{Position, Urgency};
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, decode, earliest};
 
-pub use board::{Board, Ladder, Refusal, Shape, Sides};
+pub use board::{Board, Ladder, MOST_PRICES, Refusal, Shape, Sides};
 pub use cache::Rejection;
 use exchange::Exchange;
 use maker::Maker;
 pub use price::{Price, PriceError, Reading};
 pub use risk::{Adjustment, Fill, Positions};
-pub use settings::MakerSettings;
-pub use snapshot::{CLOCK_TOLERANCE, Head, Message, Parcel, Sealed, Snapshot};
+pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};
+pub use snapshot::{CLOCK_TOLERANCE, Head, LONGEST_VALIDITY, Message, Parcel, Sealed, Snapshot};
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
 
 /// What prices need from the rest of the node.

@@ -12,7 +12,7 @@ use super::board::{MOST_PRICES, RUNGS, Shape};
 use super::snapshot::LONGEST_VALIDITY;
 
 const MOST_FOLLOWED: usize = 15;
-const SHORTEST_REPRICE_MS: u32 = 20;
+pub const SHORTEST_REPRICE_MS: u32 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

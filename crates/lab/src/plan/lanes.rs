@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use tallow_money::Total;
 
 use super::topology::{ANCHORS, core_size};
-use super::{DOLLAR, PlannedNode};
+use super::{DOLLAR, Flows, PlannedNode};
 use crate::scenario::Network;
 
 /// This many of a node's ways to the makers also carry a second method, for swaps.
@@ -19,8 +19,8 @@ pub struct Lane {
     pub ends: [usize; 2],
     /// The limit of the hold that each end pays into.
     pub hold: [Total; 2],
-    /// What each end is expected to pay a second, in dollars.
-    pub flow_usd: [f64; 2],
+    /// What each end is expected to pay.
+    pub flows: [Flows; 2],
 }
 
 impl Lane {
@@ -68,7 +68,7 @@ pub fn lay(network: &Network, nodes: &mut [PlannedNode]) -> Vec<Lane> {
     for (lane, (ends, _)) in laid.iter().enumerate() {
         ends.iter().for_each(|&end| nodes[end].lanes.push(lane));
     }
-    let idle = |(ends, method)| Lane { method, ends, hold: [Total::ZERO; 2], flow_usd: [0.0; 2] };
+    let idle = |(ends, method)| Lane { method, ends, hold: [Total::ZERO; 2], flows: Default::default() };
     laid.into_iter().map(idle).collect()
 }
 

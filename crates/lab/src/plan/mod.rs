@@ -3,37 +3,54 @@
 //! Every machine of a drill works out the same plan, so none needs to be told anything. Times are on the
 //! run's clock, which starts when the network is ready: the measured time begins at [`WARM_UP`].
 
+mod capital;
 mod demand;
+mod flows;
 mod lanes;
 mod placement;
 mod schedule;
+mod settings;
+#[cfg(test)]
+pub(crate) mod tests;
 mod topology;
 mod world;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 pub use demand::Demand;
+pub use flows::{Flow, Flows};
 pub use lanes::Lane;
 pub use placement::Placement;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use schedule::{Condition, Episode, Schedule, Target};
 use serde::{Deserialize, Serialize};
+pub use settings::{Addresses, customer};
 use tallow_money::Name;
-use tallow_wire::{PublicKey, SecretKey, hmac};
+use tallow_wire::{NodeId, PublicKey, SecretKey, hmac};
 pub use world::{DOLLAR, PlannedMethod};
 
 use crate::scenario::Scenario;
 
 /// Traffic runs for this long before any of it is counted.
 pub const WARM_UP: Duration = Duration::from_secs(2);
+/// A fault that the scenario never undoes is undone this long after the traffic, so that the books can settle.
+pub const HEALING: Duration = Duration::from_secs(5);
+const SHORTEST_PERIOD: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Process {
     Mirror(usize),
     Hub(usize),
     Node(usize),
+}
+
+impl Process {
+    pub fn name(self) -> Name {
+        self.to_string().parse().expect("a word and a number make a name")
+    }
 }
 
 impl fmt::Display for Process {
@@ -54,6 +71,7 @@ pub struct Plan {
     pub hubs: Vec<PlannedHub>,
     /// The makers come first.
     pub nodes: Vec<PlannedNode>,
+    /// In the order of their ends, then of their methods.
     pub lanes: Vec<Lane>,
     pub demand: Demand,
     pub placement: Placement,
@@ -72,14 +90,17 @@ pub struct PlannedHub {
 #[derive(Clone, Debug)]
 pub struct PlannedNode {
     pub key: PublicKey,
+    pub id: NodeId,
     pub country: usize,
     /// The method that its customer sends and receives in.
     pub home: usize,
     pub pricing: Pricing,
     pub peers: Vec<usize>,
     pub lanes: Vec<usize>,
-    /// Packets a second that it is expected to send, forward or receive.
+    /// Packets a second that are expected to cross its lanes.
     pub load: f64,
+    /// What it is expected to convert into and out of each method.
+    pub swaps: BTreeMap<usize, Flows>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,8 +137,10 @@ impl Plan {
             lanes,
         };
         world::choose_followers(&mut plan);
+        flows::estimate(&mut plan);
         plan.placement = Placement::new(&plan, machines);
         plan.schedule = Schedule::new(&plan);
+        capital::size_holds(&mut plan);
         plan
     }
 
@@ -145,6 +168,20 @@ impl Plan {
     /// When the last payment may be due.
     pub fn end(&self) -> Duration {
         WARM_UP + Duration::from_secs_f64(self.scenario.traffic.seconds)
+    }
+
+    /// Between the treasury's rounds. A `treasury_s` of zero means none during the traffic.
+    pub fn treasury_period(&self) -> Duration {
+        let period = Duration::try_from_secs_f64(self.scenario.network.treasury_s).ok();
+        period.filter(|period| !period.is_zero()).unwrap_or(Duration::MAX).clamp(SHORTEST_PERIOD, self.end())
+    }
+
+    pub fn home(&self, node: usize) -> &PlannedMethod {
+        &self.methods[self.nodes[node].home]
+    }
+
+    pub fn lane_between(&self, a: usize, b: usize, method: usize) -> Option<usize> {
+        self.lanes.binary_search_by_key(&([a.min(b), a.max(b)], method), |lane| (lane.ends, lane.method)).ok()
     }
 
     /// The methods in which a node has lanes, in order.
@@ -189,7 +226,7 @@ fn rng(seed: u64, purpose: &str, index: usize) -> ChaCha8Rng {
 }
 
 fn sorted(items: impl Iterator<Item = usize>) -> Vec<usize> {
-    items.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    items.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 /// The places in a list, from the highest score down. Ties keep their order.

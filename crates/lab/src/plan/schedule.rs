@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{DOLLAR, Plan, Process, WARM_UP, ranked};
+use super::{DOLLAR, HEALING, Plan, Process, WARM_UP, ranked};
 use crate::scenario::{Act, Disk, Event, Fault, Pick, Role};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,6 +93,11 @@ impl Schedule {
             // Even the shortest kill is a kill.
             let lasts = |for_s| Duration::from_secs_f64(for_s).max(Duration::from_millis(1));
             let until = event.for_s.map_or(Duration::MAX, |for_s| from + lasts(for_s));
+            let heals = !matches!(event.fault, Fault::Hostile(_) | Fault::PriceJump { .. });
+            let until = if heals { until.min(plan.end() + HEALING) } else { until };
+            if from >= plan.end() + HEALING {
+                continue;
+            }
             for target in targets(plan, event, index) {
                 episodes.entry(target).or_default().push(Episode { from, until, fault: event.fault.clone() });
             }
@@ -194,6 +199,8 @@ fn busiest_mirrors(plan: &Plan) -> Vec<usize> {
 
 fn busiest_assets(plan: &Plan) -> impl Iterator<Item = usize> {
     let mut flows = vec![0.0; plan.methods.len()];
-    plan.lanes.iter().for_each(|lane| flows[lane.method] += lane.flow_usd[0] + lane.flow_usd[1]);
+    plan.lanes
+        .iter()
+        .for_each(|lane| flows[lane.method] += lane.flows[0].first.usd + lane.flows[1].first.usd);
     ranked(flows.into_iter()).into_iter().filter(|&method| method != DOLLAR)
 }

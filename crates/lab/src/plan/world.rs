@@ -1,5 +1,6 @@
 //! Countries, hubs, methods, and who lives where.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -7,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tallow_money::{Method, Round, SCALE, Total};
 
 use super::{Plan, PlannedHub, PlannedNode, Pricing, Process, rng, secret_key};
-use crate::scenario::{Network, Scenario};
+use crate::scenario::{Network, Scenario, Traffic};
 
 /// The first method. Its price never moves.
 pub const DOLLAR: usize = 0;
@@ -54,6 +55,11 @@ impl PlannedMethod {
     /// At the opening price.
     pub fn in_usd(&self, amount: impl Into<Total>) -> f64 {
         amount.into().to_f64() * self.usd
+    }
+
+    /// The range of a packet's worth. No packet is smaller than the hub's unit.
+    pub fn packet_usd(&self, traffic: &Traffic) -> [f64; 2] {
+        traffic.packet_usd.map(|usd| usd.max(self.in_usd(self.unit())))
     }
 
     pub fn unit(&self) -> Total {
@@ -108,8 +114,11 @@ pub fn nodes(scenario: &Scenario) -> Vec<PlannedNode> {
             // Methods beyond one for each country are dealt round the countries too.
             let others: Vec<_> = (country + countries..methods).step_by(countries).collect();
             let other = others.choose(&mut rng).filter(|_| node >= makers && !rng.random_bool(HOME_SHARE));
+            let key = secret_key(scenario.seed, Process::Node(node)).public();
             PlannedNode {
-                key: secret_key(scenario.seed, Process::Node(node)).public(),
+                key,
+                id: key.node_id(),
+                swaps: BTreeMap::new(),
                 country,
                 home: other.copied().unwrap_or(country % methods),
                 pricing: if node < makers { Pricing::Feed } else { Pricing::Relay },
@@ -130,7 +139,8 @@ pub fn choose_followers(plan: &mut Plan) {
         let mut peers: Vec<_> =
             plan.nodes[follower].peers.iter().copied().filter(|&peer| peer < leaders).collect();
         peers.shuffle(&mut plan.rng("leaders", follower));
-        peers.truncate(LEADERS);
+        // An odd number, so that there is a middle one.
+        peers.truncate(LEADERS.min(peers.len().saturating_sub(1) | 1));
         if !peers.is_empty() {
             plan.nodes[follower].pricing = Pricing::Follower(peers);
         }

@@ -1,0 +1,165 @@
+//! What the operator of each planned node and hub would write in its file.
+
+use std::collections::BTreeMap;
+
+use tallow_engine::prices::{LONGEST_VALIDITY, MOST_PRICES, MakerSettings, SHORTEST_REPRICE_MS};
+use tallow_engine::{Account, Address, Limits, Peer, Settings};
+use tallow_money::{Name, Ppm, Total};
+use tallow_wire::{Endpoint, PublicKey};
+
+use super::{DOLLAR, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
+
+const SPREAD: Ppm = Ppm(500);
+pub(super) const SWAP_COST: Ppm = Ppm(2 * SPREAD.0);
+/// A lane's count cap covers at least this many seconds of its packets.
+const COUNT_S: f64 = 2.0;
+/// A ladder's depth over what it is expected to convert between two repricings.
+const DEPTH_SLACK: f64 = 4.0;
+/// However quiet a maker is expected to be, its ladders take this many of the largest payments.
+const DEPTH_PAYMENTS: f64 = 100.0;
+/// A position may build up for this long beyond the treasury's period.
+const POSITION_S: f64 = 15.0;
+/// A maker's loss budget over its largest position limit.
+const LOSS_SHARE: f64 = 0.2;
+
+/// The `host:port` at which a process listens.
+pub type Addresses<'a> = dyn Fn(Process) -> String + 'a;
+
+/// The name of the one account at each node.
+pub fn customer() -> Name {
+    "customer".parse().expect("it is a name")
+}
+
+/// Makers are cheaper, so that traffic between others crosses the wide lanes.
+pub(super) fn fee(node: &PlannedNode) -> Ppm {
+    if node.is_maker() { Ppm(100) } else { Ppm(200) }
+}
+
+impl Plan {
+    pub fn public_key(&self, process: Process) -> PublicKey {
+        match process {
+            Process::Mirror(_) => self.secret_key(process).public(),
+            Process::Hub(hub) => self.hubs[hub].key,
+            Process::Node(node) => self.nodes[node].key,
+        }
+    }
+
+    pub fn endpoint(&self, process: Process, addresses: &Addresses<'_>) -> Endpoint {
+        Endpoint { key: self.public_key(process), address: addresses(process) }
+    }
+
+    /// Where payments to a node's customer go.
+    pub fn address(&self, node: usize) -> Address {
+        Address { node: self.nodes[node].id, method: self.home(node).name, account: customer() }
+    }
+
+    /// The customer's own account at its home hub. Payouts go there, and nothing leaves it.
+    pub fn wallet(&self, node: usize) -> PublicKey {
+        secret_key(self.scenario.seed, format_args!("wallet{node}")).public()
+    }
+
+    pub fn mirror_endpoints(&self, process: Process, addresses: &Addresses<'_>) -> Vec<Endpoint> {
+        let mirrors = self.placement.mirrors_of(process).iter();
+        mirrors.map(|&mirror| self.endpoint(Process::Mirror(mirror), addresses)).collect()
+    }
+
+    pub fn mirror_clients(&self, mirror: usize) -> Vec<PublicKey> {
+        let clients =
+            self.processes().filter(|&process| self.placement.mirrors_of(process).contains(&mirror));
+        clients.map(|process| self.public_key(process)).collect()
+    }
+
+    /// A hub that no method is on keeps dollars that nobody uses.
+    pub fn hub_settings(&self, hub: usize) -> tallow_ledger::Settings {
+        let mut kept: Vec<_> = self.methods.iter().filter(|method| method.hub == hub).collect();
+        if kept.is_empty() {
+            kept.push(&self.methods[DOLLAR]);
+        }
+        let assets = kept.into_iter().map(|method| (method.name.asset(), method.decimals)).collect();
+        tallow_ledger::Settings { operator: self.treasury_key().public(), assets }
+    }
+
+    /// `token` is the customer's.
+    pub fn node_settings(&self, node: usize, addresses: &Addresses<'_>, token: &str) -> Settings {
+        let hub = |hub: usize| (self.hubs[hub].name, self.endpoint(Process::Hub(hub), addresses));
+        let mut peers = BTreeMap::new();
+        for lane in self.nodes[node].lanes.iter().map(|&lane| &self.lanes[lane]) {
+            let peer = Process::Node(lane.peer_of(node));
+            let new = || Peer::new(self.public_key(peer), Some(addresses(peer)));
+            let lanes = &mut peers.entry(peer.name()).or_insert_with(new).lanes;
+            lanes.insert(self.methods[lane.method].name, self.limits(lane, node));
+        }
+        let home = self.home(node);
+        let largest_packet = home.worth(self.scenario.limits.hold_floor_usd / 10.0).max(home.unit());
+        let account =
+            Account { largest_packet: largest_packet.saturating_amount(), ..Account::new(home.name, token) };
+        Settings {
+            fee_ppm: fee(&self.nodes[node]),
+            hubs: self.hubs_of(node).into_iter().map(hub).collect(),
+            peers,
+            accounts: [(customer(), account)].into(),
+            maker: self.maker_settings(node),
+            ..Settings::default()
+        }
+    }
+
+    /// The limits that `node` sets on one of its lanes.
+    pub fn limits(&self, lane: &Lane, node: usize) -> Limits {
+        let (method, side) = (&self.methods[lane.method], lane.side(node));
+        let cap =
+            |hold: Total| Total((hold.0 as f64 * self.scenario.limits.cap_share) as u128).min(Total::MAX);
+        let usual = Limits::for_hold(lane.hold[side]);
+        // Prices move, so the largest packet that is offered needs room to spare.
+        let needed = method.worth(2.0 * method.packet_usd(&self.scenario.traffic)[1]);
+        let packets = lane.flows.iter().map(|flows| flows.at_most().packets).fold(0.0, f64::max);
+        Limits {
+            cap: cap(usual.hold),
+            cap_in: Some(cap(lane.hold[1 - side])),
+            count: usual.count.max((packets * self.highest_surge() * COUNT_S) as u32),
+            largest_packet: needed.max(usual.largest_packet.total()).min(cap(usual.hold)).saturating_amount(),
+            ..usual
+        }
+    }
+
+    /// The methods that a node converts between: none, or at least two.
+    pub fn traded(&self, node: usize) -> Vec<usize> {
+        let mut methods = self.methods_of(node);
+        methods.truncate(if self.nodes[node].is_maker() && methods.len() > 1 { MOST_PRICES } else { 0 });
+        methods
+    }
+
+    pub fn maker_settings(&self, node: usize) -> Option<MakerSettings> {
+        let (maker, traded, prices) = (&self.nodes[node], self.traded(node), &self.scenario.prices);
+        let dollar = &self.methods[DOLLAR];
+        let flow_usd =
+            |method| maker.swaps.get(&method).map_or(0.0, |flows| flows.at_most().usd) * self.highest_surge();
+        let least_usd = DEPTH_PAYMENTS * self.largest_payment_usd(node);
+        // Money that a peer has yet to capture shows as a position, so the holds count too.
+        let position_usd = |method: usize| {
+            let holds_usd = self.methods[method].in_usd(self.holds_of(node, method));
+            least_usd + holds_usd + flow_usd(method) * (POSITION_S + 2.0 * self.unrestored_s())
+        };
+        let busiest_usd = traded.iter().map(|&method| flow_usd(method)).reduce(f64::max)?;
+        let depth_usd = least_usd + busiest_usd * DEPTH_SLACK * f64::from(prices.reprice_ms) / 1e3;
+        let loss_usd = LOSS_SHARE * traded.iter().map(|&method| position_usd(method)).fold(0.0, f64::max);
+        let limit = |&method: &usize| {
+            (self.methods[method].name.asset(), self.methods[method].worth(position_usd(method)))
+        };
+
+        let valid_ms = prices.valid_ms.clamp(SHORTEST_REPRICE_MS + 1, LONGEST_VALIDITY.as_millis() as u32);
+        let leaders = if let Pricing::Follower(leaders) = &maker.pricing { &leaders[..] } else { &[] };
+        Some(MakerSettings {
+            spread_ppm: SPREAD,
+            reprice_ms: prices.reprice_ms.clamp(SHORTEST_REPRICE_MS, valid_ms - 1),
+            valid_ms,
+            follow: leaders.iter().map(|&leader| self.nodes[leader].id).collect(),
+            ..MakerSettings::new(
+                dollar.name.asset(),
+                traded.iter().map(|&method| self.methods[method].name).collect(),
+                dollar.worth(depth_usd).max(dollar.unit()).saturating_amount(),
+                dollar.worth(loss_usd).max(dollar.unit()),
+                traded.iter().map(limit).collect(),
+            )
+        })
+    }
+}

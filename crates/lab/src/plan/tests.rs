@@ -1,0 +1,109 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::*;
+use crate::scenario::Disk;
+
+pub(crate) fn plan(network: &str, rest: &str, machines: usize) -> Plan {
+    let text = format!("[network]\n{network}\n[traffic]\nseconds = 20\npackets_per_s = 20000\n{rest}");
+    Plan::new(text.parse().unwrap(), machines)
+}
+
+pub(crate) const MEDIUM: &str = "nodes = 300\nhubs = 8\nmethods = 30\ncountries = 12";
+
+fn check_settings(plan: &Plan) {
+    (0..plan.hubs.len()).for_each(|hub| plan.hub_settings(hub).check().unwrap());
+    for node in 0..plan.nodes.len() {
+        plan.node_settings(node, &|process| format!("{process}:1"), "token").check().unwrap();
+    }
+}
+
+/// The share of the offered packets that left their senders.
+fn routed_share(plan: &Plan) -> f64 {
+    let from = |node: usize| plan.nodes[node].lanes.iter().map(move |&lane| (&plan.lanes[lane], node));
+    let routed = |node: usize| {
+        let out: f64 = from(node).map(|(lane, node)| lane.flows[lane.side(node)].first.packets).sum();
+        out.min(flows::offered(plan, node).packets)
+    };
+    (0..plan.nodes.len()).map(routed).sum::<f64>() / plan.scenario.traffic.packets_per_s
+}
+
+#[test]
+fn degrees_reach_both_bounds_and_makers_are_widest() {
+    let plan = plan(MEDIUM, "", 1);
+    let degrees = |makers: bool| {
+        plan.nodes.iter().filter(move |node| node.is_maker() == makers).map(|node| node.peers.len())
+    };
+    assert_eq!((degrees(false).min(), degrees(true).max()), (Some(10), Some(200)));
+    assert!(degrees(false).max() <= degrees(true).min());
+    assert_eq!(degrees(true).count(), 15);
+
+    let links: BTreeSet<_> = plan.lanes.iter().map(|lane| lane.ends).collect();
+    let inside = links.iter().filter(|[a, b]| plan.nodes[*a].country == plan.nodes[*b].country).count();
+    assert!(2 * inside > links.len(), "{inside} of {} links are inside a country", links.len());
+    check_settings(&plan);
+}
+
+#[test]
+fn every_payment_has_a_short_route_and_a_second_choice() {
+    let plan = plan(MEDIUM, "", 1);
+    let hops = |pick: fn(&Flows) -> Flow| {
+        plan.lanes.iter().flat_map(|lane| &lane.flows).map(|flows| pick(flows).packets).sum::<f64>()
+            / 20_000.0
+    };
+    assert!(routed_share(&plan) > 0.9999);
+    let (first, second) = (hops(|flows| flows.first), hops(|flows| flows.second));
+    assert!(first < 3.5 && first <= second && second < 4.5, "{first} hops, then {second}");
+}
+
+#[test]
+fn holds_keep_their_floor_and_stay_inside_the_budget() {
+    let plan = plan(MEDIUM, "[[event]]\nat_s = 3\nkind = 'surge'\ntimes = 2\nfor_s = 1", 1);
+    let holds =
+        || plan.lanes.iter().flat_map(|lane| lane.hold.map(|hold| plan.methods[lane.method].in_usd(hold)));
+    assert!(holds().all(|usd| usd >= 1000.0));
+    let mut traffic = crate::traffic::Traffic::new(&plan, 0..300);
+    let drawn = std::iter::from_fn(|| traffic.pop(&plan, WARM_UP + Duration::from_secs(3)));
+    let offered_usd =
+        drawn.map(|payment| plan.home(payment.sender).in_usd(payment.amount())).sum::<f64>() / 5.0;
+    let used = holds().map(|usd| usd - 1000.0).sum::<f64>() / plan.hold_budget_usd();
+    assert!((0.95..=1.0).contains(&used), "{used} of the budget");
+    assert!((plan.hold_budget_usd() / (20.0 * offered_usd * 2.0 * 4.0) - 1.0).abs() < 0.05);
+}
+
+#[test]
+fn odd_networks_are_planned_with_routes_and_valid_settings() {
+    for network in [
+        "nodes = 2\nhubs = 1\nmethods = 1\ncountries = 1",
+        "nodes = 3\nhubs = 5\nmethods = 2\ncountries = 9\nmirrors = 0",
+        "nodes = 12\nhubs = 2\nmethods = 70\ncountries = 3\nmaker_share = 1\nfollower_share = 1",
+        "nodes = 30\nhubs = 2\nmethods = 3\ncountries = 5\npeers = [2, 5]\ntreasury_s = 0",
+        "nodes = 30\nhubs = 1\nmethods = 1\ncountries = 5\npeers = [4, 4]\nmaker_share = 0",
+    ] {
+        let plan = plan(network, "packet_usd = [0, 0]", 1);
+        check_settings(&plan);
+        assert!(routed_share(&plan) > 0.9999, "{network}: {}", routed_share(&plan));
+    }
+}
+
+#[test]
+fn mirrors_are_on_two_other_machines() {
+    let plan = plan(MEDIUM, "", 5);
+    for process in plan.processes().filter(|process| !matches!(process, Process::Mirror(_))) {
+        let mirrors = plan.placement.mirrors_of(process).iter().map(|&mirror| Process::Mirror(mirror));
+        let machines: BTreeSet<_> =
+            mirrors.chain([process]).map(|process| plan.placement.machine_of(process)).collect();
+        assert_eq!(machines.len(), 3, "{process}");
+    }
+}
+
+#[test]
+fn killing_the_dead_only_moves_the_undo() {
+    let kill = |at_s, disk| {
+        format!("[[event]]\nat_s = {at_s}\nfor_s = 2\nkind = 'kill'\npick = 'widest'\ndisk = '{disk}'\n")
+    };
+    let plan = plan(MEDIUM, &(kill(1, "old") + &kill(2, "empty")), 1);
+    let dead = |ms| plan.schedule.condition(Process::Node(0), WARM_UP + Duration::from_millis(ms)).dead;
+    assert_eq!((dead(999), dead(2500), dead(4000)), (None, Some(Disk::Old), None));
+    assert!(dead(3500).is_some());
+}

@@ -1,0 +1,161 @@
+//! The world outside the mesh, which keeps senders, receivers and makers at their opening balances.
+//!
+//! A customer's money comes in by a transfer at its home hub: its float first, and then, each round, exactly
+//! what its traffic offered. What it holds above its float is paid out to its wallet. A node's own money is
+//! brought back to where it opened by deposits and withdrawals. So the hubs' ledgers alone show what every
+//! customer put in and got out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallow_ledger::{Balance, Hold, HoldId, Movement, Order};
+use tallow_money::{Name, Round, Total};
+use tallow_wire::{PublicKey, encode, sha256};
+
+use crate::plan::{Plan, Process, customer};
+use crate::traffic::Traffic;
+
+/// A node's money is left alone while it is within one part in this many of where it opened.
+const TOLERANCE: u128 = 1000;
+
+type AccountId = (PublicKey, Name);
+
+/// The operator of one hub. All its orders may be sent again, and after a crash it can start over.
+pub struct Treasury {
+    operator: PublicKey,
+    accounts: BTreeMap<AccountId, Account>,
+    /// By node: what its customer has been given, for the customers whose home method is at this hub.
+    credited: BTreeMap<usize, Total>,
+    traffic: Traffic,
+    refills: u32,
+}
+
+struct Account {
+    node: usize,
+    method: usize,
+    /// What is available, and what is locked in the holds that it pays into.
+    worth: Total,
+}
+
+impl Treasury {
+    pub fn new(plan: &Plan, hub: usize) -> Self {
+        let mut accounts = BTreeMap::new();
+        for (node, planned) in plan.nodes.iter().enumerate() {
+            for method in plan.methods_of(node).into_iter().filter(|&method| plan.methods[method].hub == hub)
+            {
+                // A node that is meant to be short does not get to fund holds from its customer's float.
+                let keeps_float = method == planned.home && plan.scenario.network.funding >= 1.0;
+                let float = if keeps_float { plan.float(node) } else { Total::ZERO };
+                let account = Account { node, method, worth: plan.opening_balance(node, method) + float };
+                accounts.insert((planned.key, plan.methods[method].name.asset()), account);
+            }
+        }
+        let customers = (0..plan.nodes.len()).filter(|&node| plan.home(node).hub == hub);
+        Self {
+            operator: plan.treasury_key().public(),
+            accounts,
+            credited: customers.clone().map(|node| (node, plan.float(node))).collect(),
+            traffic: Traffic::new(plan, customers),
+            refills: 0,
+        }
+    }
+
+    /// Opens every account and wallet, and gives nodes and customers their money.
+    pub fn opening(&self, plan: &Plan) -> Vec<Order> {
+        let mut orders = Vec::new();
+        for (&(account, asset), &Account { node, method, .. }) in &self.accounts {
+            let amount = plan.opening_balance(node, method);
+            orders.push(order("opening", (node, method), Movement::Deposit { account, asset, amount }));
+        }
+        for &node in self.credited.keys() {
+            let (account, asset) = (plan.wallet(node), plan.home(node).name.asset());
+            orders.push(order("wallet", node, Movement::Deposit { account, asset, amount: Total::ZERO }));
+        }
+        orders.extend(self.credit(
+            plan,
+            0,
+            &self.credited.keys().map(|&node| (node, plan.float(node))).collect(),
+        ));
+        orders
+    }
+
+    /// Gives customers what their traffic offered in each period that is over by `at`. They must all be
+    /// carried out, in order, for [`Treasury::credited`] to be true.
+    pub fn refills(&mut self, plan: &Plan, at: Duration) -> Vec<Order> {
+        let mut orders = Vec::new();
+        let end_of = |refill: u32| plan.treasury_period().saturating_mul(refill);
+        while self.traffic.next_due().is_some() && end_of(self.refills + 1) <= at {
+            self.refills += 1;
+            let mut offered = BTreeMap::<_, Total>::new();
+            while let Some(payment) = self.traffic.pop(plan, end_of(self.refills)) {
+                *offered.entry(payment.sender).or_default() += payment.amount();
+                *self.credited.entry(payment.sender).or_default() += payment.amount();
+            }
+            orders.extend(self.credit(plan, self.refills, &offered));
+        }
+        orders
+    }
+
+    /// Brings each node's money back to where it opened, given the hub's whole ledger. One of these that
+    /// is lost or refused is made good in the next round.
+    pub fn restore(
+        &self,
+        plan: &Plan,
+        at: Duration,
+        balances: impl IntoIterator<Item = (AccountId, Balance)>,
+        holds: impl IntoIterator<Item = (HoldId, Hold)>,
+    ) -> Vec<Order> {
+        let mut worth: BTreeMap<_, _> =
+            balances.into_iter().map(|(id, balance)| (id, balance.available)).collect();
+        for (id, hold) in holds {
+            *worth.entry((id.payer, id.asset)).or_default() += hold.locked();
+        }
+        let movement = |(&(account, asset), opened): (&AccountId, &Account)| {
+            let now = *worth.get(&(account, asset))?;
+            let gap = Total(now.0.abs_diff(opened.worth.0))
+                .round_to(plan.methods[opened.method].decimals, Round::Down);
+            let is_short = plan.schedule.condition(Process::Node(opened.node), at).short.is_some();
+            let movement = if now < opened.worth {
+                Movement::Deposit { account, asset, amount: gap }
+            } else {
+                Movement::Sweep { account, asset, most: gap, leave: Total::ZERO }
+            };
+            (gap.0 > opened.worth.0 / TOLERANCE && !is_short)
+                .then(|| order("restore", (at, opened.node, opened.method), movement))
+        };
+        self.accounts.iter().filter_map(movement).collect()
+    }
+
+    /// By node: all that its customer has been given.
+    pub fn credited(&self) -> &BTreeMap<usize, Total> {
+        &self.credited
+    }
+
+    fn credit(&self, plan: &Plan, refill: u32, amounts: &BTreeMap<usize, Total>) -> Vec<Order> {
+        let (mut needed, mut transfers) = (BTreeMap::<_, Total>::new(), Vec::new());
+        for (&node, &amount) in amounts.iter().filter(|(_, amount)| **amount > Total::ZERO) {
+            let (to, asset) = (plan.nodes[node].key, plan.home(node).name.asset());
+            *needed.entry(asset).or_default() += amount;
+            transfers.push(order(
+                "credit",
+                (refill, node),
+                Movement::Transfer { to, asset, amount, memo: Some(customer()) },
+            ));
+        }
+        let deposit = |(asset, amount)| {
+            order("cash", (refill, asset), Movement::Deposit { account: self.operator, asset, amount })
+        };
+        needed.into_iter().map(deposit).chain(transfers).collect()
+    }
+}
+
+/// What a node's customer pays out of this balance to be left with `keep`, if the hub can move any of it.
+pub fn surplus(plan: &Plan, node: usize, balance: Total, keep: Total) -> Option<Total> {
+    Some(balance.saturating_sub(keep).round_to(plan.home(node).decimals, Round::Down))
+        .filter(|&amount| amount > Total::ZERO)
+}
+
+fn order(purpose: &str, what: impl serde::Serialize, movement: Movement) -> Order {
+    let key = *sha256(&encode(&(purpose, what))).first_chunk().expect("a hash is longer than a key");
+    Order::Move { key, movement }
+}
