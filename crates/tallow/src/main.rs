@@ -1,16 +1,25 @@
 //! The `tallow` command.
 
+mod exit;
+mod key;
+mod ledger;
+mod output;
 mod serve;
+mod setup;
+mod sum;
 
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
 use tallow_server::{Direct, run_hub, run_mirror, run_node};
 
+use exit::Exit;
 use serve::Serve;
 
 #[derive(Parser)]
-#[command(version, about)]
+#[command(version, about, after_help = exit::HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -18,21 +27,52 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Write a new node's key, config and mirrors
+    Init(setup::InitNode),
+    /// Write a new hub's keys, config and mirrors
+    InitHub(setup::InitHub),
+    /// Write a new mirror's key and config
+    InitMirror(setup::InitMirror),
+    /// Print the invite of a node or hub
+    Invite(setup::ConfigFile),
     /// Run a node
     Node(Serve),
     /// Run a hub
     Hub(Serve),
     /// Run a mirror
     Mirror(Serve),
+    /// Operate a hub: deposits, withdrawals, balances, holds and statements
+    Ledger(ledger::Ledger),
+    /// Print a shell's completion script
+    Completions { shell: Shell },
 }
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Init(init) => init.run(),
+            Self::InitHub(init) => init.run(),
+            Self::InitMirror(init) => init.run(),
+            Self::Invite(file) => output::print(setup::invite_in(&file.config)?),
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),
             Self::Mirror(serve) => serve.run(|config| run_mirror(config, &Direct)),
+            Self::Ledger(ledger) => ledger.run(),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "tallow", &mut script);
+                output::print(String::from_utf8(script)?)
+            }
         }
+    }
+}
+
+/// Where a command on the same machine reaches a listener.
+fn local_address(listen: SocketAddr) -> SocketAddr {
+    match listen {
+        _ if !listen.ip().is_unspecified() => listen,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, listen.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, listen.port()).into(),
     }
 }
 
@@ -40,8 +80,18 @@ fn main() -> ExitCode {
     match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            eprintln!("error: {}", format!("{error:#}").trim_end());
+            Exit::code(&error).into()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_options_clash() {
+        Cli::command().debug_assert();
     }
 }

@@ -1,15 +1,16 @@
 //! The options that `node`, `hub` and `mirror` share.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use clap::Args;
 use tracing::Level;
 
+use crate::setup::ConfigFile;
+
 #[derive(Args)]
 pub struct Serve {
-    /// The process's TOML file
-    #[arg(short, long, env = "TALLOW_CONFIG", default_value = "tallow.toml", value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    file: ConfigFile,
     /// The least important messages to log: error, warn, info or debug
     #[arg(long, env = "TALLOW_LOG", default_value = "info", value_name = "LEVEL")]
     log: Level,
@@ -21,6 +22,6 @@ pub struct Serve {
 impl Serve {
     pub fn run(self, process: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
         tallow_server::start_logs(self.log, self.log_json);
-        process(&self.config)
+        process(&self.file.config)
     }
 }

@@ -14,6 +14,7 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_journal::Eager;
+use tallow_money::Name;
 use tallow_wire::{Endpoint, PublicKey};
 
 pub use key_file::{random_bytes, read_key, write_key, write_private};
@@ -50,6 +51,8 @@ pub struct MirrorConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ProcessConfig {
+    /// What invites call it.
+    pub name: Option<Name>,
     pub key_file: PathBuf,
     /// The folder of the journal and the history.
     pub data: PathBuf,
@@ -72,6 +75,7 @@ impl ProcessConfig {
     pub fn new(key_file: PathBuf, data: PathBuf, listen: SocketAddr, mirrors: Vec<Endpoint>) -> Self {
         let (eager, longest_round_ms) = (Eager::default(), Self::default_longest_round_ms());
         Self {
+            name: None,
             key_file,
             data,
             listen,

@@ -1,0 +1,44 @@
+//! Exit codes, which tell a script whether money moved.
+
+use std::fmt;
+
+pub const HELP: &str = "Exit codes:
+  0  done
+  1  an error: nothing was sent
+  2  wrong usage
+  3  refused or failed: no money moved
+  4  outcome unknown: run the command again with the same key
+  5  only some of the money arrived";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exit {
+    Refused = 3,
+    Unknown = 4,
+    Partial = 5,
+}
+
+#[derive(Debug)]
+struct Failure(Exit, String);
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.1)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+impl Exit {
+    pub fn because(self, cause: impl fmt::Display) -> anyhow::Error {
+        Failure(self, cause.to_string()).into()
+    }
+
+    pub fn unknown(cause: impl fmt::Display, key: &str) -> anyhow::Error {
+        Self::Unknown
+            .because(format!("{cause}: to learn the outcome, run the command again with --key {key:?}"))
+    }
+
+    pub fn code(error: &anyhow::Error) -> u8 {
+        error.downcast_ref::<Failure>().map_or(1, |failure| failure.0 as u8)
+    }
+}

@@ -1,0 +1,18 @@
+//! The idempotency key of a command that moves money.
+
+use clap::Args;
+use data_encoding::HEXLOWER;
+use tallow_server::config::random_bytes;
+
+#[derive(Args)]
+pub struct Key {
+    /// An idempotency key: however often the command is run with it, money moves once [default: a new one]
+    #[arg(long)]
+    key: Option<String>,
+}
+
+impl Key {
+    pub fn or_new(self) -> String {
+        self.key.unwrap_or_else(|| HEXLOWER.encode(&random_bytes::<12>()))
+    }
+}

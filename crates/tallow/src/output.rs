@@ -1,0 +1,77 @@
+//! Tables for people and JSON for programs.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use clap::Args;
+use comfy_table::{Table, presets};
+use serde::Serialize;
+use tallow_wire::WallTime;
+
+#[derive(Args)]
+pub struct Format {
+    /// Print JSON, for programs
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Format {
+    pub fn show<T: Serialize, D: Display>(
+        &self,
+        value: &T,
+        text: impl FnOnce(&T) -> D,
+    ) -> anyhow::Result<()> {
+        if self.json { print(serde_json::to_string_pretty(value)?) } else { print(text(value)) }
+    }
+}
+
+/// A reader that has had enough, such as `head`, is no error.
+pub fn print(text: impl Display) -> anyhow::Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// One row of a [`table`], from anything that can be displayed.
+macro_rules! row {
+    ($($cell:expr),* $(,)?) => { [$($cell.to_string()),*] };
+}
+pub(crate) use row;
+
+pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    columns([header.map(str::to_uppercase)].into_iter().chain(rows))
+}
+
+pub fn columns<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).add_rows(rows.into_iter().map(|row| row.map(|cell| printable(&cell))));
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+/// Strangers write memos and reject messages, and must not be able to steer the terminal with them.
+pub fn printable(text: &str) -> String {
+    let shown = |c: char| if "\"'\\".contains(c) { c.to_string() } else { c.escape_debug().to_string() };
+    text.chars().map(shown).collect()
+}
+
+pub fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".into(), |value| value.to_string())
+}
+
+/// In UTC, to the second.
+pub fn timestamp(at: WallTime) -> String {
+    or_dash(i64::try_from(at.0 / 1000).ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_memo_cannot_steer_the_terminal() {
+        let shown = table(["memo"], [row!["\x1b[2J\u{202e}rent\nfor Zoë's \"flat\""]]);
+        assert_eq!(shown, "MEMO\n\\u{1b}[2J\\u{202e}rent\\nfor Zoë's \"flat\"");
+    }
+}

@@ -1,0 +1,256 @@
+//! Writes the keys and configs of a new node, hub or mirror.
+
+mod invite;
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use serde_json::json;
+use tallow_engine::Address;
+use tallow_money::{Method, Name};
+use tallow_server::config::{
+    Config, HubConfig, NodeConfig, Token, random_bytes, read_key, write_key, write_private,
+};
+use tallow_wire::{PublicKey, SecretKey, TokenHash};
+
+use crate::output::{Format, columns, print, row};
+pub use invite::Invite;
+use invite::{HostPort, Role};
+
+/// The operator's own customer account, which commands use unless told otherwise.
+pub const OWN_ACCOUNT: &str = "main";
+pub const OPERATOR_KEY_FILE: &str = "operator.key";
+const CONFIG_FILE: &str = "tallow.toml";
+const KEY_FILE: &str = "secret.key";
+
+#[derive(Args)]
+pub struct ConfigFile {
+    /// The process's TOML file
+    #[arg(short, long, env = "TALLOW_CONFIG", default_value = CONFIG_FILE, value_name = "FILE", global = true)]
+    pub config: PathBuf,
+}
+
+/// What a new node and a new hub both need.
+#[derive(Args)]
+struct Place {
+    /// What others will call it
+    name: Name,
+    /// Where others reach it. The next three ports serve its API and any local mirrors, on loopback
+    #[arg(long, value_name = "HOST:PORT")]
+    address: HostPort,
+    /// Where a mirror will run; give two. Without this, both run on this machine
+    #[arg(long = "mirror", value_name = "HOST:PORT")]
+    mirrors: Vec<HostPort>,
+    /// Keep the only copy of the books on this disk
+    #[arg(long, conflicts_with = "mirrors")]
+    no_mirrors: bool,
+    /// The folder to write to
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Args)]
+pub struct InitNode {
+    #[command(flatten)]
+    place: Place,
+    /// The invite of the hub to join
+    #[arg(long, value_name = "INVITE", value_parser = Invite::of_hub)]
+    hub: Invite,
+    /// The asset of your own account, if the hub keeps several
+    #[arg(long)]
+    asset: Option<Name>,
+}
+
+#[derive(Args)]
+pub struct InitHub {
+    #[command(flatten)]
+    place: Place,
+    /// An asset to keep and the decimals that it moves in, such as KES:2. May be repeated
+    #[arg(long = "asset", value_name = "ASSET:DECIMALS", required = true, value_parser = asset_and_decimals)]
+    assets: Vec<(Name, u8)>,
+}
+
+#[derive(Args)]
+pub struct InitMirror {
+    /// Where the mirror will run
+    #[arg(long, value_name = "HOST:PORT")]
+    address: HostPort,
+    /// The key of a node or hub whose journal it will store. May be repeated
+    #[arg(long = "client", value_name = "KEY", required = true)]
+    clients: Vec<PublicKey>,
+    /// The folder to write to
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+}
+
+fn asset_and_decimals(text: &str) -> anyhow::Result<(Name, u8)> {
+    let (asset, decimals) = text.split_once(':').context("expected ASSET:DECIMALS, such as KES:2")?;
+    Ok((asset.parse()?, decimals.parse()?))
+}
+
+impl InitNode {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self { place, hub, asset } = self;
+        let only = hub.assets.first().copied().filter(|_| hub.assets.len() == 1);
+        let asset = (asset.or(only).filter(|asset| hub.assets.contains(asset)))
+            .with_context(|| format!("the hub keeps {:?}: choose one with --asset", hub.assets))?;
+        let method = Method::new(asset.as_str(), hub.name.as_str())?;
+        let api = place.local(1)?;
+        let config = place.write(|process| {
+            format!(
+                include_str!("node.toml.in"),
+                process = process,
+                api = api,
+                admin_token = Token::random().as_str(),
+                read_token = Token::random().as_str(),
+                hub = hub.name,
+                hub_key = hub.endpoint.key,
+                hub_address = hub.endpoint.address,
+                account = OWN_ACCOUNT,
+                method = method,
+                token_sha256 = TokenHash::of(Token::random().as_str()),
+            )
+        })?;
+        let invite = invite_in(&config)?;
+        let address = Address { node: invite.endpoint.key.node_id(), method, account: OWN_ACCOUNT.parse()? };
+        place.report("node", &invite, Some(address))
+    }
+}
+
+impl InitHub {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self { place, assets } = self;
+        let (operator_file, assets) = (place.dir.join(OPERATOR_KEY_FILE), assets.into_iter().collect());
+        let operator = key_for(&operator_file)?;
+        let settings = tallow_ledger::Settings { operator: operator.public(), assets };
+        settings.check()?;
+        for asset in settings.assets.keys() {
+            Method::new(asset.as_str(), place.name.as_str())?;
+        }
+        let assets: String =
+            settings.assets.iter().map(|(asset, places)| format!("{asset} = {places}\n")).collect();
+        let config = place.write(|process| {
+            format!(
+                include_str!("hub.toml.in"),
+                process = process,
+                operator = settings.operator,
+                assets = assets
+            )
+        })?;
+        write_key(&operator_file, &operator)?;
+        place.report("hub", &invite_in(&config)?, None)
+    }
+}
+
+impl InitMirror {
+    pub fn run(self) -> anyhow::Result<()> {
+        let entry = write_mirror(&self.dir, &self.address, &self.clients)?;
+        print(format!("Add this to `mirrors` in each client's config, and send the client SIGHUP:\n{entry}"))
+    }
+}
+
+impl Place {
+    fn local(&self, offset: u16) -> anyhow::Result<HostPort> {
+        let port = self.address.port.checked_add(offset).context("choose a port below 65533")?;
+        Ok(HostPort { host: Ipv4Addr::LOCALHOST.to_string(), port })
+    }
+
+    fn mirrors(&self) -> anyhow::Result<Vec<(PathBuf, HostPort)>> {
+        let addresses = match self.mirrors.len() {
+            0 if self.no_mirrors => Vec::new(),
+            0 => vec![self.local(2)?, self.local(3)?],
+            2 | 3 => self.mirrors.clone(),
+            _ => anyhow::bail!("a journal has two or three mirrors: give --mirror for each"),
+        };
+        Ok((1..).map(|number| self.dir.join(format!("mirror-{number}"))).zip(addresses).collect())
+    }
+
+    /// Writes the key, the mirrors' folders, and the config that `config` makes from its `[process]` table.
+    fn write(&self, config: impl FnOnce(String) -> String) -> anyhow::Result<PathBuf> {
+        let mirrors = self.mirrors()?;
+        let (path, key) = claim(&self.dir)?;
+        let mut entries = String::new();
+        for (folder, address) in mirrors {
+            entries += &format!("    {},\n", write_mirror(&folder, &address, &[key])?);
+        }
+        let process = format!(
+            include_str!("process.toml.in"),
+            name = self.name,
+            key_file = KEY_FILE,
+            listen = listen_address(&self.address),
+            address = self.address,
+            mirrors = entries,
+        );
+        write_private(&path, &config(process)).map(|()| path)
+    }
+
+    fn report(&self, command: &str, invite: &Invite, address: Option<Address>) -> anyhow::Result<()> {
+        let start =
+            |command, folder: &Path| format!("tallow {command} -c {}", folder.join(CONFIG_FILE).display());
+        let mut commands: Vec<_> =
+            self.mirrors()?.iter().map(|(folder, _)| start("mirror", folder)).collect();
+        commands.push(start(command, &self.dir));
+        let key = invite.endpoint.key;
+        let report = json!({"key": key, "invite": invite.to_string(), "address": address, "start": commands});
+        let advice = match (self.no_mirrors, self.mirrors.is_empty()) {
+            (true, _) => "There are no mirrors: if this disk is lost, so are the books.",
+            (false, true) => {
+                "The mirrors share this machine. Move them to others before you hold real money."
+            }
+            (false, false) => "Move each mirror's folder to the machine that will run it.",
+        };
+        self.format.show(&report, |_| {
+            let facts = [row!["Key", key], row!["Invite", invite]].into_iter();
+            let facts = columns(facts.chain(address.map(|address| row!["Address", address])));
+            format!("{facts}\n\n{advice} To start:\n  {}", commands.join("\n  "))
+        })
+    }
+}
+
+/// Returns the mirror's entry for its clients' configs.
+fn write_mirror(folder: &Path, address: &HostPort, clients: &[PublicKey]) -> anyhow::Result<String> {
+    let (path, key) = claim(folder)?;
+    let (listen, clients) = (listen_address(address), toml::Value::try_from(clients)?);
+    let config =
+        format!(include_str!("mirror.toml.in"), key_file = KEY_FILE, listen = listen, clients = clients);
+    write_private(&path, &config)?;
+    Ok(format!("{{ key = \"{key}\", address = \"{address}\" }}"))
+}
+
+/// Gives a folder that has no config yet its key, and says where the config goes.
+fn claim(folder: &Path) -> anyhow::Result<(PathBuf, PublicKey)> {
+    let (config, key_file) = (folder.join(CONFIG_FILE), folder.join(KEY_FILE));
+    ensure!(!config.exists(), "{} already exists: choose another folder with --dir", config.display());
+    let key = key_for(&key_file)?;
+    write_key(&key_file, &key).map(|()| (config, key.public()))
+}
+
+fn key_for(file: &Path) -> anyhow::Result<SecretKey> {
+    if file.exists() { read_key(file) } else { Ok(SecretKey::from_seed(random_bytes())) }
+}
+
+/// A public address may belong to a router in front of this machine, so only loopback is bound as it is given.
+fn listen_address(public: &HostPort) -> SocketAddr {
+    let ip = match public.to_string().parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address.ip(),
+        Ok(address) if address.is_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
+        _ if public.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+    };
+    SocketAddr::new(ip, public.port)
+}
+
+/// The invite of the node or hub that the file describes.
+pub fn invite_in(config: &Path) -> anyhow::Result<Invite> {
+    let table = fs::read_to_string(config).ok().and_then(|text| text.parse::<toml::Table>().ok());
+    if table.is_some_and(|table| table.contains_key("hub")) {
+        let HubConfig { process, hub } = HubConfig::read(config)?;
+        return Invite::new(Role::Hub, &process, hub.assets.into_keys().collect());
+    }
+    Invite::new(Role::Node, &NodeConfig::read(config)?.process, [].into())
+}

@@ -1,0 +1,103 @@
+//! Money as people type it: `12.50 USD`, or `12.50 USD@london` where the asset alone would not say which.
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use tallow_money::{Amount, Method, Name, Total};
+
+/// An asset, on a named hub or on whichever hub it is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Currency {
+    pub asset: Name,
+    pub hub: Option<Name>,
+}
+
+impl FromStr for Currency {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        if !text.contains('@') {
+            return Ok(Self { asset: text.parse()?, hub: None });
+        }
+        let method: Method = text.parse()?;
+        Ok(Self { asset: method.asset(), hub: Some(method.hub()) })
+    }
+}
+
+impl Currency {
+    /// A method that is spelt out need not be among the `known`.
+    pub fn among(self, known: &BTreeSet<Method>) -> anyhow::Result<Method> {
+        let asset = self.asset.as_str();
+        if let Some(hub) = self.hub {
+            return Ok(Method::new(asset, hub.as_str())?);
+        }
+        let fits: Vec<_> =
+            known.iter().filter(|known| known.asset().as_str().eq_ignore_ascii_case(asset)).collect();
+        match fits[..] {
+            [method] => Ok(*method),
+            [] => bail!("{asset} is not among {known:?}: name its hub, as in {asset}@hub"),
+            _ => bail!("{asset} could be any of {fits:?}: say which"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sum {
+    pub total: Total,
+    pub currency: Currency,
+}
+
+impl FromStr for Sum {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let words: Vec<_> = text.split_whitespace().collect();
+        let [total, currency] = words[..] else {
+            bail!("{text:?} is not an amount and an asset, such as 12.50 USD")
+        };
+        Ok(Self { total: total.parse()?, currency: currency.parse()? })
+    }
+}
+
+impl Sum {
+    pub fn amount(self) -> anyhow::Result<Amount> {
+        ensure!(self.total <= Amount::MAX.total(), "one payment carries at most {}", Amount::MAX);
+        Ok(self.total.saturating_amount())
+    }
+}
+
+/// A [`Sum`] in two words, or quoted as one.
+#[derive(Args)]
+pub struct SumWords {
+    /// Such as 12.50. It is never rounded
+    amount: String,
+    /// Such as USD, or USD@london
+    asset: Option<String>,
+}
+
+impl SumWords {
+    pub fn sum(&self) -> anyhow::Result<Sum> {
+        format!("{} {}", self.amount, self.asset.as_deref().unwrap_or(""))
+            .trim()
+            .parse()
+            .context("bad amount")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_asset_names_a_method_only_if_it_fits_exactly_one() {
+        let known = ["KES@nairobi", "USD@london", "USD@lagos"].map(|method| method.parse().unwrap()).into();
+        let method = |text: &str| text.parse::<Sum>().and_then(|sum| sum.currency.among(&known));
+        assert_eq!(method("12.50 kes").unwrap().as_str(), "KES@nairobi");
+        assert_eq!(method("1 USD@lagos").unwrap().as_str(), "USD@lagos");
+        for wrong in ["1 USD", "1 EUR", "1", "1,000 KES", "0.0000000001 KES", "1 000 KES"] {
+            assert!(method(wrong).is_err(), "{wrong}");
+        }
+    }
+}
