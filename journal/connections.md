@@ -1,0 +1,25 @@
+# One connection for each key
+
+**Problem.** Both ends of a link dial, because either may be the one that restarted or that is behind a firewall. The
+logic wants exactly one connection to a key. Dropping the wrong one costs a round of re-sending, and keeping a stale one
+leaves the link dead until TCP gives up.
+
+**Options.** Only the last was built. The others were ruled out by working through the orderings, not by measurement.
+
+| Rule | What goes wrong |
+|---|---|
+| Only the lower key dials | The higher key cannot announce its own restart, so it waits out the other's back-off. If the lower key has no route to it, the link never comes up |
+| The newest connection wins | When dials cross, the two ends can disagree on which is newest, and each closes the one that the other kept |
+| The connection that the lower key dialled wins | A higher key that restarts is refused while the lower key still holds the stale connection |
+| A greeting with a run id and a serial; the lower key wins only when greetings cross | Costs one more trip before the dialler may send |
+
+**Result.** `two_ends_that_dial_at_once_settle_on_one_connection` runs 200 seeded interleavings on loopback, and each end
+sees exactly one connection come up in all of them.
+
+**Other choices.**
+
+- The loop uses mio directly, not tokio. A round wants "read everything, step, write each link once", which is what one
+  `epoll_wait` gives. Sockets are registered once, edge-triggered, and a short read counts as an empty socket, so a link
+  that is active in a round costs one `read` and one `writev`.
+- `TCP_USER_TIMEOUT` is 5 s. Without it TCP doubles its retransmission timer through a partition, and a healed path can
+  stay unused for about as long again as it was cut. A fresh dial finds it within the 2 s connect timeout and 1 s pause.
