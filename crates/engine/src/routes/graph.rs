@@ -199,6 +199,15 @@ impl Graph {
         ports.iter().map(|edge| edge.to).filter(move |other| *other != port)
     }
 
+    /// If the hops come to some node twice, the ports by which they first enter it and last leave it.
+    pub fn repeat(&self, hops: &[Hop]) -> Option<[VertexIndex; 2]> {
+        hops.iter().enumerate().find_map(|(place, entry)| {
+            let exit =
+                hops.iter().skip(place + 2).rfind(|exit| self.owner(exit.from) == self.owner(entry.to))?;
+            Some([entry.to, exit.from])
+        })
+    }
+
     pub fn path(&self, hops: &[Hop]) -> Path {
         let steps = hops.iter().map(|hop| {
             let edge = self.edges.between(hop.from, hop.to).expect("a hop is an edge");
@@ -214,29 +223,19 @@ impl Graph {
         Path { steps: steps.collect() }
     }
 
-    /// How much of `home`'s trust reaches each node, when every node shares its own among its lanes and
-    /// passes it outwards. Keys are free but lanes to honest nodes are not, so however many nodes an attacker
-    /// invents, those at each distance share what flows through its few real lanes.
+    /// How often a random walk from `home`, as long as the longest path, visits each node. Keys are free but
+    /// lanes to honest nodes are not, so however many nodes an attacker invents, they share the few walks
+    /// that cross its real lanes.
     pub fn standing(&self, home: NodeId) -> Vec<u64> {
         let mut standing = vec![0; self.nodes.len()];
-        let mut distance = vec![usize::MAX; self.nodes.len()];
-        let mut layer = Vec::from_iter(self.node_index(home));
-        for node in &layer {
-            (standing[*node as usize], distance[*node as usize]) = (u64::MAX / 2, 0);
-        }
-        for next in 1..=LONGEST_PATH {
-            for node in std::mem::take(&mut layer) {
-                let share = standing[node as usize] / self.peers(node).count().max(1) as u64;
-                for peer in self.peers(node) {
-                    if distance[peer as usize] > next {
-                        distance[peer as usize] = next;
-                        layer.push(peer);
-                    }
-                    if distance[peer as usize] == next {
-                        standing[peer as usize] += share;
-                    }
-                }
+        let mut walks: Vec<u64> = self.nodes.iter().map(|node| u64::from(node.id == home) << 56).collect();
+        for _ in 0..LONGEST_PATH {
+            let before = std::mem::replace(&mut walks, vec![0; self.nodes.len()]);
+            for (node, here) in (0..).zip(before).filter(|(_, here)| *here > 0) {
+                let share = here / self.peers(node).count().max(1) as u64;
+                self.peers(node).for_each(|peer| walks[peer as usize] += share);
             }
+            standing.iter_mut().zip(&walks).for_each(|(visits, here)| *visits += here);
         }
         standing
     }

@@ -20,6 +20,8 @@ mod search;
 mod serve;
 mod table;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod tree;
 
 use std::time::Duration;

@@ -11,8 +11,8 @@ use super::LONGEST_PATH;
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
 use super::tree::{Cost, Tolls, Tree, UNREACHED, add};
 
-/// How often a search starts again without a port that made it pass some node twice.
-const MOST_RESTARTS: usize = 4;
+/// The most searches that go into finding one path that passes no node twice.
+const MOST_SEARCHES: usize = 16;
 
 /// The best way known from a vertex to the destination.
 #[derive(Clone, Copy, Default)]
@@ -46,18 +46,37 @@ impl Search {
         if let Some(hops) = tree.branch(graph, target, tolls) {
             return Some(hops);
         }
-        let mut barred = Vec::new();
-        while barred.len() <= MOST_RESTARTS {
-            self.reset(graph);
-            let destination = graph.owner(target);
-            let mut run =
-                Run { space: self, graph, tree, tolls, destination, barred: &barred, obstacle: None };
-            match run.back_from(target) {
-                Some(hops) => return Some(hops),
-                None => barred.push(run.obstacle?),
+        // The cheapest walk may pass a node in two methods. A legal path then lacks one of those two ports,
+        // so try without each, always going on from the cheapest walk so far.
+        let mut walks = Vec::from_iter(self.walk(graph, tree, target, tolls, Vec::new()));
+        for _ in 0..MOST_SEARCHES / 2 {
+            let walk = walks.swap_remove((0..walks.len()).min_by_key(|place| walks[*place].cost)?);
+            let Some(ports) = graph.repeat(&walk.hops) else { return Some(walk.hops) };
+            for port in ports {
+                walks.extend(self.walk(graph, tree, target, tolls, [&walk.barred[..], &[port]].concat()));
             }
         }
-        None
+        let legal = walks.into_iter().filter(|walk| graph.repeat(&walk.hops).is_none());
+        legal.min_by_key(|walk| walk.cost).map(|walk| walk.hops)
+    }
+
+    fn walk(
+        &mut self,
+        graph: &Graph,
+        tree: &Tree,
+        target: VertexIndex,
+        tolls: &impl Tolls,
+        barred: Vec<VertexIndex>,
+    ) -> Option<Walk> {
+        let mut run = |barred, fewest_hops| {
+            self.reset(graph);
+            let destination = graph.owner(target);
+            Run { space: self, graph, tree, tolls, destination, barred, fewest_hops }.back_from(target)
+        };
+        match run(barred, None)? {
+            walk if walk.hops.len() <= LONGEST_PATH => Some(walk),
+            too_long => run(too_long.barred, Some(tree.fewest_hops(graph))),
+        }
     }
 
     fn reset(&mut self, graph: &Graph) {
@@ -70,25 +89,32 @@ impl Search {
     }
 }
 
+/// The cheapest way that keeps off the `barred` ports.
+struct Walk {
+    cost: Cost,
+    hops: Vec<Hop>,
+    barred: Vec<VertexIndex>,
+}
+
 struct Run<'a, T> {
     space: &'a mut Search,
     graph: &'a Graph,
     tree: &'a Tree,
     tolls: &'a T,
     destination: NodeIndex,
-    barred: &'a [VertexIndex],
-    /// The first port whose place on a path kept the search from another port of the same node.
-    obstacle: Option<VertexIndex>,
+    barred: Vec<VertexIndex>,
+    /// If given, the search keeps to vertices from which the source is near enough for a legal path.
+    fewest_hops: Option<&'a [u8]>,
 }
 
 impl<T: Tolls> Run<'_, T> {
-    fn back_from(&mut self, target: VertexIndex) -> Option<Vec<Hop>> {
+    fn back_from(mut self, target: VertexIndex) -> Option<Walk> {
         // The destination's ports get no labels, because in a swap they are also where the search ends.
         let spread = self.graph.node(self.destination).spread.0;
         self.expand(target, 0, 0);
         self.graph.conversions(target).for_each(|port| self.expand(port, spread, 0));
 
-        while let Some(Reverse((_, vertex))) = self.space.queue.pop() {
+        while let Some(Reverse((whole_cost, vertex))) = self.space.queue.pop() {
             let label = &mut self.space.labels[vertex as usize];
             if std::mem::replace(&mut label.closed, true) {
                 continue;
@@ -96,7 +122,8 @@ impl<T: Tolls> Run<'_, T> {
             let Label { cost, hops, .. } = *label;
             if self.graph.owner(vertex) == self.tree.home {
                 let is_lane = |hop: &Hop| self.graph.owner(hop.from) != self.graph.owner(hop.to);
-                return Some(self.onward(vertex).filter(is_lane).collect());
+                let hops = self.onward(vertex).filter(is_lane).collect();
+                return Some(Walk { cost: whole_cost, hops, barred: self.barred });
             }
             self.expand(vertex, cost, hops);
         }
@@ -119,26 +146,19 @@ impl<T: Tolls> Run<'_, T> {
                 continue;
             }
             let cost = add(cost, self.tree.price(graph, Hop { from, to }, self.tolls));
-            let label = Label { search, cost, next: to, hops: hops + u8::from(is_lane), closed: false };
-            if (known.search != search || cost < known.cost) && (!is_lane || self.is_legal(from, &label)) {
+            let label =
+                Label { search, cost, next: to, hops: hops.saturating_add(is_lane.into()), closed: false };
+            if (known.search != search || cost < known.cost) && self.allows(from, label.hops) {
                 self.space.labels[from as usize] = label;
                 self.space.queue.push(Reverse((add(cost, estimate), from)));
             }
         }
     }
 
-    /// Whether a path may go on from the port `from` as `label` says.
-    fn is_legal(&mut self, from: VertexIndex, label: &Label) -> bool {
-        if usize::from(label.hops) > LONGEST_PATH || self.barred.contains(&from) {
-            return false;
-        }
-        let owner = self.graph.owner(from);
-        if label.hops == 1 || self.graph.node(owner).vertices.len() == 1 {
-            return true;
-        }
-        let again = self.onward(label.next).map(|hop| hop.from).find(|port| self.graph.owner(*port) == owner);
-        self.obstacle = self.obstacle.or(again);
-        again.is_none()
+    fn allows(&self, vertex: VertexIndex, hops: u8) -> bool {
+        let is_near =
+            |fewest: &[u8]| usize::from(hops) + usize::from(fewest[vertex as usize]) <= LONGEST_PATH;
+        self.fewest_hops.is_none_or(is_near) && !self.barred.contains(&vertex)
     }
 
     /// The edges from a labelled vertex to the destination.

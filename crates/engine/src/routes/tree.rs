@@ -1,7 +1,8 @@
 //! What a path costs, and the cheapest way from one port to every vertex.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use tallow_wire::NodeId;
 
@@ -29,6 +30,7 @@ pub(super) struct Tree {
     salt: u64,
     cost: Vec<Cost>,
     parent: Vec<VertexIndex>,
+    fewest_hops: OnceCell<Vec<u8>>,
 }
 
 impl Tree {
@@ -36,8 +38,8 @@ impl Tree {
     pub fn grow(graph: &Graph, source: VertexIndex, tolls: &impl Tolls) -> Self {
         let (home, vertices) = (graph.owner(source), graph.vertex_count());
         let salt = bits(graph.node(home).id).rotate_left(32);
-        let mut tree =
-            Self { source, home, salt, cost: vec![UNREACHED; vertices], parent: vec![0; vertices] };
+        let (cost, parent) = (vec![UNREACHED; vertices], vec![0; vertices]);
+        let mut tree = Self { source, home, salt, cost, parent, fewest_hops: OnceCell::new() };
         tree.cost[source as usize] = 0;
         let mut queue = BinaryHeap::from([Reverse((0, source))]);
         while let Some(Reverse((cost, from))) = queue.pop() {
@@ -62,6 +64,26 @@ impl Tree {
         self.cost[vertex as usize]
     }
 
+    /// The fewest lanes from the source to each vertex, whatever they cost. It is seldom needed.
+    pub fn fewest_hops(&self, graph: &Graph) -> &[u8] {
+        self.fewest_hops.get_or_init(|| {
+            let mut hops = vec![u8::MAX; graph.vertex_count()];
+            hops[self.source as usize] = 0;
+            let mut queue = VecDeque::from([self.source]);
+            while let Some(from) = queue.pop_front() {
+                for to in graph.edges(from).iter().map(|edge| edge.to) {
+                    let is_lane = graph.owner(from) != graph.owner(to);
+                    let through = hops[from as usize].saturating_add(is_lane.into());
+                    if through < hops[to as usize] && !(is_lane && graph.owner(to) == self.home) {
+                        hops[to as usize] = through;
+                        if is_lane { queue.push_back(to) } else { queue.push_front(to) }
+                    }
+                }
+            }
+            hops
+        })
+    }
+
     /// The cost of one edge. A node is paid for on the way out, so a destination costs nothing.
     pub fn price(&self, graph: &Graph, edge: Hop, tolls: &impl Tolls) -> Cost {
         let owner = graph.owner(edge.from);
@@ -84,16 +106,14 @@ impl Tree {
             let hop = Hop { from: self.parent[to as usize], to };
             cost = add(cost, self.price(graph, hop, tolls));
             if graph.owner(hop.from) != graph.owner(to) {
-                let repeats = hops.iter().any(|later| graph.owner(later.to) == graph.owner(hop.from));
-                if repeats || hops.len() == LONGEST_PATH {
-                    return None;
-                }
                 hops.push(hop);
             }
             to = hop.from;
         }
         hops.reverse();
-        (cost <= self.cost(target)).then_some(hops)
+        let ends_once = hops.iter().all(|hop| graph.owner(hop.from) != graph.owner(target));
+        let is_legal = hops.len() <= LONGEST_PATH && ends_once && graph.repeat(&hops).is_none();
+        (is_legal && cost <= self.cost(target)).then_some(hops)
     }
 }
 
