@@ -157,7 +157,7 @@ pub struct Line {
 /// The present state of what has changed for a subscriber. A caller's own changes come before its answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
-    pub available: Vec<(Name, Total)>,
+    pub balances: Vec<(Name, Balance)>,
     pub holds: Vec<(HoldId, Hold)>,
     /// The statement line of the latest transfer into this account, or zero.
     pub last_receipt: u64,

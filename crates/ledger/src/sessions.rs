@@ -124,10 +124,7 @@ impl Sessions {
         let mut holds = news.holds.into_iter().peekable();
         while assets.peek().is_some() || holds.peek().is_some() {
             let update = Update {
-                available: assets
-                    .by_ref()
-                    .map(|asset| (asset, ledger.balance(key, asset).available))
-                    .collect(),
+                balances: assets.by_ref().map(|asset| (asset, ledger.balance(key, asset))).collect(),
                 holds: holds.by_ref().take(PAGE).map(|id| (id, ledger.hold(&id))).collect(),
                 last_receipt: ledger.account(key).map_or(0, |account| account.last_receipt),
             };

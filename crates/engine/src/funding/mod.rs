@@ -1,0 +1,214 @@
+//! The node's side of its hubs: top-ups, captures, releases, payouts and customers' deposits.
+//!
+//! It promises that credit is only ever what a hub has reported, that no order leaves before the counters
+//! behind it are durable, and that a settlement may be late but happens exactly once. It assumes that a hub
+//! keeps what it has confirmed.
+//!
+//! [`Funding`] has a `Teller` for each hub, which has a `Purse` for each asset, which has a `Watch` for
+//! each lane. When money is short the purse asks the [`allocator`].
+
+pub mod allocator;
+mod outbox;
+mod purse;
+mod session;
+mod teller;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::{Context, Urgency};
+use tallow_money::{Method, Name, Round, Total};
+use tallow_wire::{Endpoint, NetEvent, PublicKey, Time, earliest};
+
+use self::purse::Purse;
+use self::teller::{Identity, Progress, Teller};
+use crate::accounts::Accounts;
+use crate::books::{Books, LaneId};
+use crate::event::Event;
+use crate::history::{Activity, Payout, PayoutState};
+use crate::request::{Refusal, check_key};
+
+/// Longer than any packet lives, so that none that was admitted before a restart can come again after it.
+const NO_RELEASES_FOR: Duration = Duration::from_secs(15);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Progress(Name, Progress),
+    Payout(Payout),
+}
+
+/// What funding touches of the rest of the node.
+pub(crate) struct Parts<'a> {
+    pub books: &'a mut Books,
+    pub accounts: &'a mut Accounts,
+    pub events: &'a mut Vec<Event>,
+    /// Lanes whose peer should be asked to release its unused credit.
+    pub ask_release: &'a mut Vec<LaneId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Funding {
+    tellers: BTreeMap<Name, Teller>,
+    identity: Option<Identity>,
+    has_seen_lanes: bool,
+    asked_to_release: Vec<LaneId>,
+}
+
+impl Record {
+    fn append(self, cx: &mut Context<'_>, urgency: Urgency) {
+        crate::record::Record::Funding(self).append(cx, urgency);
+    }
+}
+
+impl Funding {
+    pub fn replay(&mut self, record: Record) {
+        match record {
+            Record::Progress(hub, progress) => self.teller(hub).progress = progress,
+            Record::Payout(payout) => {
+                self.teller(payout.method.hub()).with_purse(payout.method, |purse| purse.outbox.replay(payout));
+            }
+        }
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
+        let progress = self.tellers.iter().map(|(hub, teller)| Record::Progress(*hub, teller.progress));
+        progress.chain(self.purses().flat_map(|purse| purse.outbox.iter().cloned().map(Record::Payout)))
+    }
+
+    pub fn start(&mut self, cx: &mut Context<'_>, own: PublicKey) {
+        self.identity = Some(Identity { key: own, settled_in_at: cx.now.time + NO_RELEASES_FOR });
+    }
+
+    /// Payouts and counters outlive a hub's removal, and settle if it is added again.
+    pub fn set_hub(&mut self, cx: &mut Context<'_>, hub: Name, endpoint: Option<&Endpoint>) {
+        let teller = self.teller(hub);
+        let key = endpoint.map(|endpoint| endpoint.key);
+        if let Some(old) = std::mem::replace(&mut teller.key, key).filter(|old| Some(*old) != key) {
+            cx.net.forget(old);
+            teller.close(cx);
+        }
+        if let Some(endpoint) = endpoint {
+            cx.net.keep(endpoint);
+        }
+    }
+
+    /// Returns whether the event was about a hub.
+    pub fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>, parts: &mut Parts<'_>) -> bool {
+        let teller = self.tellers.values_mut().find(|teller| match event {
+            NetEvent::Up(_, key) => teller.key == Some(key),
+            NetEvent::Frame(conn, _) | NetEvent::Down(conn) => teller.conn() == Some(conn),
+        });
+        let Some((teller, identity)) = teller.zip(self.identity) else { return false };
+        match event {
+            NetEvent::Up(conn, _) => teller.up(cx.now.time, conn),
+            NetEvent::Frame(_, bytes) => teller.on_frame(cx, identity.key, bytes, parts),
+            NetEvent::Down(_) => teller.down(cx.now.time, parts),
+        }
+        true
+    }
+
+    pub fn asked_to_release(&mut self, lane: LaneId) {
+        self.asked_to_release.push(lane);
+    }
+
+    pub fn end_round(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        let Some(identity) = self.identity else { return };
+        let now = cx.now.time;
+        if !std::mem::replace(&mut self.has_seen_lanes, true) {
+            let lanes: Vec<_> = parts.books.iter().map(|(id, _)| id).collect();
+            lanes.into_iter().for_each(|id| parts.books.touch(id));
+        }
+        while let Some(id) = parts.books.pop_changed() {
+            self.teller(parts.books[id].method.hub()).review(now, id, parts);
+        }
+        while let Some(id) = self.asked_to_release.pop() {
+            let method = parts.books[id].method;
+            self.teller(method.hub()).with_purse(method, |purse| purse.asked_to_release(now, id));
+        }
+        self.tellers.values_mut().for_each(|teller| teller.end_round(cx, identity, parts));
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest(self.tellers.values().map(Teller::deadline))
+    }
+
+    pub fn halted(&self) -> Option<&str> {
+        self.tellers.values().find_map(|teller| teller.halted.as_deref())
+    }
+
+    /// Takes the amount from the customer and queues it for the hub, or gives the state of the payout that
+    /// already has this key.
+    pub fn payout(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        payout: Payout,
+    ) -> Result<Payout, Refusal> {
+        check_key(&payout.key)?;
+        let Payout { account, method, amount, to, .. } = payout;
+        if let Some(Activity::Payout(known)) = Activity::find(cx, &outbox::key_of(&payout)) {
+            let same = (known.method, known.amount, known.to) == (method, amount, to);
+            return if same { Ok(known) } else { Err(Refusal::KeyReused(payout.key)) };
+        }
+        self.check_payout(method, amount)?;
+        let available = parts.accounts.available(account, method);
+        if amount > available {
+            return Err(Refusal::Insufficient { method, available, needed: amount });
+        }
+        let payout = Payout { state: PayoutState::Pending, ..payout };
+        parts.accounts.debit(cx, account, method, amount);
+        self.teller(method.hub()).with_purse(method, |purse| {
+            purse.outbox.write(cx, &payout);
+            purse.reconsider(cx.now.time);
+        });
+        Ok(payout)
+    }
+
+    fn check_payout(&self, method: Method, amount: Total) -> Result<(), Refusal> {
+        let (hub, asset) = (method.hub(), method.asset());
+        let Some(teller) = self.tellers.get(&hub).filter(|teller| teller.key.is_some()) else {
+            return Err(Refusal::Invalid(format!("this node has no hub named {hub}")));
+        };
+        if self.purse(method).is_some_and(|purse| purse.outbox.len() >= outbox::MOST_PENDING) {
+            return Err(Refusal::Busy("too many payouts are waiting for the hub"));
+        }
+        let cause = match teller.decimals.as_ref().map(|decimals| decimals.get(&asset)) {
+            _ if amount == Total::ZERO => "the amount must be above zero".into(),
+            Some(None) => format!("hub {hub} does not keep {asset}"),
+            Some(Some(&decimals)) if amount.round_to(decimals, Round::Down) != amount => {
+                format!("hub {hub} keeps {asset} to {decimals} decimals, and amounts are never rounded")
+            }
+            _ => return Ok(()),
+        };
+        Err(Refusal::Invalid(cause))
+    }
+
+    pub fn pending_payouts(&self) -> usize {
+        self.purses().map(|purse| purse.outbox.len()).sum()
+    }
+
+    /// How much the node could pay out in a method: its hub balance and its lanes' unspent credit.
+    pub fn fundable(&self, method: Method) -> Total {
+        self.purse(method).map_or(Total::ZERO, Purse::fundable)
+    }
+
+    /// All that was ever deposited to, and withdrawn from, the hub account. Zero until the hub has said.
+    pub fn outside_flow(&self, method: Method) -> (Total, Total) {
+        let balance = self.purse(method).map(|purse| purse.balance).unwrap_or_default();
+        (balance.deposited, balance.withdrawn)
+    }
+
+    fn teller(&mut self, hub: Name) -> &mut Teller {
+        self.tellers.entry(hub).or_insert_with(|| Teller::new(hub))
+    }
+
+    fn purse(&self, method: Method) -> Option<&Purse> {
+        self.tellers.get(&method.hub())?.purses.get(&method.asset())
+    }
+
+    fn purses(&self) -> impl Iterator<Item = &Purse> {
+        self.tellers.values().flat_map(|teller| teller.purses.values())
+    }
+}

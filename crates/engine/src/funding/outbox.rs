@@ -1,0 +1,120 @@
+//! Payouts that were taken from a customer's balance and have not been answered by the hub.
+//!
+//! A payout is journalled with its debit, and sent under one key until the hub's answer is definite. The hub
+//! remembers keys for ever, so it is paid exactly once.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_ledger::{Movement, MovementKey, Order, Outcome, Refusal};
+use tallow_money::Total;
+
+use super::{Parts, Record};
+use crate::event::Event;
+use crate::history::{Activity, Payout, PayoutState, entry_key};
+
+/// For one method. Past it a payout is refused as busy.
+pub const MOST_PENDING: usize = 10_000;
+/// Keeps a batch within the hub's budget for one account.
+const MOST_PER_BATCH: usize = 128;
+
+#[derive(Default)]
+pub struct Outbox {
+    /// Paid in order, so that small payouts cannot pass a large one for ever.
+    pending: VecDeque<(MovementKey, Payout)>,
+    /// The part of the hub balance that the first payouts have been granted so far.
+    set_aside: Total,
+}
+
+/// Names the payout both in the node's history and at the hub.
+pub fn key_of(payout: &Payout) -> EntryKey {
+    entry_key("payout", payout.account, &payout.key)
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Payout> {
+        self.pending.iter().map(|(_, payout)| payout)
+    }
+
+    pub fn total(&self) -> Total {
+        self.iter().map(|payout| payout.amount).sum()
+    }
+
+    /// A payout enters while it is pending, and leaves in any other state.
+    pub fn replay(&mut self, payout: Payout) {
+        let key = key_of(&payout);
+        if payout.state == PayoutState::Pending {
+            self.pending.push_back((key, payout));
+        } else if let Some(index) = self.pending.iter().position(|(pending, _)| *pending == key) {
+            self.pending.remove(index);
+        }
+    }
+
+    pub fn write(&mut self, cx: &mut Context<'_>, payout: &Payout) {
+        Record::Payout(payout.clone()).append(cx, Urgency::Now);
+        Activity::Payout(payout.clone()).archive(cx, key_of(payout));
+        self.replay(payout.clone());
+    }
+
+    /// What is left of the hub balance for new grants.
+    pub fn spare(&mut self, available: Total) -> Total {
+        self.set_aside = self.set_aside.min(available); // The hub's operator may have withdrawn it.
+        available - self.set_aside
+    }
+
+    pub fn want(&self) -> Total {
+        self.iter().take(MOST_PER_BATCH).map(|payout| payout.amount).sum::<Total>().saturating_sub(self.set_aside)
+    }
+
+    pub fn set_aside(&mut self, grant: Total) {
+        self.set_aside += grant;
+    }
+
+    pub fn send_funded(&mut self, orders: &mut Vec<Order>) {
+        let mut money = mem::take(&mut self.set_aside);
+        for (key, payout) in self.pending.iter().take(MOST_PER_BATCH) {
+            let Some(rest) = money.checked_sub(payout.amount) else {
+                self.set_aside = money;
+                break;
+            };
+            money = rest;
+            orders.push(order(*key, payout));
+        }
+    }
+
+    /// Sends the first payouts whatever the balance. One that the hub paid without our hearing has already
+    /// left the balance, and would otherwise wait for its money a second time. The hub refuses the others
+    /// if it cannot pay them.
+    pub fn send_unanswered(&self, orders: &mut Vec<Order>) {
+        orders.extend(self.pending.iter().take(MOST_PER_BATCH).map(|(key, payout)| order(*key, payout)));
+    }
+
+    pub fn answered(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, key: MovementKey, outcome: Outcome) {
+        let Some((_, payout)) = self.pending.iter().find(|(pending, _)| *pending == key) else { return };
+        let state = match outcome {
+            Ok(_) => PayoutState::Paid,
+            Err(Refusal::Short { .. } | Refusal::NoAccount | Refusal::Busy) => return,
+            Err(refusal) => {
+                parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
+                PayoutState::Returned(refusal.to_string())
+            }
+        };
+        let payout = Payout { state, ..payout.clone() };
+        self.write(cx, &payout);
+        parts.events.push(Event::Activity(Activity::Payout(payout)));
+    }
+}
+
+fn order(key: MovementKey, payout: &Payout) -> Order {
+    let Payout { to, amount, method, .. } = *payout;
+    Order::Move { key, movement: Movement::Transfer { to, asset: method.asset(), amount, memo: None } }
+}
