@@ -59,7 +59,8 @@ impl<K: Copy + Ord> Allocator<K> {
             self.leads.clear();
             return claims.map(|claim| (claim.key, claim.want)).collect();
         }
-        let mut turns: Vec<_> = claims.map(|claim| (self.leads.remove(&claim.key).unwrap_or(0), claim)).collect();
+        let mut turns: Vec<_> =
+            claims.map(|claim| (self.leads.remove(&claim.key).unwrap_or(0), claim)).collect();
         turns.sort_by_key(|(lead, claim)| (!claim.overdue, *lead, claim.key));
         let level = level_of(money, &turns);
 

@@ -29,6 +29,7 @@ use crate::books::{Books, LaneId};
 use crate::event::Event;
 use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
+use crate::settings::Account;
 
 /// Longer than any packet lives, so that none that was admitted before a restart can come again after it.
 const NO_RELEASES_FOR: Duration = Duration::from_secs(15);
@@ -43,6 +44,8 @@ pub(crate) enum Record {
 pub(crate) struct Parts<'a> {
     pub books: &'a mut Books,
     pub accounts: &'a mut Accounts,
+    /// The accounts that are open, which a transfer's memo may name.
+    pub customers: &'a BTreeMap<Name, Account>,
     pub events: &'a mut Vec<Event>,
     /// Lanes whose peer should be asked to release its unused credit.
     pub ask_release: &'a mut Vec<LaneId>,
@@ -67,7 +70,8 @@ impl Funding {
         match record {
             Record::Progress(hub, progress) => self.teller(hub).progress = progress,
             Record::Payout(payout) => {
-                self.teller(payout.method.hub()).with_purse(payout.method, |purse| purse.outbox.replay(payout));
+                self.teller(payout.method.hub())
+                    .with_purse(payout.method, |purse| purse.outbox.replay(payout));
             }
         }
     }

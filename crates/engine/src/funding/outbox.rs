@@ -72,7 +72,11 @@ impl Outbox {
     }
 
     pub fn want(&self) -> Total {
-        self.iter().take(MOST_PER_BATCH).map(|payout| payout.amount).sum::<Total>().saturating_sub(self.set_aside)
+        self.iter()
+            .take(MOST_PER_BATCH)
+            .map(|payout| payout.amount)
+            .sum::<Total>()
+            .saturating_sub(self.set_aside)
     }
 
     pub fn set_aside(&mut self, grant: Total) {
@@ -98,7 +102,13 @@ impl Outbox {
         orders.extend(self.pending.iter().take(MOST_PER_BATCH).map(|(key, payout)| order(*key, payout)));
     }
 
-    pub fn answered(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, key: MovementKey, outcome: Outcome) {
+    pub fn answered(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        key: MovementKey,
+        outcome: Outcome,
+    ) {
         let Some((_, payout)) = self.pending.iter().find(|(pending, _)| *pending == key) else { return };
         let state = match outcome {
             Ok(_) => PayoutState::Paid,

@@ -133,7 +133,8 @@ impl Purse {
         watch.warn(lane, parts.events);
 
         let counters = lane.counters();
-        let uncaptured = counters.earned.saturating_sub(counters.hold_in.captured) >= Total::unit(self.decimals);
+        let uncaptured =
+            counters.earned.saturating_sub(counters.hold_in.captured) >= Total::unit(self.decimals);
         if uncaptured || watch.releasing || counters.released > counters.hold_in.released {
             self.to_collect.add(id, if self.short && uncaptured { now } else { now + CAPTURE_AFTER });
         }
@@ -169,7 +170,13 @@ impl Purse {
     }
 
     /// Rule 5. What is under the hub's unit stays in the counters until it adds up.
-    pub fn collect(&mut self, cx: &mut Context<'_>, books: &mut Books, may_release: bool, orders: &mut Vec<Order>) {
+    pub fn collect(
+        &mut self,
+        cx: &mut Context<'_>,
+        books: &mut Books,
+        may_release: bool,
+        orders: &mut Vec<Order>,
+    ) {
         let asset = self.method.asset();
         for id in self.to_collect.take() {
             let watch = self.watches.get_mut(&id).expect("a lane on an agenda is watched");
@@ -232,10 +239,16 @@ impl Purse {
         }
     }
 
-    fn grants(&mut self, now: Time, waiting: &BTreeSet<LaneId>, parts: &mut Parts<'_>) -> Vec<(Claimant, Total)> {
+    fn grants(
+        &mut self,
+        now: Time,
+        waiting: &BTreeSet<LaneId>,
+        parts: &mut Parts<'_>,
+    ) -> Vec<(Claimant, Total)> {
         let money = self.outbox.spare(self.balance.available);
         let payouts = self.outbox.want().round_to(self.decimals, Round::Up);
-        let wanted = payouts + waiting.iter().map(|id| top_up(&parts.books[*id], self.decimals)).sum::<Total>();
+        let wanted =
+            payouts + waiting.iter().map(|id| top_up(&parts.books[*id], self.decimals)).sum::<Total>();
         self.short = wanted > money;
 
         let mut claims: Vec<_> = (waiting.iter().map(|id| (*id, &parts.books[*id])))
@@ -246,7 +259,13 @@ impl Purse {
             .collect();
         // Payouts weigh as much as all the lanes together, so neither side can starve the other.
         let weight = claims.iter().fold(0, |sum: u64, claim| sum.saturating_add(claim.weight));
-        claims.push(Claim { key: Claimant::Payouts, want: payouts, least: Total::ZERO, weight, overdue: true });
+        claims.push(Claim {
+            key: Claimant::Payouts,
+            want: payouts,
+            least: Total::ZERO,
+            weight,
+            overdue: true,
+        });
 
         if self.short && now >= self.next_reminder {
             self.next_reminder = now + REMIND_EVERY;

@@ -179,9 +179,12 @@ impl Teller {
                 self.on_subscribed(decimals, sequence, parts);
             }
             (Request::Batch { orders, .. }, Reply::Batch(outcomes)) if orders.len() == outcomes.len() => {
-                (orders.into_iter().zip(outcomes)).for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
+                (orders.into_iter().zip(outcomes))
+                    .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }
-            (Request::Statement { .. }, Reply::Statement(lines)) => self.on_statement(cx, own, &lines, parts)?,
+            (Request::Statement { .. }, Reply::Statement(lines)) => {
+                self.on_statement(cx, own, &lines, parts)?
+            }
             (request, Reply::Refused(refusal)) => {
                 tracing::debug!(hub = %self.hub, %refusal, "the hub refused a request");
                 self.subscribed &= request != Request::Subscribe;
@@ -205,7 +208,9 @@ impl Teller {
         for (asset, purse) in &mut self.purses {
             match decimals.get(asset) {
                 Some(decimals) => purse.decimals = *decimals,
-                None => tracing::warn!(%hub, %asset, "the hub does not keep this asset, so its lanes stay empty"),
+                None => {
+                    tracing::warn!(%hub, %asset, "the hub does not keep this asset, so its lanes stay empty")
+                }
             }
         }
         self.decimals = Some(decimals);
@@ -255,13 +260,15 @@ impl Teller {
             return Err("its statement has a gap".into());
         }
         for Line { number, posting, memo, .. } in lines {
-            let account = memo.filter(|account| posting.to == Some(own) && parts.accounts.exists(*account));
+            let account =
+                memo.filter(|account| posting.to == Some(own) && parts.customers.contains_key(account));
             let method = Method::new(posting.asset.as_str(), self.hub.as_str()).ok();
             let Some((account, method)) = account.zip(method) else { continue };
             parts.accounts.credit(cx, account, method, posting.amount);
             let key = format!("{}/{number}", self.hub);
             let entry = entry_key("deposit", account, &key);
-            let credit = Activity::Credit(Credit { account, key, method, amount: posting.amount, at: cx.now.wall });
+            let credit =
+                Activity::Credit(Credit { account, key, method, amount: posting.amount, at: cx.now.wall });
             credit.archive(cx, entry);
             parts.events.push(Event::Activity(credit));
         }
