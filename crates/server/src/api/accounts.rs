@@ -1,0 +1,193 @@
+//! Customers' accounts, and the ways in which money enters and leaves them other than by payment.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallow_engine::{Account, AccountView, Address, Change, Credit, Payout, Request};
+use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::PublicKey;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::auth::{Customer, Operator};
+use super::extract::{Json, KeyHeader, Path, Query};
+use super::{ApiError, Routes, Shared, ask};
+use crate::config::Token;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(accounts))
+        .routes(routes!(account, set_account, remove_account))
+        .routes(routes!(credit))
+        .routes(routes!(payout))
+}
+
+/// A field that is left out takes its default, except for the token.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountTerms {
+    /// The home method.
+    pub method: Method,
+    /// Without one, an account keeps its token and a new account gets a random one.
+    #[schema(value_type = Option<String>, min_length = 16)]
+    pub token: Option<Token>,
+    /// How far below zero the balance may go. Defaults to 0.
+    pub overdraft: Option<Total>,
+    /// The balance above which no more packets go to the account's own ILP client. Defaults to none.
+    pub ceiling: Option<Total>,
+    /// The largest of the account's own ILP packets.
+    pub largest_packet: Option<Amount>,
+    /// How many of the account's own ILP packets may be in flight, each way.
+    pub count: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct OpenedAccount {
+    pub address: Address,
+    /// Shown only by the request that set it. The node keeps a hash.
+    #[schema(value_type = Option<String>)]
+    pub token: Option<Token>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AccountPage {
+    pub accounts: Vec<AccountView>,
+    /// The `after` of the next page. An empty page is the last.
+    pub next: Option<Name>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct After {
+    after: Option<Name>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewCredit {
+    /// The idempotency key, unless it is in the header.
+    #[serde(default)]
+    pub key: String,
+    /// Defaults to the account's home method.
+    pub method: Option<Method>,
+    pub amount: Total,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewPayout {
+    /// The idempotency key, unless it is in the header.
+    #[serde(default)]
+    pub key: String,
+    /// Defaults to the account's home method.
+    pub method: Option<Method>,
+    pub amount: Total,
+    /// An account at the method's hub.
+    pub to: PublicKey,
+}
+
+impl AccountTerms {
+    pub fn new(method: Method) -> Self {
+        Self { method, token: None, overdraft: None, ceiling: None, largest_packet: None, count: None }
+    }
+
+    /// The account, and its token if that is new.
+    fn apply(self, known: Option<&Account>) -> (Account, Option<Token>) {
+        let kept = known.filter(|_| self.token.is_none()).map(|known| known.token_sha256);
+        let token = self.token.unwrap_or_else(Token::random);
+        let usual = Account::new(self.method, token.as_str());
+        let account = Account {
+            token_sha256: kept.unwrap_or(usual.token_sha256),
+            overdraft: self.overdraft.unwrap_or(usual.overdraft),
+            ceiling: self.ceiling,
+            largest_packet: self.largest_packet.unwrap_or(usual.largest_packet),
+            count: self.count.unwrap_or(usual.count),
+            ..usual
+        };
+        (account, kept.is_none().then_some(token))
+    }
+}
+
+/// A page of accounts, by name
+#[utoipa::path(get, path = "/v1/accounts", params(After), responses((status = OK, body = AccountPage)))]
+async fn accounts(
+    _: Operator,
+    State(api): Shared,
+    Query(After { after }): Query<After>,
+) -> Result<Json<AccountPage>, ApiError> {
+    let accounts = ask!(api, Request::Accounts { after } => Accounts);
+    Ok(Json(AccountPage { next: accounts.last().map(|last| last.name), accounts }))
+}
+
+/// An account's address and balances
+#[utoipa::path(get, path = "/v1/accounts/{account}", responses((status = OK, body = AccountView)))]
+async fn account(customer: Customer, State(api): Shared) -> Result<Json<AccountView>, ApiError> {
+    Ok(Json(ask!(api, Request::Account(customer.name) => Account)))
+}
+
+/// Open an account, or change its terms or token
+#[utoipa::path(
+    put,
+    path = "/v1/accounts/{account}",
+    request_body = AccountTerms,
+    responses((status = OK, body = OpenedAccount)),
+)]
+async fn set_account(
+    _: Operator,
+    State(api): Shared,
+    Path(name): Path<Name>,
+    Json(terms): Json<AccountTerms>,
+) -> Result<Json<OpenedAccount>, ApiError> {
+    api.node.ready()?;
+    let (account, token) = terms.apply(api.directory.get(name).as_deref());
+    let address = Address { node: api.id, method: account.method, account: name };
+    api.order(Request::Change(Change::Account(name, Some(account)))).await?;
+    Ok(Json(OpenedAccount { address, token }))
+}
+
+/// Close an account. Its balances and history stay in the books
+#[utoipa::path(delete, path = "/v1/accounts/{account}", responses((status = NO_CONTENT)))]
+async fn remove_account(_: Operator, State(api): Shared, Path(name): Path<Name>) -> Result<StatusCode, ApiError> {
+    api.order(Request::Change(Change::Account(name, None))).await
+}
+
+/// Add to a balance, once for each key
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/credits",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    request_body = NewCredit,
+    responses((status = OK, body = Credit)),
+)]
+async fn credit(
+    _: Operator,
+    customer: Customer,
+    State(api): Shared,
+    key: KeyHeader,
+    Json(new): Json<NewCredit>,
+) -> Result<Json<Credit>, ApiError> {
+    let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
+    Ok(Json(ask!(api, Request::Credit { account: customer.name, key, method, amount: new.amount } => Credit)))
+}
+
+/// Move a balance to a hub account, once for each key
+///
+/// The answer comes once the payout is durable. The same request again gives its state then.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/payouts",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    request_body = NewPayout,
+    responses((status = OK, body = Payout)),
+)]
+async fn payout(
+    customer: Customer,
+    State(api): Shared,
+    key: KeyHeader,
+    Json(new): Json<NewPayout>,
+) -> Result<Json<Payout>, ApiError> {
+    let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
+    let request = Request::Payout { account: customer.name, key, method, amount: new.amount, to: new.to };
+    Ok(Json(ask!(api, request => Payout)))
+}

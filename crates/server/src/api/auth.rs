@@ -1,0 +1,95 @@
+//! Who may use a route. Each handler takes one of these guards as its first argument.
+//!
+//! The admin token opens everything. The read token opens every `GET`. An account's token opens that
+//! account's routes and nothing else.
+
+use std::sync::Arc;
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, header};
+use serde::Deserialize;
+use tallow_engine::Account;
+use tallow_money::Name;
+use tallow_wire::TokenHash;
+
+use super::extract::Path;
+use super::{Api, ApiError, Cause};
+
+/// The node's operator.
+pub struct Operator;
+
+/// The owner of the account in the path, or the operator on its behalf.
+pub struct Customer {
+    pub name: Name,
+    pub account: Arc<Account>,
+    /// The account's token, unless the operator's was used.
+    token: Option<TokenHash>,
+}
+
+/// Older ILP clients leave out the word `Bearer`.
+pub fn bearer(headers: &HeaderMap) -> &str {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or("");
+    let scheme = value.split_once(' ').filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    scheme.map_or(value, |(_, token)| token.trim_start())
+}
+
+fn unauthorized() -> ApiError {
+    ApiError::new(Cause::Unauthorized, "the bearer token is missing, or does not open this route")
+}
+
+impl Operator {
+    fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
+        let token = bearer(&request.headers);
+        let may_read = || api.config.read_token.as_ref().is_some_and(|read| read.matches(token));
+        match request.method {
+            _ if api.config.admin_token.matches(token) => Ok(Self),
+            _ if !may_read() => Err(unauthorized()),
+            Method::GET | Method::HEAD => Ok(Self),
+            _ => Err(ApiError::new(Cause::Forbidden, "the read token changes nothing: use the admin token")),
+        }
+    }
+}
+
+impl Customer {
+    /// Takes the account's own token only. A stranger cannot tell whether the account exists.
+    pub fn admit(api: &Api, name: Name, token: &str) -> Result<Self, ApiError> {
+        let offered = TokenHash::of(token);
+        let opens = |account: &Arc<Account>| verify_slices_are_equal(&account.token_sha256.0, &offered.0).is_ok();
+        let account = api.directory.get(name).filter(opens).filter(|_| !token.is_empty());
+        account.map(|account| Self { name, account, token: Some(offered) }).ok_or_else(unauthorized)
+    }
+
+    /// For a connection that lasts: it ends when its token is replaced or its account is removed.
+    pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
+        let still_opens = |account: &Arc<Account>| self.token.is_none_or(|token| token == account.token_sha256);
+        self.account = api.directory.get(self.name).filter(still_opens).ok_or_else(unauthorized)?;
+        Ok(())
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Operator {
+    type Rejection = ApiError;
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        Self::admit(api, request)
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Customer {
+    type Rejection = ApiError;
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        #[derive(Deserialize)]
+        struct Named {
+            account: Name,
+        }
+        let Path(Named { account: name }) = Path::from_request_parts(request, api).await?;
+        // Until the node is ready the directory is empty, and a good token would look bad.
+        api.node.ready()?;
+        Self::admit(api, name, bearer(&request.headers)).or_else(|_| {
+            Operator::admit(api, request)?;
+            let missing = || ApiError::new(Cause::NotFound, format!("there is no account named {name}"));
+            Ok(Self { name, account: api.directory.get(name).ok_or_else(missing)?, token: None })
+        })
+    }
+}

@@ -1,0 +1,147 @@
+//! A client of the API, for the command line, drills and tests.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt, stream};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::{Body, Method as Verb, RequestBuilder, Response, Url, header};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallow_engine::{Payment, Quote};
+use tallow_money::{Amount, Method, Name};
+
+use super::batch::NDJSON;
+use super::lines::{Lines, write_line};
+use super::payments::Enquiry;
+use super::{ApiError, Destination, NewPayment, Outcome, Problem};
+
+const SLOWEST_CONNECT: Duration = Duration::from_secs(10);
+/// Shorter than the node's own limit, so that no request races with the node closing its connection.
+const LONGEST_IDLE: Duration = Duration::from_secs(30);
+const LINES_AT_ONCE: usize = 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Refused(Problem),
+    /// The request may or may not have taken effect.
+    #[error("no answer from the node")]
+    Network(#[from] reqwest::Error),
+    #[error("the answer is not that of a Tallow node")]
+    Malformed(#[from] serde_json::Error),
+    #[error("{0:?} is not the URL of an API, such as http://127.0.0.1:7770")]
+    Url(String),
+}
+
+/// Cheap to clone. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    base: Url,
+    token: String,
+}
+
+impl Client {
+    pub fn new(base: &str, token: &str) -> Result<Self, ClientError> {
+        let url = Url::parse(base).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let base = url.ok_or_else(|| ClientError::Url(base.into()))?;
+        let mut http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(SLOWEST_CONNECT)
+            .pool_idle_timeout(LONGEST_IDLE);
+        if base.scheme() == "http" {
+            // Loading the system's roots takes milliseconds and memory, and a drill makes thousands of clients.
+            http = http.tls_certs_only([]);
+        }
+        Ok(Self { http: http.build()?, base, token: token.into() })
+    }
+
+    /// The same node, and the same connections, under another token.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: token.into(), ..self.clone() }
+    }
+
+    /// A `path` starts with `/`, and may have a query. `T` is `()` for a route that answers with no content.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        call(self.request(Verb::GET, path)).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+        call(with_json(self.request(Verb::POST, path), body)?).await
+    }
+
+    pub async fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+        call(with_json(self.request(Verb::PUT, path), body)?).await
+    }
+
+    pub async fn delete(&self, path: &str) -> Result<(), ClientError> {
+        call(self.request(Verb::DELETE, path)).await
+    }
+
+    pub async fn quote(
+        &self,
+        account: Name,
+        from: Option<Method>,
+        to: Destination,
+        amount: Amount,
+    ) -> Result<Quote, ClientError> {
+        let request = self.request(Verb::GET, &format!("/v1/accounts/{account}/quote"));
+        call(request.query(&Enquiry { from, to, amount })).await
+    }
+
+    /// Waits up to 40 s for the payment to end.
+    pub async fn pay(&self, account: Name, payment: &NewPayment) -> Result<Payment, ClientError> {
+        self.post(&format!("/v1/accounts/{account}/payments"), payment).await
+    }
+
+    pub async fn payment(&self, account: Name, key: &str) -> Result<Payment, ClientError> {
+        let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
+        self.get(&format!("/v1/accounts/{account}/payments/{key}")).await
+    }
+
+    /// Sends payments as they come, over one request, and gives each outcome as it comes. An outcome's `line`
+    /// counts `payments` from 0. After an error, ask again for each payment that has no outcome.
+    pub async fn pay_all<P: Stream<Item = NewPayment> + Send + 'static>(
+        &self,
+        account: Name,
+        payments: P,
+    ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<P>, ClientError> {
+        let body = payments.ready_chunks(LINES_AT_ONCE).map(|burst| {
+            let mut text = Vec::with_capacity(256 * burst.len());
+            burst.iter().for_each(|payment| write_line(&mut text, payment));
+            Ok::<_, Infallible>(text)
+        });
+        let request = self.request(Verb::POST, &format!("/v1/accounts/{account}/batches"));
+        let response = send(request.header(header::CONTENT_TYPE, NDJSON).body(Body::wrap_stream(body))).await?;
+        let mut lines = Lines::default();
+        Ok(response.bytes_stream().flat_map(move |chunk| {
+            let broken = chunk.map(|chunk| lines.push(&chunk)).err().map(|error| Err(error.into()));
+            let outcomes = std::iter::from_fn(|| lines.pop()).map(|line| Ok(serde_json::from_slice(&line)?));
+            stream::iter(outcomes.chain(broken).collect::<Vec<_>>())
+        }))
+    }
+
+    fn request(&self, verb: Verb, path: &str) -> RequestBuilder {
+        let base = self.base.as_str().trim_end_matches('/');
+        self.http.request(verb, format!("{base}{path}")).bearer_auth(&self.token)
+    }
+}
+
+fn with_json(request: RequestBuilder, body: &impl Serialize) -> Result<RequestBuilder, ClientError> {
+    Ok(request.header(header::CONTENT_TYPE, "application/json").body(serde_json::to_vec(body)?))
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, ClientError> {
+    let response = request.send().await?;
+    if response.status().is_success() {
+        return Ok(response);
+    }
+    Err(ClientError::Refused(serde_json::from_slice::<ApiError>(&response.bytes().await?)?.error))
+}
+
+async fn call<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
+    let body = send(request).await?.bytes().await?;
+    Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?)
+}

@@ -1,0 +1,102 @@
+//! The one shape of every error: `{"error": {"code": "...", "message": "..."}}`.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use tallow_engine::Refusal;
+use utoipa::ToSchema;
+
+use crate::Unavailable;
+
+/// Except after `unavailable`, the request changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Invalid,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    WrongMethod,
+    TooSlow,
+    KeyReused,
+    TooLarge,
+    InsufficientBalance,
+    /// No route or no price.
+    Unreachable,
+    /// Try again shortly.
+    Busy,
+    /// The outcome is unknown. Ask again with the same idempotency key.
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub code: Cause,
+    pub message: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ApiError {
+    pub error: Problem,
+}
+
+impl Cause {
+    fn status(self) -> StatusCode {
+        match self {
+            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+            Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
+            Self::KeyReused => StatusCode::CONFLICT,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::InsufficientBalance | Self::Unreachable => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl ApiError {
+    pub fn new(code: Cause, message: impl ToString) -> Self {
+        Self { error: Problem { code, message: message.to_string() } }
+    }
+
+    pub fn invalid(message: impl ToString) -> Self {
+        Self::new(Cause::Invalid, message)
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::Invalid(_) => Cause::Invalid,
+            Refusal::NotFound(_) => Cause::NotFound,
+            Refusal::KeyReused(_) => Cause::KeyReused,
+            Refusal::Insufficient { .. } => Cause::InsufficientBalance,
+            Refusal::Unreachable(_) => Cause::Unreachable,
+            Refusal::Busy(_) => Cause::Busy,
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl From<Unavailable> for ApiError {
+    fn from(why: Unavailable) -> Self {
+        Self::new(if why == Unavailable::Busy { Cause::Busy } else { Cause::Unavailable }, why)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let hint = match self.error.code {
+            Cause::Unauthorized => Some([(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))]),
+            Cause::Busy | Cause::Unavailable => Some([(header::RETRY_AFTER, HeaderValue::from_static("1"))]),
+            _ => None,
+        };
+        (self.error.code.status(), hint, Json(self)).into_response()
+    }
+}

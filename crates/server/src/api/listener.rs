@@ -1,0 +1,92 @@
+//! Accepts HTTP connections, in the clear or over TLS, within limits.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::config::TlsConfig;
+
+/// More are closed as they arrive.
+const MOST_CONNECTIONS: usize = 4096;
+const SLOWEST_HANDSHAKE: Duration = Duration::from_secs(10);
+/// A connection that sends no whole request head for this long is closed.
+const LONGEST_IDLE: Duration = Duration::from_secs(60);
+const LARGEST_BUFFER: usize = 128 * 1024;
+/// An accept fails when the process is out of files, and would fail again at once.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub struct Listener {
+    socket: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Listener {
+    pub fn new(socket: std::net::TcpListener, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let address = socket.local_addr()?;
+        if tls.is_none() && !address.ip().is_loopback() {
+            tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
+        }
+        Ok(Self { socket: TcpListener::from_std(socket)?, tls: tls.map(acceptor).transpose()? })
+    }
+
+    pub async fn serve(self, router: Router) -> Infallible {
+        let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+        loop {
+            match (self.socket.accept().await, places.clone().try_acquire_owned()) {
+                (Ok((stream, _)), Ok(place)) => {
+                    let connection = connect(stream, self.tls.clone(), router.clone());
+                    tokio::spawn(async move {
+                        if let Err(error) = connection.await {
+                            tracing::debug!(%error, "an API connection ended");
+                        }
+                        drop(place);
+                    });
+                }
+                (Ok(_), Err(_)) => tracing::debug!("the API has {MOST_CONNECTIONS} connections, and closed a new one"),
+                (Err(error), _) => {
+                    tracing::warn!(%error, "the API cannot accept a connection");
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+        }
+    }
+}
+
+fn acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read the API's certificate from {}", certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key)
+        .with_context(|| format!("cannot read the API's key from {}", key.display()))?;
+    let config = ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key);
+    Ok(Arc::new(config.context("the API's certificate and key do not fit together")?).into())
+}
+
+async fn connect(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> anyhow::Result<()> {
+    stream.set_nodelay(true)?;
+    match tls {
+        Some(tls) => speak_http(timeout(SLOWEST_HANDSHAKE, tls.accept(stream)).await??, router).await,
+        None => speak_http(stream, router).await,
+    }
+}
+
+async fn speak_http(io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) -> anyhow::Result<()> {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE).max_buf_size(LARGEST_BUFFER);
+    Ok(http.serve_connection(TokioIo::new(io), TowerToHyperService::new(router)).with_upgrades().await?)
+}

@@ -1,0 +1,111 @@
+//! The node's HTTP interface. It keeps no books: every answer comes from the engine or the history.
+
+mod accounts;
+mod auth;
+mod batch;
+mod client;
+mod directory;
+mod error;
+mod extract;
+mod lines;
+mod listener;
+mod openapi;
+mod operator;
+mod payments;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::StatusCode;
+use tallow_engine::{Output, Refusal, Reply, Request};
+use tallow_wire::{NodeId, SecretKey};
+use tokio::sync::mpsc::UnboundedReceiver;
+use utoipa_axum::router::OpenApiRouter;
+
+pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
+pub use batch::Outcome;
+pub use client::{Client, ClientError};
+use directory::Directory;
+use error::ApiError;
+pub use error::{Cause, Problem};
+pub use operator::{Fee, Freeze, WriteOff};
+pub use payments::{Destination, NewPayment};
+
+use crate::Handle;
+use crate::config::ApiConfig;
+
+pub type NodeHandle = Handle<Request, Result<Reply, Refusal>>;
+
+/// What a node's process hands to its API.
+pub struct Parts {
+    pub listener: std::net::TcpListener,
+    pub config: ApiConfig,
+    pub key: SecretKey,
+    pub node: NodeHandle,
+    /// All but the replies, a round at a time.
+    pub outputs: UnboundedReceiver<Vec<Output>>,
+}
+
+/// What every route shares.
+struct Api {
+    config: ApiConfig,
+    id: NodeId,
+    node: NodeHandle,
+    directory: Directory,
+}
+
+type Shared = axum::extract::State<Arc<Api>>;
+type Routes = OpenApiRouter<Arc<Api>>;
+
+/// Puts a request to the engine, and gives what the named kind of [`Reply`] holds.
+macro_rules! ask {
+    ($api:expr, $request:expr => $kind:ident) => {
+        match $api.node.ask($request).await?? {
+            tallow_engine::Reply::$kind(value) => value,
+            other => unreachable!("expected Reply::{}, got {other:?}", stringify!($kind)),
+        }
+    };
+}
+use ask;
+
+impl Api {
+    /// For a request whose reply says only that it is done.
+    async fn order(&self, request: Request) -> Result<StatusCode, ApiError> {
+        self.node.ask(request).await??;
+        Ok(StatusCode::NO_CONTENT)
+    }
+
+    async fn follow(&self, mut outputs: UnboundedReceiver<Vec<Output>>) {
+        while let Some(round) = outputs.recv().await {
+            for output in round {
+                match output {
+                    Output::Account(name, account) => self.directory.set(name, account),
+                    Output::Reply(..) | Output::Deliver { .. } | Output::Event(_) => {}
+                }
+            }
+        }
+    }
+}
+
+fn routes() -> Routes {
+    Routes::new()
+        .merge(payments::routes())
+        .merge(batch::routes())
+        .merge(accounts::routes())
+        .merge(operator::routes())
+        .merge(openapi::routes())
+}
+
+/// Serves until the node stops.
+pub async fn serve(Parts { listener, config, key, node, outputs }: Parts) -> anyhow::Result<()> {
+    let listener = listener::Listener::new(listener, config.tls.as_ref())?;
+    let api = Arc::new(Api { config, id: key.public().node_id(), node, directory: Directory::default() });
+    let router = Router::from(routes())
+        .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
+        .method_not_allowed_fallback(async || ApiError::new(Cause::WrongMethod, "this route takes another method"))
+        .with_state(api.clone());
+    tokio::select! {
+        never = listener.serve(router) => match never {},
+        () = api.follow(outputs) => Ok(()),
+    }
+}

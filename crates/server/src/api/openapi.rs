@@ -1,0 +1,54 @@
+//! The OpenAPI document. It comes from the same declarations as the router, so the two cannot differ.
+
+use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{Content, Info, OpenApi, Ref, Required, ResponseBuilder};
+use utoipa::{PartialSchema, ToSchema};
+use utoipa_axum::routes;
+
+use super::extract::Json;
+use super::{ApiError, Routes};
+
+const SCHEME: &str = "token";
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(openapi))
+}
+
+/// This document. It is the same on every node
+#[utoipa::path(get, path = "/v1/openapi.json", security(()), responses((status = OK, body = Object)))]
+async fn openapi() -> Json<OpenApi> {
+    Json(document())
+}
+
+/// Built for each request, since few nodes are ever asked and an idle one should hold little.
+fn document() -> OpenApi {
+    let mut document = super::routes().into_openapi();
+    document.info = Info::new("Tallow node", env!("CARGO_PKG_VERSION"));
+    document.security = Some(vec![SecurityRequirement::new(SCHEME, [""; 0])]);
+
+    let mut schemas = vec![(ApiError::name().into(), ApiError::schema())];
+    ApiError::schemas(&mut schemas);
+    let components = document.components.get_or_insert_default();
+    components.schemas.extend(schemas);
+    components.add_security_scheme(SCHEME, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
+
+    for (path, item) in &mut document.paths.paths {
+        for operation in [&mut item.get, &mut item.put, &mut item.post, &mut item.delete].into_iter().flatten() {
+            complete(operation, path);
+        }
+    }
+    document
+}
+
+/// Adds what all routes have in common: the error shape, and a parameter for each `{name}` in the path.
+fn complete(operation: &mut Operation, path: &str) {
+    let error = Content::new(Some(Ref::from_schema_name(ApiError::name())));
+    let refused = ResponseBuilder::new().description("An error").content("application/json", error);
+    operation.responses.responses.insert("default".into(), refused.into());
+    for name in path.split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}')) {
+        let parameter = ParameterBuilder::new().name(name).parameter_in(ParameterIn::Path);
+        let parameter = parameter.required(Required::True).schema(Some(String::schema()));
+        operation.parameters.get_or_insert_default().push(parameter.build().into());
+    }
+}

@@ -1,0 +1,170 @@
+//! What the operator sees and changes while the node runs. A change is durable before it is answered.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
+use tallow_money::{Method, Name, Ppm, Total};
+use tallow_wire::Endpoint;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::auth::Operator;
+use super::extract::{Json, Path};
+use super::{ApiError, Routes, Shared, ask};
+
+type Done = Result<StatusCode, ApiError>;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(health))
+        .routes(routes!(ready))
+        .routes(routes!(status))
+        .routes(routes!(peers))
+        .routes(routes!(settings))
+        .routes(routes!(set_peer, remove_peer))
+        .routes(routes!(set_lane, close_lane))
+        .routes(routes!(freeze))
+        .routes(routes!(write_off))
+        .routes(routes!(set_hub, remove_hub))
+        .routes(routes!(set_route, remove_route))
+        .routes(routes!(set_fee))
+        .routes(routes!(drain))
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Freeze {
+    pub frozen: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WriteOff {
+    /// At most the lane's known loss.
+    pub amount: Total,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Fee {
+    pub fee_ppm: Ppm,
+}
+
+/// Whether the process is running
+#[utoipa::path(get, path = "/health", security(()), responses((status = NO_CONTENT)))]
+async fn health() -> StatusCode {
+    StatusCode::NO_CONTENT
+}
+
+/// Whether the node has caught up with its mirrors, and takes requests
+#[utoipa::path(get, path = "/ready", security(()), responses((status = NO_CONTENT)))]
+async fn ready(State(api): Shared) -> Done {
+    api.node.ready()?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// The node's identity, links and traffic
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+async fn status(_: Operator, State(api): Shared) -> Result<Json<Status>, ApiError> {
+    Ok(Json(*ask!(api, Request::Status => Status)))
+}
+
+/// Each peer's lanes, holds, exposure and bound
+#[utoipa::path(get, path = "/v1/peers", responses((status = OK, body = Vec<PeerView>)))]
+async fn peers(_: Operator, State(api): Shared) -> Result<Json<Vec<PeerView>>, ApiError> {
+    Ok(Json(ask!(api, Request::Peers => Peers)))
+}
+
+/// The settings in force: the file's, with every later change
+#[utoipa::path(get, path = "/v1/settings", responses((status = OK, body = Settings)))]
+async fn settings(_: Operator, State(api): Shared) -> Result<Json<Settings>, ApiError> {
+    Ok(Json(*ask!(api, Request::Settings => Settings)))
+}
+
+/// Add or change a peer. Lanes that the body does not list stay as they are
+#[utoipa::path(put, path = "/v1/peers/{peer}", request_body = Peer, responses((status = NO_CONTENT)))]
+async fn set_peer(_: Operator, State(api): Shared, Path(name): Path<Name>, Json(peer): Json<Peer>) -> Done {
+    api.order(Request::Change(Change::Peer(name, Some(peer)))).await
+}
+
+/// Remove a peer. Its counters stay in the books
+#[utoipa::path(delete, path = "/v1/peers/{peer}", responses((status = NO_CONTENT)))]
+async fn remove_peer(_: Operator, State(api): Shared, Path(name): Path<Name>) -> Done {
+    api.order(Request::Change(Change::Peer(name, None))).await
+}
+
+/// Open a lane, or change its limits
+#[utoipa::path(
+    put,
+    path = "/v1/peers/{peer}/lanes/{method}",
+    request_body = Limits,
+    responses((status = NO_CONTENT)),
+)]
+async fn set_lane(_: Operator, State(api): Shared, Path((peer, method)): Path<(Name, Method)>, Json(limits): Json<Limits>) -> Done {
+    api.order(Request::Change(Change::Lane(peer, method, Some(limits)))).await
+}
+
+/// Close a lane. The rest of each hold goes back to its payer
+#[utoipa::path(delete, path = "/v1/peers/{peer}/lanes/{method}", responses((status = NO_CONTENT)))]
+async fn close_lane(_: Operator, State(api): Shared, Path((peer, method)): Path<(Name, Method)>) -> Done {
+    api.order(Request::Change(Change::Lane(peer, method, None))).await
+}
+
+/// Stop or resume new packets and top-ups with a peer
+#[utoipa::path(
+    put,
+    path = "/v1/peers/{peer}/freeze",
+    request_body = Freeze,
+    responses((status = NO_CONTENT)),
+)]
+async fn freeze(_: Operator, State(api): Shared, Path(peer): Path<Name>, Json(Freeze { frozen }): Json<Freeze>) -> Done {
+    api.order(Request::Freeze { peer, frozen }).await
+}
+
+/// Accept a loss on a lane, which restores its room
+#[utoipa::path(
+    post,
+    path = "/v1/peers/{peer}/lanes/{method}/write-offs",
+    request_body = WriteOff,
+    responses((status = NO_CONTENT)),
+)]
+async fn write_off(_: Operator, State(api): Shared, Path((peer, method)): Path<(Name, Method)>, Json(WriteOff { amount }): Json<WriteOff>) -> Done {
+    api.order(Request::WriteOff { peer, method, amount }).await
+}
+
+/// Add a hub, or change its address
+#[utoipa::path(put, path = "/v1/hubs/{hub}", request_body = Endpoint, responses((status = NO_CONTENT)))]
+async fn set_hub(_: Operator, State(api): Shared, Path(name): Path<Name>, Json(hub): Json<Endpoint>) -> Done {
+    api.order(Request::Change(Change::Hub(name, Some(hub)))).await
+}
+
+/// Remove a hub
+#[utoipa::path(delete, path = "/v1/hubs/{hub}", responses((status = NO_CONTENT)))]
+async fn remove_hub(_: Operator, State(api): Shared, Path(name): Path<Name>) -> Done {
+    api.order(Request::Change(Change::Hub(name, None))).await
+}
+
+/// Route an address prefix of another Interledger network
+#[utoipa::path(put, path = "/v1/routes/{prefix}", request_body = Gateway, responses((status = NO_CONTENT)))]
+async fn set_route(_: Operator, State(api): Shared, Path(prefix): Path<String>, Json(gateway): Json<Gateway>) -> Done {
+    api.order(Request::Change(Change::Route(prefix, Some(gateway)))).await
+}
+
+/// Remove a route
+#[utoipa::path(delete, path = "/v1/routes/{prefix}", responses((status = NO_CONTENT)))]
+async fn remove_route(_: Operator, State(api): Shared, Path(prefix): Path<String>) -> Done {
+    api.order(Request::Change(Change::Route(prefix, None))).await
+}
+
+/// Set the fee for forwarding
+#[utoipa::path(put, path = "/v1/fee", request_body = Fee, responses((status = NO_CONTENT)))]
+async fn set_fee(_: Operator, State(api): Shared, Json(Fee { fee_ppm }): Json<Fee>) -> Done {
+    api.order(Request::Change(Change::Fee(fee_ppm))).await
+}
+
+/// Refuse new work until the next start, and answer when nothing is in flight
+#[utoipa::path(post, path = "/v1/drain", responses((status = NO_CONTENT)))]
+async fn drain(_: Operator, State(api): Shared) -> Done {
+    api.order(Request::Drain).await
+}

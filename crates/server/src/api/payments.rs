@@ -1,0 +1,240 @@
+//! Quotes, payments and swaps.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallow_engine::{Address, Minimum, Mode, Order, Payment, PaymentState, Quote, Request};
+use tallow_money::{Amount, Method, Name, Ppm};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::auth::{Customer, Operator};
+use super::extract::{Json, KeyHeader, Path, Query};
+use super::{Api, ApiError, Routes, Shared, ask};
+
+const USUAL_WAIT_S: u32 = 40;
+const LONGEST_WAIT_S: u32 = 3660;
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(quote)).routes(routes!(pay)).routes(routes!(payment)).routes(routes!(abandon))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Destination {
+    Address(Address),
+    /// The sender's own account in this method: a swap.
+    Own(Method),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewPayment {
+    /// The idempotency key, unless it is in the header. It names this payment for ever.
+    #[serde(default)]
+    pub key: String,
+    /// Defaults to the account's home method.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from: Option<Method>,
+    /// A Tallow address, or a method such as `EUR@frankfurt` for a swap.
+    #[schema(value_type = String)]
+    pub to: Destination,
+    /// What the account pays, fees included.
+    pub amount: Amount,
+    /// The least that must arrive, in the receiver's method.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub minimum: Option<Amount>,
+    /// Instead of a minimum: how far under the node's quote it lies. Defaults to 10,000, which is 1%.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slippage_ppm: Option<Ppm>,
+    #[serde(default)]
+    pub mode: Mode,
+    /// The largest packet. Defaults to the largest that the route allows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub packet: Option<Amount>,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub memo: String,
+    /// How long the node keeps trying. Defaults to 30.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_s: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Wait {
+    /// How long to wait for the end before answering with a pending payment. Defaults to 40.
+    wait_s: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Enquiry {
+    /// Defaults to the account's home method.
+    pub from: Option<Method>,
+    /// A Tallow address, or a method for a swap.
+    #[param(value_type = String)]
+    pub to: Destination,
+    pub amount: Amount,
+}
+
+impl FromStr for Destination {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text.contains('@') {
+            return text.parse().map(Self::Own).map_err(|error| error.to_string());
+        }
+        text.parse().map(Self::Address).map_err(|error| error.to_string())
+    }
+}
+
+impl fmt::Display for Destination {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Address(address) => address.fmt(f),
+            Self::Own(method) => method.fmt(f),
+        }
+    }
+}
+
+impl TryFrom<String> for Destination {
+    type Error = String;
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Destination> for String {
+    fn from(destination: Destination) -> Self {
+        destination.to_string()
+    }
+}
+
+impl Destination {
+    fn address(self, api: &Api, sender: Name) -> Address {
+        match self {
+            Self::Address(address) => address,
+            Self::Own(method) => Address { node: api.id, method, account: sender },
+        }
+    }
+}
+
+impl NewPayment {
+    /// A whole payment from the home method, with the default slippage and timeout.
+    pub fn new(key: impl Into<String>, to: Destination, amount: Amount) -> Self {
+        Self {
+            key: key.into(),
+            from: None,
+            to,
+            amount,
+            minimum: None,
+            slippage_ppm: None,
+            mode: Mode::default(),
+            packet: None,
+            memo: String::new(),
+            timeout_s: None,
+        }
+    }
+
+    pub(super) fn into_order(self, api: &Api, sender: &Customer) -> Result<Order, ApiError> {
+        let (from, to) = (self.from.unwrap_or(sender.account.method), self.to.address(api, sender.name));
+        let usual = Order::new(sender.name, self.key, from, to, self.amount);
+        let minimum = match (self.minimum, self.slippage_ppm) {
+            (Some(_), Some(_)) => return Err(ApiError::invalid("give minimum or slippage_ppm, not both")),
+            (Some(amount), None) => Minimum::Amount(amount),
+            (None, slippage) => slippage.map_or(usual.minimum, Minimum::Slippage),
+        };
+        let timeout_s = self.timeout_s.unwrap_or(usual.timeout_s);
+        Ok(Order { minimum, mode: self.mode, packet: self.packet, memo: self.memo, timeout_s, ..usual })
+    }
+}
+
+impl From<Order> for NewPayment {
+    fn from(order: Order) -> Self {
+        let (minimum, slippage_ppm) = match order.minimum {
+            Minimum::Amount(amount) => (Some(amount), None),
+            Minimum::Slippage(slippage) => (None, Some(slippage)),
+        };
+        Self {
+            key: order.key,
+            from: Some(order.from),
+            to: Destination::Address(order.to),
+            amount: order.amount,
+            minimum,
+            slippage_ppm,
+            mode: order.mode,
+            packet: order.packet,
+            memo: order.memo,
+            timeout_s: Some(order.timeout_s),
+        }
+    }
+}
+
+impl Wait {
+    pub fn duration(&self) -> Result<Duration, ApiError> {
+        match self.wait_s.unwrap_or(USUAL_WAIT_S) {
+            seconds @ ..=LONGEST_WAIT_S => Ok(Duration::from_secs(seconds.into())),
+            _ => Err(ApiError::invalid(format!("wait_s is over {LONGEST_WAIT_S}"))),
+        }
+    }
+}
+
+/// What would arrive now, and by which route
+#[utoipa::path(get, path = "/v1/accounts/{account}/quote", params(Enquiry), responses((status = OK, body = Quote)))]
+async fn quote(sender: Customer, State(api): Shared, Query(ask): Query<Enquiry>) -> Result<Json<Quote>, ApiError> {
+    let (from, to) = (ask.from.unwrap_or(sender.account.method), ask.to.address(&api, sender.name));
+    Ok(Json(ask!(api, Request::Quote { from, to, amount: ask.amount } => Quote)))
+}
+
+/// Pay or swap, once for each key
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/payments",
+    params(Wait, ("Idempotency-Key" = Option<String>, Header)),
+    request_body = NewPayment,
+    responses(
+        (status = OK, body = Payment, description = "The payment has ended. Its state says how."),
+        (status = ACCEPTED, body = Payment, description = "The payment is durable, and still pending."),
+    ),
+)]
+async fn pay(
+    sender: Customer,
+    State(api): Shared,
+    Query(wait): Query<Wait>,
+    key: KeyHeader,
+    Json(new): Json<NewPayment>,
+) -> Result<(StatusCode, Json<Payment>), ApiError> {
+    let order = NewPayment { key: key.or_field(new.key)?, ..new }.into_order(&api, &sender)?;
+    let payment = ask!(api, Request::Pay { order, wait: wait.duration()? } => Payment);
+    let pending = payment.state == PaymentState::Pending;
+    Ok((if pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(*payment)))
+}
+
+/// One payment, by its key
+#[utoipa::path(get, path = "/v1/accounts/{account}/payments/{key}", responses((status = OK, body = Payment)))]
+async fn payment(
+    _: Customer,
+    State(api): Shared,
+    Path((account, key)): Path<(Name, String)>,
+) -> Result<Json<Payment>, ApiError> {
+    Ok(Json(*ask!(api, Request::Payment { account, key } => Payment)))
+}
+
+/// End a pending payment whose receiver will not say what arrived
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/payments/{key}/abandon",
+    responses((status = OK, body = Payment)),
+)]
+async fn abandon(
+    _: Operator,
+    State(api): Shared,
+    Path((account, key)): Path<(Name, String)>,
+) -> Result<Json<Payment>, ApiError> {
+    Ok(Json(*ask!(api, Request::Abandon { account, key } => Payment)))
+}
