@@ -1,8 +1,9 @@
 //! How other threads put requests to the thread that runs the logic.
 
 use std::mem;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 
 use tokio::sync::oneshot;
 
@@ -51,9 +52,11 @@ impl<Q, R> Clone for Handle<Q, R> {
 /// A reply on its way.
 pub struct Pending<R>(oneshot::Receiver<R>);
 
-impl<R> Pending<R> {
-    pub async fn reply(self) -> Result<R, Unavailable> {
-        self.0.await.map_err(|_| Unavailable::Stopping)
+impl<R> Future for Pending<R> {
+    type Output = Result<R, Unavailable>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(cx).map_err(|_| Unavailable::Stopping)
     }
 }
 
@@ -61,14 +64,14 @@ impl<Q, R> Handle<Q, R> {
     pub async fn ask(&self, request: Q) -> Result<R, Unavailable> {
         let (sender, receiver) = oneshot::channel();
         self.post([(request, Some(sender))])?;
-        Pending(receiver).reply().await
+        Pending(receiver).await
     }
 
     /// The replies come in the order of the requests.
     pub async fn ask_all(&self, requests: Vec<Q>) -> Result<Vec<R>, Unavailable> {
         let mut replies = Vec::with_capacity(requests.len());
         for pending in self.submit(requests)? {
-            replies.push(pending.reply().await?);
+            replies.push(pending.await?);
         }
         Ok(replies)
     }

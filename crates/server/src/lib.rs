@@ -1,5 +1,6 @@
 //! Node, hub and mirror processes, with the API and the console.
 
+pub mod api;
 pub mod config;
 mod handle;
 mod hub_client;

@@ -13,11 +13,13 @@ mod openapi;
 mod operator;
 mod payments;
 
+use std::net::TcpListener;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::StatusCode;
-use tallow_engine::{Output, Refusal, Reply, Request};
+use tallow_engine::{Output, Request};
+use tallow_journal::JournalStatus;
 use tallow_wire::{NodeId, SecretKey};
 use tokio::sync::mpsc::UnboundedReceiver;
 use utoipa_axum::router::OpenApiRouter;
@@ -31,26 +33,15 @@ pub use error::{Cause, Problem};
 pub use operator::{Fee, Freeze, WriteOff};
 pub use payments::{Destination, NewPayment};
 
-use crate::Handle;
 use crate::config::ApiConfig;
-
-pub type NodeHandle = Handle<Request, Result<Reply, Refusal>>;
-
-/// What a node's process hands to its API.
-pub struct Parts {
-    pub listener: std::net::TcpListener,
-    pub config: ApiConfig,
-    pub key: SecretKey,
-    pub node: NodeHandle,
-    /// All but the replies, a round at a time.
-    pub outputs: UnboundedReceiver<Vec<Output>>,
-}
+use crate::{Handle, NodeAccess, NodeHandle};
 
 /// What every route shares.
 struct Api {
     config: ApiConfig,
     id: NodeId,
     node: NodeHandle,
+    journal: Handle<(), JournalStatus>,
     directory: Directory,
 }
 
@@ -97,9 +88,10 @@ fn routes() -> Routes {
 }
 
 /// Serves until the node stops.
-pub async fn serve(Parts { listener, config, key, node, outputs }: Parts) -> anyhow::Result<()> {
+pub async fn serve(listener: TcpListener, config: ApiConfig, key: SecretKey, access: NodeAccess) -> anyhow::Result<()> {
+    let NodeAccess { node, journal, outputs } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
-    let api = Arc::new(Api { config, id: key.public().node_id(), node, directory: Directory::default() });
+    let api = Arc::new(Api { config, id: key.public().node_id(), node, journal, directory: Directory::default() });
     let router = Router::from(routes())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
         .method_not_allowed_fallback(async || ApiError::new(Cause::WrongMethod, "this route takes another method"))

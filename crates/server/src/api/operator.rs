@@ -3,6 +3,8 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tallow_engine::prices::{MakerSettings, Reading};
+use tallow_journal::JournalStatus;
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
 use tallow_money::{Method, Name, Ppm, Total};
 use tallow_wire::Endpoint;
@@ -20,6 +22,7 @@ pub fn routes() -> Routes {
         .routes(routes!(health))
         .routes(routes!(ready))
         .routes(routes!(status))
+        .routes(routes!(journal))
         .routes(routes!(peers))
         .routes(routes!(settings))
         .routes(routes!(set_peer, remove_peer))
@@ -29,6 +32,8 @@ pub fn routes() -> Routes {
         .routes(routes!(set_hub, remove_hub))
         .routes(routes!(set_route, remove_route))
         .routes(routes!(set_fee))
+        .routes(routes!(set_maker, stop_making))
+        .routes(routes!(feed))
         .routes(routes!(drain))
 }
 
@@ -68,6 +73,12 @@ async fn ready(State(api): Shared) -> Done {
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(_: Operator, State(api): Shared) -> Result<Json<Status>, ApiError> {
     Ok(Json(*ask!(api, Request::Status => Status)))
+}
+
+/// The journal and its mirrors. It answers while the node is catching up, too
+#[utoipa::path(get, path = "/v1/journal", responses((status = OK, body = Object)))]
+async fn journal(_: Operator, State(api): Shared) -> Result<Json<JournalStatus>, ApiError> {
+    Ok(Json(api.journal.ask(()).await?))
 }
 
 /// Each peer's lanes, holds, exposure and bound
@@ -161,6 +172,24 @@ async fn remove_route(_: Operator, State(api): Shared, Path(prefix): Path<String
 #[utoipa::path(put, path = "/v1/fee", request_body = Fee, responses((status = NO_CONTENT)))]
 async fn set_fee(_: Operator, State(api): Shared, Json(Fee { fee_ppm }): Json<Fee>) -> Done {
     api.order(Request::Change(Change::Fee(fee_ppm))).await
+}
+
+/// Convert between methods, on these terms
+#[utoipa::path(put, path = "/v1/maker", request_body = MakerSettings, responses((status = NO_CONTENT)))]
+async fn set_maker(_: Operator, State(api): Shared, Json(maker): Json<MakerSettings>) -> Done {
+    api.order(Request::Change(Change::Maker(Some(maker)))).await
+}
+
+/// Stop converting
+#[utoipa::path(delete, path = "/v1/maker", responses((status = NO_CONTENT)))]
+async fn stop_making(_: Operator, State(api): Shared) -> Done {
+    api.order(Request::Change(Change::Maker(None))).await
+}
+
+/// Give a maker a reading of market prices
+#[utoipa::path(post, path = "/v1/feed", request_body = Reading, responses((status = NO_CONTENT)))]
+async fn feed(_: Operator, State(api): Shared, Json(reading): Json<Reading>) -> Done {
+    api.order(Request::Feed(reading)).await
 }
 
 /// Refuse new work until the next start, and answer when nothing is in flight
