@@ -148,7 +148,11 @@ async fn set_account(
 
 /// Close an account. Its balances and history stay in the books
 #[utoipa::path(delete, path = "/v1/accounts/{account}", responses((status = NO_CONTENT)))]
-async fn remove_account(_: Operator, State(api): Shared, Path(name): Path<Name>) -> Result<StatusCode, ApiError> {
+async fn remove_account(
+    _: Operator,
+    State(api): Shared,
+    Path(name): Path<Name>,
+) -> Result<StatusCode, ApiError> {
     api.order(Request::Change(Change::Account(name, None))).await
 }
 

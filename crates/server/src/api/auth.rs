@@ -56,14 +56,16 @@ impl Customer {
     /// Takes the account's own token only. A stranger cannot tell whether the account exists.
     pub fn admit(api: &Api, name: Name, token: &str) -> Result<Self, ApiError> {
         let offered = TokenHash::of(token);
-        let opens = |account: &Arc<Account>| verify_slices_are_equal(&account.token_sha256.0, &offered.0).is_ok();
+        let opens =
+            |account: &Arc<Account>| verify_slices_are_equal(&account.token_sha256.0, &offered.0).is_ok();
         let account = api.directory.get(name).filter(opens).filter(|_| !token.is_empty());
         account.map(|account| Self { name, account, token: Some(offered) }).ok_or_else(unauthorized)
     }
 
     /// For a connection that lasts: it ends when its token is replaced or its account is removed.
     pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
-        let still_opens = |account: &Arc<Account>| self.token.is_none_or(|token| token == account.token_sha256);
+        let still_opens =
+            |account: &Arc<Account>| self.token.is_none_or(|token| token == account.token_sha256);
         self.account = api.directory.get(self.name).filter(still_opens).ok_or_else(unauthorized)?;
         Ok(())
     }

@@ -146,7 +146,8 @@ impl Batch {
         if !requests.is_empty() {
             match self.api.node.submit(requests) {
                 Ok(replies) => {
-                    self.open.extend(numbers.into_iter().zip(replies).map(|(line, reply)| Open { line, reply }));
+                    self.open
+                        .extend(numbers.into_iter().zip(replies).map(|(line, reply)| Open { line, reply }));
                 }
                 Err(why) => numbers.into_iter().for_each(|line| self.refuse(line, why.into())),
             }

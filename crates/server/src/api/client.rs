@@ -68,11 +68,19 @@ impl Client {
         call(self.request(Verb::GET, path)).await
     }
 
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
         call(with_json(self.request(Verb::POST, path), body)?).await
     }
 
-    pub async fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+    pub async fn put<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
         call(with_json(self.request(Verb::PUT, path), body)?).await
     }
 
@@ -114,7 +122,8 @@ impl Client {
             Ok::<_, Infallible>(text)
         });
         let request = self.request(Verb::POST, &format!("/v1/accounts/{account}/batches"));
-        let response = send(request.header(header::CONTENT_TYPE, NDJSON).body(Body::wrap_stream(body))).await?;
+        let response =
+            send(request.header(header::CONTENT_TYPE, NDJSON).body(Body::wrap_stream(body))).await?;
         let mut lines = Lines::default();
         Ok(response.bytes_stream().flat_map(move |chunk| {
             let broken = chunk.map(|chunk| lines.push(&chunk)).err().map(|error| Err(error.into()));

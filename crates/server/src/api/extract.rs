@@ -42,7 +42,8 @@ pub fn parse_json<T: DeserializeOwned>(text: &[u8]) -> Result<T, ApiError> {
     let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     serde_json::from_slice(text).map_err(|plain| {
         // Tracking the path costs time, so only bad input pays for it.
-        let tracked = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(text));
+        let tracked =
+            serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(text));
         tracked.err().map_or_else(|| ApiError::invalid(plain), ApiError::invalid)
     })
 }
@@ -89,7 +90,9 @@ impl KeyHeader {
         match self.0 {
             Some(header) if field.is_empty() || field == header => Ok(header),
             Some(_) => Err(ApiError::invalid("the Idempotency-Key header and the key field differ")),
-            None if field.is_empty() => Err(ApiError::invalid("give an Idempotency-Key header or a key field")),
+            None if field.is_empty() => {
+                Err(ApiError::invalid("give an Idempotency-Key header or a key field"))
+            }
             None => Ok(field),
         }
     }

@@ -57,7 +57,9 @@ impl Listener {
                         drop(place);
                     });
                 }
-                (Ok(_), Err(_)) => tracing::debug!("the API has {MOST_CONNECTIONS} connections, and closed a new one"),
+                (Ok(_), Err(_)) => {
+                    tracing::debug!("the API has {MOST_CONNECTIONS} connections, and closed a new one")
+                }
                 (Err(error), _) => {
                     tracing::warn!(%error, "the API cannot accept a connection");
                     sleep(PAUSE_AFTER_FAILURE).await;
@@ -73,7 +75,10 @@ fn acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcc
         .with_context(|| format!("cannot read the API's certificate from {}", certificate.display()))?;
     let key = PrivateKeyDer::from_pem_file(key)
         .with_context(|| format!("cannot read the API's key from {}", key.display()))?;
-    let config = ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key);
+    let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key);
     Ok(Arc::new(config.context("the API's certificate and key do not fit together")?).into())
 }
 
@@ -85,7 +90,10 @@ async fn connect(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) ->
     }
 }
 
-async fn speak_http(io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) -> anyhow::Result<()> {
+async fn speak_http(
+    io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+) -> anyhow::Result<()> {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE).max_buf_size(LARGEST_BUFFER);
     Ok(http.serve_connection(TokioIo::new(io), TowerToHyperService::new(router)).with_upgrades().await?)

@@ -87,17 +87,23 @@ fn routes() -> Routes {
         .merge(openapi::routes())
 }
 
-/// Serves until the node stops.
-pub async fn serve(listener: TcpListener, config: ApiConfig, key: SecretKey, access: NodeAccess) -> anyhow::Result<()> {
+/// Returns only if it cannot start.
+pub async fn serve(
+    listener: TcpListener,
+    config: ApiConfig,
+    key: SecretKey,
+    access: NodeAccess,
+) -> anyhow::Result<()> {
     let NodeAccess { node, journal, outputs } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
-    let api = Arc::new(Api { config, id: key.public().node_id(), node, journal, directory: Directory::default() });
+    let api =
+        Arc::new(Api { config, id: key.public().node_id(), node, journal, directory: Directory::default() });
     let router = Router::from(routes())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
-        .method_not_allowed_fallback(async || ApiError::new(Cause::WrongMethod, "this route takes another method"))
+        .method_not_allowed_fallback(async || {
+            ApiError::new(Cause::WrongMethod, "this route takes another method")
+        })
         .with_state(api.clone());
-    tokio::select! {
-        never = listener.serve(router) => match never {},
-        () = api.follow(outputs) => Ok(()),
-    }
+    let (never, ()) = tokio::join!(listener.serve(router), api.follow(outputs));
+    match never {}
 }

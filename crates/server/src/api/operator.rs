@@ -4,8 +4,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::prices::{MakerSettings, Reading};
-use tallow_journal::JournalStatus;
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
+use tallow_journal::JournalStatus;
 use tallow_money::{Method, Name, Ppm, Total};
 use tallow_wire::Endpoint;
 use utoipa::ToSchema;
@@ -112,7 +112,12 @@ async fn remove_peer(_: Operator, State(api): Shared, Path(name): Path<Name>) ->
     request_body = Limits,
     responses((status = NO_CONTENT)),
 )]
-async fn set_lane(_: Operator, State(api): Shared, Path((peer, method)): Path<(Name, Method)>, Json(limits): Json<Limits>) -> Done {
+async fn set_lane(
+    _: Operator,
+    State(api): Shared,
+    Path((peer, method)): Path<(Name, Method)>,
+    Json(limits): Json<Limits>,
+) -> Done {
     api.order(Request::Change(Change::Lane(peer, method, Some(limits)))).await
 }
 
@@ -129,7 +134,12 @@ async fn close_lane(_: Operator, State(api): Shared, Path((peer, method)): Path<
     request_body = Freeze,
     responses((status = NO_CONTENT)),
 )]
-async fn freeze(_: Operator, State(api): Shared, Path(peer): Path<Name>, Json(Freeze { frozen }): Json<Freeze>) -> Done {
+async fn freeze(
+    _: Operator,
+    State(api): Shared,
+    Path(peer): Path<Name>,
+    Json(Freeze { frozen }): Json<Freeze>,
+) -> Done {
     api.order(Request::Freeze { peer, frozen }).await
 }
 
@@ -140,7 +150,12 @@ async fn freeze(_: Operator, State(api): Shared, Path(peer): Path<Name>, Json(Fr
     request_body = WriteOff,
     responses((status = NO_CONTENT)),
 )]
-async fn write_off(_: Operator, State(api): Shared, Path((peer, method)): Path<(Name, Method)>, Json(WriteOff { amount }): Json<WriteOff>) -> Done {
+async fn write_off(
+    _: Operator,
+    State(api): Shared,
+    Path((peer, method)): Path<(Name, Method)>,
+    Json(WriteOff { amount }): Json<WriteOff>,
+) -> Done {
     api.order(Request::WriteOff { peer, method, amount }).await
 }
 
@@ -158,7 +173,12 @@ async fn remove_hub(_: Operator, State(api): Shared, Path(name): Path<Name>) -> 
 
 /// Route an address prefix of another Interledger network
 #[utoipa::path(put, path = "/v1/routes/{prefix}", request_body = Gateway, responses((status = NO_CONTENT)))]
-async fn set_route(_: Operator, State(api): Shared, Path(prefix): Path<String>, Json(gateway): Json<Gateway>) -> Done {
+async fn set_route(
+    _: Operator,
+    State(api): Shared,
+    Path(prefix): Path<String>,
+    Json(gateway): Json<Gateway>,
+) -> Done {
     api.order(Request::Change(Change::Route(prefix, Some(gateway)))).await
 }
 

@@ -20,7 +20,11 @@ const USUAL_WAIT_S: u32 = 40;
 const LONGEST_WAIT_S: u32 = 3660;
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(quote)).routes(routes!(pay)).routes(routes!(payment)).routes(routes!(abandon))
+    Routes::new()
+        .routes(routes!(quote))
+        .routes(routes!(pay))
+        .routes(routes!(payment))
+        .routes(routes!(abandon))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,7 +190,11 @@ impl Wait {
 
 /// What would arrive now, and by which route
 #[utoipa::path(get, path = "/v1/accounts/{account}/quote", params(Enquiry), responses((status = OK, body = Quote)))]
-async fn quote(sender: Customer, State(api): Shared, Query(ask): Query<Enquiry>) -> Result<Json<Quote>, ApiError> {
+async fn quote(
+    sender: Customer,
+    State(api): Shared,
+    Query(ask): Query<Enquiry>,
+) -> Result<Json<Quote>, ApiError> {
     let (from, to) = (ask.from.unwrap_or(sender.account.method), ask.to.address(&api, sender.name));
     Ok(Json(ask!(api, Request::Quote { from, to, amount: ask.amount } => Quote)))
 }

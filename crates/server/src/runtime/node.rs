@@ -49,11 +49,11 @@ pub fn run_node<E: Engine>(
     let mut driver = Driver::new(&key, config.listen, &config.data, config.longest_round(), harness)?;
     let listener =
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
-    let mut process = journalled(engine, key, &config)?;
+    let mut process = journalled(engine, key.clone(), &config)?;
     let (mut desk, access) = Desk::new(&driver);
     let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
-        let _unused = (listener, api, feed, access);
-        std::future::pending().await
+        let _unused = feed;
+        crate::api::serve(listener, api, key, access).await
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
