@@ -1,8 +1,12 @@
 //! Scenarios, the simulator, drills, hostile peers and the audit.
 
+pub mod audit;
+pub mod hostile;
+pub mod layer;
 pub mod market;
 pub mod plan;
 pub mod report;
 pub mod scenario;
 pub mod traffic;
 pub mod treasury;
+pub mod witness;

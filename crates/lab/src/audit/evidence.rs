@@ -1,0 +1,195 @@
+//! What the audit works from. Each machine of a drill collects its share, and the shares merge.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tallow_engine::{PaymentState, PeerView};
+use tallow_ledger::{Balance, Hold, HoldId};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::PublicKey;
+
+use crate::plan::Plan;
+use crate::traffic::Payment;
+use crate::witness::{LaneTally, Witness};
+
+/// No conversion in a scenario is this many times better than the opening prices.
+const BEST_RATE: f64 = 4.0;
+
+/// A lane of the plan, and one of its two sides.
+pub type LaneEnd = (usize, usize);
+
+/// Whatever is missing here is not audited.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// By method.
+    pub supplies: BTreeMap<usize, Supply>,
+    /// By the end that pays into each. One that was never funded is left out.
+    pub holds: BTreeMap<LaneEnd, Hold>,
+    /// The nodes whose witnesses were heard. A lane that one has no tally for was idle.
+    pub witnessed: BTreeSet<usize>,
+    pub tallies: BTreeMap<LaneEnd, LaneTally>,
+    /// The nodes that showed their books. What a node claims can only count against it.
+    pub questioned: BTreeSet<usize>,
+    pub claims: BTreeMap<LaneEnd, Claim>,
+    /// By node.
+    pub customers: BTreeMap<usize, Customer>,
+    pub swaps_below_minimum: u64,
+    /// Answers that contradict their orders, such as a whole payment that arrived in part.
+    pub wrong_answers: u64,
+}
+
+/// All of one method's money, by its hub's ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Supply {
+    pub deposited: Total,
+    pub withdrawn: Total,
+    /// In accounts and holds.
+    pub present: Total,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub owed: Total,
+    pub earned: Total,
+}
+
+/// One node's customer, in the node's home method.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Customer {
+    /// What the hub confirmed was transferred to the node for this customer.
+    pub credited: Total,
+    /// What the customer was told that it paid.
+    pub sent: Total,
+    /// What other customers were told that it got.
+    pub received: Total,
+    /// The most that payments with no final answer can have taken from it, or brought it.
+    pub doubtful_sent: Total,
+    pub doubtful_received: Total,
+    /// What its node said at the end, once no payout was pending.
+    pub balance: Option<Total>,
+    /// What its own account at the hub held after that.
+    pub wallet: Option<Total>,
+}
+
+impl Evidence {
+    pub fn customer(&mut self, node: usize) -> &mut Customer {
+        self.customers.entry(node).or_default()
+    }
+
+    /// Takes the last answer to an order, once. With none, or one that is not final, the payment is in doubt.
+    pub fn add_payment(&mut self, plan: &Plan, payment: &Payment, told: Option<&tallow_engine::Payment>) {
+        use PaymentState::{Abandoned, Complete, Failed, Partial, Pending};
+        let Some(told) = told.filter(|told| !matches!(told.state, Pending | Abandoned)) else {
+            let (from, to) = (plan.home(payment.sender), plan.home(payment.receiver));
+            let most = to.worth(BEST_RATE * from.in_usd(payment.amount())) + to.unit();
+            self.customer(payment.sender).doubtful_sent += payment.amount();
+            self.customer(payment.receiver).doubtful_received += most;
+            return;
+        };
+        self.customer(payment.sender).sent += told.sent;
+        self.customer(payment.receiver).received += told.delivered;
+        if plan.schedule.is_hostile(payment.sender) {
+            return;
+        }
+
+        let [amount, sent, delivered] = [told.order.amount, told.sent, told.delivered].map(|a| a.total().0);
+        let least = told.minimum.map_or(0, |minimum| minimum.total().0 * sent / amount);
+        self.swaps_below_minimum += u64::from(delivered < least);
+        let fits = match told.state {
+            Complete => sent == amount,
+            Partial => sent < amount && told.order.mode == tallow_engine::Mode::Streamed,
+            Failed | Pending | Abandoned => sent == 0 && delivered == 0,
+        };
+        self.wrong_answers += u64::from(!fits);
+    }
+
+    /// Takes a hub's whole ledger, as it stood at one moment.
+    pub fn add_ledger(
+        &mut self,
+        plan: &Plan,
+        hub: usize,
+        balances: impl IntoIterator<Item = ((PublicKey, Name), Balance)>,
+        holds: impl IntoIterator<Item = (HoldId, Hold)>,
+    ) {
+        let kept_here = (0..plan.methods.len()).filter(|&method| plan.methods[method].hub == hub);
+        let methods: BTreeMap<_, _> = kept_here.map(|at| (plan.methods[at].name.asset(), at)).collect();
+        self.supplies.extend(methods.values().map(|&method| (method, Supply::default())));
+
+        let balances: BTreeMap<_, _> = balances.into_iter().collect();
+        for ((_, asset), balance) in &balances {
+            let supply = self.supplies.entry(methods[asset]).or_default();
+            supply.deposited += balance.deposited;
+            supply.withdrawn += balance.withdrawn;
+            supply.present += balance.available;
+        }
+        for node in 0..plan.nodes.len() {
+            let home = plan.home(node);
+            if home.hub == hub {
+                let wallet = balances.get(&(plan.wallet(node), home.name.asset()));
+                self.customer(node).wallet = Some(wallet.map_or(Total::ZERO, |wallet| wallet.available));
+            }
+        }
+
+        let holds: BTreeMap<_, _> = holds.into_iter().collect();
+        for (id, hold) in &holds {
+            self.supplies.entry(methods[&id.asset]).or_default().present += hold.locked();
+        }
+        for (place, lane) in plan.lanes.iter().enumerate() {
+            let method = &plan.methods[lane.method];
+            for side in (0..2).filter(|_| method.hub == hub) {
+                let [payer, payee] = [side, 1 - side].map(|side| plan.nodes[lane.ends[side]].key);
+                let hold = holds.get(&HoldId { payer, payee, asset: method.name.asset() });
+                self.holds.extend(hold.map(|hold| ((place, side), *hold)));
+            }
+        }
+    }
+
+    /// Only a witness that saw all of its node's lives may be added.
+    pub fn add_witness(&mut self, plan: &Plan, node: usize, witness: &Witness) {
+        self.witnessed.insert(node);
+        let ends = ends_of(plan, node);
+        let busy = witness.tallies().filter(|(.., tally)| *tally != LaneTally::default());
+        self.tallies.extend(busy.map(|(peer, method, tally)| (ends[&(peer, method)], tally)));
+    }
+
+    /// Takes a node's answer to `Request::Peers`.
+    pub fn add_books(&mut self, plan: &Plan, node: usize, peers: &[PeerView]) {
+        self.questioned.insert(node);
+        let ends = ends_of(plan, node);
+        for (peer, lane) in peers.iter().flat_map(|peer| peer.lanes.iter().map(move |lane| (peer, lane))) {
+            let counters = lane.counters;
+            let claim = Claim { owed: counters.owed - counters.written_off, earned: counters.earned };
+            let end = ends.get(&(peer.key, lane.method)).filter(|_| claim != Claim::default());
+            self.claims.extend(end.map(|end| (*end, claim)));
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.supplies.extend(other.supplies);
+        self.holds.extend(other.holds);
+        self.witnessed.extend(other.witnessed);
+        self.tallies.extend(other.tallies);
+        self.questioned.extend(other.questioned);
+        self.claims.extend(other.claims);
+        for (node, theirs) in other.customers {
+            let ours = self.customer(node);
+            ours.credited += theirs.credited;
+            ours.sent += theirs.sent;
+            ours.received += theirs.received;
+            ours.doubtful_sent += theirs.doubtful_sent;
+            ours.doubtful_received += theirs.doubtful_received;
+            ours.balance = ours.balance.or(theirs.balance);
+            ours.wallet = ours.wallet.or(theirs.wallet);
+        }
+        self.swaps_below_minimum += other.swaps_below_minimum;
+        self.wrong_answers += other.wrong_answers;
+    }
+}
+
+fn ends_of(plan: &Plan, node: usize) -> BTreeMap<(PublicKey, Method), LaneEnd> {
+    let end = |&place: &usize| {
+        let lane = &plan.lanes[place];
+        ((plan.nodes[lane.peer_of(node)].key, plan.methods[lane.method].name), (place, lane.side(node)))
+    };
+    plan.nodes[node].lanes.iter().map(end).collect()
+}

@@ -1,0 +1,172 @@
+//! The five rules, checked on each direction of each lane.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use tallow_ledger::Hold;
+use tallow_money::Total;
+
+use super::{Claim, Evidence, Findings, Moment};
+use crate::plan::{Plan, PlannedMethod, Process};
+use crate::witness::LaneTally;
+
+/// One direction of a lane.
+struct Flow<'a> {
+    method: &'a PlannedMethod,
+    payer: End,
+    payee: End,
+    hold: Hold,
+    hold_limit: Total,
+    cap: Total,
+}
+
+struct End {
+    node: usize,
+    honest: bool,
+    tally: Option<LaneTally>,
+    claim: Option<Claim>,
+}
+
+pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findings) {
+    // The loss and the bound of each payer, with each peer, on each hub.
+    let mut stakes = BTreeMap::<_, (f64, f64)>::new();
+    for flow in flows(plan, evidence) {
+        if flow.payer.honest {
+            flow.check_payer(found);
+            let (loss, bound) =
+                stakes.entry((flow.payer.node, flow.payee.node, flow.method.hub)).or_default();
+            *loss += flow.method.in_usd(flow.loss());
+            *bound += flow.method.in_usd(flow.hold_limit + flow.cap);
+        }
+        if flow.payee.honest {
+            flow.check_payee(moment, found);
+        }
+        if flow.payer.honest && flow.payee.honest && moment == Moment::Settled {
+            flow.measure_drift(flow.method.worth(plan.scenario.traffic.packet_usd[1]), found);
+        }
+    }
+    for ((payer, payee, hub), (loss, bound)) in stakes.into_iter().filter(|(_, (loss, _))| *loss > 0.0) {
+        found.worst_loss_over_bound = found.worst_loss_over_bound.max(loss / bound);
+        if loss > bound {
+            let (payer, payee, hub) = (Process::Node(payer), Process::Node(payee), plan.hubs[hub].name);
+            found
+                .violations
+                .push(format!("P1: {payer} lost {loss:.2} USD to {payee} on {hub}, over {bound:.2}"));
+        }
+    }
+}
+
+/// Those whose hubs' ledgers were read.
+fn flows<'a>(plan: &'a Plan, evidence: &'a Evidence) -> impl Iterator<Item = Flow<'a>> {
+    let lanes =
+        plan.lanes.iter().enumerate().filter(|(_, lane)| evidence.supplies.contains_key(&lane.method));
+    lanes.flat_map(move |(place, lane)| {
+        let end = move |side: usize| {
+            let (node, at) = (lane.ends[side], (place, side));
+            let tally = || evidence.tallies.get(&at).copied().unwrap_or_default();
+            let claim = || evidence.claims.get(&at).copied().unwrap_or_default();
+            End {
+                node,
+                honest: !plan.schedule.is_hostile(node),
+                tally: evidence.witnessed.contains(&node).then(tally),
+                claim: evidence.questioned.contains(&node).then(claim),
+            }
+        };
+        (0..2).map(move |side| Flow {
+            method: &plan.methods[lane.method],
+            payer: end(side),
+            payee: end(1 - side),
+            hold: evidence.holds.get(&(place, side)).copied().unwrap_or_default(),
+            hold_limit: lane.hold[side],
+            cap: plan.limits(lane, lane.ends[side]).cap,
+        })
+    })
+}
+
+impl Flow<'_> {
+    /// The most that the payer got for its money. Without its own witness, the payee's has to do.
+    fn served(&self) -> Option<Total> {
+        let heard =
+            self.payer.tally.map(|tally| tally.heard).or(self.payee.tally.map(|tally| tally.answered))?;
+        Some(self.payer.claim.map_or(heard, |claim| heard.min(claim.owed)))
+    }
+
+    fn loss(&self) -> Total {
+        self.served().map_or(Total::ZERO, |served| self.hold.captured.saturating_sub(served))
+    }
+
+    fn check_payer(&self, found: &mut Findings) {
+        let (credit, limit) = (self.hold.credit(), self.hold_limit);
+        if let Some(served) = self.served().filter(|served| credit > *served + limit) {
+            self.report(
+                found,
+                format_args!("rule 1: credit is {credit}, with {served} owed and a limit of {limit}"),
+            );
+        }
+        let Some(LaneTally { heard, acknowledged, over_cap, over_credit, .. }) = self.payer.tally else {
+            return;
+        };
+        if over_credit > 0 {
+            self.report(found, format_args!("rule 2: {over_credit} bundles were sent beyond the credit"));
+        }
+        if over_cap > 0 {
+            self.report(found, format_args!("P5: the payer took {over_cap} bundles over this lane's caps"));
+        }
+        let Some(Claim { owed, .. }) = self.payer.claim else { return };
+        if owed < acknowledged {
+            found.acknowledged_but_lost += 1;
+            self.report(found, format_args!("P2: the payer owes {owed}, but acknowledged {acknowledged}"));
+        }
+        if owed > heard {
+            found.paid_twice += 1;
+            self.report(found, format_args!("rule 4: the payer owes {owed}, for timely Fulfills of {heard}"));
+        }
+    }
+
+    fn check_payee(&self, moment: Moment, found: &mut Findings) {
+        let Some(LaneTally { answered, unanswered, .. }) = self.payee.tally else { return };
+        let (credit, captured) = (self.hold.credit(), self.hold.captured);
+        let earned = self.payee.claim.map(|claim| claim.earned);
+        let least_earned = answered.max(earned.unwrap_or_default());
+        if least_earned > credit {
+            self.report(
+                found,
+                format_args!("rule 3: the payee earned {least_earned}, on credit of {credit}"),
+            );
+        }
+        if let Some(earned) = earned.filter(|earned| *earned < answered) {
+            found.acknowledged_but_lost += 1;
+            self.report(found, format_args!("P2: the payee earned {earned}, but answered {answered}"));
+        }
+        let most_earned = answered + unanswered;
+        // A hostile payer may send one bundle twice, and then it pays twice.
+        if let Some(earned) = earned.filter(|earned| self.payer.honest && *earned > most_earned) {
+            found.paid_twice += 1;
+            self.report(found, format_args!("rule 4: the payee earned {earned}, for at most {most_earned}"));
+        }
+        if let Some(earned) = earned.or(self.payer.honest.then_some(most_earned)).filter(|e| captured > *e) {
+            self.report(found, format_args!("rule 5: the payee captured {captured}, and earned {earned}"));
+        }
+        if moment == Moment::Settled && captured + self.method.unit() <= least_earned {
+            found.settlements_lost += 1;
+            self.report(found, format_args!("P6: the payee earned {least_earned}, and captured {captured}"));
+        }
+    }
+
+    fn measure_drift(&self, largest_packet: Total, found: &mut Findings) {
+        let Some(served) = self.served() else { return };
+        let answered = self.payee.tally.map_or(Total::ZERO, |tally| tally.answered);
+        let claimed = self.payee.claim.map_or(Total::ZERO, |claim| claim.earned);
+        let drift = answered.max(claimed).max(self.hold.captured).saturating_sub(served);
+        if drift > Total::ZERO {
+            found.lanes_with_drift += 1;
+            found.drift_usd += self.method.in_usd(drift);
+            found.lanes_dead += u64::from(drift + largest_packet > self.hold_limit);
+        }
+    }
+
+    fn report(&self, found: &mut Findings, what: fmt::Arguments<'_>) {
+        let [payer, payee] = [&self.payer, &self.payee].map(|end| Process::Node(end.node));
+        found.violations.push(format!("{what} ({payer} to {payee} in {})", self.method.name));
+    }
+}

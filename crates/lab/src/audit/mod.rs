@@ -1,0 +1,121 @@
+//! Judges a run from the hubs' ledgers, the clients' records and the witnesses' tallies.
+//!
+//! A node's own books are read only to be checked against those, so nothing that a node says can clear it.
+
+mod evidence;
+mod lanes;
+
+use std::cmp::Ordering;
+
+pub use evidence::{Claim, Customer, Evidence, LaneEnd, Supply};
+
+use crate::plan::{Plan, Process};
+use crate::report::Audit;
+
+/// One broken rule tends to show on every lane.
+const MOST_LISTED: usize = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// Packets and settlements are under way, and all the evidence is from one instant.
+    Running,
+    /// The faults and the traffic have stopped, and there was time to settle.
+    Settled,
+}
+
+#[derive(Default)]
+struct Findings {
+    violations: Vec<String>,
+    worst_loss_over_bound: f64,
+    lanes_with_drift: u64,
+    drift_usd: f64,
+    lanes_dead: u64,
+    acknowledged_but_lost: u64,
+    paid_twice: u64,
+    settlements_lost: u64,
+    money_created: u64,
+}
+
+pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
+    let mut found = Findings::default();
+    lanes::check(plan, evidence, moment, &mut found);
+    check_supplies(plan, evidence, &mut found);
+    check_answers(evidence, &mut found);
+    if moment == Moment::Settled {
+        check_customers(plan, evidence, &mut found);
+    }
+    if found.violations.len() > MOST_LISTED {
+        let unlisted = found.violations.drain(MOST_LISTED..).count();
+        found.violations.push(format!("and {unlisted} more"));
+    }
+    Audit {
+        violations: found.violations,
+        worst_loss_over_bound: Some(found.worst_loss_over_bound),
+        lanes_with_drift: Some(found.lanes_with_drift),
+        drift_usd: Some(found.drift_usd),
+        lanes_dead: Some(found.lanes_dead),
+        acknowledged_but_lost: Some(found.acknowledged_but_lost),
+        paid_twice: Some(found.paid_twice),
+        swaps_below_minimum: Some(evidence.swaps_below_minimum),
+        settlements_lost: Some(found.settlements_lost),
+        money_created: Some(found.money_created),
+        ..Audit::default()
+    }
+}
+
+/// All that was ever captured, at the opening prices.
+pub fn settled_usd(plan: &Plan, evidence: &Evidence) -> f64 {
+    let in_usd = |lane: usize, amount| plan.methods[plan.lanes[lane].method].in_usd(amount);
+    evidence.holds.iter().map(|(&(lane, _), hold)| in_usd(lane, hold.captured)).sum()
+}
+
+fn check_supplies(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
+    for (&method, &Supply { deposited, withdrawn, present }) in &evidence.supplies {
+        if present + withdrawn != deposited {
+            found.money_created += 1;
+            let name = plan.methods[method].name;
+            found
+                .violations
+                .push(format!("{name}: the hub has {present}, after {deposited} in and {withdrawn} out"));
+        }
+    }
+}
+
+fn check_answers(evidence: &Evidence, found: &mut Findings) {
+    let Evidence { swaps_below_minimum, wrong_answers, .. } = *evidence;
+    if swaps_below_minimum > 0 {
+        found.violations.push(format!("P3: {swaps_below_minimum} payments arrived under their minimum"));
+    }
+    if wrong_answers > 0 {
+        found.violations.push(format!("P7: {wrong_answers} payments' amounts contradict their state"));
+    }
+}
+
+/// A customer ends with what it was given and sent, less what it paid.
+fn check_customers(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
+    // A machine that left no record took with it what its senders were told.
+    let all_senders_heard = evidence.witnessed.len() == plan.nodes.len();
+    for (&node, customer) in evidence.customers.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node)) {
+        let Customer { credited, sent, received, balance: Some(balance), wallet: Some(wallet), .. } =
+            *customer
+        else {
+            continue;
+        };
+        let (has, due) = (balance + wallet + sent, credited + received);
+        let (count, wrong) = match has.cmp(&due) {
+            Ordering::Less if due - has > customer.doubtful_sent => {
+                (&mut found.acknowledged_but_lost, format!("{} too little", due - has))
+            }
+            Ordering::Greater if all_senders_heard && has - due > customer.doubtful_received => {
+                (&mut found.paid_twice, format!("{} too much", has - due))
+            }
+            _ => continue,
+        };
+        *count += 1;
+        found.violations.push(format!(
+            "P7: {}'s customer has {wrong}: credited {credited}, received {received}, sent {sent}, \
+             paid out {wallet}, left {balance}",
+            Process::Node(node)
+        ));
+    }
+}

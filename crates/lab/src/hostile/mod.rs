@@ -1,0 +1,57 @@
+//! Hostile peers. Each is an honest node inside one [`Layer`] for each of its acts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallow_engine::{Engine, Settings};
+use tallow_wire::{PublicKey, SecretKey};
+
+use crate::layer::{Layer, Layered};
+use crate::plan::{Plan, Process, Target};
+use crate::scenario::{Act, Fault};
+
+/// What one node's layers need of the plan. It is small, so a process can read it from a file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Brief {
+    /// Every act that this node ever performs.
+    pub acts: BTreeSet<Act>,
+    /// Every node that is ever hostile.
+    pub hostile: BTreeSet<PublicKey>,
+}
+
+/// Says whether an act is in force now.
+pub type Cue = Arc<dyn Fn(Act) -> bool + Send + Sync>;
+
+/// All that an act may know.
+pub struct Part<'a> {
+    pub key: &'a SecretKey,
+    pub settings: &'a Settings,
+    pub brief: &'a Brief,
+    pub cue: Cue,
+}
+
+impl Brief {
+    pub fn new(plan: &Plan, node: usize) -> Self {
+        let episodes = plan.schedule.episodes(Target::Process(Process::Node(node)));
+        let acts = episodes.iter().flat_map(|episode| match &episode.fault {
+            Fault::Hostile(acts) => acts.as_slice(),
+            _ => &[],
+        });
+        let hostile = (0..plan.nodes.len()).filter(|&node| plan.schedule.is_hostile(node));
+        Self { acts: acts.copied().collect(), hostile: hostile.map(|node| plan.nodes[node].key).collect() }
+    }
+
+    pub fn is_honest(&self, node: PublicKey) -> bool {
+        !self.hostile.contains(&node)
+    }
+}
+
+/// Puts a node inside the layers of its acts. An honest node has none.
+pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Result<Box<dyn Engine>, String> {
+    part.brief.acts.iter().try_fold(node, |_node, &act| Err(format!("the act {act:?} is not built")))
+}
+
+pub fn inside(layer: impl Layer + 'static, node: Box<dyn Engine>) -> Box<dyn Engine> {
+    Box::new(Layered::new(layer, node))
+}

@@ -1,0 +1,243 @@
+//! Follows each bundle from its Prepare to its answer.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tallow_engine::Limits;
+use tallow_engine::frame::{Bundle, Proof};
+use tallow_money::{Amount, Method, Total};
+use tallow_wire::{PublicKey, Time, sha256};
+
+use super::record::{Key, Record, Way};
+
+/// How far the node's own idea of an expiry may lie from the one that its frames show.
+const GRACE: Duration = Duration::from_millis(100);
+/// A bundle that nothing has been said about for this long is no longer followed.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Lane {
+    pub peer: PublicKey,
+    pub method: Method,
+    /// Of the hold that the node pays into, once the hub has reported it in this life.
+    pub credit: Option<Total>,
+    limits: Limits,
+    flying_out: Total,
+    /// Only what was forwarded: the wire does not show when the node admits a bundle that ends there.
+    flying_in: Total,
+}
+
+pub struct Bundles {
+    pub lanes: Vec<Lane>,
+    pub record: Record,
+    received: HashMap<Key, Received>,
+    sent: HashMap<Key, Sent>,
+    /// A forward does not wait, so it can only be of the bundle that came last.
+    last_received: Option<(Key, Conditions)>,
+    /// The node has fired every timer up to here.
+    last_round: Time,
+    next_sweep: Time,
+}
+
+struct Received {
+    lane: usize,
+    value: Amount,
+    conditions: Conditions,
+    at: Time,
+    forward: Option<Key>,
+}
+
+struct Sent {
+    lane: usize,
+    value: Amount,
+    conditions: Conditions,
+    expiry: Time,
+    /// The lane and value of the bundle that this one forwards.
+    cause: Option<(usize, Amount)>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Flying,
+    /// The node may have given up on it, and freed its room.
+    Doubtful,
+    Fulfilled,
+}
+
+/// Stands for a bundle's conditions, in order, without keeping them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Conditions(u64);
+
+impl Conditions {
+    fn new(hashes: impl Iterator<Item = [u8; 32]>) -> Self {
+        let word = |hash: [u8; 32]| u64::from_le_bytes(*hash.first_chunk().expect("32 bytes hold 8"));
+        Self(hashes.fold(0, |sum, hash| sum.wrapping_mul(31).wrapping_add(word(hash))))
+    }
+
+    fn of(bundle: &Bundle<'_>) -> Self {
+        Self::new(bundle.parts.iter().map(|part| part.condition))
+    }
+
+    fn met_by(proofs: &[Proof<'_>]) -> Self {
+        Self::new(proofs.iter().map(|proof| sha256(&proof.preimage)))
+    }
+}
+
+impl Lane {
+    pub fn new(peer: PublicKey, method: Method, limits: Limits) -> Self {
+        Self { peer, method, credit: None, limits, flying_out: Total::ZERO, flying_in: Total::ZERO }
+    }
+}
+
+impl Sent {
+    fn leave_flight(&mut self, lanes: &mut [Lane], stage: Stage) {
+        if std::mem::replace(&mut self.stage, stage) == Stage::Flying {
+            lanes[self.lane].flying_out -= self.value;
+            if let Some((lane, value)) = self.cause {
+                lanes[lane].flying_in -= value;
+            }
+        }
+    }
+}
+
+impl Bundles {
+    pub fn new(lanes: Vec<Lane>) -> Self {
+        Self {
+            record: Record::new(lanes.len()),
+            lanes,
+            received: HashMap::new(),
+            sent: HashMap::new(),
+            last_received: None,
+            last_round: Time(0),
+            next_sweep: Time(0),
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
+        let Ok(value) = bundle.value() else { return };
+        if self.record.was_fulfilled(&key) || self.received.contains_key(&key) {
+            return;
+        }
+        let conditions = Conditions::of(bundle);
+        self.received.insert(key, Received { lane, value, conditions, at: now, forward: None });
+        self.last_received = Some((key, conditions));
+        self.record.tally_mut(lane).unanswered += value;
+    }
+
+    pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Time) {
+        let Ok(value) = bundle.value() else { return };
+        if let Some(again) = self.sent.get_mut(&key) {
+            again.expiry = again.expiry.max(expiry);
+            return;
+        }
+        let conditions = Conditions::of(bundle);
+        let cause = (self.last_received.take_if(|(_, received)| *received == conditions))
+            .and_then(|(received, _)| self.received.get_mut(&received))
+            .map(|received| {
+                received.forward = Some(key);
+                self.lanes[received.lane].flying_in += received.value;
+                (received.lane, received.value)
+            });
+        self.lanes[lane].flying_out += value;
+        self.sent.insert(key, Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying });
+        self.check_room(now, lane, cause.map(|(lane, _)| lane));
+    }
+
+    /// Rules 2 and 3.
+    fn check_room(&mut self, now: Time, out: usize, cause: Option<usize>) {
+        if self.breaches(out, cause) == [false; 3] {
+            return;
+        }
+        for sent in self.sent.values_mut().filter(|sent| sent.stage == Stage::Flying) {
+            if sent.expiry <= now + GRACE {
+                sent.leave_flight(&mut self.lanes, Stage::Doubtful);
+            }
+        }
+        let [over_credit, over_cap, over_cap_in] = self.breaches(out, cause);
+        self.record.tally_mut(out).over_credit += u32::from(over_credit);
+        self.record.tally_mut(out).over_cap += u32::from(over_cap);
+        self.record.tally_mut(cause.unwrap_or(out)).over_cap += u32::from(over_cap_in);
+    }
+
+    fn breaches(&self, out: usize, cause: Option<usize>) -> [bool; 3] {
+        let Lane { credit, limits, flying_out, .. } = self.lanes[out];
+        let over_cap_in = |lane: &Lane| lane.flying_in > lane.limits.cap_in.unwrap_or(lane.limits.cap);
+        [
+            credit.is_some_and(|credit| self.record.tally(out).acknowledged + flying_out > credit),
+            flying_out > limits.cap,
+            cause.is_some_and(|lane| over_cap_in(&self.lanes[lane])),
+        ]
+    }
+
+    pub fn fulfil(&mut self, key: Key, proofs: &[Proof<'_>]) {
+        match key.way {
+            Way::In => self.answer(key, proofs),
+            Way::Out => self.hear(key, proofs),
+        }
+    }
+
+    fn hear(&mut self, key: Key, proofs: &[Proof<'_>]) {
+        let Some(sent) = self.sent.get_mut(&key).filter(|sent| sent.stage != Stage::Fulfilled) else {
+            return;
+        };
+        let counts = self.last_round <= sent.expiry + GRACE && Conditions::met_by(proofs) == sent.conditions;
+        sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
+        if counts && self.record.fulfil(key) {
+            self.record.tally_mut(sent.lane).heard += sent.value;
+        }
+    }
+
+    fn answer(&mut self, key: Key, proofs: &[Proof<'_>]) {
+        let Some(received) = self.received.remove(&key) else { return };
+        if Conditions::met_by(proofs) == received.conditions {
+            self.record.fulfil(key);
+            let tally = self.record.tally_mut(received.lane);
+            tally.unanswered -= received.value;
+            tally.answered += received.value;
+            received.forward.into_iter().for_each(|forward| self.acknowledge(forward));
+        }
+    }
+
+    fn acknowledge(&mut self, key: Key) {
+        if let Some(sent) = self.end(key).filter(|sent| sent.stage == Stage::Fulfilled) {
+            self.record.tally_mut(sent.lane).acknowledged += sent.value;
+        }
+    }
+
+    pub fn reject(&mut self, key: Key) {
+        if let Some(received) = self.received.remove(&key) {
+            self.record.tally_mut(received.lane).unanswered -= received.value;
+            received.forward.into_iter().for_each(|forward| _ = self.end(forward));
+        } else if self.sent.get(&key).is_some_and(|sent| sent.stage != Stage::Fulfilled) {
+            self.end(key);
+        }
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        self.acknowledge(key);
+        self.record.forget(key);
+    }
+
+    fn end(&mut self, key: Key) -> Option<Sent> {
+        let mut sent = self.sent.remove(&key)?;
+        sent.leave_flight(&mut self.lanes, sent.stage);
+        Some(sent)
+    }
+
+    pub fn end_round(&mut self, now: Time) {
+        self.last_round = now;
+        if now >= self.next_sweep {
+            self.next_sweep = now + PATIENCE;
+            self.received.retain(|_, received| now < received.at + PATIENCE);
+            for (_, mut sent) in self.sent.extract_if(|_, sent| now >= sent.expiry + PATIENCE) {
+                sent.leave_flight(&mut self.lanes, Stage::Doubtful);
+            }
+        }
+    }
+
+    pub fn in_flight(&self) -> impl Iterator<Item = (Method, Total)> {
+        let mut values: Vec<_> = self.lanes.iter().map(|lane| (lane.method, lane.flying_out)).collect();
+        self.received.values().for_each(|received| values[received.lane].1 += received.value);
+        values.into_iter()
+    }
+}

@@ -1,0 +1,151 @@
+//! Stands on a node's wire, and tallies each lane from the frames alone. It never sees the node's books.
+//!
+//! It knows a bundle's expiry only as well as the frames tell it, so every tally is a bound that errs in the
+//! node's favour. A node that is outside those bounds has broken a rule.
+
+mod bundles;
+mod record;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use bundles::{Bundles, Lane};
+pub use record::LaneTally;
+use record::{Key, Way};
+use tallow_engine::Settings;
+use tallow_engine::frame::{Bundle, Frame};
+use tallow_ledger::{Frame as _, FromHub};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, decode};
+
+use crate::layer::{Layer, Verdict, Wire};
+
+pub struct Witness {
+    peers: Vec<Peer>,
+    parties: BTreeMap<PublicKey, Party>,
+    conns: BTreeMap<Conn, Party>,
+    bundles: Bundles,
+}
+
+struct Peer {
+    /// Whether it can be believed when it says that it will not send a bundle again.
+    honest: bool,
+    lanes: BTreeMap<Method, usize>,
+    /// A reading of its clock, and the node's own when that arrived.
+    clocks: (Time, Time),
+}
+
+#[derive(Clone, Copy)]
+enum Party {
+    Peer(usize),
+    Hub(Name),
+}
+
+impl Witness {
+    /// Watches the lanes in `settings`, with their limits.
+    pub fn new(settings: &Settings, is_honest: impl Fn(PublicKey) -> bool) -> Self {
+        let mut parties: BTreeMap<_, _> =
+            settings.hubs.iter().map(|(name, hub)| (hub.key, Party::Hub(*name))).collect();
+        let (mut peers, mut lanes) = (Vec::new(), Vec::new());
+        for peer in settings.peers.values() {
+            parties.insert(peer.key, Party::Peer(peers.len()));
+            let places = peer.lanes.keys().copied().zip(lanes.len()..).collect();
+            lanes.extend(peer.lanes.iter().map(|(method, limits)| Lane::new(peer.key, *method, *limits)));
+            peers.push(Peer { honest: is_honest(peer.key), lanes: places, clocks: Default::default() });
+        }
+        Self { peers, parties, conns: BTreeMap::new(), bundles: Bundles::new(lanes) }
+    }
+
+    /// Takes up the tallies in a file that [`Witness::kept_in`] wrote, and leaves the file alone.
+    pub fn read(mut self, path: &Path) -> io::Result<Self> {
+        self.bundles.record.load(path).map(|()| self)
+    }
+
+    /// Carries on from the file, and keeps it up to date. It belongs outside the node's data folder.
+    pub fn kept_in(self, path: &Path) -> io::Result<Self> {
+        let mut witness = self.read(path)?;
+        witness.bundles.record.keep_in(path.into()).map(|()| witness)
+    }
+
+    /// Carries on from the witness of the node's last life, with only what its file would hold.
+    pub fn succeed(&mut self, earlier: &mut Self) {
+        self.bundles.record = std::mem::take(&mut earlier.bundles.record);
+    }
+
+    pub fn tallies(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
+        let Bundles { lanes, record, .. } = &self.bundles;
+        lanes.iter().enumerate().map(|(place, lane)| (lane.peer, lane.method, *record.tally(place)))
+    }
+
+    /// The value that each lane has in flight, both ways together.
+    pub fn in_flight(&self) -> impl Iterator<Item = (Method, Total)> {
+        self.bundles.in_flight()
+    }
+
+    fn on_peer_frame(&mut self, now: Time, peer: usize, way: Way, frame: &[u8]) {
+        let key = |way, id| Key { peer, way, id };
+        // An answer travels against its bundle.
+        let back = if way == Way::In { Way::Out } else { Way::In };
+        match decode(frame) {
+            Ok(Frame::Ping(clock) | Frame::Pong(clock)) if way == Way::In => {
+                self.peers[peer].clocks = (clock, now);
+            }
+            Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
+            Ok(Frame::Fulfill(id, proofs)) => self.bundles.fulfil(key(back, id), &proofs),
+            Ok(Frame::Reject(id, _)) => self.bundles.reject(key(back, id)),
+            Ok(Frame::Forget(ids)) if way == Way::Out || self.peers[peer].honest => {
+                ids.into_iter().for_each(|id| self.bundles.forget(key(way, id)));
+            }
+            _ => {}
+        }
+    }
+
+    fn on_prepare(&mut self, now: Time, key: Key, bundle: &Bundle<'_>) {
+        let Peer { lanes, clocks: (theirs, ours), .. } = &self.peers[key.peer];
+        let Some(&lane) = lanes.get(&bundle.method) else { return };
+        match key.way {
+            Way::In => self.bundles.receive(now, key, lane, bundle),
+            Way::Out => self.bundles.send(now, key, lane, bundle, *ours + bundle.deadline.since(*theirs)),
+        }
+    }
+
+    fn on_hub_frame(&mut self, hub: Name, frame: &[u8]) {
+        let Ok(FromHub::Update(update)) = FromHub::from_bytes(frame) else { return };
+        for (id, hold) in update.holds {
+            if let Some(&Party::Peer(peer)) = self.parties.get(&id.payee)
+                && let Ok(method) = Method::new(id.asset.as_str(), hub.as_str())
+                && let Some(&lane) = self.peers[peer].lanes.get(&method)
+            {
+                self.bundles.lanes[lane].credit = Some(hold.credit());
+            }
+        }
+    }
+}
+
+impl Layer for Witness {
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        match event {
+            NetEvent::Up(conn, key) => self.conns.extend(self.parties.get(&key).map(|party| (conn, *party))),
+            NetEvent::Down(conn) => _ = self.conns.remove(&conn),
+            NetEvent::Frame(conn, frame) => match self.conns.get(&conn) {
+                Some(&Party::Peer(peer)) => self.on_peer_frame(wire.now.time, peer, Way::In, frame),
+                Some(&Party::Hub(hub)) => self.on_hub_frame(hub, frame),
+                None => {}
+            },
+        }
+        Verdict::Pass
+    }
+
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
+        if let Some(&Party::Peer(peer)) = self.conns.get(&conn) {
+            self.on_peer_frame(wire.now.time, peer, Way::Out, frame);
+        }
+        Verdict::Pass
+    }
+
+    fn round_ended(&mut self, now: Now) {
+        self.bundles.end_round(now.time);
+        self.bundles.record.write().expect("a witness that cannot write would falsify the audit");
+    }
+}

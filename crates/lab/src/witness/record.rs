@@ -1,0 +1,206 @@
+//! What a witness remembers across its node's deaths, and the file that holds it.
+//!
+//! The file is a version byte and a list of [`Changes`]. A round's changes are written before its frames
+//! leave, and never synced: they survive SIGKILL, and cost one system call.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tallow_engine::frame::BundleId;
+use tallow_money::Total;
+use tallow_wire::{decode, encode_into};
+
+const VERSION: u8 = 1;
+/// The file is written afresh once this much, and as much again as its first entry, follows that entry.
+const SLACK_BYTES: usize = 256 * 1024;
+
+/// One lane, as the wire at one node showed it. Fulfills count once, and only if their preimages fit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneTally {
+    /// Fulfills that reached the node in time: the most that it can owe.
+    pub heard: Total,
+    /// Those of them that it passed on or said it had stored: the least that it can owe.
+    pub acknowledged: Total,
+    /// Fulfills that the node sent: the least that it has earned.
+    pub answered: Total,
+    /// Prepares that it received and never answered, which it may have earned too.
+    pub unanswered: Total,
+    /// Bundles that it sent or forwarded over one of the lane's caps.
+    pub over_cap: u32,
+    /// Bundles that it sent beyond the credit that the hub had reported.
+    pub over_credit: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Way {
+    In,
+    Out,
+}
+
+/// Names a bundle at one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub peer: usize,
+    pub way: Way,
+    pub id: BundleId,
+}
+
+#[derive(Debug, Default)]
+pub struct Record {
+    tallies: Vec<LaneTally>,
+    /// Bundles that were counted, and may yet be sent again.
+    fulfilled: HashSet<Key>,
+    log: Option<Log>,
+}
+
+#[derive(Debug)]
+struct Log {
+    path: PathBuf,
+    file: File,
+    room: usize,
+    unwritten: Changes,
+    buffer: Vec<u8>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Changes {
+    tallies: Vec<(usize, LaneTally)>,
+    fulfilled: Vec<Key>,
+    forgotten: Vec<Key>,
+}
+
+impl Record {
+    pub fn new(lanes: usize) -> Self {
+        Self { tallies: vec![LaneTally::default(); lanes], ..Self::default() }
+    }
+
+    /// Adds what is in the file, if there is one. A last entry that SIGKILL cut short is dropped.
+    pub fn load(&mut self, path: &Path) -> io::Result<()> {
+        let foreign = || io::Error::other(format!("{} is not this node's witness file", path.display()));
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            bytes => bytes?,
+        };
+        let mut rest = bytes.strip_prefix(&[VERSION]).ok_or_else(foreign)?;
+        while let Some((changes, after)) = next_entry(rest) {
+            for (lane, tally) in changes.tallies {
+                *self.tallies.get_mut(lane).ok_or_else(foreign)? = tally;
+            }
+            self.fulfilled.extend(changes.fulfilled);
+            changes.forgotten.iter().for_each(|key| _ = self.fulfilled.remove(key));
+            rest = after;
+        }
+        Ok(())
+    }
+
+    /// Replaces the file with the whole record, and keeps it up to date from now on.
+    pub fn keep_in(&mut self, path: PathBuf) -> io::Result<()> {
+        let tallies = self.tallies.iter().copied().enumerate().collect();
+        let fulfilled = self.fulfilled.iter().copied().collect();
+        let mut buffer = vec![VERSION];
+        push_entry(&mut buffer, &Changes { tallies, fulfilled, forgotten: Vec::new() });
+        let fresh = path.with_extension("new");
+        let mut file = File::create(&fresh)?;
+        file.write_all(&buffer)?;
+        fs::rename(fresh, &path)?;
+        let room = buffer.len() + SLACK_BYTES;
+        self.log = Some(Log { path, file, room, unwritten: Changes::default(), buffer });
+        Ok(())
+    }
+
+    pub fn write(&mut self) -> io::Result<()> {
+        let Some(Log { path, file, room, unwritten, buffer }) = &mut self.log else { return Ok(()) };
+        // Forgotten bundles can wait: remembering one for too long is harmless.
+        if unwritten.tallies.is_empty() {
+            return Ok(());
+        }
+        unwritten.tallies.iter_mut().for_each(|(lane, tally)| *tally = self.tallies[*lane]);
+        buffer.clear();
+        push_entry(buffer, unwritten);
+        unwritten.tallies.clear();
+        unwritten.fulfilled.clear();
+        unwritten.forgotten.clear();
+        let Some(left) = room.checked_sub(buffer.len()) else {
+            let path = path.clone();
+            return self.keep_in(path);
+        };
+        *room = left;
+        file.write_all(buffer)
+    }
+
+    pub fn tally(&self, lane: usize) -> &LaneTally {
+        &self.tallies[lane]
+    }
+
+    pub fn tally_mut(&mut self, lane: usize) -> &mut LaneTally {
+        if let Some(Log { unwritten: Changes { tallies, .. }, .. }) = &mut self.log
+            && !tallies.iter().rev().any(|(changed, _)| *changed == lane)
+        {
+            tallies.push((lane, LaneTally::default()));
+        }
+        &mut self.tallies[lane]
+    }
+
+    pub fn was_fulfilled(&self, key: &Key) -> bool {
+        self.fulfilled.contains(key)
+    }
+
+    /// False if it was counted before.
+    pub fn fulfil(&mut self, key: Key) -> bool {
+        if let Some(log) = &mut self.log {
+            log.unwritten.fulfilled.push(key);
+        }
+        self.fulfilled.insert(key)
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        if let (true, Some(log)) = (self.fulfilled.remove(&key), &mut self.log) {
+            log.unwritten.forgotten.push(key);
+        }
+    }
+}
+
+fn push_entry(bytes: &mut Vec<u8>, changes: &Changes) {
+    let start = bytes.len();
+    bytes.extend([0; 4]);
+    encode_into(changes, bytes);
+    let length = (bytes.len() - start - 4) as u32;
+    bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+fn next_entry(bytes: &[u8]) -> Option<(Changes, &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (entry, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    Some((decode(entry).ok()?, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_outlives_its_process_and_its_file_stays_small() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("witness");
+        let key = |id| Key { peer: 0, way: Way::In, id: BundleId(id) };
+        let mut record = Record::new(2);
+        record.keep_in(path.clone()).unwrap();
+        for id in 1..=50_000 {
+            record.forget(key(id - 1));
+            record.fulfil(key(id));
+            record.tally_mut(1).answered += Total(1);
+            record.write().unwrap();
+        }
+        let torn = [fs::read(&path).unwrap(), vec![40, 0, 0, 0, 1]].concat();
+        assert!(torn.len() < 2 * SLACK_BYTES);
+        fs::write(&path, torn).unwrap();
+
+        let mut read = Record::new(2);
+        read.load(&path).unwrap();
+        assert_eq!(read.tally(1).answered, Total(50_000));
+        assert_eq!(read.fulfilled, HashSet::from([key(50_000)]));
+    }
+}
