@@ -11,8 +11,6 @@ mod protocol;
 mod record;
 mod sessions;
 mod settings;
-#[cfg(any(test, feature = "testing"))]
-pub mod testing;
 #[cfg(test)]
 mod tests;
 

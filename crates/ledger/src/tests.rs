@@ -2,11 +2,11 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tallow_journal::memory::Bench;
 use tallow_journal::{Journal, Machine};
 use tallow_money::{Name, Total};
-use tallow_wire::{Conn, NetEvent, Now, PublicKey};
+use tallow_wire::{Conn, NetEvent, PublicKey};
 
-use crate::testing::{MemoryJournal, Rig};
 use crate::*;
 
 const OPERATOR: u8 = 0;
@@ -59,16 +59,39 @@ fn new_hub() -> Hub {
     Hub::new(Settings { operator: key(OPERATOR), assets: [(usd(), 2)].into() }).unwrap()
 }
 
-impl Rig<Hub> {
-    fn on(journal: MemoryJournal) -> Self {
-        let mut hub = Rig::start(new_hub(), journal, Now::default());
-        (OPERATOR..=STRANGER).for_each(|who| hub.deliver(NetEvent::Up(Conn(who.into()), key(who))));
+struct Rig(Bench<Hub>);
+
+impl Rig {
+    fn connect(&mut self) {
+        (OPERATOR..=STRANGER).for_each(|who| self.deliver(NetEvent::Up(Conn(who.into()), key(who))));
+    }
+
+    /// A second hub, started on what this one has committed.
+    fn recovered(&self) -> Self {
+        let mut hub = Self(Bench { journal: self.0.journal.clone(), ..Bench::new(new_hub()) });
+        hub.0.restart(new_hub());
+        hub.connect();
         hub
+    }
+
+    fn deliver(&mut self, event: NetEvent<'_>) {
+        self.0.on_net(event);
+        self.0.end_round();
+    }
+
+    fn wait(&mut self, span: Duration) {
+        self.0.advance(span);
+        self.0.end_round();
+    }
+
+    fn ledger(&self) -> &Ledger {
+        self.0.machine.ledger()
     }
 
     /// Alice, Bob and Carol have 1,000 each.
     fn opened() -> Self {
-        let mut hub = Self::on(MemoryJournal::default());
+        let mut hub = Self(Bench::new(new_hub()));
+        hub.connect();
         for who in [ALICE, BOB, CAROL] {
             hub.order(OPERATOR, once(1000 + u128::from(who), deposit(who, whole(1000)))).unwrap();
         }
@@ -80,13 +103,13 @@ impl Rig<Hub> {
     }
 
     fn heard(&mut self, who: u8) -> Vec<FromHub> {
-        let frames = self.net.sent.extract_if(.., |(conn, _)| conn.0 == u64::from(who));
+        let frames = self.0.net.sent.extract_if(.., |(conn, _)| conn.0 == u64::from(who));
         frames.map(|(_, bytes)| FromHub::from_bytes(&bytes).unwrap()).collect()
     }
 
     fn ask(&mut self, who: u8, request: Request) -> Reply {
         self.send(who, request);
-        self.sync();
+        self.0.settle();
         match self.heard(who).pop() {
             Some(FromHub::Answer { id: 7, reply }) => reply,
             other => panic!("expected an answer, got {other:?}"),
@@ -102,7 +125,7 @@ impl Rig<Hub> {
     }
 
     fn available(&self, who: u8) -> Total {
-        self.machine.ledger().balance(key(who), usd()).available
+        self.ledger().balance(key(who), usd()).available
     }
 }
 
@@ -160,7 +183,8 @@ fn amounts_that_the_hub_cannot_keep_exactly_are_refused() {
 fn p6_a_movement_happens_once_across_checkpoints_and_restarts() {
     let mut hub = Rig::opened();
     assert_eq!(hub.order(ALICE, once(1, transfer(BOB, 100))), Ok(whole(100)));
-    let mut hub = Rig::on(hub.compacted());
+    hub.0.checkpoint();
+    let mut hub = hub.recovered();
     assert_eq!(hub.order(ALICE, once(1, transfer(BOB, 100))), Ok(whole(100)));
     assert_eq!(hub.order(ALICE, once(1, transfer(BOB, 101))), Err(Refusal::KeyReused));
     assert_eq!(hub.order(CAROL, once(1, transfer(BOB, 5))), Ok(whole(5)), "each caller has its own keys");
@@ -176,7 +200,7 @@ fn a_sweep_takes_what_is_spare_and_its_repeat_takes_no_more() {
     hub.order(BOB, once(1, transfer(ALICE, 10))).unwrap();
     assert_eq!(hub.order(OPERATOR, once(2, sweep)), Ok(Total::ZERO));
     let balance = Balance { available: whole(50), deposited: whole(1000), withdrawn: whole(960) };
-    assert_eq!(hub.machine.ledger().balance(key(ALICE), usd()), balance);
+    assert_eq!(hub.ledger().balance(key(ALICE), usd()), balance);
 }
 
 #[test]
@@ -187,9 +211,9 @@ fn p7_nothing_is_answered_pushed_or_shown_before_it_is_durable() {
     hub.send(ALICE, Request::Batch { sequence: 0, orders: vec![once(1, transfer(BOB, 1))] });
     hub.send(OPERATOR, Request::Holds { account: None, after: None });
     hub.wait(LAZY_PUSH);
-    assert!(hub.net.sent.is_empty());
-    assert_eq!(Rig::on(hub.journal.clone()).available(ALICE), whole(1000));
-    hub.sync();
+    assert!(hub.0.net.sent.is_empty());
+    assert_eq!(hub.recovered().available(ALICE), whole(1000));
+    hub.0.settle();
     assert_eq!([ALICE, BOB, OPERATOR].map(|who| hub.heard(who).len()), [2, 1, 1]);
 }
 
@@ -210,20 +234,20 @@ fn funding_is_pushed_at_once_and_captures_lazily_together() {
     assert!(hub.heard(ALICE).is_empty());
     hub.wait(LAZY_PUSH);
     assert_eq!(holds(hub.heard(ALICE)), [Hold { captured: whole(3), ..funded }]);
-    assert_eq!(hub.machine.deadline(), None, "an idle hub sleeps");
+    assert_eq!(hub.0.machine.deadline(), None, "an idle hub sleeps");
 }
 
 #[test]
 fn strangers_grow_neither_memory_nor_disk() {
     let mut hub = Rig::opened();
-    let written = hub.journal.flush();
+    let written = hub.0.journal.flush();
     let batch = Request::Batch { sequence: 9, orders: vec![fund(BOB, 1)] };
     assert_eq!(hub.ask(STRANGER, batch), Reply::Refused(Refusal::NoAccount));
     assert_eq!(hub.order(ALICE, fund(STRANGER, 1)), Err(Refusal::NoCounterparty));
     assert_eq!(hub.order(ALICE, once(1, transfer(STRANGER, 1))), Err(Refusal::NoCounterparty));
     assert_eq!(hub.order(ALICE, fund(BOB, 0)), Ok(Total::ZERO));
-    assert_eq!(hub.journal.flush(), written);
-    assert_eq!((hub.machine.ledger().balances().count(), hub.machine.ledger().holds().count()), (3, 0));
+    assert_eq!(hub.0.journal.flush(), written);
+    assert_eq!((hub.ledger().balances().count(), hub.ledger().holds().count()), (3, 0));
 }
 
 #[test]
@@ -247,7 +271,7 @@ fn a_malformed_frame_is_named_and_closes_the_connection() {
     for bytes in [&[][..], &[9, 0, 2], &[1, 0, 200], &[1, 0, 2, 0]] {
         hub.deliver(NetEvent::Frame(Conn(ALICE.into()), bytes));
         assert!(matches!(hub.heard(ALICE)[..], [FromHub::Unreadable(_)]), "{bytes:?}");
-        assert_eq!(hub.net.closed.pop(), Some(Conn(ALICE.into())));
+        assert_eq!(hub.0.net.closed.pop(), Some(Conn(ALICE.into())));
     }
 }
 
@@ -269,7 +293,7 @@ fn pages_list_every_row_once() {
         assert_eq!(page.len(), length);
         rows.extend(page);
     }
-    assert_eq!(rows, hub.machine.ledger().balances().collect::<Vec<_>>());
+    assert_eq!(rows, hub.ledger().balances().collect::<Vec<_>>());
 
     (0..STATEMENT_PAGE as u128).for_each(|id| assert!(hub.order(ALICE, once(id, transfer(BOB, 1))).is_ok()));
     let mut numbers = |after| match hub.ask(BOB, Request::Statement { account: key(BOB), after }) {
@@ -297,12 +321,12 @@ fn money_is_conserved_and_the_log_and_a_checkpoint_rebuild_the_same_ledger() {
                 _ => once(id, deposit(other, whole(total))),
             };
             moved += usize::from(hub.order(who, order).is_ok_and(|moved| moved > Total::ZERO));
-            assert_eq!(hub.machine.ledger().unbalanced_asset(), None, "seed {seed}");
+            assert_eq!(hub.ledger().unbalanced_asset(), None, "seed {seed}");
         }
         assert!(moved > 30, "seed {seed}: only {moved} orders moved money");
-        for disk in [hub.journal.clone(), hub.compacted()] {
-            assert_eq!(Rig::on(disk).machine.ledger(), hub.machine.ledger(), "seed {seed}");
-        }
+        assert_eq!(hub.recovered().ledger(), hub.ledger(), "seed {seed}");
+        hub.0.checkpoint();
+        assert_eq!(hub.recovered().ledger(), hub.ledger(), "seed {seed}");
     }
 }
 
@@ -311,7 +335,7 @@ fn a_checkpoint_that_does_not_add_up_stops_the_hub() {
     let mut hub = Rig::opened();
     hub.order(ALICE, fund(BOB, 100)).unwrap();
     let mut records = Vec::new();
-    hub.machine.checkpoint(&mut |record| records.push(record.to_vec()));
+    hub.0.machine.checkpoint(&mut |record| records.push(record.to_vec()));
     records.remove(records.len() - 2); // The hold.
     let mut restarted = new_hub();
     let error = records.iter().try_for_each(|record| restarted.replay(record)).unwrap_err();

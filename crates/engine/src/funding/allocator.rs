@@ -100,3 +100,91 @@ fn level_of<K>(money: Total, turns: &[(i128, &Claim<K>)]) -> i128 {
     }
     low
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn claim(key: usize, want: u64, least: u64, weight: u64) -> Claim<usize> {
+        Claim { key, want: Total::whole(want), least: Total::whole(least), weight, overdue: false }
+    }
+
+    /// What each claim has after `rounds` of `income`, and the most rounds that any went without a grant.
+    fn run(claims: &[Claim<usize>], income: u64, rounds: usize) -> (Vec<u128>, usize) {
+        let (mut allocator, mut money) = (Allocator::default(), Total::ZERO);
+        let (mut got, mut last, mut longest) = (vec![0; claims.len()], vec![0; claims.len()], 0);
+        for round in 0..rounds {
+            money += Total::whole(income);
+            for (key, grant) in allocator.allocate(money, 0, claims) {
+                assert!(grant >= claims[key].least.min(claims[key].want), "a grant is too small to use");
+                money -= grant;
+                got[key] += grant.0 / Total::whole(1).0;
+                last[key] = round;
+            }
+            longest = longest.max(round - last.iter().min().unwrap());
+        }
+        (got, longest)
+    }
+
+    #[test]
+    fn f1_small_wants_are_met_and_the_rest_is_split_by_weight() {
+        let claims = [claim(0, 10, 1, 1), claim(1, 1000, 1, 1), claim(2, 1000, 1, 2)];
+        assert_eq!(run(&claims, 100, 100).0, [1000, 3000, 6000]);
+    }
+
+    #[test]
+    fn f1_asking_for_more_gains_nothing() {
+        let got = |want| run(&[claim(0, want, 5, 1), claim(1, 200, 5, 1), claim(2, 200, 5, 1)], 90, 50).0;
+        assert_eq!(got(200), got(2_000_000_000));
+    }
+
+    #[test]
+    fn f1_with_too_little_for_everyone_200_lanes_take_turns_by_weight() {
+        let claims: Vec<_> = (0..200).map(|key| claim(key, 1000, 20, if key < 10 { 5 } else { 1 })).collect();
+        let (got, longest) = run(&claims, 240, 1000); // One for each unit of weight, each round.
+        for (claim, got) in claims.iter().zip(got) {
+            assert!(got.abs_diff(u128::from(claim.weight) * 1000) <= 20, "{claim:?} got {got}");
+        }
+        assert!(longest <= 22, "a lane waited {longest} rounds for a turn that is due every 20");
+    }
+
+    #[test]
+    fn f1_small_grants_do_not_pass_a_large_one_for_ever() {
+        let (got, _) = run(&[claim(0, 500, 500, 1), claim(1, 500, 1, 1)], 10, 1000);
+        assert!(got[0].abs_diff(got[1]) <= 500, "{got:?}");
+    }
+
+    #[test]
+    fn an_overdue_claim_goes_first_and_pays_it_back() {
+        let (mut allocator, money) = (Allocator::default(), Total::whole(20));
+        let mut turn = |overdue| {
+            allocator.allocate(money, 0, &[claim(0, 99, 20, 1), Claim { overdue, ..claim(1, 99, 20, 1) }])[0].0
+        };
+        assert_eq!([true, true, false, false].map(&mut turn), [1, 1, 0, 0]);
+    }
+
+    #[test]
+    fn grants_never_exceed_the_money_or_a_want_at_any_size() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..200 {
+            let (mut allocator, decimals) = (Allocator::default(), random.random_range(0..=9));
+            let bits = random.random_range(30..=100);
+            let mut amount = || Total(random.random_range(0..1 << bits)).round_to(decimals, Round::Down);
+            for _ in 0..20 {
+                let weights = [0, 1, 1 << 20, u64::MAX].into_iter().enumerate();
+                let claims: Vec<_> = weights
+                    .map(|(key, weight)| Claim { key, want: amount(), least: amount(), weight, overdue: key == 0 })
+                    .collect();
+                let money = amount();
+                let grants = allocator.allocate(money, decimals, &claims);
+                assert!(grants.iter().map(|(_, grant)| *grant).sum::<Total>() <= money);
+                for (key, grant) in grants {
+                    assert!(grant <= claims[key].want && grant == grant.round_to(decimals, Round::Down));
+                }
+            }
+        }
+    }
+}
