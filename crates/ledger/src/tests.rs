@@ -302,7 +302,7 @@ fn pages_list_every_row_once() {
     };
     assert_eq!(numbers(0), (1..=256).collect::<Vec<_>>());
     assert_eq!(numbers(256), [257]);
-    assert_eq!(numbers(u64::MAX), []);
+    assert!(numbers(u64::MAX).is_empty());
 }
 
 #[test]
