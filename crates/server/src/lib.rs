@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod config;
+mod feed;
 mod handle;
 mod hub_client;
 mod logs;

@@ -52,8 +52,8 @@ pub fn run_node<E: Engine>(
     let mut process = journalled(engine, key.clone(), &config)?;
     let (mut desk, access) = Desk::new(&driver);
     let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
-        let _unused = feed;
-        crate::api::serve(listener, api, key, access).await
+        let feed = crate::feed::poll(feed, access.node.clone());
+        tokio::try_join!(feed, crate::api::serve(listener, api, key, access)).map(drop)
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;

@@ -1,0 +1,173 @@
+//! Reads a maker's prices from a file or a URL, away from the logic's thread.
+//!
+//! A reading is dated by its source and never by the poll, so a source that has frozen stops swaps.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tallow_engine::Request;
+use tallow_engine::prices::Reading;
+use tallow_money::Name;
+use tallow_wire::WallTime;
+use tokio::time::MissedTickBehavior;
+
+use crate::NodeHandle;
+use crate::config::FeedConfig;
+
+const LARGEST_FEED: usize = 256 * 1024;
+const TIMEOUT: Duration = Duration::from_secs(2);
+const SHORTEST_PERIOD_MS: u64 = 10;
+
+/// `{"read_at": 1799148000000, "prices": {"KES": "0.00775", "EUR": 1.08}}`. Other keys are ignored.
+#[derive(Deserialize)]
+struct Document<'a> {
+    read_at: Option<WallTime>,
+    /// Raw, so that a bare number never passes through a float.
+    #[serde(borrow)]
+    prices: BTreeMap<Name, &'a RawValue>,
+}
+
+enum Source {
+    File(String),
+    Url(reqwest::Client, reqwest::Url),
+}
+
+/// Polls until the process ends. It returns only if the feed's settings cannot work.
+pub async fn poll(config: Option<FeedConfig>, node: NodeHandle) -> anyhow::Result<()> {
+    let Some(FeedConfig { source, every_ms }) = config else { return std::future::pending().await };
+    ensure!(every_ms >= SHORTEST_PERIOD_MS, "feed.every_ms must be at least {SHORTEST_PERIOD_MS}");
+    let source = Source::new(source)?;
+    let mut ticks = tokio::time::interval(Duration::from_millis(every_ms));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut is_failing = false;
+    loop {
+        ticks.tick().await;
+        let outcome = pass_on(&source, &node).await;
+        match (&outcome, is_failing) {
+            (Err(error), false) => tracing::warn!("the price feed is failing: {error:#}"),
+            (Ok(()), true) => tracing::info!("the price feed works again"),
+            _ => {}
+        }
+        is_failing = outcome.is_err();
+    }
+}
+
+async fn pass_on(source: &Source, node: &NodeHandle) -> anyhow::Result<()> {
+    node.ask(Request::Feed(source.read().await?)).await??;
+    Ok(())
+}
+
+impl Source {
+    fn new(source: String) -> anyhow::Result<Self> {
+        if !source.contains("://") {
+            return Ok(Self::File(source));
+        }
+        let url = reqwest::Url::parse(&source).context("feed.source is not a URL")?;
+        ensure!(matches!(url.scheme(), "http" | "https"), "feed.source must be a path, or an http(s) URL");
+        // Prices come only from where the operator said.
+        let client = reqwest::Client::builder().timeout(TIMEOUT).redirect(reqwest::redirect::Policy::none());
+        Ok(Self::Url(client.build()?, url))
+    }
+
+    async fn read(&self) -> anyhow::Result<Reading> {
+        match self {
+            Self::File(path) => {
+                let owned = path.clone();
+                let reading = tokio::task::spawn_blocking(move || read_file(&owned)).await?;
+                reading.with_context(|| format!("in {path}"))
+            }
+            Self::Url(client, url) => {
+                // A feed's URL often holds its key, so errors leave it out.
+                let body = download(client, url).await.map_err(reqwest::Error::without_url)?;
+                parse(&body, None)
+            }
+        }
+    }
+}
+
+fn read_file(path: &str) -> anyhow::Result<Reading> {
+    let file = File::open(path)?;
+    let modified = WallTime(0) + file.metadata()?.modified()?.duration_since(UNIX_EPOCH)?;
+    let mut bytes = Vec::new();
+    file.take(LARGEST_FEED as u64 + 1).read_to_end(&mut bytes)?;
+    parse(&bytes, Some(modified))
+}
+
+/// Stops reading once the body is over the limit.
+async fn download(client: &reqwest::Client, url: &reqwest::Url) -> reqwest::Result<Vec<u8>> {
+    let mut response = client.get(url.clone()).send().await?.error_for_status()?;
+    let mut body = Vec::new();
+    while body.len() <= LARGEST_FEED
+        && let Some(chunk) = response.chunk().await?
+    {
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}
+
+fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<Reading> {
+    ensure!(bytes.len() <= LARGEST_FEED, "the feed is over {LARGEST_FEED} bytes");
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    let document: Document<'_> = serde_json::from_slice(text).context("the feed is not the JSON expected")?;
+    let price = |(asset, raw): (Name, &RawValue)| {
+        Ok((asset, raw.get().trim_matches('"').parse().with_context(|| format!("for {asset}"))?))
+    };
+    Ok(Reading {
+        prices: document.prices.into_iter().map(price).collect::<anyhow::Result<_>>()?,
+        read_at: document
+            .read_at
+            .or(modified)
+            .context("the feed needs read_at, in milliseconds since 1970")?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+
+    use super::*;
+
+    fn price(reading: &Reading, asset: &str) -> String {
+        reading.prices[&asset.parse().unwrap()].to_string()
+    }
+
+    #[tokio::test]
+    async fn a_file_that_is_not_rewritten_keeps_its_date() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let text = "\u{feff}{\"prices\": {\"KES\": \"0.00775\", \"BTC\": 9007199.254740993001}}\r\n";
+        std::io::Write::write_all(&mut file, text.as_bytes()).unwrap();
+        file.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(1000)).unwrap();
+
+        let reading = Source::new(file.path().display().to_string()).unwrap().read().await.unwrap();
+        assert_eq!(reading.read_at, WallTime(1_000_000));
+        assert_eq!(price(&reading, "KES"), "0.00775");
+        assert_eq!(price(&reading, "BTC"), "9007199.254740993001");
+    }
+
+    #[tokio::test]
+    async fn a_url_must_date_its_own_reading() {
+        let feeds = axum::Router::new()
+            .route("/dated", get(async || r#"{"base": "USD", "read_at": 5, "prices": {"EUR": 1.08}}"#))
+            .route("/undated", get(async || r#"{"prices": {"EUR": 1.08}}"#))
+            .route("/negative", get(async || r#"{"read_at": 5, "prices": {"EUR": -1}}"#))
+            .route("/large", get(async || " ".repeat(2 * LARGEST_FEED)));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(axum::serve(listener, feeds).into_future());
+        let read =
+            async |path| Source::new(format!("http://{address}/{path}?key=secret")).unwrap().read().await;
+
+        let reading = read("dated").await.unwrap();
+        assert_eq!((reading.read_at, price(&reading, "EUR").as_str()), (WallTime(5), "1.08"));
+        for (path, cause) in [("undated", "read_at"), ("negative", "EUR"), ("large", "over"), ("gone", "404")]
+        {
+            let error = format!("{:#}", read(path).await.unwrap_err());
+            assert!(error.contains(cause) && !error.contains("secret"), "{error}");
+        }
+    }
+}
