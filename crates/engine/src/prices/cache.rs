@@ -10,9 +10,7 @@ use utoipa::ToSchema;
 use super::Record;
 use super::snapshot::{CLOCK_TOLERANCE, Head, Held, LONGEST_VALIDITY, Parcel, Sealed, monotonic};
 
-/// The most makers that are remembered. Those that only peers asked about get three quarters of the places.
 const MOST_MAKERS: usize = 1024;
-const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// What a bad signature costs its link, in good ones.
 const FORGERY_COST: u32 = 20;
 
@@ -32,8 +30,9 @@ pub enum Rejection {
     FutureDated,
     /// It outlives its feed reading by more than any maker may allow.
     TooLong,
-    /// It was issued before this process started, so a crash may have lost the record of a later one.
-    BeforeStart,
+    /// It was issued before this process started, or before it had to forget a maker, so a later one may
+    /// have been seen and forgotten.
+    BeforeMemory,
     /// Its link has had its share of signature checks.
     OverBudget,
     Forged,
@@ -44,8 +43,9 @@ pub(super) struct Known {
     /// Only a verified snapshot moves this.
     sequence: u64,
     pub held: Option<Held>,
-    /// When it was last asked for or arrived.
-    pub touched: Time,
+    pub arrived: Time,
+    /// Whether this node has wanted it for itself, and not only for a peer.
+    is_wanted: bool,
 }
 
 #[derive(Default)]
@@ -53,7 +53,8 @@ pub(super) struct Cache {
     pub makers: BTreeMap<NodeId, Known>,
     /// Nothing was accepted in this run before this time.
     pub started: Option<Time>,
-    next_sweep: Time,
+    /// When the last snapshot of a forgotten maker had arrived.
+    forgotten: Time,
 }
 
 /// A snapshot that a peer has handed over.
@@ -63,6 +64,7 @@ pub(super) struct Offer<'a> {
     pub parcel: Parcel<'a>,
     /// When the parcel's `left_ms` is counted from.
     pub since: Time,
+    pub is_wanted: bool,
 }
 
 impl Cache {
@@ -71,31 +73,14 @@ impl Cache {
     }
 
     pub fn replay(&mut self, maker: NodeId, sequence: u64) {
-        let known = self.makers.entry(maker).or_default();
-        known.sequence = known.sequence.max(sequence);
+        if self.makers.len() < MOST_MAKERS || self.makers.contains_key(&maker) {
+            let known = self.makers.entry(maker).or_default();
+            known.sequence = known.sequence.max(sequence);
+        }
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        let seen = self.makers.iter().filter(|(_, known)| known.sequence > 0);
-        seen.map(|(maker, known)| Record::Seen { maker: *maker, sequence: known.sequence })
-    }
-
-    /// Finds a place for a maker. Keys are free, so peers can never take the places that this node needs.
-    pub fn make_room(&mut self, now: Time, maker: NodeId, for_peer: bool) -> bool {
-        let places = if for_peer { MOST_MAKERS * 3 / 4 } else { MOST_MAKERS };
-        if self.makers.len() >= places && now >= self.next_sweep {
-            self.next_sweep = now + SWEEP_GAP;
-            // All that a forgotten maker had signed has expired, so its sequence number guards nothing.
-            self.makers.retain(|_, known| match known.sequence {
-                0 => now.since(known.touched) < 2 * SWEEP_GAP,
-                _ => now.since(known.touched) < LONGEST_VALIDITY + CLOCK_TOLERANCE,
-            });
-        }
-        let fits = self.makers.len() < places || self.makers.contains_key(&maker);
-        if fits {
-            self.makers.entry(maker).or_insert_with(|| Known { touched: now, ..Known::default() });
-        }
-        fits
+        self.makers.iter().map(|(maker, known)| Record::Seen { maker: *maker, sequence: known.sequence })
     }
 
     /// The cheap checks come first, so only a plausible snapshot costs a signature check, and `signatures` is
@@ -112,11 +97,12 @@ impl Cache {
         if head.maker.node_id() != offer.maker {
             return Err(Rejection::Unsolicited);
         }
-        if let Some(known) = self.makers.get(&offer.maker) {
-            known.check_sequence(&head, bytes)?;
-        }
+        let known = self.makers.get(&offer.maker);
+        known.map_or(Ok(()), |known| known.check_sequence(&head, bytes))?;
+        let started = self.started.unwrap_or(now.time);
+        let memory = now.time.since(if known.is_some() { started } else { started.max(self.forgotten) });
         let until = monotonic(now, head.expires).min(offer.since + Duration::from_millis(left_ms.into()));
-        self.check_times(now, &head, until)?;
+        check_times(now, &head, until, memory)?;
 
         if !signatures.take(now.time, 1) {
             return Err(Rejection::OverBudget);
@@ -127,24 +113,39 @@ impl Cache {
         }
         let held =
             Held { snapshot: sealed.open().ok_or(Rejection::Malformed)?, bytes: bytes.to_vec(), until };
-        self.makers
-            .insert(offer.maker, Known { sequence: head.sequence, held: Some(held), touched: now.time });
+        let is_wanted = offer.is_wanted || known.is_some_and(|known| known.is_wanted);
+        self.remember(
+            offer.maker,
+            Known { sequence: head.sequence, held: Some(held), arrived: now.time, is_wanted },
+        );
         Ok(head)
     }
 
-    fn check_times(&self, now: Now, head: &Head, until: Time) -> Result<(), Rejection> {
-        let uptime = now.time.since(self.started.unwrap_or(now.time));
-        if until <= now.time {
-            Err(Rejection::Expired)
-        } else if head.issued.max(head.read_at) > now.wall + CLOCK_TOLERANCE {
-            Err(Rejection::FutureDated)
-        } else if head.expires.since(head.read_at) > LONGEST_VALIDITY {
-            Err(Rejection::TooLong)
-        } else if head.issued < now.wall - uptime {
-            Err(Rejection::BeforeStart)
-        } else {
-            Ok(())
+    /// Keys are free, so makers that only peers asked about give way to those that this node uses.
+    fn remember(&mut self, maker: NodeId, known: Known) {
+        if self.makers.len() >= MOST_MAKERS && !self.makers.contains_key(&maker) {
+            let rank = self.makers.iter().map(|(maker, known)| (known.is_wanted, known.arrived, *maker));
+            if let Some((_, arrived, oldest)) = rank.min() {
+                self.makers.remove(&oldest);
+                self.forgotten = self.forgotten.max(arrived);
+            }
         }
+        self.makers.insert(maker, known);
+    }
+}
+
+/// `memory` is how long this node has kept count of the maker's sequence numbers without a gap.
+fn check_times(now: Now, head: &Head, until: Time, memory: Duration) -> Result<(), Rejection> {
+    if until <= now.time {
+        Err(Rejection::Expired)
+    } else if head.issued.max(head.read_at) > now.wall + CLOCK_TOLERANCE {
+        Err(Rejection::FutureDated)
+    } else if head.expires.since(head.read_at) > LONGEST_VALIDITY {
+        Err(Rejection::TooLong)
+    } else if head.issued < now.wall - memory {
+        Err(Rejection::BeforeMemory)
+    } else {
+        Ok(())
     }
 }
 

@@ -114,7 +114,9 @@ impl Exchange {
                 }
             }
             Message::Push(parcel) if self.subscriptions.contains(&peer) => {
-                return self.consider(now, peer, &Offer { maker: peer, parcel, since: now.time }).ok();
+                return self
+                    .consider(now, peer, &Offer { maker: peer, parcel, since: now.time, is_wanted: true })
+                    .ok();
             }
             Message::Push(_) => self.counters.reject(Rejection::Unsolicited),
             Message::Answer { id, parcel } => return self.take_answer(now, peer, id, parcel),
@@ -202,10 +204,7 @@ impl Exchange {
     fn ask(&mut self, now: Time, via: &[NodeId], lasting: Duration, waiter: Waiter) {
         let maker = via[via.len() - 1];
         let via = if self.is_linked(maker) { &[maker] } else { via };
-        let can_ask = via.len() <= LONGEST_ROUTE
-            && self.is_linked(via[0])
-            && self.cache.make_room(now, maker, waiter != Waiter::Own);
-        if !can_ask {
+        if via.len() > LONGEST_ROUTE || !self.is_linked(via[0]) {
             self.finish(now, Ask { via: via.to_vec(), sent: now, waiters: vec![waiter] });
         } else if let Some(id) = self.asks.join(now, via, waiter) {
             self.counters.asks_sent += 1;
@@ -218,11 +217,12 @@ impl Exchange {
             self.counters.reject(Rejection::Unsolicited);
             return None;
         };
+        let is_wanted = ask.waiters.contains(&Waiter::Own);
         // Counting from the ask leaves the answer's time in transit out of the snapshot's life.
-        let offer = parcel.map(|parcel| Offer { maker: ask.maker(), parcel, since: ask.sent });
+        let offer = parcel.map(|parcel| Offer { maker: ask.maker(), parcel, since: ask.sent, is_wanted });
         let verdict = offer.map(|offer| self.consider(now, peer, &offer));
         let is_warming_up = self.cache.started.is_some_and(|started| now.time < started + WARM_UP);
-        if is_warming_up && verdict == Some(Err(Rejection::BeforeStart)) {
+        if is_warming_up && verdict == Some(Err(Rejection::BeforeMemory)) {
             self.repeats.push(ask);
             self.repeat_at.get_or_insert(now.time + ASK_GAP);
         } else {
@@ -256,7 +256,7 @@ impl Exchange {
             });
         }
         if ask.waiters.contains(&Waiter::Own) {
-            let worked = held.is_some() && self.cache.makers[&maker].touched >= ask.sent;
+            let worked = held.is_some() && self.cache.makers[&maker].arrived >= ask.sent;
             self.refresh.note_answer(now, maker, worked.then_some(ask.via), now.since(ask.sent));
             if self.subscriptions.contains(&maker) {
                 self.refresh.keep_up(now, maker, held);

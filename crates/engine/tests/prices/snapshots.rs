@@ -1,0 +1,211 @@
+//! Nodes reject expired snapshots, snapshots with a lower sequence number, and every other kind of bad one.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use tallow_engine::prices::*;
+use tallow_money::{Amount, Ppm};
+use tallow_wire::{WallTime, encode};
+
+use crate::mesh::*;
+
+const MAKER: usize = 0;
+const READER: usize = 1;
+const LIAR: usize = 2;
+
+/// The test speaks for the maker and the liar. The reader has been up for a while.
+fn subscribed() -> Mesh {
+    let mut mesh = Mesh::new(3, [(MAKER, READER), (LIAR, READER)]);
+    (mesh.nodes[MAKER].is_puppet, mesh.nodes[LIAR].is_puppet) = (true, true);
+    mesh.nodes[READER].prices.subscribe([id(MAKER)]);
+    mesh.run(5000);
+    mesh
+}
+
+fn sealed(mesh: &Mesh, sequence: u64) -> Vec<u8> {
+    mesh.snapshot(MAKER, sequence).seal(&key(MAKER))
+}
+
+fn issue(mesh: &mut Mesh, sequence: u64) -> Result<(), Rejection> {
+    mesh.push(MAKER, READER, &sealed(mesh, sequence))
+}
+
+#[test]
+fn an_expired_snapshot_is_neither_accepted_nor_used() {
+    let mut mesh = subscribed();
+    let late = sealed(&mesh, 2);
+    assert_eq!(issue(&mut mesh, 1), Ok(()));
+    assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
+    mesh.run(3000);
+    assert_eq!(mesh.push(MAKER, READER, &late), Err(Rejection::Expired));
+    mesh.nodes[READER].skew_ms = -3000;
+    assert_eq!(mesh.quote(READER, MAKER), Err(QuoteError::Missing), "even when the clock is set back");
+}
+
+#[test]
+fn a_lower_sequence_is_rejected_and_the_earlier_twin_stays() {
+    let mut mesh = subscribed();
+    assert_eq!(issue(&mut mesh, 5), Ok(()));
+    assert_eq!(issue(&mut mesh, 5), Err(Rejection::Duplicate));
+    assert_eq!(issue(&mut mesh, 4), Err(Rejection::Superseded));
+    let mut twin = mesh.snapshot(MAKER, 5);
+    twin.board.ladders[0].mid = Some(Price::ONE);
+    assert_eq!(mesh.push(MAKER, READER, &twin.seal(&key(MAKER))), Err(Rejection::Twin));
+    assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
+}
+
+#[test]
+fn only_a_good_snapshot_raises_the_sequence() {
+    let mut mesh = subscribed();
+    let year = Duration::from_secs(365 * 86_400);
+    let [forged, mut ahead, mut endless, mut unsound] = [(); 4].map(|()| mesh.snapshot(MAKER, u64::MAX));
+    (ahead.head.issued, ahead.head.expires) = (ahead.head.issued + year, ahead.head.expires + year);
+    endless.head.expires = WallTime(u64::MAX);
+    unsound.board.shape.spread = Ppm(u32::MAX);
+    for (bytes, why) in [
+        (forged.seal(&key(LIAR)), Rejection::Forged),
+        (ahead.seal(&key(MAKER)), Rejection::FutureDated),
+        (endless.seal(&key(MAKER)), Rejection::TooLong),
+        (unsound.seal(&key(MAKER)), Rejection::Malformed),
+        (mesh.snapshot(LIAR, u64::MAX).seal(&key(LIAR)), Rejection::Unsolicited),
+    ] {
+        assert_eq!(mesh.push(MAKER, READER, &bytes), Err(why));
+    }
+    assert_eq!(issue(&mut mesh, 1), Ok(()));
+}
+
+#[test]
+fn a_restart_does_not_reopen_the_door_to_older_snapshots() {
+    for record_survives in [true, false] {
+        let mut mesh = subscribed();
+        let older = sealed(&mesh, 1);
+        mesh.run(1000);
+        assert_eq!(issue(&mut mesh, 2), Ok(()));
+        if record_survives {
+            mesh.checkpoint(READER);
+        }
+        mesh.restart(READER);
+        mesh.nodes[READER].prices.subscribe([id(MAKER)]);
+        let why = if record_survives { Rejection::Superseded } else { Rejection::BeforeMemory };
+        assert_eq!(mesh.push(MAKER, READER, &older), Err(why));
+        assert_eq!(issue(&mut mesh, 3), Ok(()));
+    }
+}
+
+#[test]
+fn a_makers_sequence_rises_through_any_restart() {
+    let mut mesh = Mesh::lone(settings(), "2");
+    let mut last = mesh.view(0).snapshots[0].sequence;
+    for (loses_disk, skew_ms) in [(false, 0), (true, 0), (false, -3_600_000), (false, -7_200_000)] {
+        if loses_disk {
+            mesh.nodes[0].wiring.lose_all();
+        }
+        mesh.nodes[0].skew_ms = skew_ms;
+        mesh.restart(0);
+        mesh.run(1000);
+        let sequence = mesh.view(0).snapshots[0].sequence;
+        assert!(sequence > last, "{sequence} follows {last}");
+        last = sequence;
+    }
+}
+
+#[test]
+fn nothing_is_signed_until_its_sequence_is_reserved_on_disk() {
+    let mut mesh = Mesh::new(1, []);
+    mesh.nodes[0].wiring.disk_is_stuck = true;
+    mesh.make(0, settings(), Some("2"));
+    mesh.run(2500);
+    assert_eq!(mesh.view(0).counters.published, 0);
+    mesh.nodes[0].wiring.sync();
+    mesh.poll(0);
+    assert_eq!(mesh.view(0).counters.published, 1);
+}
+
+#[test]
+fn a_flood_of_forgeries_is_charged_to_its_link_and_the_real_snapshot_applies() {
+    let mut mesh = subscribed();
+    mesh.nodes[READER].prices.subscribe([id(MAKER), id(LIAR)]);
+    let in_makers_name = mesh.snapshot(MAKER, u64::MAX).seal(&key(LIAR));
+    let in_own_name = mesh.snapshot(LIAR, u64::MAX).seal(&key(MAKER));
+    for _ in 0..5000 {
+        assert_eq!(mesh.push(LIAR, READER, &in_makers_name), Err(Rejection::Unsolicited));
+        assert!(mesh.push(LIAR, READER, &in_own_name).is_err());
+    }
+    assert_eq!(
+        mesh.view(READER).counters.rejected[&Rejection::Forged],
+        20,
+        "the rest met no signature check"
+    );
+    assert_eq!(
+        mesh.nodes[READER].prices.checkpoint().filter(|r| matches!(r, Record::Seen { .. })).count(),
+        0
+    );
+    assert_eq!(issue(&mut mesh, 1), Ok(()));
+}
+
+#[test]
+fn invented_makers_neither_grow_the_cache_nor_push_out_one_in_use() {
+    let mut mesh = subscribed();
+    assert_eq!(issue(&mut mesh, 5), Ok(()));
+    for invented in 1000..2500 {
+        let via = vec![id(READER), id(LIAR), id(invented)];
+        mesh.deliver(LIAR, READER, &encode(&Message::Ask { id: invented as u64, via, lasting_ms: 0 }));
+        mesh.settle_down();
+        let mut snapshot = mesh.snapshot(LIAR, 1);
+        snapshot.head.maker = key(invented).public();
+        mesh.answer(LIAR, READER, &snapshot.seal(&key(invented)));
+        mesh.run(10);
+    }
+    let view = mesh.view(READER);
+    assert_eq!((view.counters.accepted, view.snapshots.len()), (1501, 1024));
+    assert_eq!(issue(&mut mesh, 4), Err(Rejection::Superseded));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn no_damaged_message_panics_or_changes_a_price(
+        damage in prop::collection::vec(any::<(prop::sample::Index, u8, bool)>(), 40),
+        noise in prop::collection::vec(any::<u8>(), 0..80),
+    ) {
+        let mut mesh = subscribed();
+        let (now, bytes) = (mesh.now(READER), sealed(&mesh, 1));
+        let push = encode(&Message::Push(Parcel { left_ms: 3000, bytes: &bytes }));
+        let ask = encode(&Message::Ask { id: 1, via: vec![id(READER), id(LIAR), id(9)], lasting_ms: 500 });
+        for (place, byte, cut) in damage {
+            for mut message in [push.clone(), ask.clone(), [&[byte % 4], &noise[..]].concat()] {
+                let place = place.index(message.len());
+                if cut { message.truncate(place) } else { message[place] = byte }
+                mesh.nodes[READER].prices.receive(now, id(MAKER), &message).ok();
+            }
+        }
+        mesh.run(1100);
+        prop_assert!([Ok(Amount::whole(200)), Err(QuoteError::Missing)].contains(&mesh.quote(READER, MAKER)));
+    }
+
+    #[test]
+    fn no_signed_board_panics_a_quote_or_a_view(
+        numbers in [extreme(), extreme(), extreme(), extreme(), extreme()],
+        (spread, step) in (0..250_000u32, 0..83_000u32),
+    ) {
+        let [from, to, rung, depth, amount] = numbers;
+        let mut mesh = subscribed();
+        let mut snapshot = mesh.snapshot(MAKER, 1);
+        snapshot.board.shape = Shape { spread: Ppm(spread), step: Ppm(step), rung: Amount(rung) };
+        for (ladder, mid) in snapshot.board.ladders.iter_mut().zip([from, to]) {
+            ladder.mid = Price::from_steps(mid.into());
+            ladder.depth = Sides { bid: Amount(depth), ask: Amount(depth) };
+        }
+        prop_assert_eq!(mesh.push(MAKER, READER, &snapshot.seal(&key(MAKER))), Ok(()));
+        prop_assert_eq!(mesh.view(READER).snapshots.len(), 1);
+        if let Ok(given) = snapshot.board.quote(eur(), usd(), Amount(amount)) {
+            prop_assert!(u128::from(given.0) * u128::from(to) <= u128::from(amount) * u128::from(from));
+        }
+    }
+}
+
+/// Numbers of every size, with the edges among them.
+fn extreme() -> impl Strategy<Value = u64> {
+    prop_oneof![Just(u64::MAX), (any::<u64>(), 0..64u32).prop_map(|(number, shift)| number >> shift)]
+}
