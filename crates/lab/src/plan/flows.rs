@@ -138,7 +138,7 @@ impl<'a> Survey<'a> {
 }
 
 /// What a node will announce, as far as that decides routes.
-fn profile(plan: &Plan, node: usize) -> Profile {
+pub fn profile(plan: &Plan, node: usize) -> Profile {
     let offer = |&lane: &usize| {
         let lane = &plan.lanes[lane];
         let (peer, method) = (plan.nodes[lane.peer_of(node)].id, plan.methods[lane.method].name);

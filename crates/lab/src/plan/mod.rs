@@ -20,7 +20,7 @@ use std::fmt;
 use std::time::Duration;
 
 pub use demand::Demand;
-pub use flows::{Flow, Flows};
+pub use flows::{Flow, Flows, profile};
 pub use lanes::Lane;
 pub use placement::Placement;
 use rand::SeedableRng;
