@@ -7,6 +7,7 @@ pub mod market;
 pub mod plan;
 pub mod report;
 pub mod scenario;
+pub mod sim;
 pub mod traffic;
 pub mod treasury;
 pub mod witness;

@@ -1,0 +1,391 @@
+//! Simulated machines on a simulated network, under one clock. Everything that varies comes from one seed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallow_engine::{Engine, Output, Request, Ticket};
+use tallow_journal::{FileId, Io, Sizes};
+use tallow_ledger::{Ledger, Order};
+use tallow_wire::{Endpoint, Now, PublicKey, SecretKey, Time, WallTime, earliest};
+
+use super::agenda::Agenda;
+use super::disk::Disk;
+use super::network::{HostId, Net, Reach};
+use super::operator::Operator;
+use super::program::{Program, Role, Running};
+use crate::layer::Layered;
+use crate::plan::{Condition, Process};
+use crate::scenario::Disk as Damage;
+use crate::witness::Witness;
+
+/// The start of 2027.
+const FIRST_WALL: WallTime = WallTime(1_798_761_600_000);
+/// A process that stops by itself is started again after this long, as a supervisor would do.
+const RESTART: Duration = Duration::from_millis(250);
+
+/// How fast the simulated machines are when nothing is wrong.
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    /// One way, and up to as much again.
+    pub delay: Duration,
+    /// A write and its sync, and up to as much again.
+    pub sync: Duration,
+    /// The least time from one of a process's rounds to the next.
+    pub round: Duration,
+    pub sizes: Sizes,
+}
+
+impl Default for Hardware {
+    fn default() -> Self {
+        let micros = Duration::from_micros;
+        Self { delay: micros(200), sync: micros(500), round: micros(1000), sizes: Sizes::SMALL }
+    }
+}
+
+/// What a client or a supervisor would learn of a process.
+#[derive(Debug)]
+pub enum Notice {
+    Ready,
+    Output(Output),
+    /// Requests that it has not answered are lost.
+    Killed,
+    /// The same, by its own decision.
+    Halted(String),
+}
+
+pub struct Mesh {
+    now: Time,
+    net: Net,
+    /// The hubs' operator comes last.
+    hosts: Vec<Host>,
+    processes: Vec<Process>,
+    ids: BTreeMap<Process, HostId>,
+    agenda: Agenda<(HostId, u32, Task)>,
+    hardware: Hardware,
+    rng: ChaCha8Rng,
+    notices: VecDeque<(Process, Notice)>,
+    outputs: Vec<Output>,
+    rounds: u64,
+}
+
+struct Host {
+    program: Program,
+    condition: Condition,
+    disk: Disk,
+    /// After a death it stays, for its witness.
+    running: Running,
+    /// Counts deaths. What was put on the agenda in an earlier life is void.
+    deaths: u32,
+    life: Option<Life>,
+}
+
+#[derive(Default)]
+struct Life {
+    born: Time,
+    ready: bool,
+    requests: Vec<(Ticket, Request)>,
+    free_at: Time,
+    round_is_due: bool,
+    /// The earliest [`Task::Alarm`] on the agenda.
+    alarm: Option<Time>,
+}
+
+enum Task {
+    Start,
+    Round,
+    Alarm,
+    EndWrite(FileId),
+}
+
+impl Mesh {
+    /// Starts every process. `round_trip` is added to the hardware's delay.
+    pub fn new(
+        programs: Vec<(Process, Program)>,
+        operator: SecretKey,
+        round_trip: impl Fn(Process, Process) -> Duration + 'static,
+        hardware: Hardware,
+        mut rng: ChaCha8Rng,
+    ) -> Result<Self, String> {
+        let (processes, mut programs): (Vec<_>, Vec<_>) = programs.into_iter().unzip();
+        let hubs = programs.iter().filter(|program| matches!(program.role, Role::Hub(_)));
+        let hubs = hubs.map(|hub| Endpoint { key: hub.key.public(), address: String::new() }).collect();
+        programs.push(Program { key: operator, mirrors: Vec::new(), role: Role::Operator { hubs } });
+
+        let keys: Vec<_> = programs.iter().map(|program| program.key.public()).collect();
+        let placed = processes.clone();
+        let distance = move |a: HostId, b: HostId| {
+            hardware.delay
+                + placed.get(a).zip(placed.get(b)).map_or(Duration::ZERO, |(a, b)| round_trip(*a, *b) / 2)
+        };
+        let mut mesh = Self {
+            now: Time(0),
+            net: Net::new(&keys, Box::new(distance), hardware.delay, ChaCha8Rng::from_rng(&mut rng)),
+            hosts: Vec::new(),
+            ids: processes.iter().copied().zip(0..).collect(),
+            processes,
+            agenda: Agenda::default(),
+            hardware,
+            rng,
+            notices: VecDeque::new(),
+            outputs: Vec::new(),
+            rounds: 0,
+        };
+        for program in programs {
+            let running = program.load(hardware.sizes, mesh.rng.random())?;
+            let (condition, disk) = Default::default();
+            mesh.hosts.push(Host { program, condition, disk, running, deaths: 0, life: None });
+            mesh.start(mesh.hosts.len() - 1);
+        }
+        Ok(mesh)
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn wall(&self, process: Process) -> WallTime {
+        self.host(process).wall(self.now)
+    }
+
+    /// Runs until there is a notice, or else until `limit`.
+    pub fn run_until(&mut self, limit: Time) -> Option<(Process, Notice)> {
+        while self.notices.is_empty() {
+            let Some(next) =
+                earliest([self.agenda.next_due(), self.net.next_due()]).filter(|at| *at <= limit)
+            else {
+                self.now = self.now.max(limit);
+                self.net.advance(self.now);
+                return None;
+            };
+            self.now = next;
+            self.net.advance(next);
+            self.wake_readers();
+            while let Some((id, deaths, task)) = self.agenda.pop_due(next) {
+                if deaths == self.hosts[id].deaths {
+                    self.perform(id, task);
+                }
+            }
+        }
+        self.notices.pop_front()
+    }
+
+    /// False, with nothing done, unless the node is ready.
+    pub fn request(&mut self, node: usize, ticket: Ticket, request: Request) -> bool {
+        let id = self.ids[&Process::Node(node)];
+        let Some(life) = self.hosts[id].life.as_mut().filter(|life| life.ready) else { return false };
+        life.requests.push((ticket, request));
+        self.wake(id);
+        true
+    }
+
+    pub fn order(&mut self, hub: PublicKey, orders: impl IntoIterator<Item = Order>) {
+        let id = self.processes.len();
+        if let Running::Operator(operator) = &mut self.hosts[id].running {
+            operator.order(hub, orders);
+        }
+        self.wake(id);
+    }
+
+    pub fn operator(&self) -> &Operator {
+        let Running::Operator(operator) = &self.hosts[self.processes.len()].running else { unreachable!() };
+        operator
+    }
+
+    pub fn is_ready(&self, process: Process) -> bool {
+        self.host(process).life.as_ref().is_some_and(|life| life.ready)
+    }
+
+    /// The node inside its witness, even if it is dead.
+    pub fn node(&self, node: usize) -> &Layered<Witness> {
+        let Running::Node(process) = &self.host(Process::Node(node)).running else { unreachable!() };
+        process.machine()
+    }
+
+    /// `None` unless the hub is ready.
+    pub fn ledger(&self, hub: usize) -> Option<&Ledger> {
+        let Running::Hub(process) = &self.host(Process::Hub(hub)).running else { unreachable!() };
+        self.is_ready(Process::Hub(hub)).then(|| process.machine().ledger())
+    }
+
+    pub fn condition(&self, process: Process) -> &Condition {
+        &self.host(process).condition
+    }
+
+    pub fn set_condition(&mut self, process: Process, condition: Condition) {
+        let id = self.ids[&process];
+        let was_dead = self.hosts[id].condition.dead.is_some();
+        let dead = condition.dead;
+        self.hosts[id].condition = condition;
+        match dead {
+            Some(damage) if !was_dead => self.kill(id, damage, Notice::Killed),
+            None if was_dead => self.perform(id, Task::Start),
+            _ => self.wake(id),
+        }
+        self.update_reach(id);
+    }
+
+    /// Takes the copy that a later kill with an old disk brings back.
+    pub fn copy_disk(&mut self, process: Process) {
+        self.hosts[self.ids[&process]].disk.take_copy();
+    }
+
+    pub fn reset_a_connection(&mut self, process: Process) {
+        self.net.reset_one(self.ids[&process]);
+    }
+
+    pub fn rounds(&self) -> u64 {
+        self.rounds
+    }
+
+    /// Stands for every byte that was sent, and when.
+    pub fn fingerprint(&self) -> u32 {
+        self.net.fingerprint()
+    }
+
+    fn host(&self, process: Process) -> &Host {
+        &self.hosts[self.ids[&process]]
+    }
+
+    fn schedule(&mut self, id: HostId, at: Time, task: Task) {
+        self.agenda.add(at.max(self.now), (id, self.hosts[id].deaths, task));
+    }
+
+    fn perform(&mut self, id: HostId, task: Task) {
+        let host = &mut self.hosts[id];
+        match task {
+            Task::Start => {
+                let loaded = host.program.load(self.hardware.sizes, self.rng.random());
+                let mut earlier = std::mem::replace(&mut host.running, loaded.expect("it loaded before"));
+                host.running.succeed(&mut earlier);
+                self.start(id);
+            }
+            Task::Round => self.round(id),
+            Task::Alarm => {
+                if let Some(life) = host.life.as_mut().filter(|life| life.alarm == Some(self.now)) {
+                    life.alarm = None;
+                    self.set_alarm(id);
+                }
+            }
+            Task::EndWrite(file) => {
+                host.disk.end_write(file, host.condition.disk_full);
+                self.wake(id);
+            }
+        }
+    }
+
+    fn start(&mut self, id: HostId) {
+        let host = &mut self.hosts[id];
+        host.life = Some(Life { born: self.now, ..Life::default() });
+        let now = Now { time: Time(0), wall: host.wall(self.now) };
+        host.running.service().start(&mut Io {
+            now,
+            net: &mut self.net.socket(id),
+            disk: &mut host.disk.memory,
+        });
+        self.net.flush();
+        self.update_reach(id);
+        self.wake(id);
+    }
+
+    fn kill(&mut self, id: HostId, damage: Damage, notice: Notice) {
+        let host = &mut self.hosts[id];
+        host.deaths += 1;
+        host.life = None;
+        host.disk.crash(damage, &mut self.rng);
+        self.net.kill(id, damage == Damage::UnsyncedLost && self.rng.random());
+        self.update_reach(id);
+        self.notices.push_back((self.processes[id], notice));
+    }
+
+    fn update_reach(&mut self, id: HostId) {
+        let Host { condition: Condition { mute, deaf, paused, .. }, ref life, .. } = self.hosts[id];
+        self.net.set_reach(id, Reach { mute, deaf, still: paused || life.is_none() });
+    }
+
+    fn wake_readers(&mut self) {
+        while let Some(id) = self.net.next_woken() {
+            self.wake(id);
+        }
+    }
+
+    fn wake(&mut self, id: HostId) {
+        if let Some(life) = self.hosts[id].life.as_mut().filter(|life| !life.round_is_due) {
+            life.round_is_due = true;
+            let at = life.free_at;
+            self.schedule(id, at, Task::Round);
+        }
+    }
+
+    fn set_alarm(&mut self, id: HostId) {
+        let Host { running, life: Some(life), .. } = &mut self.hosts[id] else { return };
+        let Some(due) = running.service().deadline().map(|due| life.born + due.since(Time(0))) else {
+            return;
+        };
+        if due <= self.now {
+            self.wake(id);
+        } else if life.alarm.is_none_or(|alarm| due < alarm) {
+            life.alarm = Some(due);
+            self.schedule(id, due, Task::Alarm);
+        }
+    }
+
+    fn round(&mut self, id: HostId) {
+        let wall = self.hosts[id].wall(self.now);
+        let Host { running, disk, condition, life: Some(life), .. } = &mut self.hosts[id] else { return };
+        life.round_is_due = false;
+        if condition.paused {
+            return;
+        }
+        self.rounds += 1;
+        life.free_at = self.now + self.hardware.round;
+
+        let arrivals = self.net.read(id);
+        let now = Now { time: Time(0) + self.now.since(life.born), wall };
+        let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
+        arrivals.iter().for_each(|arrival| arrival.events(|event| running.service().on_net(io, event)));
+        if let Running::Node(process) = running {
+            for (ticket, request) in life.requests.drain(..) {
+                process.call(io, |node, cx| node.request(cx, ticket, request));
+            }
+        }
+        running.service().end_round(io);
+
+        if let Some(cause) = running.service().halted().map(String::from) {
+            self.kill(id, Damage::Kept, Notice::Halted(cause));
+            return self.schedule(id, self.now + RESTART, Task::Start);
+        }
+        self.post_notices(id);
+        self.net.flush();
+        self.schedule_writes(id);
+        self.set_alarm(id);
+        self.wake_readers();
+    }
+
+    fn post_notices(&mut self, id: HostId) {
+        let Host { running, life: Some(life), .. } = &mut self.hosts[id] else { return };
+        let Some(&process) = self.processes.get(id) else { return };
+        if !life.ready && running.service().is_ready() {
+            life.ready = true;
+            self.notices.push_back((process, Notice::Ready));
+        }
+        if let Running::Node(node) = running {
+            node.machine_mut().take_outputs(&mut self.outputs);
+            self.notices.extend(self.outputs.drain(..).map(|output| (process, Notice::Output(output))));
+        }
+    }
+
+    fn schedule_writes(&mut self, id: HostId) {
+        while let Some(file) = self.hosts[id].disk.next_started() {
+            let takes = self.hardware.sync.mul_f64(self.rng.random_range(1.0..2.0));
+            self.schedule(id, self.now + takes + self.hosts[id].condition.sync_delay, Task::EndWrite(file));
+        }
+    }
+}
+
+impl Host {
+    fn wall(&self, now: Time) -> WallTime {
+        WallTime((FIRST_WALL + now.since(Time(0))).0.saturating_add_signed(self.condition.skew_ms))
+    }
+}

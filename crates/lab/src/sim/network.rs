@@ -1,0 +1,355 @@
+//! The simulated network: ordered connections that are delayed, reset and cut.
+//!
+//! A cut behaves as it does under TCP. Nothing is dropped and nobody is told: bytes wait, and arrive once the
+//! cut heals, unless an end has given up by then.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tallow_wire::{Conn, Endpoint, LARGEST_FRAME, NetEvent, Network, PublicKey, Time};
+
+use super::agenda::Agenda;
+
+/// What the kernels at both ends hold before a sender sees bytes as unsent.
+const WINDOW: usize = 256 * 1024;
+const MOST_UNSENT: usize = 4 * 1024 * 1024;
+const FIRST_REDIAL: Duration = Duration::from_millis(20);
+const LAST_REDIAL: Duration = Duration::from_secs(1);
+
+/// A process's place on the network.
+pub type HostId = usize;
+
+/// The one-way delay between two hosts, before jitter.
+pub type Distance = Box<dyn Fn(HostId, HostId) -> Duration>;
+
+/// What a process finds when it next reads.
+pub enum Arrival {
+    Up(Conn, PublicKey),
+    /// One round's frames, each after its length.
+    Frames(Conn, Vec<u8>),
+    Down(Conn),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reach {
+    pub mute: bool,
+    pub deaf: bool,
+    /// Stopped or paused: it finishes no handshake.
+    pub still: bool,
+}
+
+pub struct Net {
+    hosts: Vec<Host>,
+    by_key: BTreeMap<PublicKey, HostId>,
+    /// A connection is two neighbours here, so a [`Conn`] is an index and `^ 1` is the far end.
+    ends: Vec<End>,
+    agenda: Agenda<Task>,
+    distance: Distance,
+    jitter: Duration,
+    rng: ChaCha8Rng,
+    now: Time,
+    /// Ends with frames from the present round.
+    written: Vec<usize>,
+    woken: VecDeque<HostId>,
+    sent: crc32fast::Hasher,
+}
+
+struct Host {
+    key: PublicKey,
+    reach: Reach,
+    open: BTreeMap<HostId, usize>,
+    dials: BTreeMap<HostId, Dial>,
+    inbox: Vec<Arrival>,
+    /// Ends, its own or not, whose bytes wait for its cut to heal.
+    held_up: Vec<usize>,
+}
+
+struct Dial {
+    pause: Duration,
+    due: Option<Time>,
+}
+
+#[derive(Default)]
+struct End {
+    host: HostId,
+    open: bool,
+    writing: Vec<u8>,
+    /// Oldest first. An empty segment says that this end has closed.
+    travelling: VecDeque<(Time, Vec<u8>)>,
+    unread: usize,
+}
+
+enum Task {
+    Arrive { from: usize },
+    Dial { from: HostId, to: HostId },
+}
+
+impl Net {
+    pub fn new(keys: &[PublicKey], distance: Distance, jitter: Duration, rng: ChaCha8Rng) -> Self {
+        let host = |&key| Host {
+            key,
+            reach: Reach { still: true, ..Reach::default() },
+            open: BTreeMap::new(),
+            dials: BTreeMap::new(),
+            inbox: Vec::new(),
+            held_up: Vec::new(),
+        };
+        Self {
+            hosts: keys.iter().map(host).collect(),
+            by_key: keys.iter().copied().zip(0..).collect(),
+            ends: Vec::new(),
+            agenda: Agenda::default(),
+            distance,
+            jitter,
+            rng,
+            now: Time(0),
+            written: Vec::new(),
+            woken: VecDeque::new(),
+            sent: crc32fast::Hasher::new(),
+        }
+    }
+
+    pub fn fingerprint(&self) -> u32 {
+        self.sent.clone().finalize()
+    }
+
+    pub fn next_due(&self) -> Option<Time> {
+        self.agenda.next_due()
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        self.now = now;
+        while let Some(task) = self.agenda.pop_due(now) {
+            match task {
+                Task::Arrive { from } => self.arrive(from),
+                Task::Dial { from, to } => self.dial(from, to),
+            }
+        }
+    }
+
+    /// A host that has something new to read.
+    pub fn next_woken(&mut self) -> Option<HostId> {
+        self.woken.pop_front()
+    }
+
+    pub fn read(&mut self, host: HostId) -> Vec<Arrival> {
+        let inbox = std::mem::take(&mut self.hosts[host].inbox);
+        for arrival in &inbox {
+            if let Arrival::Frames(conn, bytes) = arrival {
+                self.ends[conn.0 as usize ^ 1].unread -= bytes.len();
+            }
+        }
+        inbox
+    }
+
+    /// What one process sees of the network during a round. Call [`Net::flush`] when the round ends.
+    pub fn socket(&mut self, host: HostId) -> Socket<'_> {
+        Socket { net: self, host }
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(end) = self.written.pop() {
+            self.write(end);
+            if self.ends[end].unread > WINDOW + MOST_UNSENT {
+                self.close(end);
+            }
+        }
+    }
+
+    pub fn set_reach(&mut self, host: HostId, reach: Reach) {
+        self.hosts[host].reach = reach;
+        for from in std::mem::take(&mut self.hosts[host].held_up) {
+            let at = self.now + self.delay(from);
+            self.agenda.add(at, Task::Arrive { from });
+        }
+    }
+
+    /// The process is gone. If its machine lost power too, nobody hears of it until they write.
+    pub fn kill(&mut self, host: HostId, silently: bool) {
+        self.hosts[host].dials.clear();
+        self.written.drain(..).for_each(|end| self.ends[end].writing.clear());
+        for end in std::mem::take(&mut self.hosts[host].open).into_values() {
+            self.ends[end].open = false;
+            if !silently {
+                self.launch(end, Vec::new());
+            }
+        }
+        self.read(host);
+    }
+
+    /// Breaks one of this host's connections, and loses what was travelling on it.
+    pub fn reset_one(&mut self, host: HostId) {
+        let open = &self.hosts[host].open;
+        let Some(&end) = open.values().nth(self.rng.random_range(0..open.len().max(1))) else { return };
+        for end in [end, end ^ 1] {
+            self.ends[end].travelling.clear();
+            self.launch(end, Vec::new());
+        }
+    }
+
+    fn delay(&mut self, from: usize) -> Duration {
+        (self.distance)(self.ends[from].host, self.ends[from ^ 1].host) + self.some_of(self.jitter)
+    }
+
+    fn some_of(&mut self, span: Duration) -> Duration {
+        Duration::from_micros(self.rng.random_range(0..=span.as_micros() as u64))
+    }
+
+    fn write(&mut self, end: usize) {
+        let bytes = std::mem::take(&mut self.ends[end].writing);
+        if !bytes.is_empty() {
+            self.launch(end, bytes);
+        }
+    }
+
+    fn launch(&mut self, from: usize, bytes: Vec<u8>) {
+        let at = self.now + self.delay(from);
+        self.sent.update(&at.0.to_le_bytes());
+        self.sent.update(&bytes);
+        self.ends[from].unread += bytes.len();
+        self.ends[from].travelling.push_back((at, bytes));
+        self.agenda.add(at, Task::Arrive { from });
+    }
+
+    fn arrive(&mut self, from: usize) {
+        let (to, now) = (from ^ 1, self.now);
+        let (sender, receiver) = (self.ends[from].host, self.ends[to].host);
+        if let Some(cut) = self.cut_between(sender, receiver) {
+            if !self.hosts[cut].held_up.contains(&from) {
+                self.hosts[cut].held_up.push(from);
+            }
+            return;
+        }
+        while let Some((_, bytes)) = self.ends[from].travelling.pop_front_if(|(at, _)| *at <= now) {
+            match (self.ends[to].open, bytes.is_empty()) {
+                (true, false) => self.deliver(receiver, Arrival::Frames(Conn(to as u64), bytes)),
+                (true, true) => self.shut(to),
+                // Only a machine that is running answers a stray segment with a reset.
+                (false, false) if !self.hosts[receiver].reach.still => self.launch(to, Vec::new()),
+                (false, _) => {}
+            }
+        }
+    }
+
+    fn cut_between(&self, sender: HostId, receiver: HostId) -> Option<HostId> {
+        let mute = self.hosts[sender].reach.mute.then_some(sender);
+        mute.or(self.hosts[receiver].reach.deaf.then_some(receiver))
+    }
+
+    fn deliver(&mut self, host: HostId, arrival: Arrival) {
+        self.hosts[host].inbox.push(arrival);
+        self.woken.push_back(host);
+    }
+
+    fn close(&mut self, end: usize) {
+        if self.ends[end].open {
+            self.write(end);
+            self.launch(end, Vec::new());
+            self.shut(end);
+        }
+    }
+
+    fn shut(&mut self, end: usize) {
+        let (host, other) = (self.ends[end].host, self.ends[end ^ 1].host);
+        self.ends[end].open = false;
+        self.hosts[host].open.remove(&other);
+        self.deliver(host, Arrival::Down(Conn(end as u64)));
+        self.redial(host, other);
+    }
+
+    fn redial(&mut self, from: HostId, to: HostId) {
+        let Some(&Dial { pause, due: None }) = self.hosts[from].dials.get(&to) else { return };
+        let handshake = (self.distance)(from, to) * 4;
+        let due = self.now + handshake + pause / 2 + self.some_of(pause / 2);
+        let pause = (pause * 2).clamp(FIRST_REDIAL, LAST_REDIAL);
+        self.hosts[from].dials.insert(to, Dial { pause, due: Some(due) });
+        self.agenda.add(due, Task::Dial { from, to });
+    }
+
+    fn dial(&mut self, from: HostId, to: HostId) {
+        let reachable = [from, to].iter().all(|&host| self.hosts[host].reach == Reach::default());
+        let Host { dials, open, .. } = &mut self.hosts[from];
+        let Some(dial) = dials.get_mut(&to).filter(|dial| dial.due == Some(self.now)) else { return };
+        dial.due = None;
+        if !reachable && !open.contains_key(&to) {
+            return self.redial(from, to);
+        }
+        dial.pause = FIRST_REDIAL;
+        if !open.contains_key(&to) {
+            self.connect(from, to);
+        }
+    }
+
+    fn connect(&mut self, from: HostId, to: HostId) {
+        if let Some(&replaced) = self.hosts[to].open.get(&from) {
+            self.shut(replaced);
+        }
+        for (host, other) in [(from, to), (to, from)] {
+            let end = self.ends.len();
+            self.ends.push(End { host, open: true, ..End::default() });
+            self.hosts[host].open.insert(other, end);
+            self.deliver(host, Arrival::Up(Conn(end as u64), self.hosts[other].key));
+        }
+    }
+}
+
+impl Arrival {
+    pub fn events(&self, mut each: impl FnMut(NetEvent<'_>)) {
+        match self {
+            Self::Up(conn, key) => each(NetEvent::Up(*conn, *key)),
+            Self::Down(conn) => each(NetEvent::Down(*conn)),
+            Self::Frames(conn, bytes) => {
+                let mut rest = bytes.as_slice();
+                while let Some((length, after)) = rest.split_first_chunk() {
+                    let frame;
+                    (frame, rest) = after.split_at(u32::from_le_bytes(*length) as usize);
+                    each(NetEvent::Frame(*conn, frame));
+                }
+            }
+        }
+    }
+}
+
+pub struct Socket<'a> {
+    net: &'a mut Net,
+    host: HostId,
+}
+
+impl Network for Socket<'_> {
+    fn keep(&mut self, endpoint: &Endpoint) {
+        let Some(&to) = self.net.by_key.get(&endpoint.key) else { return };
+        self.net.hosts[self.host].dials.entry(to).or_insert(Dial { pause: Duration::ZERO, due: None });
+        self.net.redial(self.host, to);
+    }
+
+    fn forget(&mut self, key: PublicKey) {
+        if let Some(to) = self.net.by_key.get(&key) {
+            self.net.hosts[self.host].dials.remove(to);
+        }
+    }
+
+    fn send(&mut self, conn: Conn, frame: &[u8]) {
+        if frame.len() > LARGEST_FRAME {
+            return self.close(conn);
+        }
+        let end = &mut self.net.ends[conn.0 as usize];
+        if end.open {
+            if end.writing.is_empty() {
+                self.net.written.push(conn.0 as usize);
+            }
+            end.writing.reserve(frame.len() + 4);
+            end.writing.extend_from_slice(&(frame.len() as u32).to_le_bytes());
+            end.writing.extend_from_slice(frame);
+        }
+    }
+
+    fn close(&mut self, conn: Conn) {
+        self.net.close(conn.0 as usize);
+    }
+
+    fn unsent(&self, conn: Conn) -> usize {
+        self.net.ends[conn.0 as usize].unread.saturating_sub(WINDOW)
+    }
+}

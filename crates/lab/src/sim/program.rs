@@ -1,0 +1,83 @@
+//! What a simulated process runs: the same services as a real one.
+
+use std::rc::Rc;
+
+use tallow_engine::{Engine, Node, Settings};
+use tallow_journal::memory::MemoryHistory;
+use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service, Sizes};
+use tallow_ledger::Hub;
+use tallow_wire::{Endpoint, PublicKey, SecretKey};
+
+use super::operator::Operator;
+use crate::hostile::Brief;
+use crate::layer::Layered;
+use crate::witness::Witness;
+
+/// Puts a node inside layers, at each of its starts.
+pub type Wrap = Rc<dyn Fn(Box<dyn Engine>) -> Result<Box<dyn Engine>, String>>;
+
+pub struct Program {
+    pub key: SecretKey,
+    pub mirrors: Vec<Endpoint>,
+    pub role: Role,
+}
+
+pub enum Role {
+    Node { settings: Box<Settings>, brief: Brief, wrap: Wrap },
+    Hub(tallow_ledger::Settings),
+    Mirror { clients: Vec<PublicKey> },
+    Operator { hubs: Vec<Endpoint> },
+}
+
+pub enum Running {
+    Node(Box<Process<Layered<Witness>>>),
+    Hub(Box<Process<Hub>>),
+    Mirror(Box<Mirror>),
+    Operator(Operator),
+}
+
+impl Program {
+    pub fn load(&self, sizes: Sizes, entropy: u64) -> Result<Running, String> {
+        let journal = || JournalSettings {
+            sizes,
+            ..JournalSettings::new(self.key.clone(), self.mirrors.clone(), entropy)
+        };
+        Ok(match &self.role {
+            Role::Node { settings, brief, wrap } => {
+                let node = wrap(Box::new(Node::new(self.key.clone(), *settings.clone())?))?;
+                let witness = Witness::new(settings, |peer| brief.is_honest(peer));
+                Running::Node(journalled(journal(), Layered::new(witness, node)))
+            }
+            Role::Hub(settings) => {
+                let hub = Hub::new(settings.clone()).map_err(|error| error.to_string())?;
+                Running::Hub(journalled(journal(), hub))
+            }
+            Role::Mirror { clients } => {
+                Running::Mirror(Box::new(Mirror::new(clients.iter().copied(), sizes)))
+            }
+            Role::Operator { hubs } => Running::Operator(Operator::new(hubs.iter().cloned())),
+        })
+    }
+}
+
+fn journalled<M: Machine>(settings: JournalSettings, machine: M) -> Box<Process<M>> {
+    Box::new(Process::new(settings, machine, Box::new(MemoryHistory::default())))
+}
+
+impl Running {
+    pub fn service(&mut self) -> &mut dyn Service {
+        match self {
+            Self::Node(process) => &mut **process,
+            Self::Hub(process) => &mut **process,
+            Self::Mirror(mirror) => &mut **mirror,
+            Self::Operator(operator) => operator,
+        }
+    }
+
+    /// Takes over the witness of the life before.
+    pub fn succeed(&mut self, earlier: &mut Self) {
+        if let (Self::Node(new), Self::Node(old)) = (self, earlier) {
+            new.machine_mut().layer.succeed(&mut old.machine_mut().layer);
+        }
+    }
+}
