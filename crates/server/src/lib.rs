@@ -4,6 +4,7 @@ pub mod api;
 pub mod config;
 mod feed;
 mod handle;
+pub mod storage;
 mod hub_client;
 mod logs;
 mod runtime;

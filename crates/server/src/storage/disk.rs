@@ -1,0 +1,85 @@
+//! Runs blocking writes off the logic's thread.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread;
+
+use tallow_journal::{Completion, Disk, FileId, Write};
+
+/// A [`Disk`] whose calls block.
+pub trait Device: Send + Sync {
+    /// Returns once the bytes are durable.
+    fn write(&self, write: &Write) -> io::Result<()>;
+
+    fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    fn size(&self, file: FileId) -> io::Result<u64>;
+}
+
+/// The log and the archives each have a thread, started at first use, so no commit waits behind an archive.
+pub struct ThreadedDisk {
+    writer: Writer,
+    log: Option<Sender<Write>>,
+    archives: Option<Sender<Write>>,
+    completions: Receiver<Completion>,
+}
+
+#[derive(Clone)]
+struct Writer {
+    device: Arc<dyn Device>,
+    completions: Sender<Completion>,
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl ThreadedDisk {
+    /// `wake` is called, on another thread, whenever a write has completed.
+    pub fn new(device: Arc<dyn Device>, wake: impl Fn() + Send + Sync + 'static) -> Self {
+        let (sender, completions) = channel();
+        let writer = Writer { device, completions: sender, wake: Arc::new(wake) };
+        Self { writer, log: None, archives: None, completions }
+    }
+}
+
+impl Writer {
+    fn spawn(&self, name: &str) -> io::Result<Sender<Write>> {
+        let (writer, (sender, writes)) = (self.clone(), channel::<Write>());
+        thread::Builder::new().name(name.into()).spawn(move || {
+            for write in writes {
+                writer.complete(write.file, writer.device.write(&write));
+            }
+        })?;
+        Ok(sender)
+    }
+
+    fn complete(&self, file: FileId, result: io::Result<()>) {
+        if self.completions.send(Completion { file, result }).is_ok() {
+            (self.wake)();
+        }
+    }
+}
+
+impl Disk for ThreadedDisk {
+    fn write(&mut self, write: Write) {
+        let (thread, name) = match write.file {
+            FileId::Log(_) => (&mut self.log, "journal"),
+            FileId::Archive(_) => (&mut self.archives, "archive"),
+        };
+        match thread.take().map_or_else(|| self.writer.spawn(name), Ok) {
+            Ok(sender) => thread.insert(sender).send(write).expect("a writer outlives its sender"),
+            Err(error) => self.writer.complete(write.file, Err(error)),
+        }
+    }
+
+    fn completed(&mut self) -> Option<Completion> {
+        self.completions.try_recv().ok()
+    }
+
+    fn read(&mut self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.writer.device.read(file, offset, length)
+    }
+
+    fn size(&mut self, file: FileId) -> io::Result<u64> {
+        self.writer.device.size(file)
+    }
+}

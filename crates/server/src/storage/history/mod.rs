@@ -1,0 +1,188 @@
+//! The index of a process's history: a file of rows, and a few sorted runs that map names to rows.
+//!
+//! New rows gather in memory and are written on another thread, so a crash forgets the newest, and the process
+//! adds them again from its archive. An index that is found damaged is built again at the next start.
+
+mod recent;
+mod row;
+mod run;
+mod stored;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+
+use tallow_journal::{Entry, EntryKey, History};
+
+use recent::Recent;
+use row::{Name, Row, Salt};
+use stored::Stored;
+
+/// Rows are written once this many bytes have gathered. It also bounds what a start must add again.
+const FLUSH_BYTES: usize = 2 << 20;
+/// With this much waiting behind a flush, `add` waits for it.
+const LARGEST_BACKLOG_BYTES: usize = 128 << 20;
+/// A page ends early after passing over this many replaced rows.
+const MOST_SKIPPED_ROWS: usize = 2_000;
+
+pub struct HistoryIndex {
+    reader: HistoryReader,
+    flush: Option<JoinHandle<io::Result<()>>>,
+}
+
+/// Sees every committed entry, from any thread.
+#[derive(Clone)]
+pub struct HistoryReader {
+    salt: Salt,
+    layers: Arc<Mutex<Layers>>,
+}
+
+/// Newest first.
+struct Layers {
+    recent: Recent,
+    flushing: Option<Arc<Recent>>,
+    stored: Arc<Stored>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// Newest first.
+    pub entries: Vec<Entry>,
+    /// The `before` of the next page, if there may be one.
+    pub next: Option<u64>,
+}
+
+impl HistoryIndex {
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let stored = Stored::open(folder)?;
+        let (salt, recent) = (stored.salt(), stored.empty_successor());
+        let layers = Layers { recent, flushing: None, stored: Arc::new(stored) };
+        Ok(Self { reader: HistoryReader { salt, layers: Arc::new(Mutex::new(layers)) }, flush: None })
+    }
+
+    pub fn reader(&self) -> HistoryReader {
+        self.reader.clone()
+    }
+
+    fn start_flush(&mut self) -> io::Result<()> {
+        let mut layers = self.reader.layers();
+        let successor = layers.recent.empty_successor();
+        let flushing = Arc::new(std::mem::replace(&mut layers.recent, successor));
+        layers.flushing = Some(flushing.clone());
+        let (stored, reader) = (layers.stored.clone(), self.reader.clone());
+        self.flush = Some(thread::Builder::new().name("history".into()).spawn(move || {
+            let extended = Arc::new(stored.extend(&flushing)?);
+            let mut layers = reader.layers();
+            (layers.stored, layers.flushing) = (extended, None);
+            Ok(())
+        })?);
+        Ok(())
+    }
+
+    fn finish_flush(&mut self) -> io::Result<()> {
+        self.flush.take().map_or(Ok(()), |flush| flush.join().expect("a flush does not panic"))
+    }
+}
+
+impl Drop for HistoryIndex {
+    fn drop(&mut self) {
+        if let Err(error) = self.finish_flush() {
+            tracing::warn!(%error, "the history's last flush failed");
+        }
+    }
+}
+
+impl History for HistoryIndex {
+    fn indexed(&self) -> u64 {
+        self.reader.layers().recent.indexed
+    }
+
+    fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
+        let salt = self.reader.salt;
+        for entry in entries {
+            let (key, owner) = (salt.name_key(&entry.key), salt.name_owner(&entry.owner));
+            let row = Row { previous: self.reader.locate(owner)?, entry }.encode(salt);
+            self.reader.layers().recent.push(&row, [key, owner]);
+        }
+        let gathered = {
+            let recent = &mut self.reader.layers().recent;
+            recent.indexed = end;
+            recent.rows.len()
+        };
+        if gathered >= LARGEST_BACKLOG_BYTES || self.flush.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.finish_flush()?;
+        }
+        if gathered >= FLUSH_BYTES && self.flush.is_none() {
+            self.start_flush()?;
+        }
+        Ok(())
+    }
+
+    fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.reader.find(key)?.map(|entry| entry.value))
+    }
+}
+
+impl HistoryReader {
+    pub fn find(&self, key: &EntryKey) -> io::Result<Option<Entry>> {
+        let offset = self.locate(self.salt.name_key(key))?;
+        offset.map(|offset| Ok(self.known_row(offset)?.entry)).transpose()
+    }
+
+    /// Up to `limit` of an owner's entries, in the reverse of the order in which they were last archived.
+    /// A `before` that no page of this owner gave is [`io::ErrorKind::InvalidInput`].
+    pub fn page(&self, owner: &str, before: Option<u64>, limit: usize) -> io::Result<Page> {
+        let next = match before {
+            None => self.locate(self.salt.name_owner(owner))?,
+            Some(offset) if self.row(offset)?.is_some_and(|row| row.entry.owner == owner) => before,
+            Some(_) => {
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, "this is not a page's cursor"));
+            }
+        };
+        let (mut page, mut skipped) = (Page { entries: Vec::new(), next }, 0);
+        while let Some(offset) =
+            page.next.filter(|_| page.entries.len() < limit && skipped < MOST_SKIPPED_ROWS)
+        {
+            let row = self.known_row(offset)?;
+            page.next = row.previous;
+            if self.locate(self.salt.name_key(&row.entry.key))? == Some(offset) {
+                page.entries.push(row.entry);
+            } else {
+                skipped += 1;
+            }
+        }
+        Ok(page)
+    }
+
+    /// The offset of the newest row with this name.
+    fn locate(&self, name: Name) -> io::Result<Option<u64>> {
+        match self.in_memory(|recent| recent.names.get(&name).copied()) {
+            Ok(offset) => Ok(Some(offset)),
+            Err(stored) => stored.locate(name),
+        }
+    }
+
+    fn row(&self, offset: u64) -> io::Result<Option<Row>> {
+        match self.in_memory(|recent| Some(Row::decode(recent.rows_from(offset)?, self.salt))) {
+            Ok(row) => Ok(row),
+            Err(stored) => stored.row(offset),
+        }
+    }
+
+    fn known_row(&self, offset: u64) -> io::Result<Row> {
+        self.row(offset)?.ok_or_else(|| self.layers().stored.damaged())
+    }
+
+    /// What `look` finds in memory, or else the files to read. The lock is never held over a read.
+    fn in_memory<T>(&self, look: impl Fn(&Recent) -> Option<T>) -> Result<T, Arc<Stored>> {
+        let layers = self.layers();
+        look(&layers.recent).or_else(|| look(layers.flushing.as_ref()?)).ok_or_else(|| layers.stored.clone())
+    }
+
+    fn layers(&self) -> MutexGuard<'_, Layers> {
+        self.layers.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

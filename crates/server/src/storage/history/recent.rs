@@ -1,0 +1,38 @@
+//! The end of the index, which is not on disk yet.
+
+use std::collections::HashMap;
+
+use super::row::Name;
+
+pub struct Recent {
+    /// Where `rows` will lie in the file of rows.
+    pub start: u64,
+    pub rows: Vec<u8>,
+    pub names: HashMap<Name, u64>,
+    /// How far into the archive the rows reach.
+    pub indexed: u64,
+}
+
+impl Recent {
+    pub fn new(start: u64, indexed: u64) -> Self {
+        Self { start, rows: Vec::new(), names: HashMap::new(), indexed }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.start + self.rows.len() as u64
+    }
+
+    pub fn empty_successor(&self) -> Self {
+        Self::new(self.end(), self.indexed)
+    }
+
+    pub fn push(&mut self, row: &[u8], names: [Name; 2]) {
+        let offset = self.end();
+        self.names.extend(names.map(|name| (name, offset)));
+        self.rows.extend_from_slice(row);
+    }
+
+    pub fn rows_from(&self, offset: u64) -> Option<&[u8]> {
+        self.rows.get(offset.checked_sub(self.start)? as usize..)
+    }
+}

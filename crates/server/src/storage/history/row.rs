@@ -1,0 +1,78 @@
+//! Rows, and the names that lead to them.
+
+use std::hash::{BuildHasher, RandomState};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher13;
+use tallow_journal::{Entry, EntryKey};
+
+/// A salted hash of a key or an owner.
+pub type Name = u128;
+
+/// Keeps customers from choosing keys that crowd one bucket, or a value that passes for a row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Salt(u64);
+
+impl Salt {
+    pub fn random() -> Self {
+        Self(RandomState::new().hash_one(0))
+    }
+
+    pub fn name_key(self, key: &EntryKey) -> Name {
+        SipHasher13::new_with_keys(self.0, 0).hash(key).into()
+    }
+
+    pub fn name_owner(self, owner: &str) -> Name {
+        SipHasher13::new_with_keys(self.0, 1).hash(owner.as_bytes()).into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Row {
+    /// The same owner's row before this one.
+    pub previous: Option<u64>,
+    pub entry: Entry,
+}
+
+impl Row {
+    pub const LARGEST_BYTES: usize = Entry::LARGEST_VALUE_BYTES + 1024;
+
+    pub fn encode(&self, salt: Salt) -> Vec<u8> {
+        encode_checked(self, salt.0 as u32)
+    }
+
+    /// The row that `bytes` begin with.
+    pub fn decode(bytes: &[u8], salt: Salt) -> Option<Self> {
+        decode_checked(bytes, salt.0 as u32)
+    }
+}
+
+/// A length and a checksum, four bytes each.
+pub const HEADER_BYTES: usize = 8;
+
+pub fn encode_checked(value: &impl Serialize, seed: u32) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    bytes.resize(HEADER_BYTES, 0);
+    tallow_wire::encode_into(value, &mut bytes);
+    let (header, body) = bytes.split_at_mut(HEADER_BYTES);
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&checksum(body, seed));
+    bytes
+}
+
+pub fn decode_checked<T: DeserializeOwned>(bytes: &[u8], seed: u32) -> Option<T> {
+    let body = bytes.get(HEADER_BYTES..checked_length(bytes)?)?;
+    (bytes[4..HEADER_BYTES] == checksum(body, seed)).then(|| tallow_wire::decode(body).ok())?
+}
+
+/// The whole length of what `bytes` begin with.
+pub fn checked_length(bytes: &[u8]) -> Option<usize> {
+    Some(HEADER_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize)
+}
+
+pub fn checksum(bytes: &[u8], seed: u32) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}

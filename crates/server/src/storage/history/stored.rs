@@ -1,0 +1,164 @@
+//! The part of the index that is on disk. A manifest names it, and is replaced whole.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::recent::Recent;
+use super::row::{HEADER_BYTES, Name, Row, Salt, checked_length, decode_checked, encode_checked};
+use super::run::{Run, Shape, Slot, merge};
+use crate::storage::files::sync_folder;
+
+const VERSION: u8 = 1;
+/// Each run is this many times as large as the one before. More makes misses cheaper and flushes dearer.
+const GROWTH: u64 = 4;
+const MANIFEST: &str = "manifest";
+const DAMAGED: &str = "damaged";
+const ROWS: &str = "rows";
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Manifest {
+    salt: Salt,
+    indexed: u64,
+    rows_bytes: u64,
+    /// Newest and smallest first.
+    runs: Vec<Shape>,
+}
+
+pub struct Stored {
+    folder: PathBuf,
+    manifest: Manifest,
+    rows: Arc<File>,
+    runs: Vec<Arc<Run>>,
+}
+
+impl Stored {
+    /// Starts afresh unless the folder holds a whole index of this version.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        if let Some(stored) = Self::read_manifest(folder).and_then(|found| Self::load(folder, found).ok()) {
+            stored.remove_unused_runs()?;
+            return Ok(stored);
+        }
+        if folder.exists() {
+            fs::remove_dir_all(folder)?;
+        }
+        fs::DirBuilder::new().mode(0o700).create(folder)?;
+        Self::load(folder, Manifest { salt: Salt::random(), indexed: 0, rows_bytes: 0, runs: Vec::new() })
+    }
+
+    fn read_manifest(folder: &Path) -> Option<Manifest> {
+        let bytes = fs::read(folder.join(MANIFEST)).ok().filter(|_| !folder.join(DAMAGED).exists())?;
+        decode_checked(bytes.strip_prefix(&[VERSION])?, 0)
+    }
+
+    fn load(folder: &Path, manifest: Manifest) -> io::Result<Self> {
+        let rows =
+            File::options().read(true).write(true).create(true).truncate(false).open(folder.join(ROWS))?;
+        if rows.metadata()?.len() < manifest.rows_bytes {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let runs = manifest.runs.iter().map(|shape| Run::open(folder, *shape).map(Arc::new));
+        Ok(Self {
+            folder: folder.into(),
+            runs: runs.collect::<io::Result<_>>()?,
+            rows: Arc::new(rows),
+            manifest,
+        })
+    }
+
+    pub fn salt(&self) -> Salt {
+        self.manifest.salt
+    }
+
+    pub fn empty_successor(&self) -> Recent {
+        Recent::new(self.manifest.rows_bytes, self.manifest.indexed)
+    }
+
+    pub fn locate(&self, name: Name) -> io::Result<Option<u64>> {
+        let found = self.runs.iter().find_map(|run| run.locate(name).transpose());
+        found.transpose().map_err(|error| self.note_damage(error))
+    }
+
+    /// None if no sound row starts at `offset`.
+    pub fn row(&self, offset: u64) -> io::Result<Option<Row>> {
+        let fits = |length: &usize| offset.saturating_add(*length as u64) <= self.manifest.rows_bytes;
+        let mut bytes = vec![0; HEADER_BYTES];
+        if fits(&HEADER_BYTES) {
+            self.rows.read_exact_at(&mut bytes, offset)?;
+        }
+        let Some(length) = checked_length(&bytes).filter(fits).filter(|length| *length <= Row::LARGEST_BYTES)
+        else {
+            return Ok(None);
+        };
+        bytes.resize(length, 0);
+        self.rows.read_exact_at(&mut bytes, offset)?;
+        Ok(Row::decode(&bytes, self.salt()))
+    }
+
+    /// Has the next start build the index again.
+    pub fn damaged(&self) -> io::Error {
+        File::create(self.folder.join(DAMAGED)).err().unwrap_or_else(|| {
+            io::Error::new(
+                io::ErrorKind::InvalidData,
+                "the history's index is damaged: a restart rebuilds it",
+            )
+        })
+    }
+
+    fn note_damage(&self, error: io::Error) -> io::Error {
+        if error.kind() == io::ErrorKind::InvalidData { self.damaged() } else { error }
+    }
+
+    /// Writes `recent`, and returns the index that includes it.
+    pub fn extend(&self, recent: &Recent) -> io::Result<Self> {
+        self.rows.write_all_at(&recent.rows, recent.start)?;
+        self.rows.sync_data()?;
+        let runs = self.merge_runs(recent).map_err(|error| self.note_damage(error))?;
+        let shapes = runs.iter().map(|run| run.shape).collect();
+        let manifest =
+            Manifest { salt: self.salt(), indexed: recent.indexed, rows_bytes: recent.end(), runs: shapes };
+        let extended = Self { folder: self.folder.clone(), manifest, rows: self.rows.clone(), runs };
+        extended.write_manifest()?;
+        extended.remove_unused_runs()?;
+        Ok(extended)
+    }
+
+    /// Makes one run of the recent names and of every run that is not much larger.
+    fn merge_runs(&self, recent: &Recent) -> io::Result<Vec<Arc<Run>>> {
+        let mut newest: Vec<Slot> = recent.names.iter().map(|(name, offset)| (*name, *offset)).collect();
+        newest.sort_unstable();
+        let mut count = newest.len() as u64;
+        let mut slots: Box<dyn Iterator<Item = io::Result<Slot>>> = Box::new(newest.into_iter().map(Ok));
+        let mut older = self.runs.iter().peekable();
+        while let Some(run) = older.next_if(|run| run.shape.names < count * GROWTH) {
+            count += run.shape.names;
+            slots = Box::new(merge(slots, run.slots()));
+        }
+        let id = self.runs.first().map_or(0, |run| run.shape.id + 1);
+        let merged = Arc::new(Run::write(&self.folder, id, count, slots)?);
+        Ok([merged].into_iter().chain(older.cloned()).collect())
+    }
+
+    fn write_manifest(&self) -> io::Result<()> {
+        let draft = self.folder.join("manifest-draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&[&[VERSION][..], &encode_checked(&self.manifest, 0)].concat())?;
+        file.sync_data()?;
+        fs::rename(draft, self.folder.join(MANIFEST))?;
+        sync_folder(&self.folder)
+    }
+
+    fn remove_unused_runs(&self) -> io::Result<()> {
+        for file in fs::read_dir(&self.folder)? {
+            let name = file?.file_name().to_string_lossy().into_owned();
+            if name.starts_with("run-") && self.runs.iter().all(|run| run.shape.file_name() != name) {
+                fs::remove_file(self.folder.join(name))?;
+            }
+        }
+        Ok(())
+    }
+}

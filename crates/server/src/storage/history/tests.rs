@@ -1,0 +1,100 @@
+use std::fs;
+
+use tallow_wire::WallTime;
+
+use super::*;
+
+const OWNERS: [&str; 3] = ["ana", "bo", "cy"];
+/// Enough for several flushes and merges.
+const COUNT: u64 = 40_000;
+
+fn entry(number: u64) -> Entry {
+    let (key, owner) = (u128::from(number).to_le_bytes(), OWNERS[number as usize % 3].into());
+    Entry { key, owner, at: WallTime(number), value: number.to_le_bytes().repeat(40) }
+}
+
+/// Adds, as a process would, the entries that the index lacks. Entry `n` ends at byte `n + 1` of the archive.
+fn filled(folder: &Path) -> HistoryIndex {
+    let mut index = HistoryIndex::open(folder).unwrap();
+    for number in index.indexed()..COUNT {
+        index.add(vec![entry(number)], number + 1).unwrap();
+        index.finish_flush().unwrap();
+    }
+    index
+}
+
+fn listed(reader: &HistoryReader, owner: &str) -> Vec<Entry> {
+    let mut all = reader.page(owner, None, 700).unwrap();
+    while all.next.is_some() {
+        let page = reader.page(owner, all.next, 700).unwrap();
+        all.entries.extend(page.entries);
+        all.next = page.next;
+    }
+    all.entries
+}
+
+#[test]
+fn every_entry_is_found_and_listed_after_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(filled(folder.path()));
+    let kept = HistoryIndex::open(folder.path()).unwrap().indexed();
+    assert!(COUNT - kept < 7_000, "a start adds again only what was in memory");
+
+    let reader = filled(folder.path()).reader();
+    for number in 0..2 * COUNT {
+        assert_eq!(reader.find(&entry(number).key).unwrap(), (number < COUNT).then(|| entry(number)));
+    }
+    let expected: Vec<_> = (0..COUNT).rev().filter(|number| number % 3 == 1).map(entry).collect();
+    assert!(listed(&reader, "bo") == expected);
+    assert_eq!(reader.page("nobody", None, 10).unwrap(), Page::default());
+}
+
+#[test]
+fn a_later_entry_replaces_one_with_the_same_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = filled(folder.path());
+    let replacement = Entry { value: vec![7; FLUSH_BYTES / 4], ..entry(3) };
+    for _ in 0..40 {
+        index.add(vec![replacement.clone()], COUNT + 1).unwrap();
+        index.finish_flush().unwrap();
+    }
+    assert!(index.find(&replacement.key).unwrap() == Some(replacement.value.clone()));
+    let listed = listed(&index.reader(), "ana");
+    assert!(listed[0] == replacement);
+    assert_eq!(listed.len() as u64, COUNT.div_ceil(3));
+}
+
+#[test]
+fn a_cursor_opens_only_its_owners_history() {
+    let folder = tempfile::tempdir().unwrap();
+    let reader = filled(folder.path()).reader();
+    let cursor = reader.page("ana", None, 1).unwrap().next.unwrap();
+    for wrong in [cursor, cursor + 1, 0, 5, u64::MAX] {
+        assert_eq!(reader.page("bo", Some(wrong), 1).unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+    assert!(!folder.path().join("damaged").exists());
+}
+
+#[test]
+fn a_flipped_bit_never_gives_a_wrong_answer_and_a_restart_repairs_it() {
+    for victim in ["rows", "run-", "manifest"] {
+        let folder = tempfile::tempdir().unwrap();
+        drop(filled(folder.path()));
+        for file in fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
+            if file.file_name().to_string_lossy().starts_with(victim) {
+                let mut bytes = fs::read(file.path()).unwrap();
+                bytes[12] ^= 1;
+                fs::write(file.path(), bytes).unwrap();
+            }
+        }
+        let mut damaged = HistoryIndex::open(folder.path()).unwrap();
+        for number in 0..damaged.indexed() {
+            assert!(
+                damaged.find(&entry(number).key).map_or(true, |found| found == Some(entry(number).value))
+            );
+        }
+        drop(damaged);
+        let mut rebuilt = filled(folder.path());
+        assert!((0..COUNT).all(|number| rebuilt.find(&entry(number).key).unwrap().is_some()), "{victim}");
+    }
+}
