@@ -18,10 +18,10 @@ pub mod routes;
 mod settings;
 mod view;
 
-pub use address::{Address, AddressError};
+pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use event::Event;
 pub use history::{Activity, Credit, Failure, Payment, PaymentState, Payout, PayoutState, Receipt};
 pub use node::{Engine, Node};
 pub use request::{Minimum, Mode, Order, Output, Quote, QuotedHop, Refusal, Reply, Request, Ticket};
-pub use settings::{Account, Change, Gateway, Limits, Peer, Settings};
+pub use settings::{Account, Change, Gateway, Interledger, Limits, Peer, Settings};
 pub use view::{AccountView, BalanceView, LaneView, PeerView, Status, Traffic};

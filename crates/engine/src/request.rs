@@ -1,5 +1,6 @@
 //! What customers and the operator ask of a node, and what it tells them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::event::Event;
 use crate::frame::BundleId;
 use crate::history::{Credit, Payment, Payout};
 use crate::prices::Reading;
-use crate::settings::{Account, Change, Settings};
+use crate::settings::{Account, Change, Gateway, Settings};
 use crate::view::{AccountView, PeerView, Status};
 
 pub const LONGEST_KEY: usize = 128;
@@ -138,6 +139,8 @@ pub enum Request {
         after: Option<Name>,
     },
     Settings,
+    /// The routes to other networks, without the rest of the settings.
+    Routes,
 }
 
 #[derive(Clone, Debug)]
@@ -153,6 +156,7 @@ pub enum Reply {
     Account(AccountView),
     Accounts(Vec<AccountView>),
     Settings(Box<Settings>),
+    Routes(BTreeMap<String, Gateway>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -73,6 +73,23 @@ pub struct Account {
     /// How many of the account's own ILP packets may be in flight, each way.
     #[serde(default = "default_count")]
     pub count: u32,
+    #[serde(default)]
+    pub interledger: Interledger,
+}
+
+/// What an account needs to work with other Interledger software, beyond sending packets and using BTP.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Interledger {
+    /// Anyone may ask the API for the account's SPSP details, and so pay it.
+    pub spsp: bool,
+    /// Where its packets are posted while it has no BTP connection, and the bearer token to send with them.
+    pub url: Option<String>,
+    pub token: Option<String>,
+    /// The prefixes within which its route broadcasts are believed.
+    pub accept_routes: Vec<String>,
+    /// The prefixes that are broadcast to it, such as `g.tallow`.
+    pub advertise_routes: Vec<String>,
 }
 
 /// Where packets for another network leave the mesh.
@@ -103,6 +120,9 @@ pub const MOST_PEERS: usize = 1024;
 pub const MOST_LANES_PER_PEER: usize = 64;
 pub const MOST_ACCOUNTS: usize = 1_000_000;
 pub const MOST_ROUTES: usize = 10_000;
+/// So many fit in one route broadcast, whatever their length.
+const MOST_PREFIXES: usize = 24;
+const LONGEST_URL: usize = 1024;
 const HIGHEST_FEE: Ppm = Ppm(100_000);
 
 const fn default_count() -> u32 {
@@ -167,11 +187,40 @@ impl Account {
             ceiling: None,
             largest_packet: Self::default_largest_packet(),
             count: default_count(),
+            interledger: Interledger::default(),
         }
     }
 
     const fn default_largest_packet() -> Amount {
         Amount::whole(100)
+    }
+}
+
+impl Interledger {
+    fn check(&self) -> Result<(), String> {
+        let is_short_word =
+            |text: &String| text.len() <= LONGEST_URL && text.bytes().all(|b| b.is_ascii_graphic());
+        let is_url =
+            |url: &String| is_short_word(url) && (url.starts_with("http://") || url.starts_with("https://"));
+        if !self.url.iter().all(is_url) {
+            return Err("interledger.url must be an http:// or https:// URL".into());
+        }
+        if !self.token.iter().all(is_short_word) {
+            return Err(format!(
+                "interledger.token is at most {LONGEST_URL} ASCII characters, without spaces"
+            ));
+        }
+        for prefixes in [&self.accept_routes, &self.advertise_routes] {
+            if prefixes.len() > MOST_PREFIXES {
+                return Err(format!(
+                    "a list of routes to accept or advertise has at most {MOST_PREFIXES} prefixes"
+                ));
+            }
+            if let Some(wrong) = prefixes.iter().find(|prefix| !address::is_valid_prefix(prefix)) {
+                return Err(format!("{wrong:?} is not the start of an ILP address"));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -231,7 +280,10 @@ impl Settings {
                 has_room(&peer.lanes, method, MOST_LANES_PER_PEER, "lanes with one peer")?;
                 self.check_lane(*name, *method, limits)
             }
-            Change::Account(name, Some(_)) => has_room(&self.accounts, name, MOST_ACCOUNTS, "accounts"),
+            Change::Account(name, Some(account)) => {
+                has_room(&self.accounts, name, MOST_ACCOUNTS, "accounts")?;
+                account.interledger.check().map_err(|cause| format!("account {name}: {cause}"))
+            }
             Change::Route(prefix, Some(gateway)) => self.check_route(prefix, gateway),
             Change::Maker(Some(maker)) => maker.check(),
             _ => Ok(()),

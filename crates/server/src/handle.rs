@@ -60,10 +60,27 @@ impl<R> Future for Pending<R> {
     }
 }
 
+/// A reply on its way, with its caller's name for it.
+pub struct Labelled<L, R>(L, Pending<R>);
+
+impl<R> Pending<R> {
+    pub fn labelled<L>(self, label: L) -> Labelled<L, R> {
+        Labelled(label, self)
+    }
+}
+
+impl<L: Copy + Unpin, R> Future for Labelled<L, R> {
+    type Output = (L, Result<R, Unavailable>);
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.1).poll(cx).map(|reply| (self.0, reply))
+    }
+}
+
 impl<Q, R> Handle<Q, R> {
     pub async fn ask(&self, request: Q) -> Result<R, Unavailable> {
         let (sender, receiver) = oneshot::channel();
-        self.post([(request, Some(sender))])?;
+        self.post([(request, Some(sender))], MOST_QUEUED)?;
         Pending(receiver).await
     }
 
@@ -84,12 +101,19 @@ impl<Q, R> Handle<Q, R> {
                 ((request, Some(sender)), Pending(receiver))
             })
             .unzip();
-        self.post(letters).map(|()| pending)
+        self.post(letters, MOST_QUEUED).map(|()| pending)
     }
 
     /// Queues a request whose reply nobody needs.
     pub fn tell(&self, request: Q) -> Result<(), Unavailable> {
-        self.post([(request, None)])
+        self.post([(request, None)], MOST_QUEUED)
+    }
+
+    /// Queues requests that end work in flight, however long the queue is. That work bounds them.
+    pub fn insist(&self, requests: impl IntoIterator<Item = Q>) {
+        let letters: Vec<_> = requests.into_iter().map(|request| (request, None)).collect();
+        // It fails only once the node has stopped, and its work with it.
+        self.post(letters, usize::MAX).ok();
     }
 
     /// Whether the node is taking requests.
@@ -100,13 +124,14 @@ impl<Q, R> Handle<Q, R> {
     fn post(
         &self,
         letters: impl IntoIterator<Item = Letter<Q, R>, IntoIter: ExactSizeIterator>,
+        most_queued: usize,
     ) -> Result<(), Unavailable> {
         let (letters, mut queue) = (letters.into_iter(), self.0.queue());
         queue.closed.map_or(Ok(()), Err)?;
-        if queue.letters.len() + letters.len() > MOST_QUEUED {
+        if queue.letters.len() + letters.len() > most_queued {
             return Err(Unavailable::Busy);
         }
-        let first = queue.letters.is_empty();
+        let first = queue.letters.is_empty() && letters.len() > 0;
         queue.letters.extend(letters);
         drop(queue);
         if first {

@@ -3,13 +3,15 @@
 pub mod api;
 pub mod config;
 mod feed;
+mod fetch;
 mod handle;
 pub mod storage;
 mod hub_client;
+mod interledger;
 mod logs;
 mod runtime;
 
-pub use handle::{Handle, Inbox, MOST_QUEUED, Pending, Unavailable};
+pub use handle::{Handle, Inbox, Labelled, MOST_QUEUED, Pending, Unavailable};
 pub use hub_client::{HubClient, HubError};
 pub use logs::start_logs;
 pub use runtime::{Direct, Harness, NodeAccess, NodeHandle, run_hub, run_mirror, run_node};

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Account, AccountView, Address, Change, Credit, Payout, Request};
+use tallow_engine::{Account, AccountView, Address, Change, Credit, Interledger, Payout, Request};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::PublicKey;
 use utoipa::{IntoParams, ToSchema};
@@ -39,6 +39,8 @@ pub struct AccountTerms {
     pub largest_packet: Option<Amount>,
     /// How many of the account's own ILP packets may be in flight, each way.
     pub count: Option<u32>,
+    #[serde(default)]
+    pub interledger: Interledger,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -89,7 +91,15 @@ pub struct NewPayout {
 
 impl AccountTerms {
     pub fn new(method: Method) -> Self {
-        Self { method, token: None, overdraft: None, ceiling: None, largest_packet: None, count: None }
+        Self {
+            method,
+            token: None,
+            overdraft: None,
+            ceiling: None,
+            largest_packet: None,
+            count: None,
+            interledger: Interledger::default(),
+        }
     }
 
     /// The account, and its token if that is new.
@@ -103,6 +113,7 @@ impl AccountTerms {
             ceiling: self.ceiling,
             largest_packet: self.largest_packet.unwrap_or(usual.largest_packet),
             count: self.count.unwrap_or(usual.count),
+            interledger: self.interledger,
             ..usual
         };
         (account, kept.is_none().then_some(token))

@@ -12,8 +12,8 @@ use axum::body::{Body, BodyDataStream};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
-use futures_util::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Payment, Refusal, Reply, Request};
 use utoipa::ToSchema;
@@ -24,7 +24,7 @@ use super::extract::{Query, parse_json};
 use super::lines::{Lines, write_line};
 use super::payments::Wait;
 use super::{Api, ApiError, Cause, NewPayment, Problem, Routes, Shared};
-use crate::{Pending, Unavailable};
+use crate::Labelled;
 
 pub const NDJSON: &str = "application/x-ndjson";
 const LONGEST_LINE: usize = 8 * 1024;
@@ -49,19 +49,6 @@ pub struct Outcome {
     pub error: Option<Problem>,
 }
 
-/// A line whose payment the engine has.
-struct Open {
-    line: u64,
-    reply: Pending<Result<Reply, Refusal>>,
-}
-
-impl Future for Open {
-    type Output = (u64, Result<Result<Reply, Refusal>, Unavailable>);
-    fn poll(mut self: std::pin::Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        self.reply.poll_unpin(cx).map(|reply| (self.line, reply))
-    }
-}
-
 struct Batch {
     api: Arc<Api>,
     sender: Customer,
@@ -70,7 +57,8 @@ struct Batch {
     input: Option<BodyDataStream>,
     lines: Lines,
     next_line: u64,
-    open: FuturesUnordered<Open>,
+    /// Payments that the engine has, by line.
+    open: FuturesUnordered<Labelled<u64, Result<Reply, Refusal>>>,
     output: Vec<u8>,
 }
 
@@ -147,7 +135,7 @@ impl Batch {
             match self.api.node.submit(requests) {
                 Ok(replies) => {
                     self.open
-                        .extend(numbers.into_iter().zip(replies).map(|(line, reply)| Open { line, reply }));
+                        .extend(numbers.into_iter().zip(replies).map(|(line, reply)| reply.labelled(line)));
                 }
                 Err(why) => numbers.into_iter().for_each(|line| self.refuse(line, why.into())),
             }

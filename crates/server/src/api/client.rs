@@ -46,11 +46,8 @@ impl Client {
     pub fn new(base: &str, token: &str) -> Result<Self, ClientError> {
         let url = Url::parse(base).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let base = url.ok_or_else(|| ClientError::Url(base.into()))?;
-        let mut http = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(SLOWEST_CONNECT)
-            .pool_idle_timeout(LONGEST_IDLE);
+        let mut http =
+            crate::fetch::client_builder().connect_timeout(SLOWEST_CONNECT).pool_idle_timeout(LONGEST_IDLE);
         if base.scheme() == "http" {
             // Loading the system's roots takes milliseconds and memory, and a drill makes thousands of clients.
             http = http.tls_certs_only([]);

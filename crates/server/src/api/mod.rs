@@ -25,28 +25,32 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
+pub(crate) use auth::Customer;
 pub use batch::Outcome;
 pub use client::{Client, ClientError};
 use directory::Directory;
-use error::ApiError;
+pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
+pub(crate) use extract::{Path, read_body};
 pub use operator::{Fee, Freeze, WriteOff};
 pub use payments::{Destination, NewPayment};
 
 use crate::config::ApiConfig;
+use crate::interledger::{self, Links};
 use crate::{Handle, NodeAccess, NodeHandle};
 
 /// What every route shares.
-struct Api {
+pub(crate) struct Api {
     config: ApiConfig,
-    id: NodeId,
-    node: NodeHandle,
+    pub id: NodeId,
+    pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
-    directory: Directory,
+    pub directory: Directory,
+    pub links: Links,
 }
 
-type Shared = axum::extract::State<Arc<Api>>;
-type Routes = OpenApiRouter<Arc<Api>>;
+pub(crate) type Shared = axum::extract::State<Arc<Api>>;
+pub(crate) type Routes = OpenApiRouter<Arc<Api>>;
 
 /// Puts a request to the engine, and gives what the named kind of [`Reply`] holds.
 macro_rules! ask {
@@ -57,7 +61,7 @@ macro_rules! ask {
         }
     };
 }
-use ask;
+pub(crate) use ask;
 
 impl Api {
     /// For a request whose reply says only that it is done.
@@ -66,12 +70,18 @@ impl Api {
         Ok(StatusCode::NO_CONTENT)
     }
 
-    async fn follow(&self, mut outputs: UnboundedReceiver<Vec<Output>>) {
+    async fn follow(self: &Arc<Self>, mut outputs: UnboundedReceiver<Vec<Output>>) {
         while let Some(round) = outputs.recv().await {
             for output in round {
                 match output {
-                    Output::Account(name, account) => self.directory.set(name, account),
-                    Output::Reply(..) | Output::Deliver { .. } | Output::Event(_) => {}
+                    Output::Account(name, account) => {
+                        interledger::follow_account(self, name, account.as_ref());
+                        self.directory.set(name, account);
+                    }
+                    Output::Deliver { id, account, prepare } => {
+                        interledger::send(self, account, prepare, Some(id))
+                    }
+                    Output::Reply(..) | Output::Event(_) => {}
                 }
             }
         }
@@ -84,6 +94,7 @@ fn routes() -> Routes {
         .merge(batch::routes())
         .merge(accounts::routes())
         .merge(operator::routes())
+        .merge(interledger::routes())
         .merge(openapi::routes())
 }
 
@@ -96,8 +107,8 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     let NodeAccess { node, journal, outputs } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
-    let api =
-        Arc::new(Api { config, id: key.public().node_id(), node, journal, directory: Directory::default() });
+    let (directory, links) = Default::default();
+    let api = Arc::new(Api { config, id: key.public().node_id(), node, journal, directory, links });
     let router = Router::from(routes())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {

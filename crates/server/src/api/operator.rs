@@ -90,7 +90,12 @@ async fn peers(_: Operator, State(api): Shared) -> Result<Json<Vec<PeerView>>, A
 /// The settings in force: the file's, with every later change
 #[utoipa::path(get, path = "/v1/settings", responses((status = OK, body = Settings)))]
 async fn settings(_: Operator, State(api): Shared) -> Result<Json<Settings>, ApiError> {
-    Ok(Json(*ask!(api, Request::Settings => Settings)))
+    let mut settings = *ask!(api, Request::Settings => Settings);
+    // With a connector's token, the holder of the read token could spend the node's credit there.
+    for token in settings.accounts.values_mut().filter_map(|account| account.interledger.token.as_mut()) {
+        *token = "(hidden)".into();
+    }
+    Ok(Json(settings))
 }
 
 /// Add or change a peer. Lanes that the body does not list stay as they are
