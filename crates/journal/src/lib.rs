@@ -1,14 +1,20 @@
 //! A durable, mirrored log, and the process that runs a state machine on it.
 
+mod channel;
 mod disk;
+mod failure;
 mod gate;
 mod history;
+mod log;
 mod machine;
 pub mod memory;
 mod mirror;
 mod process;
+mod protocol;
+mod seal;
 mod service;
 mod settings;
+mod store;
 
 pub use disk::{Completion, Disk, FileId, Write};
 pub use gate::Gate;

@@ -36,6 +36,10 @@ pub struct Entry {
     pub value: Vec<u8>,
 }
 
+impl Entry {
+    pub const LARGEST_VALUE_BYTES: usize = 1 << 20;
+}
+
 pub trait Journal {
     /// Returns the position that [`Journal::committed`] reaches once the record is durable.
     fn append(&mut self, urgency: Urgency, record: &[u8]) -> Position;

@@ -1,0 +1,38 @@
+//! Why a journal stops its process. Each message says what the operator can do.
+
+use std::io;
+
+use tallow_wire::{Malformed, PublicKey};
+
+use crate::FileId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("a journal needs no mirrors, or two or three different ones")]
+    MirrorCount,
+    #[error("cannot write {0}: {1}; repair the disk or free some space, then start again")]
+    Write(FileId, io::Error),
+    #[error("cannot read {0}: {1}")]
+    Read(FileId, io::Error),
+    #[error("the journal has format version {0}, which this program cannot read; run a newer one")]
+    Version(u8),
+    #[error("the journal is damaged before its tail, and there is no mirror to repair it from")]
+    Damaged,
+    #[error("the journal does not open with this key; use the key that wrote it")]
+    WrongKey,
+    #[error("a record of the journal cannot be replayed: {0}")]
+    Replay(Malformed),
+    #[error("fenced: mirror {0} serves a newer copy of this process; do not restart this one")]
+    Fenced(PublicKey),
+    #[error(
+        "two copies of the journal are lost, and the last may lack confirmed records; \
+         restore one, or set accept_loss for one start"
+    )]
+    TwoCopiesLost,
+    #[error("no copy of the archive is sound at byte {0}; restore one")]
+    ArchiveLost(u64),
+    #[error("the history is newer than the journal, so confirmed records are missing; restore the journal")]
+    HistoryAhead,
+    #[error("cannot use the history: {0}")]
+    History(io::Error),
+}

@@ -1,0 +1,209 @@
+//! Runs a [`Machine`] on its journal.
+//!
+//! A batch is committed once two copies hold it, of the own disk and two mirrors. With three mirrors it takes two
+//! of them, and with none the own disk. No committed batch is lost while at most one copy is lost, old or damaged.
+
+mod archive;
+mod batch;
+mod copies;
+mod lobby;
+mod mirrors;
+mod pace;
+mod recovery;
+mod repair;
+mod running;
+mod startup;
+mod status;
+mod writer;
+
+use tallow_wire::{Endpoint, NetEvent, Time, earliest};
+
+use crate::failure::Failure;
+use crate::store::Store;
+use crate::{Context, History, Io, Journal, JournalSettings, Machine, Service};
+use copies::Copies;
+use lobby::Lobby;
+use mirrors::Mirrors;
+use startup::{Stage, Startup};
+pub use status::{JournalStatus, MirrorStatus};
+use writer::Writer;
+
+pub struct Process<M> {
+    settings: JournalSettings,
+    machine: M,
+    writer: Writer,
+    lobby: Lobby,
+    /// None before the start, and after a halt.
+    live: Option<Live>,
+    halted: Option<String>,
+}
+
+struct Live {
+    copies: Copies,
+    stage: Stage,
+}
+
+impl<M: Machine> Process<M> {
+    pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History + Send>) -> Self {
+        Self {
+            settings,
+            machine,
+            writer: Writer::new(history),
+            lobby: Lobby::default(),
+            live: None,
+            halted: None,
+        }
+    }
+
+    pub fn machine(&self) -> &M {
+        &self.machine
+    }
+
+    /// For taking the machine's outputs. What is journalled changes only through [`Process::call`].
+    pub fn machine_mut(&mut self) -> &mut M {
+        &mut self.machine
+    }
+
+    /// Calls into the machine in the current round, unless the process is not ready.
+    pub fn call<T>(
+        &mut self,
+        io: &mut Io<'_>,
+        call: impl FnOnce(&mut M, &mut Context<'_>) -> T,
+    ) -> Option<T> {
+        self.is_ready().then(|| call(&mut self.machine, &mut context(io, &mut self.writer)))
+    }
+
+    /// Replaces a mirror, or changes its address, while the process runs. The number of mirrors stays.
+    pub fn set_mirrors(&mut self, io: &mut Io<'_>, mirrors: Vec<Endpoint>) -> Result<(), String> {
+        let is_new = |new: &&Endpoint| self.settings.mirrors.iter().all(|old| old.key != new.key);
+        if mirrors.len() != self.settings.mirrors.len() || mirrors.iter().filter(is_new).count() > 1 {
+            return Err("while a process runs, its mirrors can only be replaced, and one at a time".into());
+        }
+        if let Some(live) = &mut self.live {
+            live.copies.mirrors.set(io.net, &mirrors).map_err(|failure| failure.to_string())?;
+        }
+        self.settings.mirrors = mirrors;
+        Ok(())
+    }
+
+    pub fn status(&self, now: Time) -> JournalStatus {
+        let Some(Live { copies, stage }) = &self.live else { return JournalStatus::default() };
+        let (epoch, running) = (copies.mirrors.epoch, stage.running());
+        let mirrors = copies.mirrors.links.iter().map(|link| MirrorStatus {
+            key: link.endpoint.key,
+            connected: link.session.is_some(),
+            caught_up: link.granted().zip(running).is_some_and(|(copy, running)| {
+                copy.log.map(|log| log.epoch) == epoch && copy.archived >= running.archive.settled
+            }),
+        });
+        JournalStatus {
+            waiting_for: stage.waiting_for().map(String::from),
+            epoch: epoch.map_or(0, |epoch| epoch.number),
+            commits: running.map_or(0, |running| running.commits),
+            lag: self.writer.lag(now),
+            mirrors: mirrors.collect(),
+        }
+    }
+
+    fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
+        let (key, mut mirrors) = (self.settings.key.public(), Mirrors::default());
+        mirrors.set(io.net, &self.settings.mirrors)?;
+        let store = Store::open(io.disk, self.settings.sizes)?;
+        if store.holds_other_than(key) {
+            return Err(Failure::WrongKey);
+        }
+        if store.was_damaged {
+            if !mirrors.exist() {
+                return Err(Failure::Damaged);
+            }
+            tracing::warn!("the journal is damaged: restoring it from the mirrors");
+        }
+        Ok(Live { copies: Copies::new(key, store, mirrors, self.settings.eager), stage: Stage::Choosing })
+    }
+
+    fn round(&mut self, io: &mut Io<'_>, Live { mut copies, mut stage }: Live) -> Result<Live, Failure> {
+        copies.store.complete(io.disk)?;
+        copies.mirrors.claim()?;
+        if !matches!(stage, Stage::Ready(_)) {
+            stage = self.advance_startup(io, &mut copies, stage)?;
+        }
+        if let Stage::Ready(running) = &mut stage {
+            running.before_machine(&copies, &mut self.writer)?;
+            self.machine.end_round(&mut context(io, &mut self.writer));
+            self.writer.failure.take().map_or(Ok(()), Err)?;
+            running.after_machine(io, &mut copies, &mut self.writer, &self.machine)?;
+        }
+        copies.mirrors.end_round(io.now.time, io.net);
+        Ok(Live { copies, stage })
+    }
+
+    fn advance_startup(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        stage: Stage,
+    ) -> Result<Stage, Failure> {
+        let (settings, history) = (&self.settings, &mut *self.writer.history);
+        let stage = Startup { settings, copies, history, machine: &mut self.machine }.advance(io, stage)?;
+        if matches!(stage, Stage::Ready(_)) {
+            let cx = &mut context(io, &mut self.writer);
+            self.machine.start(cx);
+            self.lobby.release(|event| self.machine.on_net(cx, event));
+        }
+        Ok(stage)
+    }
+
+    fn carry_on(&mut self, outcome: Result<Live, Failure>) {
+        match outcome {
+            Ok(live) => self.live = Some(live),
+            Err(failure) => self.halted = Some(failure.to_string()),
+        }
+    }
+}
+
+fn context<'a>(io: &'a mut Io<'_>, writer: &'a mut Writer) -> Context<'a> {
+    writer.now = io.now.time;
+    Context { now: io.now, net: io.net, journal: writer }
+}
+
+impl<M: Machine> Service for Process<M> {
+    fn start(&mut self, io: &mut Io<'_>) {
+        self.carry_on(self.open(io));
+    }
+
+    fn on_net(&mut self, io: &mut Io<'_>, event: NetEvent<'_>) {
+        let Some(live) = &mut self.live else { return };
+        if live.copies.mirrors.on_net(io.now.time, io.net, event) {
+            return;
+        }
+        if self.call(io, |machine, cx| machine.on_net(cx, event)).is_none() {
+            self.lobby.hold(io.net, event);
+        }
+    }
+
+    fn end_round(&mut self, io: &mut Io<'_>) {
+        if let Some(live) = self.live.take() {
+            let outcome = self.round(io, live);
+            self.carry_on(outcome);
+        }
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        let Live { copies, stage } = self.live.as_ref()?;
+        let own = match stage {
+            Stage::Ready(running) => {
+                earliest([running.deadline(copies, &self.writer), self.machine.deadline()])
+            }
+            starting => starting.startup_deadline(copies),
+        };
+        earliest([own, copies.mirrors.deadline()])
+    }
+
+    fn is_ready(&self) -> bool {
+        matches!(self.live, Some(Live { stage: Stage::Ready(_), .. }))
+    }
+
+    fn halted(&self) -> Option<&str> {
+        self.halted.as_deref().or(self.machine.halted())
+    }
+}

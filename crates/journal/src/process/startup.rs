@@ -1,0 +1,128 @@
+//! The order of a start. Nothing is answered until the last stage is over.
+
+use tallow_wire::Time;
+
+use super::archive::{Archive, index_groups};
+use super::batch::{open_log, seal_checkpoint};
+use super::copies::Copies;
+use super::recovery::{Choice, choose_log};
+use super::repair::Repair;
+use super::running::Running;
+use crate::failure::Failure;
+use crate::log::Log;
+use crate::seal::Sealer;
+use crate::{History, Io, JournalSettings, Machine};
+
+pub enum Stage {
+    /// Hearing from the mirrors, and fetching the furthest log.
+    Choosing,
+    /// The machine has replayed this log; the archive and the history catch up with it.
+    Repairing(Running, Log, Repair),
+    /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
+    Installing(Running),
+    Ready(Running),
+}
+
+pub struct Startup<'a, M> {
+    pub settings: &'a JournalSettings,
+    pub copies: &'a mut Copies,
+    pub history: &'a mut dyn History,
+    pub machine: &'a mut M,
+}
+
+impl Stage {
+    pub fn running(&self) -> Option<&Running> {
+        match self {
+            Self::Choosing => None,
+            Self::Repairing(running, ..) | Self::Installing(running) | Self::Ready(running) => Some(running),
+        }
+    }
+
+    pub fn waiting_for(&self) -> Option<&'static str> {
+        match self {
+            Self::Choosing => Some("the mirrors to answer"),
+            Self::Repairing(..) => Some("the history to be restored"),
+            Self::Installing(_) => Some("the journal to reach enough copies"),
+            Self::Ready(_) => None,
+        }
+    }
+
+    pub fn startup_deadline(&self, copies: &Copies) -> Option<Time> {
+        match self {
+            Self::Repairing(.., repair) if repair.busy => Some(Time(0)),
+            Self::Installing(_) => copies.deadline(true),
+            _ => None,
+        }
+    }
+}
+
+impl<M: Machine> Startup<'_, M> {
+    /// Goes as far as it can in this round.
+    pub fn advance(&mut self, io: &mut Io<'_>, stage: Stage) -> Result<Stage, Failure> {
+        match stage {
+            Stage::Choosing => match choose_log(self.copies, self.settings, io.now.wall)? {
+                Some(choice) => self.adopt(io.now.time, choice).and_then(|next| self.advance(io, next)),
+                None => Ok(Stage::Choosing),
+            },
+            Stage::Repairing(running, log, mut repair) => {
+                if !repair.step(
+                    io.disk,
+                    self.copies,
+                    (self.history, &running.sealer),
+                    running.archive.settled,
+                )? {
+                    return Ok(Stage::Repairing(running, log, repair));
+                }
+                self.copies.store.change(self.copies.key).install(log);
+                self.advance(io, Stage::Installing(running))
+            }
+            Stage::Installing(running) if self.is_installed(&running) => {
+                self.index_tail(running).map(Stage::Ready)
+            }
+            Stage::Installing(running) => {
+                self.copies.write_log(io, true);
+                Ok(Stage::Installing(running))
+            }
+            Stage::Ready(running) => Ok(Stage::Ready(running)),
+        }
+    }
+
+    fn adopt(&mut self, now: Time, choice: Choice) -> Result<Stage, Failure> {
+        let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
+        let mut sealer = Sealer::new(&self.settings.key, epoch);
+        let mirrored = self.copies.mirrors.exist();
+        let log = match choice {
+            Choice::Blank => seal_checkpoint(&mut sealer, 0, mirrored, &Archive::default(), |_| {}),
+            Choice::Adopt(log) => Log { epoch, mirrored, ..log },
+        };
+        let archive = open_log(&sealer, &log, |record| self.machine.replay(record))?;
+        let granted = self.copies.mirrors.links.iter().filter_map(|link| link.granted());
+        let archived = granted.map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
+        if archived.max(self.history.indexed()) > archive.end() {
+            return Err(Failure::HistoryAhead);
+        }
+        self.copies.mirrors.committed_to_log = true;
+        Ok(Stage::Repairing(Running::new(sealer, archive, self.settings.sizes, now), log, Repair::default()))
+    }
+
+    /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it.
+    fn is_installed(&self, running: &Running) -> bool {
+        let mark = self.copies.own().summary().log;
+        let mut mirrors =
+            self.copies.mirrors.links.iter().map(|link| link.granted().and_then(|copy| copy.log));
+        let everywhere = self.copies.own().durable.log == mark && mirrors.all(|log| log.is_some());
+        running.is_committed(self.copies) && (everywhere || mark.is_some_and(|mark| mark.tip > 0))
+    }
+
+    /// The end of the archive came with the log, and only now is it known to be committed.
+    fn index_tail(&mut self, mut running: Running) -> Result<Running, Failure> {
+        let archive = &mut running.archive;
+        archive.committed = archive.end();
+        let unindexed = &archive.tail[(self.history.indexed() - archive.settled) as usize..];
+        index_groups(self.history, &running.sealer, unindexed)?;
+        match self.history.indexed() {
+            indexed if indexed == archive.end() => Ok(running),
+            indexed => Err(Failure::ArchiveLost(indexed)),
+        }
+    }
+}

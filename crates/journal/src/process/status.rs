@@ -1,0 +1,25 @@
+//! How a journal is doing, for its operator.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tallow_wire::PublicKey;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct JournalStatus {
+    /// What a process that is not ready waits for.
+    pub waiting_for: Option<String>,
+    pub epoch: u64,
+    /// Since the process started.
+    pub commits: u64,
+    pub lag: Duration,
+    pub mirrors: Vec<MirrorStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MirrorStatus {
+    pub key: PublicKey,
+    pub connected: bool,
+    /// It holds the log and the history, but for what follows in batches.
+    pub caught_up: bool,
+}

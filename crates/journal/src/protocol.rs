@@ -1,0 +1,52 @@
+//! What a process and its mirror say to each other. The process's key names the journal.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::log::{Epoch, Log};
+use crate::store::Summary;
+
+/// An archive moves in pieces of at most this size, one at a time.
+pub const ARCHIVE_PIECE_BYTES: u64 = 1 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// Asks for a [`Report`] that carries this token.
+    Ask {
+        token: u64,
+    },
+    /// Fences all earlier epochs. What follows on this connection counts only while it is the latest.
+    Claim(Epoch),
+    Install(Cow<'a, Log>),
+    Append {
+        first: u64,
+        batches: Cow<'a, [ByteBuf]>,
+    },
+    WriteArchive {
+        offset: u64,
+        bytes: ByteBuf,
+    },
+    ReadLog,
+    ReadArchive {
+        offset: u64,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply<'a> {
+    Report(Report),
+    Log(Cow<'a, Log>),
+    Archive { offset: u64, bytes: ByteBuf },
+}
+
+/// Sent when asked, and whenever more is durable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// From the last [`Request::Ask`].
+    pub token: u64,
+    /// The latest epoch claimed, durable yet or not.
+    pub claimed: Epoch,
+    pub durable: Summary,
+}

@@ -1,0 +1,254 @@
+//! A process and its mirrors through crashes and lost disks. The world checks every start and every confirmation.
+
+mod chain;
+mod host;
+mod random;
+mod world;
+
+use std::time::Duration;
+
+use tallow_journal::{Eager, FileId};
+use tallow_wire::Time;
+
+use world::{STEP, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const FOR_EVER: Time = Time(u64::MAX);
+const POLICIES: [Eager; 2] = [Eager::Mirrors, Eager::OwnDisk];
+
+/// One journal that has taken a few checkpoints.
+fn busy(mirrors: usize, eager: Eager) -> World {
+    let mut world = World::new(7, 1, mirrors, eager);
+    world.run(5 * SECOND);
+    assert!(world.confirmed() > 300);
+    world
+}
+
+fn restart_empty(world: &mut World) {
+    world.kill(0);
+    world.hosts[0].disk.files.clear();
+    world.boot(0);
+}
+
+fn wipe_mirror(world: &mut World, mirror: usize) {
+    world.kill_mirror(mirror);
+    world.mirrors[mirror].disk.files.clear();
+    world.boot_mirror(mirror);
+}
+
+fn expect_halt(world: &mut World, host: usize, words: &str) {
+    world.run(SECOND);
+    let reason = world.hosts[host].halted.as_deref().unwrap_or("still running");
+    assert!(reason.contains(words), "{reason}");
+}
+
+#[test]
+fn a_start_waits_for_both_of_two_mirrors_or_two_of_three() {
+    for (mirrors, starts) in [(2, false), (3, true)] {
+        let mut world = busy(mirrors, Eager::Mirrors);
+        world.kill_mirror(1);
+        restart_empty(&mut world);
+        world.run(SECOND);
+        assert_eq!(world.is_ready(0), starts);
+        world.boot_mirror(1);
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn one_stuck_copy_delays_commits_only_briefly() {
+    let faults: [fn(&mut World); 4] = [
+        |world| world.kill_mirror(0),
+        |world| world.mirrors[0].paused_until = FOR_EVER,
+        |world| world.mirrors[1].disk_stuck_until = FOR_EVER,
+        |world| world.hosts[0].disk_stuck_until = FOR_EVER,
+    ];
+    for (eager, fault) in POLICIES.into_iter().flat_map(|eager| faults.map(|fault| (eager, fault))) {
+        let mut world = busy(2, eager);
+        fault(&mut world);
+        let (before, mut slow_steps) = (world.confirmed(), 0);
+        for _ in 0..4_000 {
+            world.step();
+            slow_steps += u32::from(world.status(0).lag > 45 * STEP / 2);
+            assert!(world.status(0).lag < 50 * STEP);
+        }
+        assert!(slow_steps < 25, "only the first commit waits for the stuck copy");
+        assert!(world.confirmed() > before + 600);
+    }
+}
+
+#[test]
+fn nothing_is_confirmed_on_one_copy() {
+    let mut world = busy(2, Eager::OwnDisk);
+    (0..2).for_each(|mirror| world.cut(0, mirror));
+    world.run(10 * STEP);
+    let before = world.confirmed();
+    world.run(2 * SECOND);
+    assert_eq!(world.confirmed(), before);
+    world.cuts.clear();
+    world.expect_progress();
+}
+
+#[test]
+fn records_that_can_wait_cause_one_commit_a_second() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(SECOND);
+    let before = world.status(0).commits;
+    for _ in 0..35 {
+        world.hosts[0].with(world.now, |process, io| process.call(io, |chain, cx| chain.note(cx)));
+        world.run(SECOND / 10);
+    }
+    assert_eq!(world.status(0).commits - before, 3);
+}
+
+#[test]
+fn the_copy_that_no_commit_waits_for_syncs_seldom() {
+    let (mirrors, own) = (busy(2, Eager::Mirrors), busy(2, Eager::OwnDisk));
+    assert!(mirrors.hosts[0].syncs * 10 < mirrors.mirrors[1].syncs);
+    assert!(own.mirrors[1].syncs * 10 < own.hosts[0].syncs);
+}
+
+#[test]
+fn a_twin_fences_the_older_copy() {
+    let mut world = busy(2, Eager::OwnDisk);
+    let twin = world.add_host(0);
+    world.swap_hosts(0, twin);
+    world.boot(0);
+    expect_halt(&mut world, twin, "fenced");
+    world.expect_progress();
+}
+
+#[test]
+fn a_fenced_twin_cannot_come_back_through_a_mirror_that_lost_its_disk() {
+    let mut world = busy(2, Eager::OwnDisk);
+    let twin = world.add_host(0);
+    world.swap_hosts(0, twin);
+    (0..2).for_each(|mirror| world.cut(twin, mirror));
+    world.boot(0);
+    world.expect_progress();
+
+    world.cuts = vec![(twin, 1)];
+    world.cut(0, 0);
+    wipe_mirror(&mut world, 0);
+    world.run(2 * SECOND);
+    assert!(world.status(twin).lag > 2 * SECOND);
+    world.cuts.clear();
+    expect_halt(&mut world, twin, "fenced");
+}
+
+#[test]
+fn every_disk_can_be_lost_in_turn_with_a_long_log_and_history() {
+    let mut world = World::new(3, 1, 2, Eager::Mirrors);
+    (world.padding, world.ballast_bytes) = (20_000, 3 << 20);
+    for mirror in 0..2 {
+        restart_empty(&mut world);
+        world.run(8 * SECOND);
+        wipe_mirror(&mut world, mirror);
+        world.expect_progress();
+    }
+    restart_empty(&mut world);
+    world.expect_progress();
+}
+
+#[test]
+fn both_mirrors_can_be_replaced_while_commits_go_on() {
+    let mut world = busy(2, Eager::Mirrors);
+    for old in 0..2 {
+        world.kill_mirror(old);
+        world.journals[0].settings.mirrors[old] = world.add_mirror();
+        let mirrors = world.journals[0].settings.mirrors.clone();
+        world.hosts[0].with(world.now, |process, io| process.set_mirrors(io, mirrors).unwrap());
+        world.expect_progress();
+    }
+    restart_empty(&mut world);
+    world.expect_progress();
+}
+
+#[test]
+fn a_start_on_the_last_copy_needs_the_operators_word() {
+    let second_losses: [fn(&mut World); 2] =
+        [|world| world.hosts[0].disk.files.clear(), |world| wipe_mirror(world, 1)];
+    for second_loss in second_losses {
+        let mut world = busy(2, Eager::Mirrors);
+        world.load = 0.0;
+        world.run(2 * SECOND);
+        world.kill(0);
+        wipe_mirror(&mut world, 0);
+        second_loss(&mut world);
+        world.boot(0);
+        expect_halt(&mut world, 0, "two copies");
+        (world.load, world.journals[0].settings.accept_loss) = (0.2, true);
+        world.boot(0);
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn a_lone_journal_can_gain_mirrors() {
+    let mut world = busy(0, Eager::Mirrors);
+    world.kill(0);
+    world.journals[0].settings.mirrors = vec![world.add_mirror(), world.add_mirror()];
+    world.boot(0);
+    world.expect_progress();
+    restart_empty(&mut world);
+    world.expect_progress();
+}
+
+#[test]
+fn damage_before_the_tail_stops_a_process_without_mirrors() {
+    let mut world = busy(0, Eager::Mirrors);
+    world.kill(0);
+    for turn in 0..2 {
+        world.hosts[0].disk.files.get_mut(&FileId::Log(turn)).unwrap()[10] ^= 1;
+    }
+    world.boot(0);
+    expect_halt(&mut world, 0, "damaged before its tail");
+}
+
+#[test]
+fn a_damaged_archive_is_restored_from_the_mirror_whose_copy_is_sound() {
+    let mut world = busy(2, Eager::Mirrors);
+    let archive = FileId::Archive(world.hosts[0].key);
+    world.mirrors[0].disk.files.get_mut(&archive).unwrap()[5_000] ^= 1;
+    restart_empty(&mut world);
+    world.expect_progress();
+}
+
+#[test]
+fn a_failed_write_stops_the_process_and_it_restarts_cleanly() {
+    for mirrors in [0, 2] {
+        let mut world = busy(mirrors, Eager::Mirrors);
+        world.hosts[0].disk_full = true;
+        world.run(SECOND);
+        expect_halt(&mut world, 0, "cannot write");
+        world.hosts[0].disk_full = false;
+        world.boot(0);
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn the_log_takes_no_more_disk_as_history_grows() {
+    let mut world = busy(2, Eager::Mirrors);
+    let log_bytes = |world: &World| {
+        let disks = [&world.hosts[0].disk, &world.mirrors[0].disk];
+        disks
+            .iter()
+            .flat_map(|disk| disk.files.range(..=FileId::Log(1)))
+            .map(|(_, bytes)| bytes.len())
+            .sum::<usize>()
+    };
+    world.run(15 * SECOND);
+    let early = log_bytes(&world);
+    world.run(100 * SECOND);
+    assert!(log_bytes(&world) < 2 * early);
+}
+
+#[test]
+fn a_mirror_stores_nothing_for_a_key_that_it_does_not_list() {
+    let mut world = World::new(1, 1, 2, Eager::Mirrors);
+    world.mirrors[0].with(world.now, |mirror, io| mirror.set_clients(io, []));
+    world.run(SECOND);
+    assert!(!world.is_ready(0) && world.mirrors[0].disk.files.is_empty());
+}

@@ -1,0 +1,261 @@
+//! Processes and their mirrors under a seeded scheduler, with a tally of all that was ever confirmed.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallow_journal::memory::MemoryHistory;
+use tallow_journal::{Eager, JournalSettings, JournalStatus, Mirror, Process, Service, Sizes};
+use tallow_wire::{Conn, Endpoint, Now, SecretKey, Time, WallTime};
+
+use crate::chain::Chain;
+use crate::host::{Event, Host};
+
+pub const STEP: Duration = Duration::from_millis(2);
+
+pub struct Journal {
+    pub settings: JournalSettings,
+    /// The hash of each link that any run has confirmed, or has found at its start.
+    pub confirmed: Vec<u64>,
+}
+
+pub struct World {
+    pub random: ChaCha8Rng,
+    pub now: Now,
+    pub journals: Vec<Journal>,
+    /// The first few run `journals`, in order. The rest are twins.
+    pub hosts: Vec<Host<Process<Chain>>>,
+    pub mirrors: Vec<Host<Mirror>>,
+    /// Pairs of a host and a mirror that cannot connect.
+    pub cuts: Vec<(usize, usize)>,
+    /// The chance that a host extends its chain in a step.
+    pub load: f64,
+    pub padding: usize,
+    pub ballast_bytes: usize,
+    /// For each host, how much had been confirmed when it booted.
+    owed: Vec<usize>,
+    wires: Vec<Wire>,
+    conns: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Wire {
+    conn: Conn,
+    host: usize,
+    mirror: usize,
+}
+
+impl World {
+    pub fn new(seed: u64, journals: usize, mirrors: usize, eager: Eager) -> Self {
+        let mut world = Self {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            // The wall clock stands still, so that epochs rest on the mirrors alone.
+            now: Now { time: Time(1_000_000), wall: WallTime(0) },
+            journals: Vec::new(),
+            hosts: Vec::new(),
+            mirrors: Vec::new(),
+            cuts: Vec::new(),
+            load: 0.2,
+            padding: 100,
+            ballast_bytes: 0,
+            owed: Vec::new(),
+            wires: Vec::new(),
+            conns: 0,
+        };
+        for index in 0..journals {
+            let settings = JournalSettings::new(SecretKey::from_seed([index as u8; 32]), Vec::new(), 0);
+            let settings = JournalSettings { eager, sizes: Sizes::SMALL, ..settings };
+            world.journals.push(Journal { settings, confirmed: Vec::new() });
+        }
+        let endpoints: Vec<_> = (0..mirrors).map(|_| world.add_mirror()).collect();
+        for index in 0..journals {
+            world.journals[index].settings.mirrors = endpoints.clone();
+            world.add_host(index);
+            world.boot(index);
+        }
+        world
+    }
+
+    pub fn add_mirror(&mut self) -> Endpoint {
+        let key = SecretKey::from_seed([100 + self.mirrors.len() as u8; 32]).public();
+        self.mirrors.push(Host::new(key));
+        self.boot_mirror(self.mirrors.len() - 1);
+        Endpoint { key, address: String::new() }
+    }
+
+    pub fn add_host(&mut self, journal: usize) -> usize {
+        self.hosts.push(Host::new(self.journals[journal].settings.key.public()));
+        self.owed.push(0);
+        self.hosts.len() - 1
+    }
+
+    pub fn swap_hosts(&mut self, one: usize, other: usize) {
+        self.hosts.swap(one, other);
+        self.owed.swap(one, other);
+        for wire in self.wires.iter_mut().filter(|wire| wire.host == one || wire.host == other) {
+            wire.host = one + other - wire.host;
+        }
+    }
+
+    fn journal_of(&self, host: usize) -> usize {
+        self.journals
+            .iter()
+            .position(|journal| journal.settings.key.public() == self.hosts[host].key)
+            .unwrap()
+    }
+
+    pub fn boot(&mut self, host: usize) {
+        let journal = &self.journals[self.journal_of(host)];
+        self.owed[host] = journal.confirmed.len();
+        let settings = JournalSettings { entropy: self.random.random(), ..journal.settings.clone() };
+        let mut chain = Chain::default();
+        chain.ballast_bytes = self.ballast_bytes;
+        self.hosts[host].boot(self.now, Process::new(settings, chain, Box::new(MemoryHistory::default())));
+    }
+
+    pub fn boot_mirror(&mut self, mirror: usize) {
+        let clients = self.journals.iter().map(|journal| journal.settings.key.public());
+        self.mirrors[mirror].boot(self.now, Mirror::new(clients, Sizes::SMALL));
+    }
+
+    pub fn kill(&mut self, host: usize) {
+        self.hosts[host].kill(&mut self.random);
+        self.disconnect(|wire| wire.host == host);
+    }
+
+    pub fn kill_mirror(&mut self, mirror: usize) {
+        self.mirrors[mirror].kill(&mut self.random);
+        self.disconnect(|wire| wire.mirror == mirror);
+    }
+
+    pub fn cut(&mut self, host: usize, mirror: usize) {
+        self.cuts.push((host, mirror));
+        self.disconnect(|wire| (wire.host, wire.mirror) == (host, mirror));
+    }
+
+    fn disconnect(&mut self, chosen: impl Fn(&Wire) -> bool) {
+        for wire in self.wires.extract_if(.., |wire| chosen(wire)) {
+            self.hosts[wire.host].disconnect(wire.conn);
+            self.mirrors[wire.mirror].disconnect(wire.conn);
+        }
+    }
+
+    pub fn status(&self, host: usize) -> JournalStatus {
+        self.hosts[host].service.as_ref().map(|process| process.status(self.now.time)).unwrap_or_default()
+    }
+
+    pub fn is_ready(&self, host: usize) -> bool {
+        self.hosts[host].service.as_ref().is_some_and(Process::is_ready)
+    }
+
+    pub fn confirmed(&self) -> usize {
+        self.journals[0].confirmed.len()
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        (0..span.as_micros() / STEP.as_micros()).for_each(|_| self.step());
+    }
+
+    /// Runs until every journal is ready, has confirmed more, and is on all of its mirrors.
+    pub fn expect_progress(&mut self) {
+        let before: Vec<_> = self.journals.iter().map(|journal| journal.confirmed.len()).collect();
+        let is_well = |world: &Self, host: usize| {
+            let confirms = world.journals[host].confirmed.len() > before[host] + 3;
+            confirms
+                && world.is_ready(host)
+                && world.status(host).mirrors.iter().all(|mirror| mirror.caught_up)
+        };
+        for _ in 0..10_000 {
+            self.step();
+            if (0..self.journals.len()).all(|host| is_well(self, host)) {
+                return;
+            }
+        }
+        let hosts = (0..self.hosts.len()).map(|host| (self.status(host), &self.hosts[host].halted));
+        panic!("no progress: {:?}", hosts.collect::<Vec<_>>());
+    }
+
+    pub fn step(&mut self) {
+        self.now.time = self.now.time + STEP;
+        for host in 0..self.hosts.len() {
+            if self.hosts[host].is_awake(self.now) && self.random.random_bool(self.load) {
+                let (value, padding) = (self.random.random(), self.random.random_range(0..=self.padding));
+                self.hosts[host].with(self.now, |process, io| {
+                    process.call(io, |chain, cx| chain.extend(cx, value, padding))
+                });
+            }
+            self.hosts[host].step(self.now, &mut self.random);
+            self.tally(host);
+        }
+        self.mirrors.iter_mut().for_each(|mirror| mirror.step(self.now, &mut self.random));
+        self.carry_frames();
+        self.dial();
+    }
+
+    fn tally(&mut self, host: usize) {
+        let journal = self.journal_of(host);
+        let Some(chain) = self.hosts[host].service.as_mut().map(Process::machine_mut) else { return };
+        let recovered = chain.recovered.take().inspect(|hashes| {
+            assert!(
+                hashes.len() >= self.owed[host],
+                "confirmed {}, recovered {}",
+                self.owed[host],
+                hashes.len()
+            );
+        });
+        let confirmed = &mut self.journals[journal].confirmed;
+        for (number, hash) in (1..).zip(recovered.into_iter().flatten()).chain(chain.confirmed.drain(..)) {
+            if number as usize > confirmed.len() {
+                confirmed.push(hash);
+            }
+            assert_eq!(confirmed[number as usize - 1], hash, "two answers for link {number}");
+        }
+    }
+
+    fn carry_frames(&mut self) {
+        let mut closed = Vec::new();
+        for host in &mut self.hosts {
+            closed.append(&mut host.net.closed);
+            for (conn, frame) in host.net.sent.drain(..) {
+                if let Some(wire) = self.wires.iter().find(|wire| wire.conn == conn) {
+                    self.mirrors[wire.mirror].inbox.push_back(Event::Frame(conn, frame));
+                }
+            }
+        }
+        for mirror in &mut self.mirrors {
+            closed.append(&mut mirror.net.closed);
+            for (conn, frame) in mirror.net.sent.drain(..) {
+                if let Some(wire) = self.wires.iter().find(|wire| wire.conn == conn) {
+                    self.hosts[wire.host].inbox.push_back(Event::Frame(conn, frame));
+                }
+            }
+        }
+        let is_dead = |wire: &&Wire| {
+            self.hosts[wire.host].service.is_none() || self.mirrors[wire.mirror].service.is_none()
+        };
+        closed.extend(self.wires.iter().filter(is_dead).map(|wire| wire.conn));
+        self.disconnect(|wire| closed.contains(&wire.conn));
+    }
+
+    /// A twin's connection takes the place of the one that has its key.
+    fn dial(&mut self) {
+        if self.mirrors.is_empty() || self.random.random_bool(0.6) {
+            return;
+        }
+        let (host, mirror) =
+            (self.random.random_range(0..self.hosts.len()), self.random.random_range(0..self.mirrors.len()));
+        let (from, to) = (&self.hosts[host], &self.mirrors[mirror]);
+        let wanted = from.net.kept.contains_key(&to.key) && !self.cuts.contains(&(host, mirror));
+        let is_up = self.wires.iter().any(|wire| (wire.host, wire.mirror) == (host, mirror));
+        if !wanted || is_up || !from.is_awake(self.now) || !to.is_awake(self.now) {
+            return;
+        }
+        let keys: Vec<_> = self.hosts.iter().map(|host| host.key).collect();
+        self.disconnect(|wire| wire.mirror == mirror && keys[wire.host] == keys[host]);
+        self.conns += 1;
+        let conn = Conn(self.conns);
+        self.wires.push(Wire { conn, host, mirror });
+        self.hosts[host].inbox.push_back(Event::Up(conn, self.mirrors[mirror].key));
+        self.mirrors[mirror].inbox.push_back(Event::Up(conn, keys[host]));
+    }
+}
