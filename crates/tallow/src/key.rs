@@ -12,6 +12,10 @@ pub struct Key {
 }
 
 impl Key {
+    pub fn given(&self) -> Option<&str> {
+        self.key.as_deref()
+    }
+
     pub fn or_new(self) -> String {
         self.key.unwrap_or_else(|| HEXLOWER.encode(&random_bytes::<12>()))
     }

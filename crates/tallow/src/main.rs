@@ -3,6 +3,7 @@
 mod exit;
 mod key;
 mod ledger;
+mod node;
 mod output;
 mod serve;
 mod setup;
@@ -41,6 +42,8 @@ enum Command {
     Hub(Serve),
     /// Run a mirror
     Mirror(Serve),
+    #[command(flatten)]
+    Operate(node::NodeCommand),
     /// Operate a hub: deposits, withdrawals, balances, holds and statements
     Ledger(ledger::Ledger),
     /// Print a shell's completion script
@@ -57,6 +60,7 @@ impl Command {
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),
             Self::Mirror(serve) => serve.run(|config| run_mirror(config, &Direct)),
+            Self::Operate(command) => command.run(),
             Self::Ledger(ledger) => ledger.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -1,0 +1,154 @@
+//! Customers' accounts, and the money that enters and leaves them other than by payment.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use tallow_engine::{AccountView, Credit, PayoutState, Settings};
+use tallow_money::Name;
+use tallow_server::api::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
+use tallow_server::config::Token;
+use tallow_wire::PublicKey;
+
+use super::remote::{Node, explain, explain_with_key, spinner};
+use crate::exit::Exit;
+use crate::key::Key;
+use crate::output::{columns, or_dash, printable, row, table};
+use crate::sum::{Currency, SumWords};
+
+const LONGEST_PAYOUT: Duration = Duration::from_secs(10);
+
+#[derive(Subcommand)]
+pub enum AccountAction {
+    /// Open a customer's account, and print its address and token
+    Add {
+        name: Name,
+        /// Its home method, such as KES or KES@nairobi
+        asset: Currency,
+    },
+    /// Replace an account's token
+    Token { name: Name },
+    /// Close an account. Its balances and history stay in the books
+    Remove { name: Name },
+}
+
+#[derive(Args)]
+pub struct Deposit {
+    #[command(flatten)]
+    sum: SumWords,
+    #[command(flatten)]
+    key: Key,
+}
+
+#[derive(Args)]
+pub struct Payout {
+    /// The key of an account at the method's hub
+    to: PublicKey,
+    #[command(flatten)]
+    sum: SumWords,
+    #[command(flatten)]
+    key: Key,
+}
+
+impl AccountAction {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let settings: Settings = node.get("/v1/settings").await?;
+        let (name, terms) = match self {
+            Self::Add { name, asset } => {
+                ensure!(!settings.accounts.contains_key(&name), "there is already an account named {name}");
+                (name, AccountTerms::new(node.method(asset).await?))
+            }
+            Self::Token { name } => {
+                let known = settings
+                    .accounts
+                    .get(&name)
+                    .with_context(|| format!("there is no account named {name}"))?;
+                let terms = AccountTerms {
+                    token: Some(Token::random()),
+                    overdraft: Some(known.overdraft),
+                    ceiling: known.ceiling,
+                    largest_packet: Some(known.largest_packet),
+                    count: Some(known.count),
+                    ..AccountTerms::new(known.method)
+                };
+                (name, terms)
+            }
+            Self::Remove { name } => {
+                return node.delete(&format!("/v1/accounts/{name}"), format!("Closed {name}")).await;
+            }
+        };
+        let opened = node.client.put(&format!("/v1/accounts/{name}"), &terms).await.map_err(explain)?;
+        node.format.show(&opened, |OpenedAccount { address, token }| {
+            columns([row!["Address", address], row!["Token", or_dash(token.as_ref().map(Token::as_str))]])
+        })
+    }
+}
+
+impl Deposit {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let sum = self.sum.sum()?;
+        let new = NewCredit {
+            key: self.key.or_new(),
+            method: Some(node.method(sum.currency).await?),
+            amount: sum.total,
+        };
+        let credit = node.client.post(&node.account_path("/credits"), &new).await;
+        node.format.show(&credit.map_err(|error| explain_with_key(error, &new.key))?, |credit: &Credit| {
+            format!("Credited {} {} to {}", credit.amount, credit.method, credit.account)
+        })
+    }
+}
+
+impl Payout {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let sum = self.sum.sum()?;
+        let method = sum.currency.among(&node.account_methods().await?)?;
+        let new = NewPayout { key: self.key.or_new(), method: Some(method), amount: sum.total, to: self.to };
+        let waiting = spinner(format!("Paying out under the key {}", printable(&new.key)));
+        let give_up = Instant::now() + LONGEST_PAYOUT;
+        let payout = loop {
+            let asked = node.client.post(&node.account_path("/payouts"), &new).await;
+            let payout: tallow_engine::Payout = asked.map_err(|error| explain_with_key(error, &new.key))?;
+            if payout.state != PayoutState::Pending || Instant::now() >= give_up {
+                break payout;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        };
+        drop(waiting);
+        node.format.show(&payout, |payout| {
+            format!("{:?}: {} {method} to {}", payout.state, payout.amount, payout.to)
+        })?;
+        match payout.state {
+            PayoutState::Paid => Ok(()),
+            PayoutState::Pending => Err(Exit::unknown("the node will pay once the hub lets it", &new.key)),
+            PayoutState::Returned(_) => Err(Exit::Refused.because("the money is back in the account")),
+        }
+    }
+}
+
+pub async fn all(node: &Node) -> anyhow::Result<Vec<AccountView>> {
+    let (mut accounts, mut query) = (Vec::new(), String::new());
+    loop {
+        let page: AccountPage = node.get(&format!("/v1/accounts{query}")).await?;
+        accounts.extend(page.accounts);
+        let Some(next) = page.next else { return Ok(accounts) };
+        query = format!("?after={next}");
+    }
+}
+
+pub fn balances(accounts: &[AccountView]) -> String {
+    let rows = accounts.iter().flat_map(|account| {
+        let empty = account
+            .balances
+            .is_empty()
+            .then(|| row![account.name, account.address.method, 0, 0, account.address]);
+        let rows = account.balances.iter().map(|view| {
+            let balance =
+                if view.overdrawn.0 > 0 { format!("-{}", view.overdrawn) } else { view.balance.to_string() };
+            let address = tallow_engine::Address { method: view.method, ..account.address };
+            row![account.name, view.method, balance, view.reserved, address]
+        });
+        rows.chain(empty)
+    });
+    table(["account", "method", "balance", "reserved", "address"], rows)
+}

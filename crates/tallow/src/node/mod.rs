@@ -1,0 +1,92 @@
+//! Commands for a running node. All of them go through its HTTP API.
+
+mod accounts;
+mod batch;
+mod pay;
+mod peers;
+mod remote;
+mod sheet;
+mod views;
+
+use clap::{Args, Subcommand};
+
+use remote::{Node, Remote};
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// Show what would arrive now, and by which route
+    Quote(At<pay::Quote>),
+    /// Send a payment, or a file of them
+    Pay(At<pay::Pay>),
+    /// Convert a balance into another asset
+    Swap(At<pay::Swap>),
+    /// Show a node's links, mirrors and traffic
+    Status(Remote),
+    /// Show an account's balances and addresses
+    Balance(Remote),
+    /// Credit an account with money that its owner gave you
+    Deposit(At<accounts::Deposit>),
+    /// Move a balance to an account at its hub
+    Payout(At<accounts::Payout>),
+    /// List customers' accounts
+    Accounts(Remote),
+    /// Open or close a customer's account, or replace its token
+    Account(Do<accounts::AccountAction>),
+    /// List peers
+    Peers(Remote),
+    /// Add, limit, freeze or remove a peer
+    Peer(Do<peers::PeerAction>),
+    /// Show what each peer can cost, could take now, and has cost
+    Exposure(Remote),
+    /// Show each lane's limits, credit and packets in flight
+    Holds(Remote),
+    /// Join another hub
+    Join(At<peers::Join>),
+    /// Set the fee for forwarding
+    Fee(At<peers::SetFee>),
+}
+
+#[derive(Args)]
+pub struct At<A: Args> {
+    #[command(flatten)]
+    args: A,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(Args)]
+pub struct Do<S: Subcommand> {
+    #[command(subcommand)]
+    action: S,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Remote {
+    fn run(self, command: impl AsyncFnOnce(&Node) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async { command(&self.connect().await?).await })
+    }
+}
+
+impl NodeCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Quote(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Pay(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Swap(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Deposit(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Payout(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Account(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Peer(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Status(remote) => remote.run(views::status),
+            Self::Balance(remote) => remote.run(views::balance),
+            Self::Accounts(remote) => remote.run(views::accounts),
+            Self::Peers(remote) => remote.run(views::peers),
+            Self::Exposure(remote) => remote.run(views::exposure),
+            Self::Holds(remote) => remote.run(views::holds),
+        }
+    }
+}

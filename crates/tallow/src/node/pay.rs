@@ -1,0 +1,225 @@
+//! Quotes, payments and swaps.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use tallow_engine::{Address, Mode, Payment, PaymentState};
+use tallow_money::{Amount, Method, Ppm, Total};
+use tallow_server::api::{ClientError, Destination, NewPayment};
+
+use super::batch::{self, FileOptions};
+use super::remote::{Node, explain, explain_with_key, spinner};
+use crate::exit::Exit;
+use crate::key::Key;
+use crate::output::{printable, row, table};
+use crate::sum::{Currency, Sum, SumWords};
+
+/// How long past its timeout a payment is waited for, while the node asks the receiver what arrived.
+const GRACE_S: u32 = 15;
+
+#[derive(Args)]
+pub struct Quote {
+    /// A Tallow address, or an asset or method for a swap
+    to: String,
+    #[command(flatten)]
+    sum: SumWords,
+}
+
+#[derive(Args)]
+#[command(
+    override_usage = "tallow pay [OPTIONS] <TO> <AMOUNT> <ASSET>\n       tallow pay [OPTIONS] --file <CSV>"
+)]
+pub struct Pay {
+    /// The receiver's Tallow address
+    #[arg(required_unless_present = "file")]
+    to: Option<Address>,
+    /// What you pay, fees included, such as 12.50 USD. It is never rounded
+    #[arg(required_unless_present = "file", num_args = 1..=2)]
+    amount: Vec<String>,
+    /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo and minimum
+    #[arg(long, value_name = "CSV", conflicts_with_all = ["to", "min", "memo"])]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    file_options: FileOptions,
+    #[command(flatten)]
+    single: Single,
+}
+
+#[derive(Args)]
+pub struct Swap {
+    #[command(flatten)]
+    sum: SumWords,
+    /// What to get, such as KES or KES@nairobi
+    #[arg(long, value_name = "ASSET")]
+    into: Currency,
+    #[command(flatten)]
+    single: Single,
+}
+
+#[derive(Args)]
+struct Single {
+    /// The least that must arrive, in the receiver's asset
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "slippage")]
+    min: Option<String>,
+    /// A note that only the receiver can read
+    #[arg(long)]
+    memo: Option<String>,
+    #[command(flatten)]
+    key: Key,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+#[derive(Args)]
+pub struct Terms {
+    /// Without a minimum: how far under the quote it lies [default: 1%]
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    slippage: Option<Ppm>,
+    /// Let a payment arrive in parts, and stop partway. For one too large to be in flight at once
+    #[arg(long)]
+    streamed: bool,
+    /// How long the node keeps trying
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=3600))]
+    timeout: u32,
+}
+
+fn percent(text: &str) -> anyhow::Result<Ppm> {
+    let share: Total = text.strip_suffix('%').context("write a percentage, such as 0.5%")?.parse()?;
+    let ppm = Total::unit(4);
+    ensure!(
+        share <= Total::whole(100) && share.0.is_multiple_of(ppm.0),
+        "use 0% to 100%, with at most 4 decimals"
+    );
+    Ok(Ppm((share.0 / ppm.0).try_into()?))
+}
+
+/// An amount, which may name its asset, and must then name the receiver's.
+pub fn minimum(text: &str, arrives: Method) -> anyhow::Result<Amount> {
+    if !text.contains(char::is_whitespace) {
+        return Ok(text.parse()?);
+    }
+    let sum: Sum = text.parse()?;
+    ensure!(sum.currency.among(&[arrives].into()).ok() == Some(arrives), "the minimum must be in {arrives}");
+    sum.amount()
+}
+
+impl Terms {
+    pub async fn send(&self, node: &Node, payment: NewPayment) -> Result<Payment, ClientError> {
+        let payment = NewPayment {
+            slippage_ppm: self.slippage.filter(|_| payment.minimum.is_none()),
+            mode: if self.streamed { Mode::Streamed } else { Mode::Whole },
+            timeout_s: Some(self.timeout),
+            ..payment
+        };
+        node.client
+            .post(&node.account_path(&format!("/payments?wait_s={}", self.timeout + GRACE_S)), &payment)
+            .await
+    }
+}
+
+impl Quote {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let sum = self.sum.sum()?;
+        let to = if self.to.contains('.') {
+            Destination::Address(self.to.parse()?)
+        } else {
+            Destination::Own(node.method(self.to.parse()?).await?)
+        };
+        let from = sum.currency.among(&node.account_methods().await?)?;
+        let quote = node.client.quote(node.account, Some(from), to, sum.amount()?).await.map_err(explain)?;
+        node.format.show(&quote, |quote| {
+            let route = quote.route.iter().map(|hop| row![hop.node, hop.amount, hop.method]);
+            let route = table(["node", "receives", "method"], route);
+            format!(
+                "{} {} would deliver {} {}\n\n{route}",
+                quote.amount, quote.from, quote.delivered, quote.to.method
+            )
+        })
+    }
+}
+
+impl Pay {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let Single { key, terms, .. } = &self.single;
+        if let Some(file) = self.file {
+            return batch::pay(node, &file, &self.file_options, key.given(), terms).await;
+        }
+        let to = self.to.context("name a receiver")?;
+        self.single.pay(node, Destination::Address(to), to.method, self.amount.join(" ").parse()?).await
+    }
+}
+
+impl Swap {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let into = node.method(self.into).await?;
+        self.single.pay(node, Destination::Own(into), into, self.sum.sum()?).await
+    }
+}
+
+impl Single {
+    async fn pay(self, node: &Node, to: Destination, arrives: Method, sum: Sum) -> anyhow::Result<()> {
+        let key = self.key.or_new();
+        let payment = NewPayment {
+            from: Some(sum.currency.among(&node.account_methods().await?)?),
+            minimum: self.min.map(|text| minimum(&text, arrives)).transpose()?,
+            memo: self.memo.unwrap_or_default(),
+            ..NewPayment::new(&key, to, sum.amount()?)
+        };
+        // The key is on the screen before any money moves, in case this command is interrupted.
+        let waiting = spinner(format!("Paying under the key {}", printable(&key)));
+        let sent = self.terms.send(node, payment).await;
+        drop(waiting);
+        report(node, &sent.map_err(|error| explain_with_key(error, &key))?)
+    }
+}
+
+/// Shows a payment, and fails unless it is complete.
+pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
+    node.format.show(payment, |payment| {
+        let Payment { order, sent, delivered, state, .. } = payment;
+        let (key, to) = (printable(&order.key), order.to.method);
+        format!("{state:?}: sent {sent} {}, delivered {delivered} {to} (key {key})", order.from)
+    })?;
+    match exit_for(payment.state) {
+        None => Ok(()),
+        Some(_) if payment.state == PaymentState::Pending => {
+            Err(Exit::unknown("the payment is still pending", &payment.order.key))
+        }
+        Some(exit) => Err(exit.because(printable(&failure(payment)))),
+    }
+}
+
+pub fn exit_for(state: PaymentState) -> Option<Exit> {
+    match state {
+        PaymentState::Complete => None,
+        PaymentState::Failed => Some(Exit::Refused),
+        PaymentState::Partial => Some(Exit::Partial),
+        PaymentState::Pending | PaymentState::Abandoned => Some(Exit::Unknown),
+    }
+}
+
+pub fn failure(payment: &Payment) -> String {
+    payment
+        .failure
+        .as_ref()
+        .map_or(String::new(), |failure| format!("{} ({})", failure.message, failure.code))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slippage_is_an_exact_percentage() {
+        assert_eq!(percent("0.5%").unwrap(), Ppm(5000));
+        assert!(["0.5", "101%", "0.00001%"].iter().all(|text| percent(text).is_err()));
+    }
+
+    #[test]
+    fn a_minimum_in_the_wrong_asset_is_refused() {
+        let arrives = "KES@nairobi".parse().unwrap();
+        assert_eq!(minimum("90 KES", arrives).unwrap(), minimum("90", arrives).unwrap());
+        assert!(minimum("90 USD", arrives).is_err() && minimum("90 KES@mombasa", arrives).is_err());
+    }
+}

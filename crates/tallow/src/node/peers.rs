@@ -1,0 +1,162 @@
+//! Changes to whom a node deals with, and on what limits. Each is journalled, and needs no restart.
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use tallow_engine::{Limits, Peer, Settings};
+use tallow_money::{Amount, Name, Ppm, Total};
+use tallow_server::api::{Fee, Freeze, WriteOff};
+
+use super::remote::{Node, explain};
+use crate::setup::Invite;
+use crate::sum::{Currency, Sum, SumWords};
+
+#[derive(Subcommand)]
+pub enum PeerAction {
+    /// Peer with the node that sent you its invite. It must add yours too
+    Add {
+        #[arg(value_parser = Invite::of_node)]
+        invite: Invite,
+        /// Opens a lane with this hold limit, such as "1000 KES". May be repeated
+        #[arg(long = "hold", value_name = "AMOUNT", required = true)]
+        holds: Vec<Sum>,
+        /// What to call the peer [default: the name in the invite]
+        #[arg(long)]
+        name: Option<Name>,
+        /// Its claim on top-ups when money is short
+        #[arg(long, default_value_t = 1)]
+        weight: u16,
+    },
+    /// Change a lane's limits, or open another lane
+    Limits(LaneLimits),
+    /// Stop new packets and top-ups with a peer
+    Freeze { peer: Name },
+    /// Resume them
+    Unfreeze { peer: Name },
+    /// Close a lane. The rest of each hold goes back to its payer
+    Close { peer: Name, asset: Currency },
+    /// Accept a loss on a lane, which restores its room and lets the peer cost that much again
+    WriteOff {
+        peer: Name,
+        #[command(flatten)]
+        sum: SumWords,
+    },
+    /// Remove a peer. Its counters stay in the books
+    Remove { peer: Name },
+}
+
+/// What is left out stays as it is, except that it shrinks with the hold.
+#[derive(Args)]
+pub struct LaneLimits {
+    peer: Name,
+    /// Such as KES or KES@nairobi
+    asset: Currency,
+    /// How far the peer's hold is funded beyond what it is owed
+    #[arg(long, value_name = "AMOUNT")]
+    hold: Option<Total>,
+    /// The value in flight to the peer
+    #[arg(long, value_name = "AMOUNT")]
+    cap: Option<Total>,
+    /// The packets in flight, each way
+    #[arg(long)]
+    count: Option<u32>,
+    #[arg(long, value_name = "AMOUNT")]
+    largest_packet: Option<Amount>,
+}
+
+#[derive(Args)]
+pub struct Join {
+    #[arg(value_parser = Invite::of_hub)]
+    invite: Invite,
+}
+
+#[derive(Args)]
+pub struct SetFee {
+    /// Parts per million of each packet that is forwarded
+    ppm: u32,
+}
+
+impl PeerAction {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        match self {
+            Self::Add { invite, holds, name, weight } => {
+                let peer = Peer { weight, ..Peer::new(invite.endpoint.key, Some(invite.endpoint.address)) };
+                add(node, name.unwrap_or(invite.name), peer, holds).await
+            }
+            Self::Limits(limits) => limits.run(node).await,
+            Self::Freeze { peer } => freeze(node, peer, true).await,
+            Self::Unfreeze { peer } => freeze(node, peer, false).await,
+            Self::Close { peer, asset } => {
+                let method = node.method(asset).await?;
+                node.delete(
+                    &format!("/v1/peers/{peer}/lanes/{method}"),
+                    format!("Closed {method} with {peer}"),
+                )
+                .await
+            }
+            Self::WriteOff { peer, sum } => {
+                let Sum { total: amount, currency } = sum.sum()?;
+                let method = node.method(currency).await?;
+                let path = format!("/v1/peers/{peer}/lanes/{method}/write-offs");
+                node.client.post::<()>(&path, &WriteOff { amount }).await.map_err(explain)?;
+                node.say(format!("Wrote off {amount} {method} with {peer}"))
+            }
+            Self::Remove { peer } => {
+                node.delete(&format!("/v1/peers/{peer}"), format!("Removed {peer}")).await
+            }
+        }
+    }
+}
+
+async fn add(node: &Node, name: Name, mut peer: Peer, holds: Vec<Sum>) -> anyhow::Result<()> {
+    for hold in holds {
+        peer.lanes.insert(node.method(hold.currency).await?, Limits::for_hold(hold.total));
+    }
+    let bounds: Vec<_> =
+        peer.lanes.iter().map(|(method, limits)| format!("{} {method}", limits.bound())).collect();
+    let done = format!("Added {name}, who can cost you at most {}", bounds.join(" and "));
+    node.put(&format!("/v1/peers/{name}"), &peer, done).await
+}
+
+async fn freeze(node: &Node, peer: Name, frozen: bool) -> anyhow::Result<()> {
+    let done = format!("{} {peer}", if frozen { "Froze" } else { "Unfroze" });
+    node.put(&format!("/v1/peers/{peer}/freeze"), &Freeze { frozen }, done).await
+}
+
+impl LaneLimits {
+    async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let (peer, method) = (self.peer, node.method(self.asset).await?);
+        let settings: Settings = node.get("/v1/settings").await?;
+        let known = settings.peers.get(&peer).with_context(|| format!("there is no peer named {peer}"))?;
+        let old = known.lanes.get(&method).copied().or(self.hold.map(Limits::for_hold));
+        let old =
+            old.with_context(|| format!("there is no {method} lane with {peer}: open one with --hold"))?;
+        let hold = self.hold.unwrap_or(old.hold);
+        let cap = self.cap.unwrap_or(if hold < old.hold {
+            old.cap.min(Limits::for_hold(hold).cap)
+        } else {
+            old.cap
+        });
+        let largest_packet = self.largest_packet.unwrap_or(old.largest_packet.min(cap.saturating_amount()));
+        let limits = Limits { hold, cap, largest_packet, count: self.count.unwrap_or(old.count), ..old };
+        let done = format!("{method} with {peer}: hold {hold}, cap {cap}, largest packet {largest_packet}");
+        node.put(&format!("/v1/peers/{peer}/lanes/{method}"), &limits, done).await
+    }
+}
+
+impl Join {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let Invite { name, endpoint, assets, .. } = self.invite;
+        let settings: Settings = node.get("/v1/settings").await?;
+        let is_same = settings.hubs.get(&name).is_none_or(|known| known.key == endpoint.key);
+        ensure!(is_same, "this node already uses a hub named {name}, which has another key");
+        let done =
+            format!("Joined {name}, which keeps {assets:?}. Its operator opens your account with a deposit");
+        node.put(&format!("/v1/hubs/{name}"), &endpoint, done).await
+    }
+}
+
+impl SetFee {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        node.put("/v1/fee", &Fee { fee_ppm: Ppm(self.ppm) }, format!("The fee is {} ppm", self.ppm)).await
+    }
+}

@@ -1,0 +1,149 @@
+//! Finds a running node, and says what its errors mean for the exit code.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use clap::Args;
+use indicatif::ProgressBar;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallow_engine::{AccountView, Settings};
+use tallow_money::{Method, Name};
+use tallow_server::api::{Cause, Client, ClientError};
+use tallow_server::config::{Config, NodeConfig};
+
+use crate::exit::Exit;
+use crate::output::{Format, print, printable};
+use crate::setup::{ConfigFile, OWN_ACCOUNT};
+use crate::sum::Currency;
+
+/// A command may follow the node's start at once.
+const LONGEST_START: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+#[command(next_help_heading = "Node")]
+pub struct Remote {
+    #[command(flatten)]
+    file: ConfigFile,
+    /// The node's API, in place of a config
+    #[arg(long, env = "TALLOW_API", value_name = "URL", requires = "token", global = true)]
+    api: Option<String>,
+    /// An admin, read-only or customer token. Other users cannot see it if it is in the environment
+    #[arg(long, env = "TALLOW_TOKEN", hide_env_values = true, global = true)]
+    token: Option<String>,
+    /// The customer account to act for
+    #[arg(short, long, env = "TALLOW_ACCOUNT", default_value = OWN_ACCOUNT, global = true)]
+    account: Name,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub struct Node {
+    pub client: Client,
+    pub account: Name,
+    pub format: Format,
+}
+
+impl Remote {
+    pub async fn connect(self) -> anyhow::Result<Node> {
+        let (url, token) = match (self.api, self.token) {
+            (Some(url), Some(token)) => (url, token),
+            (_, token) => {
+                let api =
+                    NodeConfig::read(&self.file.config).context("name the node with --config or --api")?.api;
+                let scheme = if api.tls.is_some() { "https" } else { "http" };
+                let url = format!("{scheme}://{}", crate::local_address(api.listen));
+                (url, token.unwrap_or_else(|| api.admin_token.as_str().into()))
+            }
+        };
+        let node = Node { client: Client::new(&url, &token)?, account: self.account, format: self.format };
+        let _spinner = spinner("Waiting for the node");
+        node.wait_until_ready().await.with_context(|| format!("the node at {url} is not ready"))?;
+        Ok(node)
+    }
+}
+
+impl Node {
+    async fn wait_until_ready(&self) -> anyhow::Result<()> {
+        let give_up = Instant::now() + LONGEST_START;
+        loop {
+            match tokio::time::timeout(LONGEST_START, self.client.get("/ready")).await? {
+                Ok(()) => return Ok(()),
+                Err(_) if Instant::now() < give_up => tokio::time::sleep(Duration::from_millis(50)).await,
+                Err(ClientError::Refused(problem)) => {
+                    let journal =
+                        self.client.get::<serde_json::Value>("/v1/journal").await.unwrap_or_default();
+                    let cause = journal["waiting_for"].as_str().map(|what| format!("waiting for {what}"));
+                    return Err(anyhow!(cause.unwrap_or(problem.message)));
+                }
+                Err(error) => return Err(anyhow!(anyhow!(error).root_cause().to_string())),
+            }
+        }
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        self.client.get(path).await.map_err(explain)
+    }
+
+    /// Makes a change, and says `done`.
+    pub async fn put(&self, path: &str, body: &impl Serialize, done: String) -> anyhow::Result<()> {
+        self.client.put::<()>(path, body).await.map_err(explain)?;
+        self.say(done)
+    }
+
+    pub async fn delete(&self, path: &str, done: String) -> anyhow::Result<()> {
+        self.client.delete(path).await.map_err(explain)?;
+        self.say(done)
+    }
+
+    pub fn say(&self, done: String) -> anyhow::Result<()> {
+        if self.format.json { print(serde_json::json!({"done": done})) } else { print(done) }
+    }
+
+    pub fn account_path(&self, rest: &str) -> String {
+        format!("/v1/accounts/{}{rest}", self.account)
+    }
+
+    /// The methods in which the account has, or had, a balance.
+    pub async fn account_methods(&self) -> anyhow::Result<BTreeSet<Method>> {
+        let account: AccountView = self.get(&self.account_path("")).await?;
+        Ok(account.balances.iter().map(|balance| balance.method).chain([account.address.method]).collect())
+    }
+
+    /// Looks among the node's lanes and accounts, which takes an operator's token, unless the hub is named.
+    pub async fn method(&self, currency: Currency) -> anyhow::Result<Method> {
+        if currency.hub.is_some() {
+            return currency.among(&BTreeSet::new());
+        }
+        let known = match self.client.get::<Settings>("/v1/settings").await {
+            Ok(settings) => (settings.peers.values().flat_map(|peer| peer.lanes.keys().copied()))
+                .chain(settings.accounts.values().map(|account| account.method))
+                .collect(),
+            Err(_) => self.account_methods().await?,
+        };
+        currency.among(&known)
+    }
+}
+
+/// Whether the request certainly changed nothing.
+pub fn is_refusal(error: &ClientError) -> bool {
+    matches!(error, ClientError::Refused(problem) if problem.code != Cause::Unavailable)
+}
+
+pub fn explain(error: ClientError) -> anyhow::Error {
+    let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
+    exit.because(printable(&format!("{:#}", anyhow!(error))))
+}
+
+/// For a request that moves money under `key`.
+pub fn explain_with_key(error: ClientError, key: &str) -> anyhow::Error {
+    if is_refusal(&error) { explain(error) } else { Exit::unknown(explain(error), key) }
+}
+
+/// Shown on a terminal only, until it is dropped.
+pub fn spinner(message: impl Into<String>) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(message.into());
+    spinner.enable_steady_tick(Duration::from_millis(120));
+    spinner
+}

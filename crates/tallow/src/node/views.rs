@@ -1,0 +1,96 @@
+//! What a node shows of itself.
+
+use serde_json::{Value, json};
+use tallow_engine::{AccountView, LaneView, PeerView, Status};
+
+use super::accounts;
+use super::remote::Node;
+use crate::output::{columns, or_dash, row, table};
+
+pub async fn status(node: &Node) -> anyhow::Result<()> {
+    let status: Status = node.get("/v1/status").await?;
+    let journal: Value = node.get("/v1/journal").await?;
+    let mirrors = journal["mirrors"].as_array().map_or(&[][..], Vec::as_slice);
+    let caught_up =
+        mirrors.iter().filter(|mirror| mirror["connected"] == true && mirror["caught_up"] == true);
+    let traffic = &status.traffic;
+    let rejected: Vec<_> = traffic.rejected.iter().map(|(code, count)| format!("{count} {code}")).collect();
+    let text = columns([
+        row!["Node", status.id],
+        row!["Key", status.key],
+        row!["Peers", format!("{} of {} up", status.peers_up, status.peers)],
+        row!["Lanes", format!("{} of {} funded", status.lanes_funded, status.lanes)],
+        row!["Mirrors", format!("{} of {} caught up", caught_up.count(), mirrors.len())],
+        row!["Known nodes", status.known_nodes],
+        row!["Pending", format!("{} payments, {} payouts", status.pending_payments, status.pending_payouts)],
+        row![
+            "Payments",
+            format!("{} complete, {} not", traffic.payments_complete, traffic.payments_incomplete)
+        ],
+        row!["Packets", format!("{} sent, {} received", traffic.packets_sent, traffic.packets_received)],
+        row!["Rejected", or_dash((!rejected.is_empty()).then(|| rejected.join(", ")))],
+    ]);
+    let mut both = json!(status);
+    both["journal"] = journal;
+    node.format.show(&both, |_| text)
+}
+
+pub async fn balance(node: &Node) -> anyhow::Result<()> {
+    let account: AccountView = node.get(&node.account_path("")).await?;
+    node.format.show(&account, |account| accounts::balances(std::slice::from_ref(account)))
+}
+
+pub async fn accounts(node: &Node) -> anyhow::Result<()> {
+    node.format.show(&accounts::all(node).await?, |all| accounts::balances(all))
+}
+
+pub async fn peers(node: &Node) -> anyhow::Result<()> {
+    node.format.show(&node.get::<Vec<PeerView>>("/v1/peers").await?, |peers| {
+        let rows = peers.iter().map(|peer| {
+            let link = if peer.up { "up" } else { "down" };
+            let open = peer.lanes.iter().filter(|lane| lane.limits.is_some());
+            let lanes: Vec<_> = open.map(|lane| lane.method.as_str()).collect();
+            row![or_dash(peer.name), peer.id, link, if peer.frozen { "yes" } else { "no" }, lanes.join(" ")]
+        });
+        table(["peer", "node", "link", "frozen", "lanes"], rows)
+    })
+}
+
+pub async fn exposure(node: &Node) -> anyhow::Result<()> {
+    let header = ["peer", "hub", "asset", "bound", "exposure", "loss"];
+    show_lanes(node, header, |peer, lane| {
+        row![peer, lane.method.hub(), lane.method.asset(), lane.bound, lane.exposure, lane.loss]
+    })
+    .await
+}
+
+pub async fn holds(node: &Node) -> anyhow::Result<()> {
+    let header =
+        ["peer", "method", "hold limit", "cap", "can send", "can receive", "flying out", "flying in"];
+    show_lanes(node, header, |peer, lane| {
+        let (hold, cap) = lane.limits.map(|limits| (limits.hold, limits.cap)).unzip();
+        let (out, inward) = (lane.flying_out.value, lane.flying_in.value);
+        row![peer, lane.method, or_dash(hold), or_dash(cap), lane.sendable, lane.receivable, out, inward]
+    })
+    .await
+}
+
+async fn show_lanes<const N: usize>(
+    node: &Node,
+    header: [&str; N],
+    cells: impl Fn(String, &LaneView) -> [String; N],
+) -> anyhow::Result<()> {
+    node.format.show(&node.get::<Vec<PeerView>>("/v1/peers").await?, |peers| {
+        table(header, lanes(peers).map(|(peer, lane)| cells(peer, lane)))
+    })
+}
+
+/// Each lane with its peer's name, or its id if the peer was removed. A peer's lanes on one hub come together.
+pub fn lanes(peers: &[PeerView]) -> impl Iterator<Item = (String, &LaneView)> {
+    peers.iter().flat_map(|peer| {
+        let name = peer.name.map_or_else(|| peer.id.to_string(), |name| name.to_string());
+        let mut lanes: Vec<_> = peer.lanes.iter().collect();
+        lanes.sort_by_key(|lane| (lane.method.hub(), lane.method));
+        lanes.into_iter().map(move |lane| (name.clone(), lane))
+    })
+}
