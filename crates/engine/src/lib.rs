@@ -22,6 +22,9 @@ pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use event::Event;
 pub use history::{Activity, Credit, Failure, Payment, PaymentState, Payout, PayoutState, Receipt};
 pub use node::{Engine, Node};
-pub use request::{Minimum, Mode, Order, Output, Quote, QuotedHop, Refusal, Reply, Request, Ticket};
+pub use request::{
+    LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, Quote, QuotedHop, Refusal, Reply, Request,
+    Ticket,
+};
 pub use settings::{Account, Change, Gateway, Interledger, Limits, Peer, Settings};
 pub use view::{AccountView, BalanceView, LaneView, PeerView, Status, Traffic};

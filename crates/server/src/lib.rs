@@ -5,11 +5,11 @@ pub mod config;
 mod feed;
 mod fetch;
 mod handle;
-pub mod storage;
 mod hub_client;
 mod interledger;
 mod logs;
 mod runtime;
+pub mod storage;
 
 pub use handle::{Handle, Inbox, Labelled, MOST_QUEUED, Pending, Unavailable};
 pub use hub_client::{HubClient, HubError};

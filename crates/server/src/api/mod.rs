@@ -105,7 +105,7 @@ pub async fn serve(
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, outputs } = access;
+    let NodeAccess { node, journal, outputs, .. } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
     let (directory, links) = Default::default();
     let api = Arc::new(Api { config, id: key.public().node_id(), node, journal, directory, links });

@@ -1,25 +1,24 @@
 //! The two halves of a round, which are the same for a node, a hub and a mirror.
 
 use std::net::SocketAddr;
-use std::path::Path;
 use std::task::Waker;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tallow_journal::memory::MemoryDisk;
 use tallow_journal::{Io, Service};
 use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey, Time, WallTime, earliest};
 
 use super::Harness;
 use super::pace::Pace;
+use crate::storage::{DataFolder, ThreadedDisk};
 
 pub struct Driver<'a> {
     harness: &'a dyn Harness,
     net: Box<dyn Transport>,
-    disk: MemoryDisk,
+    disk: ThreadedDisk,
     waker: Waker,
     started: Instant,
     pace: Pace,
@@ -30,7 +29,7 @@ impl<'a> Driver<'a> {
     pub fn new(
         key: &SecretKey,
         listen: SocketAddr,
-        _data: &Path,
+        data: &DataFolder,
         longest_round: Duration,
         harness: &'a dyn Harness,
     ) -> anyhow::Result<Self> {
@@ -38,11 +37,12 @@ impl<'a> Driver<'a> {
         let sockets =
             Sockets::new(key, Some(listen)).with_context(|| format!("cannot listen on {listen}"))?;
         tracing::info!(key = %key.public(), %listen, "starting");
+        let waker = sockets.waker();
         Ok(Self {
             harness,
             waker: sockets.waker(),
             net: harness.transport(sockets),
-            disk: MemoryDisk::default(),
+            disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
             started: Instant::now(),
             pace: Pace::new(longest_round),
             ready: false,

@@ -9,6 +9,7 @@ mod pace;
 mod side;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallow_journal::{JournalSettings, Machine, Mirror, Process, Sizes};
@@ -17,6 +18,7 @@ use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey};
 
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
+use crate::storage::{DataFolder, Device, Files, HistoryIndex};
 use driver::Driver;
 pub use node::{NodeAccess, NodeHandle, run_node};
 use side::{Side, Signal};
@@ -28,6 +30,10 @@ const MIRROR_ROUND: Duration = Duration::from_millis(1);
 pub trait Harness {
     fn transport(&self, sockets: Sockets) -> Box<dyn Transport> {
         Box::new(sockets)
+    }
+
+    fn device(&self, files: Files) -> Arc<dyn Device> {
+        Arc::new(files)
     }
 
     fn clock(&self, now: Now) -> Now {
@@ -43,10 +49,10 @@ impl Harness for Direct {}
 /// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors from the file again.
 pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let HubConfig { process: config, hub } = HubConfig::read(path)?;
-    let key = read_key(&config.key_file)?;
-    let mut driver = Driver::new(&key, config.listen, &config.data, config.longest_round(), harness)?;
+    let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
+    let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let side = Side::<HubConfig>::spawn(path, driver.waker(), std::future::pending)?;
-    let mut process = journalled(Hub::new(hub)?, key, &config)?;
+    let mut process = journalled(Hub::new(hub)?, key, &config, data.history()?);
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
@@ -62,8 +68,8 @@ pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
 /// Returns at SIGTERM or SIGINT. SIGHUP reads the clients from the file again.
 pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = MirrorConfig::read(path)?;
-    let key = read_key(&config.key_file)?;
-    let mut driver = Driver::new(&key, config.listen, &config.data, MIRROR_ROUND, harness)?;
+    let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
+    let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
     let side = Side::<MirrorConfig>::spawn(path, driver.waker(), std::future::pending)?;
     let mut mirror = Mirror::new(config.clients, Sizes::REAL);
     driver.start(&mut mirror)?;
@@ -78,13 +84,18 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     }
 }
 
-fn journalled<M: Machine>(machine: M, key: SecretKey, config: &ProcessConfig) -> anyhow::Result<Process<M>> {
+fn journalled<M: Machine>(
+    machine: M,
+    key: SecretKey,
+    config: &ProcessConfig,
+    history: HistoryIndex,
+) -> Process<M> {
     let settings = JournalSettings {
         eager: config.eager,
         accept_loss: config.accept_loss,
         ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
     };
-    Ok(Process::new(settings, machine, Box::new(tallow_journal::memory::MemoryHistory::default())))
+    Process::new(settings, machine, Box::new(history))
 }
 
 fn set_mirrors<M: Machine>(process: &mut Process<M>, driver: &mut Driver<'_>, config: ProcessConfig) {

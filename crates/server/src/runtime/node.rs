@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use tallow_engine::{Engine, Node, Output, Refusal, Reply, Request, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
 use tallow_wire::Time;
@@ -17,6 +17,7 @@ use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
 use crate::config::{Config, NodeConfig, read_key};
 use crate::handle::{Handle, Inbox};
+use crate::storage::{DataFolder, HistoryReader};
 
 /// A node that is told to stop waits no longer than this for its packets. It resumes the rest when it is back.
 const LONGEST_DRAIN: Duration = Duration::from_secs(10);
@@ -32,6 +33,7 @@ pub struct NodeAccess {
     pub node: NodeHandle,
     /// Answers while the node is still catching up, too.
     pub journal: Handle<(), JournalStatus>,
+    pub history: HistoryReader,
     /// Every output but replies, in one batch for each round.
     pub outputs: mpsc::UnboundedReceiver<Vec<Output>>,
 }
@@ -44,13 +46,15 @@ pub fn run_node<E: Engine>(
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
 ) -> anyhow::Result<()> {
     let NodeConfig { process: config, api, feed, node } = NodeConfig::read(path)?;
-    let key = read_key(&config.key_file)?;
-    let engine = wrap(Node::new(key.clone(), node).map_err(anyhow::Error::msg)?)?;
-    let mut driver = Driver::new(&key, config.listen, &config.data, config.longest_round(), harness)?;
+    let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
+    let engine =
+        wrap(Node::new(key.clone(), node).map_err(|cause| anyhow!("in {}: {cause}", path.display()))?)?;
+    let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let listener =
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
-    let mut process = journalled(engine, key.clone(), &config)?;
-    let (mut desk, access) = Desk::new(&driver);
+    let history = data.history()?;
+    let (mut desk, access) = Desk::new(&driver, history.reader());
+    let mut process = journalled(engine, key.clone(), &config, history);
     let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
         let feed = crate::feed::poll(feed, access.node.clone());
         tokio::try_join!(feed, crate::api::serve(listener, api, key, access)).map(drop)
@@ -108,11 +112,11 @@ struct Desk {
 }
 
 impl Desk {
-    fn new(driver: &Driver<'_>) -> (Self, NodeAccess) {
+    fn new(driver: &Driver<'_>, history: HistoryReader) -> (Self, NodeAccess) {
         let (requests, journal) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
         journal.open();
         let (sender, outputs) = mpsc::unbounded_channel();
-        let access = NodeAccess { node: requests.handle(), journal: journal.handle(), outputs };
+        let access = NodeAccess { node: requests.handle(), journal: journal.handle(), history, outputs };
         let waiting = HashMap::new();
         (Self { requests, journal, outputs: sender, reload: None, waiting, last_ticket: Ticket(0) }, access)
     }
