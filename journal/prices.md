@@ -1,0 +1,56 @@
+# Prices
+
+## Pull for senders, push for followers
+
+At full size some 3,000 senders use 150 makers. A snapshot costs its receiver 55 µs to accept, and each message
+costs a socket write and a wake-up, so what counts is snapshots delivered a second.
+
+- Pushing to every user delivers one a second for each maker in use. Makers that are not peers also need
+  subscription trees, with repair when a relay dies.
+- Pulling just before expiry delivers one for each lifetime. A sender that quoted every 10 ms for 30 s asked at
+  most 16 times and never waited (`a_busy_sender_never_waits...`), where pushing would deliver 30.
+
+Senders pull. The cost is a quote from a price up to 3 s old, which a refused swap corrects by fetching again.
+Followers lose money on old prices, so they get pushes. Only pulling was built for distant makers.
+
+Pulling is also the main defence: a node takes one answer for each ask, so a flood is dropped as unsolicited in
+0.04 µs without being parsed.
+
+Asks share a request only when their routes are equal. Sharing by maker would send fewer, but then a peer could
+hold up everyone's fetch for a second at a time by naming a route that swallows it.
+
+## Restarts without a sync for each snapshot
+
+A subscriber must not take an older snapshot after a crash. Waiting for a sync before using each snapshot would
+put the disk on the path of every fetch. So sequence numbers ride with other commits, and a node refuses what
+was issued before it started. The tolerance for future dates is 500 ms, the least gap between two repricings by
+default, so two snapshots seen before a crash cannot both be dated after the restart.
+
+A maker reserves 4,096 numbers with one sync, and starts each run no lower than a multiple of its wall clock,
+which covers a lost journal too.
+
+## The cache
+
+The first version gave a maker a place when an ask for it passed through. One peer asking for 500 invented
+makers a second would then have stopped a relay from learning any new real one. Now a place is taken only by a
+verified snapshot, the oldest one that only peers wanted gives way, and a forgotten maker is treated as after
+a restart.
+
+## Position limits are quantities
+
+A limit in the maker's unit is easier to write, but it is valued at the very price that may be false: a price
+of a hundredth would let a hundred times as much out. So each limit is in its own asset.
+
+## Loss is marked at every repricing
+
+Counting only closed round trips would miss a one-way corridor, whose positions close outside the mesh at prices
+that the node never sees. Marking positions at each repricing counts both kinds. It also means that an honest
+jump in the market uses up budget, so a budget should cover the largest position times the largest jump that the
+operator means to trade through.
+
+## Repricing follows the source
+
+On a free-running one-second timer a reading can be a second old when it is first signed. With 3 s of validity,
+one missed reading then leaves no margin. So news may bring a repricing forward by half a period, which locks
+the timer to the feed. For the same reason a follower leaves out leaders that have under 1.5 periods left, as long
+as a majority remains: otherwise one stalling leader would take the follower's snapshot down with it.
