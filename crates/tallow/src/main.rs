@@ -7,6 +7,7 @@ mod node;
 mod output;
 mod serve;
 mod setup;
+mod sim;
 mod sum;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -46,6 +47,8 @@ enum Command {
     Operate(node::NodeCommand),
     /// Operate a hub: deposits, withdrawals, balances, holds and statements
     Ledger(ledger::Ledger),
+    /// Run a scenario, or many random ones, in the deterministic simulator
+    Sim(sim::Sim),
     /// Print a shell's completion script
     Completions { shell: Shell },
 }
@@ -62,6 +65,7 @@ impl Command {
             Self::Mirror(serve) => serve.run(|config| run_mirror(config, &Direct)),
             Self::Operate(command) => command.run(),
             Self::Ledger(ledger) => ledger.run(),
+            Self::Sim(sim) => sim.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "tallow", &mut script);

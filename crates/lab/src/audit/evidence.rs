@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tallow_engine::books::Counters;
 use tallow_engine::{PaymentState, PeerView};
 use tallow_ledger::{Balance, Hold, HoldId};
 use tallow_money::{Method, Name, Total};
@@ -65,6 +66,8 @@ pub struct Customer {
     /// The most that payments with no final answer can have taken from it, or brought it.
     pub doubtful_sent: Total,
     pub doubtful_received: Total,
+    /// Payouts that its node confirmed.
+    pub paid_out: Total,
     /// What its node said at the end, once no payout was pending.
     pub balance: Option<Total>,
     /// What its own account at the hub held after that.
@@ -111,23 +114,31 @@ impl Evidence {
         balances: impl IntoIterator<Item = ((PublicKey, Name), Balance)>,
         holds: impl IntoIterator<Item = (HoldId, Hold)>,
     ) {
+        let balances: BTreeMap<_, _> = balances.into_iter().collect();
+        for node in (0..plan.nodes.len()).filter(|&node| plan.home(node).hub == hub) {
+            let wallet = balances.get(&(plan.wallet(node), plan.home(node).name.asset()));
+            self.customer(node).wallet = Some(wallet.map_or(Total::ZERO, |wallet| wallet.available));
+        }
+        self.add_money(plan, hub, balances, holds);
+    }
+
+    /// The part of [`Evidence::add_ledger`] that means something while payouts are under way.
+    pub fn add_money(
+        &mut self,
+        plan: &Plan,
+        hub: usize,
+        balances: impl IntoIterator<Item = ((PublicKey, Name), Balance)>,
+        holds: impl IntoIterator<Item = (HoldId, Hold)>,
+    ) {
         let kept_here = (0..plan.methods.len()).filter(|&method| plan.methods[method].hub == hub);
         let methods: BTreeMap<_, _> = kept_here.map(|at| (plan.methods[at].name.asset(), at)).collect();
         self.supplies.extend(methods.values().map(|&method| (method, Supply::default())));
 
-        let balances: BTreeMap<_, _> = balances.into_iter().collect();
-        for ((_, asset), balance) in &balances {
-            let supply = self.supplies.entry(methods[asset]).or_default();
+        for ((_, asset), balance) in balances {
+            let supply = self.supplies.entry(methods[&asset]).or_default();
             supply.deposited += balance.deposited;
             supply.withdrawn += balance.withdrawn;
             supply.present += balance.available;
-        }
-        for node in 0..plan.nodes.len() {
-            let home = plan.home(node);
-            if home.hub == hub {
-                let wallet = balances.get(&(plan.wallet(node), home.name.asset()));
-                self.customer(node).wallet = Some(wallet.map_or(Total::ZERO, |wallet| wallet.available));
-            }
         }
 
         let holds: BTreeMap<_, _> = holds.into_iter().collect();
@@ -154,12 +165,21 @@ impl Evidence {
 
     /// Takes a node's answer to `Request::Peers`.
     pub fn add_books(&mut self, plan: &Plan, node: usize, peers: &[PeerView]) {
+        let lanes = peers.iter().flat_map(|peer| peer.lanes.iter().map(|lane| (peer.key, lane)));
+        self.add_counters(plan, node, lanes.map(|(peer, lane)| (peer, lane.method, lane.counters)));
+    }
+
+    pub fn add_counters(
+        &mut self,
+        plan: &Plan,
+        node: usize,
+        lanes: impl Iterator<Item = (PublicKey, Method, Counters)>,
+    ) {
         self.questioned.insert(node);
         let ends = ends_of(plan, node);
-        for (peer, lane) in peers.iter().flat_map(|peer| peer.lanes.iter().map(move |lane| (peer, lane))) {
-            let counters = lane.counters;
+        for (peer, method, counters) in lanes {
             let claim = Claim { owed: counters.owed - counters.written_off, earned: counters.earned };
-            let end = ends.get(&(peer.key, lane.method)).filter(|_| claim != Claim::default());
+            let end = ends.get(&(peer, method)).filter(|_| claim != Claim::default());
             self.claims.extend(end.map(|end| (*end, claim)));
         }
     }
@@ -178,6 +198,7 @@ impl Evidence {
             ours.received += theirs.received;
             ours.doubtful_sent += theirs.doubtful_sent;
             ours.doubtful_received += theirs.doubtful_received;
+            ours.paid_out += theirs.paid_out;
             ours.balance = ours.balance.or(theirs.balance);
             ours.wallet = ours.wallet.or(theirs.wallet);
         }

@@ -101,6 +101,11 @@ fn check_customers(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
         else {
             continue;
         };
+        if wallet < customer.paid_out {
+            found.settlements_lost += 1;
+            let (node, paid_out) = (Process::Node(node), customer.paid_out);
+            found.violations.push(format!("P6: {node} confirmed payouts of {paid_out}, and paid {wallet}"));
+        }
         let (has, due) = (balance + wallet + sent, credited + received);
         let (count, wrong) = match has.cmp(&due) {
             Ordering::Less if due - has > customer.doubtful_sent => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tallow_journal::FileId;
 use tallow_journal::memory::MemoryDisk;
@@ -71,7 +71,9 @@ impl Disk {
         if let Some((file, tail @ 1..)) = self.tail
             && let Some(bytes) = self.memory.files.get_mut(&file)
         {
-            bytes[rng.random_range(0..tail as usize)] ^= 1 << rng.random_range(0..8);
+            // Zeros are mostly padding, which nothing reads.
+            let written = bytes[..tail as usize].iter_mut().filter(|byte| **byte != 0);
+            written.choose(rng).into_iter().for_each(|byte| *byte ^= 1 << rng.random_range(0..8));
         }
     }
 }

@@ -341,6 +341,7 @@ impl Mesh {
         self.rounds += 1;
         life.free_at = self.now + self.hardware.round;
 
+        let _span = tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered();
         let arrivals = self.net.read(id);
         let now = Now { time: Time(0) + self.now.since(life.born), wall };
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };

@@ -1,12 +1,20 @@
 //! The deterministic simulator: the real nodes, hubs, mirrors and journals, on a seeded network, disk and clock.
+//!
+//! [`Mesh`] is the simulated world. [`run`] plays a scenario in it, and [`Rig`] lends it to a test.
 
 mod agenda;
+mod cast;
+mod clients;
 mod disk;
 mod mesh;
 mod network;
 mod operator;
 mod program;
+mod random;
 mod rig;
+mod run;
 
 pub use mesh::{Hardware, Mesh, Notice};
+pub use random::{Draw, sweep};
 pub use rig::{Layout, Rig};
+pub use run::{Options, Outcome, run};

@@ -23,7 +23,7 @@ pub struct Program {
 }
 
 pub enum Role {
-    Node { settings: Box<Settings>, brief: Brief, wrap: Wrap },
+    Node { settings: Rc<Settings>, brief: Brief, wrap: Wrap },
     Hub(tallow_ledger::Settings),
     Mirror { clients: Vec<PublicKey> },
     Operator { hubs: Vec<Endpoint> },
@@ -44,7 +44,7 @@ impl Program {
         };
         Ok(match &self.role {
             Role::Node { settings, brief, wrap } => {
-                let node = wrap(Box::new(Node::new(self.key.clone(), *settings.clone())?))?;
+                let node = wrap(Box::new(Node::new(self.key.clone(), Settings::clone(settings))?))?;
                 let witness = Witness::new(settings, |peer| brief.is_honest(peer));
                 Running::Node(journalled(journal(), Layered::new(witness, node)))
             }

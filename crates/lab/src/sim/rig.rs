@@ -111,7 +111,7 @@ impl Layout {
             vec![(HUB, Role::Hub(tallow_ledger::Settings { operator: key("operator").public(), assets }))];
         let hostile = self.wraps.keys().map(|&node| Rig::endpoint(Process::Node(node)).key).collect();
         let brief = Brief { hostile, ..Brief::default() };
-        for (node, settings) in self.settings.iter().cloned().map(Box::new).enumerate() {
+        for (node, settings) in self.settings.iter().cloned().map(Rc::new).enumerate() {
             let wrap = self.wraps.get(&node).cloned().unwrap_or_else(|| Rc::new(Ok));
             roles.push((Process::Node(node), Role::Node { settings, brief: brief.clone(), wrap }));
         }

@@ -1,6 +1,7 @@
 //! Follows each bundle from its Prepare to its answer.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use tallow_engine::Limits;
@@ -115,7 +116,13 @@ impl Bundles {
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         let Ok(value) = bundle.value() else { return };
-        if self.record.was_fulfilled(&key) || self.received.contains_key(&key) {
+        if self.record.was_fulfilled(&key) {
+            return;
+        }
+        if let Some(first) = self.received.get_mut(&key) {
+            // If the two differ, the wire does not show which of them the node goes on to answer.
+            self.record.tally_mut(first.lane).unanswered += value.saturating_sub(first.value);
+            first.value = first.value.min(value);
             return;
         }
         let conditions = Conditions::of(bundle);
@@ -126,11 +133,16 @@ impl Bundles {
 
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Time) {
         let Ok(value) = bundle.value() else { return };
-        if let Some(again) = self.sent.get_mut(&key) {
-            again.expiry = again.expiry.max(expiry);
-            return;
-        }
         let conditions = Conditions::of(bundle);
+        if let Some(first) = self.sent.get_mut(&key) {
+            if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
+                first.expiry = expiry;
+                return;
+            }
+            // A new bundle under an old id.
+            self.end(key);
+            self.record.forget(key);
+        }
         let cause = (self.last_received.take_if(|(_, received)| *received == conditions))
             .and_then(|(received, _)| self.received.get_mut(&received))
             .map(|received| {
@@ -182,15 +194,16 @@ impl Bundles {
         };
         let counts = self.last_round <= sent.expiry + GRACE && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
-        if counts && self.record.fulfil(key) {
-            self.record.tally_mut(sent.lane).heard += sent.value;
+        if counts {
+            let new = self.record.fulfil(key, sent.value);
+            self.record.tally_mut(sent.lane).heard += new;
         }
     }
 
     fn answer(&mut self, key: Key, proofs: &[Proof<'_>]) {
         let Some(received) = self.received.remove(&key) else { return };
         if Conditions::met_by(proofs) == received.conditions {
-            self.record.fulfil(key);
+            self.record.fulfil(key, received.value);
             let tally = self.record.tally_mut(received.lane);
             tally.unanswered -= received.value;
             tally.answered += received.value;
@@ -199,7 +212,10 @@ impl Bundles {
     }
 
     fn acknowledge(&mut self, key: Key) {
-        if let Some(sent) = self.end(key).filter(|sent| sent.stage == Stage::Fulfilled) {
+        if let Entry::Occupied(entry) = self.sent.entry(key)
+            && entry.get().stage == Stage::Fulfilled
+        {
+            let sent = entry.remove();
             self.record.tally_mut(sent.lane).acknowledged += sent.value;
         }
     }
@@ -207,7 +223,7 @@ impl Bundles {
     pub fn reject(&mut self, key: Key) {
         if let Some(received) = self.received.remove(&key) {
             self.record.tally_mut(received.lane).unanswered -= received.value;
-            received.forward.into_iter().for_each(|forward| _ = self.end(forward));
+            received.forward.into_iter().for_each(|forward| self.end(forward));
         } else if self.sent.get(&key).is_some_and(|sent| sent.stage != Stage::Fulfilled) {
             self.end(key);
         }
@@ -218,10 +234,10 @@ impl Bundles {
         self.record.forget(key);
     }
 
-    fn end(&mut self, key: Key) -> Option<Sent> {
-        let mut sent = self.sent.remove(&key)?;
-        sent.leave_flight(&mut self.lanes, sent.stage);
-        Some(sent)
+    fn end(&mut self, key: Key) {
+        if let Some(mut sent) = self.sent.remove(&key) {
+            sent.leave_flight(&mut self.lanes, Stage::Doubtful);
+        }
     }
 
     pub fn end_round(&mut self, now: Time) {

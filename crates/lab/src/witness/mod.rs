@@ -21,6 +21,9 @@ use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, decode};
 
 use crate::layer::{Layer, Verdict, Wire};
 
+/// Two monotonic clocks drift apart by no more than one part in this many.
+const CLOCK_TOLERANCE: u32 = 2_000;
+
 pub struct Witness {
     peers: Vec<Peer>,
     parties: BTreeMap<PublicKey, Party>,
@@ -32,7 +35,7 @@ struct Peer {
     /// Whether it can be believed when it says that it will not send a bundle again.
     honest: bool,
     lanes: BTreeMap<Method, usize>,
-    /// A reading of its clock, and the node's own when that arrived.
+    /// Its clock was at least the first time when the node's was the second.
     clocks: (Time, Time),
 }
 
@@ -83,13 +86,26 @@ impl Witness {
         self.bundles.in_flight()
     }
 
+    fn on_up(&mut self, now: Time, conn: Conn, key: PublicKey) {
+        let Some(&party) = self.parties.get(&key) else { return };
+        self.conns.insert(conn, party);
+        if let Party::Peer(peer) = party {
+            // It may have restarted, and its clock with it.
+            self.peers[peer].clocks = (Time(0), now);
+        }
+    }
+
     fn on_peer_frame(&mut self, now: Time, peer: usize, way: Way, frame: &[u8]) {
         let key = |way, id| Key { peer, way, id };
         // An answer travels against its bundle.
         let back = if way == Way::In { Way::Out } else { Way::In };
-        match decode(frame) {
+        let frame = decode(frame);
+        tracing::trace!(peer, ?way, ?frame);
+        match frame {
             Ok(Frame::Ping(clock) | Frame::Pong(clock)) if way == Way::In => {
-                self.peers[peer].clocks = (clock, now);
+                let (theirs, ours) = self.peers[peer].clocks;
+                let elapsed = now.since(ours);
+                self.peers[peer].clocks = (clock.max(theirs + (elapsed - elapsed / CLOCK_TOLERANCE)), now);
             }
             Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
             Ok(Frame::Fulfill(id, proofs)) => self.bundles.fulfil(key(back, id), &proofs),
@@ -126,7 +142,7 @@ impl Witness {
 impl Layer for Witness {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         match event {
-            NetEvent::Up(conn, key) => self.conns.extend(self.parties.get(&key).map(|party| (conn, *party))),
+            NetEvent::Up(conn, key) => self.on_up(wire.now.time, conn, key),
             NetEvent::Down(conn) => _ = self.conns.remove(&conn),
             NetEvent::Frame(conn, frame) => match self.conns.get(&conn) {
                 Some(&Party::Peer(peer)) => self.on_peer_frame(wire.now.time, peer, Way::In, frame),

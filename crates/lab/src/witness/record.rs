@@ -3,14 +3,14 @@
 //! The file is a version byte and a list of [`Changes`]. A round's changes are written before its frames
 //! leave, and never synced: they survive SIGKILL, and cost one system call.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::BundleId;
-use tallow_money::Total;
+use tallow_money::{Amount, Total};
 use tallow_wire::{decode, encode_into};
 
 const VERSION: u8 = 1;
@@ -52,7 +52,7 @@ pub struct Key {
 pub struct Record {
     tallies: Vec<LaneTally>,
     /// Bundles that were counted, and may yet be sent again.
-    fulfilled: HashSet<Key>,
+    fulfilled: HashMap<Key, Amount>,
     log: Option<Log>,
 }
 
@@ -68,7 +68,7 @@ struct Log {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Changes {
     tallies: Vec<(usize, LaneTally)>,
-    fulfilled: Vec<Key>,
+    fulfilled: Vec<(Key, Amount)>,
     forgotten: Vec<Key>,
 }
 
@@ -99,7 +99,7 @@ impl Record {
     /// Replaces the file with the whole record, and keeps it up to date from now on.
     pub fn keep_in(&mut self, path: PathBuf) -> io::Result<()> {
         let tallies = self.tallies.iter().copied().enumerate().collect();
-        let fulfilled = self.fulfilled.iter().copied().collect();
+        let fulfilled = self.fulfilled.iter().map(|(key, value)| (*key, *value)).collect();
         let mut buffer = vec![VERSION];
         push_entry(&mut buffer, &Changes { tallies, fulfilled, forgotten: Vec::new() });
         let fresh = path.with_extension("new");
@@ -145,19 +145,23 @@ impl Record {
     }
 
     pub fn was_fulfilled(&self, key: &Key) -> bool {
-        self.fulfilled.contains(key)
+        self.fulfilled.contains_key(key)
     }
 
-    /// False if it was counted before.
-    pub fn fulfil(&mut self, key: Key) -> bool {
+    /// Returns how much of `value` was not counted before. A maker that crashed may convert a bundle again
+    /// at a new price.
+    pub fn fulfil(&mut self, key: Key, value: Amount) -> Amount {
+        let counted = self.fulfilled.entry(key).or_default();
+        let new = value.saturating_sub(*counted);
+        *counted = value.max(*counted);
         if let Some(log) = &mut self.log {
-            log.unwritten.fulfilled.push(key);
+            log.unwritten.fulfilled.push((key, *counted));
         }
-        self.fulfilled.insert(key)
+        new
     }
 
     pub fn forget(&mut self, key: Key) {
-        if let (true, Some(log)) = (self.fulfilled.remove(&key), &mut self.log) {
+        if let (Some(_), Some(log)) = (self.fulfilled.remove(&key), &mut self.log) {
             log.unwritten.forgotten.push(key);
         }
     }
@@ -190,7 +194,7 @@ mod tests {
         record.keep_in(path.clone()).unwrap();
         for id in 1..=50_000 {
             record.forget(key(id - 1));
-            record.fulfil(key(id));
+            record.fulfil(key(id), Amount(1));
             record.tally_mut(1).answered += Total(1);
             record.write().unwrap();
         }
@@ -201,6 +205,6 @@ mod tests {
         let mut read = Record::new(2);
         read.load(&path).unwrap();
         assert_eq!(read.tally(1).answered, Total(50_000));
-        assert_eq!(read.fulfilled, HashSet::from([key(50_000)]));
+        assert_eq!(read.fulfilled, HashMap::from([(key(50_000), Amount(1))]));
     }
 }

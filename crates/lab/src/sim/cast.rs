@@ -1,0 +1,44 @@
+//! Turns a plan into simulated processes.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+
+use super::mesh::{Hardware, Mesh};
+use super::program::{Program, Role};
+use crate::hostile::{self, Brief, Part};
+use crate::plan::{Plan, Process};
+use crate::scenario::Act;
+
+/// The acts that one node performs just now.
+pub type Acts = Arc<Mutex<BTreeSet<Act>>>;
+
+pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts]) -> Result<Mesh, String> {
+    let addresses = |process: Process| format!("{process}:7700");
+    let program = |process| {
+        let role = match process {
+            Process::Mirror(mirror) => Role::Mirror { clients: plan.mirror_clients(mirror) },
+            Process::Hub(hub) => Role::Hub(plan.hub_settings(hub)),
+            Process::Node(node) => node_role(plan, node, &addresses, acts[node].clone()),
+        };
+        let mirrors = plan.mirror_endpoints(process, &addresses);
+        (process, Program { key: plan.secret_key(process), mirrors, role })
+    };
+    let planned = plan.clone();
+    let round_trip = move |a, b| planned.round_trip(a, b);
+    let programs = plan.processes().map(program).collect();
+    Mesh::new(programs, plan.treasury_key(), round_trip, hardware, plan.rng("simulator", 0))
+}
+
+fn node_role(plan: &Plan, node: usize, addresses: &dyn Fn(Process) -> String, acts: Acts) -> Role {
+    let (key, brief) = (plan.secret_key(Process::Node(node)), Brief::new(plan, node));
+    let settings = Rc::new(plan.node_settings(node, addresses, "unused"));
+    let cue: hostile::Cue = Arc::new(move |act| acts.lock().is_ok_and(|acts| acts.contains(&act)));
+    Role::Node {
+        settings: settings.clone(),
+        brief: brief.clone(),
+        wrap: Rc::new(move |node| {
+            hostile::wrap(node, &Part { key: &key, settings: &settings, brief: &brief, cue: cue.clone() })
+        }),
+    }
+}

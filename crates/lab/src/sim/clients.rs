@@ -1,0 +1,246 @@
+//! Every node's customer: it sends the scenario's payments, and keeps a record of what it was told.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tallow_engine::{AccountView, PaymentState, Refusal, Reply, Request, Ticket};
+use tallow_money::Total;
+
+use super::mesh::Mesh;
+use crate::audit::Evidence;
+use crate::market::Market;
+use crate::plan::{Plan, Process, customer};
+use crate::report::{Answer, Tally};
+use crate::traffic::Payment;
+use crate::treasury::surplus;
+
+/// A customer waits for a payment's end, however long that takes.
+const WAIT: Duration = Duration::from_secs(3600);
+/// After a node's restart, this many of the last payments that it confirmed are sent to it again.
+const REPEATS: usize = 4;
+/// Probes are numbered apart from the traffic.
+const FIRST_PROBE: u64 = 1 << 62;
+
+pub struct Clients<'a> {
+    plan: &'a Plan,
+    market: &'a Market,
+    customers: Vec<Customer>,
+    issued: u64,
+    pub tally: Tally,
+    pub evidence: Evidence,
+}
+
+#[derive(Default)]
+struct Customer {
+    /// Each is sent again whenever the node comes back.
+    asked: BTreeMap<Ticket, Ask>,
+    confirmed: VecDeque<(Payment, Box<tallow_engine::Payment>)>,
+    /// The smallest payment that has got through, and so must get through again once the faults are over.
+    proven: Option<Payment>,
+}
+
+#[derive(Clone)]
+enum Ask {
+    Pay(Payment),
+    Probe(Payment),
+    Repeat(Payment, Box<tallow_engine::Payment>),
+    Surplus,
+    Payout(Total),
+    /// Whether payouts are pending, and if none is, the closing balance.
+    Status,
+    Balance,
+}
+
+impl<'a> Clients<'a> {
+    pub fn new(plan: &'a Plan, market: &'a Market) -> Self {
+        let customers = plan.nodes.iter().map(|_| Customer::default()).collect();
+        Self { plan, market, customers, issued: 0, tally: Tally::default(), evidence: Evidence::default() }
+    }
+
+    pub fn pay(&mut self, mesh: &mut Mesh, payment: Payment) {
+        if payment.counts(self.plan) || mesh.is_ready(Process::Node(payment.sender)) {
+            self.ask(mesh, payment.sender, Ask::Pay(payment));
+        } else {
+            self.tally.exclude(&payment);
+        }
+    }
+
+    pub fn pay_out_surplus(&mut self, mesh: &mut Mesh) {
+        for node in 0..self.customers.len() {
+            if mesh.is_ready(Process::Node(node)) {
+                self.ask(mesh, node, Ask::Surplus);
+            }
+        }
+    }
+
+    /// Sends again each customer's proven payment, unless a probe of it has got through or is under way.
+    pub fn probe(&mut self, mesh: &mut Mesh) {
+        for node in 0..self.customers.len() {
+            if let Some(proven) =
+                self.customers[node].proven.filter(|_| self.customers[node].asked.is_empty())
+            {
+                self.ask(mesh, node, Ask::Probe(Payment { number: FIRST_PROBE + self.issued, ..proven }));
+            }
+        }
+    }
+
+    /// The payments that no probe has repeated.
+    pub fn unproven(&self) -> impl Iterator<Item = Payment> {
+        self.customers.iter().filter_map(|customer| customer.proven)
+    }
+
+    /// Asks for the closing balances that are still missing.
+    pub fn close_accounts(&mut self, mesh: &mut Mesh) {
+        for node in 0..self.customers.len() {
+            if self.evidence.customer(node).balance.is_none() {
+                self.ask(mesh, node, Ask::Status);
+            }
+        }
+    }
+
+    /// Whether the honest nodes have answered everything.
+    pub fn is_idle(&self) -> bool {
+        let schedule = &self.plan.schedule;
+        self.customers.iter().flat_map(|customer| customer.asked.values()).all(|ask| match ask {
+            Ask::Pay(payment) => schedule.is_hostile(payment.sender) || schedule.is_hostile(payment.receiver),
+            _ => false,
+        })
+    }
+
+    /// Stops waiting, and returns the payments that never ended.
+    pub fn give_up(&mut self) -> Vec<Payment> {
+        let asked = self.customers.iter_mut().flat_map(|customer| std::mem::take(&mut customer.asked));
+        let mut unended = Vec::new();
+        for (_, ask) in asked.collect::<Vec<_>>() {
+            if let Ask::Pay(payment) | Ask::Probe(payment) = ask {
+                self.evidence.add_payment(self.plan, &payment, None);
+                unended.push(payment);
+            }
+            if let Ask::Pay(payment) = ask {
+                self.count(&payment, None);
+            }
+        }
+        unended
+    }
+
+    pub fn on_ready(&mut self, mesh: &mut Mesh, node: usize) {
+        for (ticket, ask) in &self.customers[node].asked {
+            mesh.request(node, *ticket, ask.request(self.plan, node, *ticket));
+        }
+        for (payment, told) in std::mem::take(&mut self.customers[node].confirmed) {
+            self.ask(mesh, node, Ask::Repeat(payment, told));
+        }
+    }
+
+    /// `at` is on the run's clock.
+    pub fn on_reply(
+        &mut self,
+        mesh: &mut Mesh,
+        at: Duration,
+        node: usize,
+        ticket: Ticket,
+        reply: Result<Reply, Refusal>,
+    ) {
+        let Some(ask) = self.customers[node].asked.remove(&ticket) else { return };
+        match (ask, reply) {
+            (Ask::Pay(payment), Ok(Reply::Payment(told))) => self.on_end(mesh, at, payment, told),
+            (Ask::Pay(payment), Err(refusal)) => {
+                self.count(&payment, Some(&Answer { at, code: code_of(&refusal), ..Answer::default() }));
+            }
+            (Ask::Probe(payment), Ok(Reply::Payment(told))) => {
+                self.evidence.add_payment(self.plan, &payment, Some(&told));
+                self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
+            }
+            (Ask::Repeat(_, before), reply) if !matches!(reply, Err(Refusal::Busy(_))) => {
+                let same = matches!(reply, Ok(Reply::Payment(told)) if told == before);
+                self.evidence.wrong_answers += u64::from(!same);
+            }
+            (Ask::Surplus, Ok(Reply::Account(view))) => {
+                let spare = surplus(self.plan, node, self.balance(node, &view), self.plan.float(node));
+                spare.into_iter().for_each(|amount| self.ask(mesh, node, Ask::Payout(amount)));
+            }
+            (Ask::Payout(amount), Ok(_)) => self.evidence.customer(node).paid_out += amount,
+            (Ask::Status, Ok(Reply::Status(status))) if status.pending_payouts == 0 => {
+                self.ask(mesh, node, Ask::Balance);
+            }
+            (Ask::Balance, Ok(Reply::Account(view))) => {
+                self.evidence.customer(node).balance = Some(self.balance(node, &view));
+            }
+            _ => {}
+        }
+    }
+
+    fn ask(&mut self, mesh: &mut Mesh, node: usize, ask: Ask) {
+        self.issued += 1;
+        let ticket = Ticket(self.issued);
+        mesh.request(node, ticket, ask.request(self.plan, node, ticket));
+        self.customers[node].asked.insert(ticket, ask);
+    }
+
+    fn on_end(&mut self, mesh: &mut Mesh, at: Duration, payment: Payment, told: Box<tallow_engine::Payment>) {
+        self.evidence.add_payment(self.plan, &payment, Some(&told));
+        let code = told.failure.as_ref().map_or("", |failure| &failure.code);
+        if let Some(sequel) = payment.sequel(told.state, code) {
+            return self.ask(mesh, payment.sender, Ask::Pay(sequel));
+        }
+        if told.state != PaymentState::Complete {
+            tracing::debug!(?at, ?payment, ?told.failure, told.attempts, "a payment did not complete");
+        }
+        let cost_ppm = self.market.cost_ppm(self.plan, &payment, told.sent, told.delivered);
+        let fulfilled = payment.packets_in(told.sent);
+        self.count(&payment, Some(&Answer { at, fulfilled, code, hops: told.hops.into(), cost_ppm }));
+
+        let Customer { confirmed, proven, .. } = &mut self.customers[payment.sender];
+        if told.state == PaymentState::Complete
+            && proven.is_none_or(|other| payment.amount() < other.amount())
+        {
+            *proven = Some(payment);
+        }
+        if confirmed.len() == REPEATS {
+            confirmed.pop_front();
+        }
+        confirmed.push_back((payment, told));
+    }
+
+    fn count(&mut self, payment: &Payment, answer: Option<&Answer<'_>>) {
+        if payment.counts(self.plan) {
+            self.tally.count(payment, answer);
+        } else {
+            self.tally.exclude(payment);
+        }
+    }
+
+    fn balance(&self, node: usize, view: &AccountView) -> Total {
+        let home = view.balances.iter().find(|held| held.method == self.plan.home(node).name);
+        home.map_or(Total::ZERO, |held| held.balance)
+    }
+}
+
+impl Ask {
+    fn request(&self, plan: &Plan, node: usize, ticket: Ticket) -> Request {
+        match *self {
+            Self::Pay(payment) | Self::Probe(payment) | Self::Repeat(payment, _) => {
+                Request::Pay { order: payment.order(plan), wait: WAIT }
+            }
+            Self::Payout(amount) => Request::Payout {
+                account: customer(),
+                key: ticket.0.to_string(),
+                method: plan.home(node).name,
+                amount,
+                to: plan.wallet(node),
+            },
+            Self::Status => Request::Status,
+            Self::Surplus | Self::Balance => Request::Account(customer()),
+        }
+    }
+}
+
+/// The ILP code nearest to a refusal.
+fn code_of(refusal: &Refusal) -> &'static str {
+    match refusal {
+        Refusal::Busy(_) => "T03",
+        Refusal::Insufficient { .. } => "T04",
+        Refusal::Unreachable(_) => "F02",
+        Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) => "F00",
+    }
+}

@@ -1,0 +1,133 @@
+//! Small scenarios drawn from a seed, and the sweep that runs many of them.
+
+use std::fmt::Write;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::mesh::Hardware;
+use super::run::{Options, Outcome, run};
+use crate::plan::Plan;
+
+/// A scenario file, and the machines that it runs on.
+pub struct Draw {
+    pub scenario: String,
+    pub options: Options,
+}
+
+struct Dice(ChaCha8Rng);
+
+impl Dice {
+    fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.0).expect("there is a choice")
+    }
+
+    fn micros(&mut self, choices: &[u64]) -> Duration {
+        Duration::from_micros(self.one_of(choices))
+    }
+}
+
+impl Draw {
+    pub fn new(seed: u64) -> Self {
+        let dice = &mut Dice(ChaCha8Rng::seed_from_u64(seed));
+        let (seconds, mirrors) = (dice.one_of(&[1.0, 2.0, 4.0]), dice.one_of(&[0, 2, 2, 2, 2, 2, 3]));
+        let mut scenario = format!("seed = {seed}\n{}", network(dice, seconds, mirrors));
+        // A journal survives the loss of one of its copies at a time, and a lone one of none.
+        let may_lose_disks = (mirrors > 0).then(|| dice.one_of(&["kill", "kill", "hub-kill", "mirror-kill"]));
+        let mut mirror_lost = false;
+        // Faults that strike together find the most.
+        let storm = dice.0.random_range(0.0..seconds);
+        for _ in 0..dice.one_of(&[1, 2, 3, 5, 8]) {
+            let at_s = if dice.0.random() {
+                dice.0.random_range(0.0..seconds)
+            } else {
+                storm + dice.one_of(&[0.0, 0.002, 0.02, 0.3])
+            };
+            let for_s = dice.one_of(&[0.001, 0.01, 0.1, 0.4, 0.4, 1.0, 1.0, 2.0, 7.0, 20.0]);
+            let event = event(dice, may_lose_disks, &mut mirror_lost);
+            write!(scenario, "\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\n{event}\n")
+                .expect("a string grows");
+        }
+        let hardware = Hardware {
+            delay: dice.micros(&[50, 200, 2_000, 10_000]),
+            sync: dice.micros(&[100, 500, 5_000, 20_000]),
+            round: dice.micros(&[100, 1_000, 5_000]),
+            ..Hardware::default()
+        };
+        Self { scenario, options: Options { hardware, resets_per_s: dice.one_of(&[0.0, 0.0, 2.0, 20.0]) } }
+    }
+
+    pub fn run(&self) -> Outcome {
+        let plan = Plan::new(self.scenario.parse().expect("a drawn scenario is valid"), 1);
+        run(&plan, self.options).expect("a drawn scenario's settings are valid")
+    }
+}
+
+fn network(dice: &mut Dice, seconds: f64, mirrors: usize) -> String {
+    let (nodes, hubs) = (dice.one_of(&[2, 3, 4, 5, 6, 8]), dice.one_of(&[1, 2]));
+    let (methods, countries) = (dice.one_of(&[1, 2, 3]), dice.one_of(&[1, 2, 3]));
+    let (peers, makers) = (dice.one_of(&[[1, 3], [2, 3], [2, 5]]), dice.one_of(&[0.2, 0.5]));
+    let (wan_ms, funding) = (dice.one_of(&[[0, 0], [0, 0], [20, 250]]), dice.one_of(&[4.0, 4.0, 1.0, 0.5]));
+    let (hold_s, floor) = dice.one_of(&[(20, 1000), (4, 200), (1, 50)]);
+    let (rate, whole) = (dice.one_of(&[30, 100, 200]), dice.one_of(&[0.0, 0.8, 1.0]));
+    let (packets, slippage) = (dice.one_of(&[[1, 1], [1, 5], [1, 20]]), dice.one_of(&[10_000, 10_000, 100]));
+    let rate = rate * (packets[1] + 4) / 8;
+    format!(
+        "\n[network]\nnodes = {nodes}\nhubs = {hubs}\nmethods = {methods}\ncountries = {countries}\n\
+         peers = {peers:?}\nmaker_share = {makers:?}\nfunding = {funding:?}\nmirrors = {mirrors}\nwan_ms = {wan_ms:?}\n\
+         \n[limits]\nhold_s = {hold_s}\nhold_floor_usd = {floor}\n\
+         \n[traffic]\nseconds = {seconds:?}\npackets_per_s = {rate}\npackets_per_payment = {packets:?}\n\
+         whole_share = {whole:?}\nslippage_ppm = {slippage}\n"
+    )
+}
+
+fn event(dice: &mut Dice, may_lose_disks: Option<&str>, mirror_lost: &mut bool) -> String {
+    #[rustfmt::skip]
+    let kind = dice.one_of(&[
+        "kill", "kill", "kill", "kill", "hub-kill", "hub-kill", "mirror-kill", "mirror-kill", "pause", "hub-pause",
+        "mirror-pause", "cut", "cut", "hub-cut", "disk-slow", "disk-full", "clock-skew", "feed-stall", "surge",
+        "price-jump",
+    ]);
+    let mut count = dice.one_of(&[1, 1, 2, 8]);
+    let extra = match kind {
+        "kill" | "hub-kill" | "mirror-kill" => {
+            let loses = may_lose_disks == Some(kind) && !*mirror_lost;
+            let disks = ["kept", "unsynced-lost", "unsynced-lost", "old", "empty", "corrupt"];
+            let disk = dice.one_of(if loses { &disks } else { &disks[..3] });
+            if kind == "mirror-kill" && disks[3..].contains(&disk) {
+                (*mirror_lost, count) = (true, 1);
+            }
+            format!("disk = {disk:?}")
+        }
+        "cut" | "hub-cut" => format!("one_way = {}", dice.one_of(&[true, false])),
+        "disk-slow" => format!("ms = {}", dice.one_of(&[20, 200, 2000])),
+        "clock-skew" => format!("ms = {}", dice.one_of(&[-3_600_000, -2000, -200, 200, 2000, 3_600_000])),
+        "surge" => "times = 3".into(),
+        "price-jump" => format!("ppm = {}", dice.one_of(&[-20_000, 20_000])),
+        _ => String::new(),
+    };
+    format!("kind = {kind:?}\npick = {:?}\ncount = {count}\n{extra}", dice.one_of(&["random", "busiest"]))
+}
+
+/// Runs these seeds on all cores, and hands over each outcome as it comes. A panic names its seed.
+pub fn sweep(seeds: Range<u64>, each: impl Fn(u64, Outcome) + Sync) {
+    let next = AtomicU64::new(seeds.start);
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
+        {
+            let named = thread::Builder::new().name(format!("seed {seed}"));
+            let outcome = named.spawn(move || Draw::new(seed).run()).expect("a thread starts").join();
+            each(seed, outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(work);
+        }
+    });
+}

@@ -1,0 +1,153 @@
+//! The world around the mesh: traffic, faults, price feeds and the treasury, each at its time.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use tallow_engine::{Output, Reply, Request};
+use tallow_money::{Method, Total};
+use tallow_wire::{Time, earliest};
+
+use super::{OWN, Run};
+use crate::plan::{Process, Target};
+use crate::scenario::{Disk, Fault};
+use crate::sim::Notice;
+
+/// The age of an old disk.
+const OLD_DISK: Duration = Duration::from_secs(10);
+
+pub(super) enum Chore {
+    Feed,
+    Treasury,
+    Check,
+    Change(Process),
+    CopyDisk(Process),
+    Reset,
+}
+
+impl Run<'_> {
+    pub(super) fn schedule_chores(&mut self, origin: Time) {
+        for process in self.plan.processes() {
+            let episodes = self.plan.schedule.episodes(Target::Process(process)).iter();
+            for episode in episodes.filter(|episode| episode.fault == Fault::Kill(Disk::Old)) {
+                self.chores.add(origin + episode.from.saturating_sub(OLD_DISK), Chore::CopyDisk(process));
+            }
+        }
+        for (at, process) in self.plan.schedule.changes() {
+            self.chores.add(origin + at, Chore::Change(process));
+        }
+        self.chores.add(origin + self.plan.treasury_period(), Chore::Treasury);
+        self.chores.add(origin, Chore::Check);
+        self.schedule_reset();
+    }
+
+    pub(super) fn advance(&mut self, limit: Time) {
+        loop {
+            let payment_due = self.origin.zip(self.traffic.next_due()).map(|(origin, due)| origin + due);
+            let next = earliest([self.chores.next_due(), payment_due]).filter(|next| *next <= limit);
+            while let Some((process, notice)) = self.mesh.run_until(next.unwrap_or(limit)) {
+                self.on_notice(process, notice);
+            }
+            let Some(next) = next else { return };
+            if let Some(chore) = self.chores.pop_due(next) {
+                self.perform(chore);
+            } else if let Some(payment) = self.traffic.pop(self.plan, Duration::MAX) {
+                self.clients.pay(&mut self.mesh, payment);
+            }
+        }
+    }
+
+    fn on_notice(&mut self, process: Process, notice: Notice) {
+        let at = self.clock();
+        match (process, notice) {
+            (Process::Node(node), Notice::Ready) => {
+                self.feed(node);
+                self.clients.on_ready(&mut self.mesh, node);
+            }
+            (Process::Node(node), Notice::Output(Output::Reply(OWN, Ok(Reply::Status(status))))) => {
+                let knows_all = status.known_nodes == self.plan.nodes.len();
+                self.prepared[node] = knows_all && status.lanes_funded == status.lanes;
+            }
+            (Process::Node(node), Notice::Output(Output::Reply(ticket, reply))) => {
+                self.clients.on_reply(&mut self.mesh, at, node, ticket, reply);
+            }
+            (Process::Node(node), Notice::Killed) => {
+                let usd = |(name, value): (Method, Total)| {
+                    let method = self.plan.methods.iter().find(|method| method.name == name);
+                    method.map_or(0.0, |method| method.in_usd(value))
+                };
+                self.in_flight_at_kills_usd += self.mesh.node(node).layer.in_flight().map(usd).sum::<f64>();
+            }
+            (_, Notice::Halted(cause)) if !self.mesh.condition(process).disk_full => {
+                let violation = format!("P7: {process} stopped: {cause}");
+                if !self.violations.contains(&violation) {
+                    self.violations.push(violation);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn perform(&mut self, chore: Chore) {
+        let now = self.mesh.now();
+        match chore {
+            Chore::Feed => {
+                (0..self.plan.nodes.len()).for_each(|node| self.feed(node));
+                let period = Duration::from_millis(self.plan.scenario.prices.reprice_ms.into());
+                self.chores.add(now + period, Chore::Feed);
+            }
+            Chore::Treasury if self.open => {
+                self.run_treasury();
+                self.chores.add(now + self.plan.treasury_period(), Chore::Treasury);
+            }
+            Chore::Treasury => {}
+            Chore::Check => self.check(),
+            Chore::Change(process) => self.change(process),
+            Chore::CopyDisk(process) => self.mesh.copy_disk(process),
+            Chore::Reset if self.clock() < self.plan.end() => {
+                let process = self.plan.processes().choose(&mut self.rng).expect("a plan has nodes");
+                self.mesh.reset_a_connection(process);
+                self.schedule_reset();
+            }
+            Chore::Reset => {}
+        }
+    }
+
+    fn change(&mut self, process: Process) {
+        let condition = self.plan.schedule.condition(process, self.clock());
+        tracing::debug!(at = ?self.clock(), %process, ?condition);
+        if let Process::Node(node) = process {
+            self.acts[node].lock().expect("the simulator has one thread").clone_from(&condition.acts);
+        }
+        self.mesh.set_condition(process, condition);
+    }
+
+    fn schedule_reset(&mut self) {
+        let gap_s = self.rng.random_range(0.0..2.0) / self.options.resets_per_s;
+        if let Ok(gap) = Duration::try_from_secs_f64(gap_s) {
+            self.chores.add(self.mesh.now() + gap, Chore::Reset);
+        }
+    }
+
+    fn feed(&mut self, node: usize) {
+        if let Some(reading) =
+            self.market.reading(self.plan, node, self.clock(), self.mesh.wall(Process::Node(node)))
+        {
+            self.mesh.request(node, OWN, Request::Feed(reading));
+        }
+    }
+
+    fn run_treasury(&mut self) {
+        let (plan, at) = (self.plan, self.clock());
+        for (hub, treasury) in self.treasuries.iter_mut().enumerate() {
+            let key = plan.hubs[hub].key;
+            let ledger = self.mesh.ledger(hub).filter(|_| self.mesh.operator().is_done_at(key));
+            let restoring =
+                ledger.map(|ledger| treasury.restore(plan, at, ledger.balances(), ledger.holds()));
+            self.mesh.order(key, restoring.into_iter().flatten().chain(treasury.refills(plan, at)));
+        }
+        if at < plan.end() {
+            self.clients.pay_out_surplus(&mut self.mesh);
+        }
+    }
+}

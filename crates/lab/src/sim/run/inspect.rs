@@ -1,0 +1,35 @@
+//! Gathers the audit's evidence, all from one instant.
+
+use super::{Chore, GLANCE, Run};
+use crate::audit::{Evidence, Moment, audit};
+
+impl Run<'_> {
+    /// What the wires and the books show at this instant.
+    fn lanes(&self, mut evidence: Evidence) -> Evidence {
+        for node in 0..self.plan.nodes.len() {
+            let layered = self.mesh.node(node);
+            evidence.add_witness(self.plan, node, &layered.layer);
+        }
+        evidence
+    }
+
+    pub(super) fn evidence(&self) -> Evidence {
+        let mut evidence = self.lanes(self.clients.evidence.clone());
+        for (hub, ledger) in (0..self.plan.hubs.len()).filter_map(|hub| Some((hub, self.mesh.ledger(hub)?))) {
+            evidence.add_ledger(self.plan, hub, ledger.balances(), ledger.holds());
+        }
+        evidence
+    }
+
+    pub(super) fn check(&mut self) {
+        let mut evidence = self.lanes(Evidence::default());
+        for (hub, ledger) in (0..self.plan.hubs.len()).filter_map(|hub| Some((hub, self.mesh.ledger(hub)?))) {
+            evidence.add_money(self.plan, hub, ledger.balances(), ledger.holds());
+        }
+        let (at, found) = (self.clock(), audit(self.plan, &evidence, Moment::Running).violations);
+        if found.is_empty() {
+            self.chores.add(self.mesh.now() + GLANCE, Chore::Check);
+        }
+        self.violations.extend(found.into_iter().map(|violation| format!("at {at:.2?}: {violation}")));
+    }
+}

@@ -1,0 +1,218 @@
+//! One scenario from start to audit: start up, traffic and faults, then calm, progress and settlement.
+
+mod chores;
+mod inspect;
+
+use std::time::Duration;
+
+use chores::Chore;
+use rand_chacha::ChaCha8Rng;
+use tallow_engine::{Request, Ticket};
+use tallow_wire::Time;
+
+use super::agenda::Agenda;
+use super::cast::{self, Acts};
+use super::clients::Clients;
+use super::mesh::{Hardware, Mesh};
+use crate::audit::{Evidence, Moment, audit, settled_usd};
+use crate::market::Market;
+use crate::plan::{HEALING, Plan, Process};
+use crate::report::Report;
+use crate::traffic::Traffic;
+use crate::treasury::Treasury;
+
+/// How often a phase looks whether it is over, and the promises are checked.
+const GLANCE: Duration = Duration::from_millis(250);
+/// A network that is short of money never funds every lane.
+const LONGEST_START: Duration = Duration::from_secs(15);
+/// How long each of the closing phases may take before it is a violation.
+const LONGEST_PHASE: Duration = Duration::from_secs(90);
+/// For the runner's own requests.
+const OWN: Ticket = Ticket(0);
+
+/// What a scenario file does not say.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub hardware: Hardware,
+    /// Connections that break by themselves, over the whole network, until the traffic ends.
+    pub resets_per_s: f64,
+}
+
+#[derive(Debug)]
+pub struct Outcome {
+    pub report: Report,
+    /// Two runs with the same one sent the same bytes at the same times.
+    pub fingerprint: u32,
+    pub rounds: u64,
+    /// What the nodes that were killed had in flight then, to and from their peers.
+    pub in_flight_at_kills_usd: f64,
+}
+
+struct Run<'a> {
+    plan: &'a Plan,
+    market: &'a Market,
+    options: Options,
+    mesh: Mesh,
+    clients: Clients<'a>,
+    traffic: Traffic,
+    treasuries: Vec<Treasury>,
+    acts: Vec<Acts>,
+    chores: Agenda<Chore>,
+    rng: ChaCha8Rng,
+    /// When the run's clock starts.
+    origin: Option<Time>,
+    /// By node: whether its lanes are funded and its routes known.
+    prepared: Vec<bool>,
+    /// The treasury works until the closing balances are read.
+    open: bool,
+    violations: Vec<String>,
+    in_flight_at_kills_usd: f64,
+}
+
+/// Fails only if a node refuses its settings.
+pub fn run(plan: &Plan, options: Options) -> Result<Outcome, String> {
+    let market = Market::new(plan);
+    let acts: Vec<_> = plan.nodes.iter().map(|_| Acts::default()).collect();
+    let mut run = Run {
+        plan,
+        market: &market,
+        options,
+        mesh: cast::mesh(plan, options.hardware, &acts)?,
+        clients: Clients::new(plan, &market),
+        traffic: Traffic::new(plan, 0..plan.nodes.len()),
+        treasuries: (0..plan.hubs.len()).map(|hub| Treasury::new(plan, hub)).collect(),
+        acts,
+        chores: Agenda::default(),
+        rng: plan.rng("resets", 0),
+        origin: None,
+        prepared: vec![false; plan.nodes.len()],
+        open: true,
+        violations: Vec::new(),
+        in_flight_at_kills_usd: 0.0,
+    };
+    let origin = run.start_up();
+    run.schedule_chores(origin);
+    run.advance(origin + plan.end());
+    run.calm_down(origin);
+    run.demand_progress();
+    run.settle();
+    Ok(run.outcome(origin))
+}
+
+impl Run<'_> {
+    fn start_up(&mut self) -> Time {
+        for (hub, treasury) in self.plan.hubs.iter().zip(&self.treasuries) {
+            self.mesh.order(hub.key, treasury.opening(self.plan));
+        }
+        self.chores.add(Time(0), Chore::Feed);
+        self.wait(LONGEST_START, |run| {
+            for node in (0..run.prepared.len()).filter(|&node| !run.prepared[node]) {
+                run.mesh.request(node, OWN, Request::Status);
+            }
+            run.mesh.operator().is_done() && !run.prepared.contains(&false)
+        });
+        *self.origin.insert(self.mesh.now())
+    }
+
+    /// Once the last fault is undone, every process must come back and every payment must end.
+    fn calm_down(&mut self, origin: Time) {
+        let last_change = self.plan.schedule.changes().last().map_or(Duration::ZERO, |(at, _)| *at);
+        self.advance(origin + last_change.min(self.plan.end() + HEALING));
+        let is_down = |mesh: &Mesh, process| !mesh.is_ready(process);
+        self.wait(LONGEST_PHASE, |run| {
+            run.clients.is_idle() && !run.plan.processes().any(|process| is_down(&run.mesh, process))
+        });
+        for process in self.plan.processes().filter(|process| is_down(&self.mesh, *process)) {
+            self.violations.push(format!("P7: {process} is not ready, long after the last fault"));
+        }
+        self.give_up();
+    }
+
+    /// What got through once must get through again, unless something that never heals is in its way.
+    fn demand_progress(&mut self) {
+        let hostile = (0..self.plan.nodes.len()).any(|node| self.plan.schedule.is_hostile(node));
+        let dead_lanes = audit(self.plan, &self.evidence(), Moment::Settled).lanes_dead != Some(0);
+        if hostile || dead_lanes {
+            return;
+        }
+        self.wait(LONGEST_PHASE, |run| {
+            run.clients.probe(&mut run.mesh);
+            run.clients.is_idle()
+        });
+        self.wait(LONGEST_PHASE, |run| run.clients.is_idle());
+        self.give_up();
+        for payment in self.clients.unproven() {
+            let [from, to] = [payment.sender, payment.receiver].map(Process::Node);
+            self.violations.push(format!("P7: {from} can no longer pay {to}, long after the last fault"));
+        }
+    }
+
+    fn settle(&mut self) {
+        self.open = false;
+        for (hub, treasury) in self.plan.hubs.iter().zip(&mut self.treasuries) {
+            self.mesh.order(hub.key, treasury.refills(self.plan, Duration::MAX));
+            for (&node, &credited) in treasury.credited() {
+                self.clients.evidence.customer(node).credited = credited;
+            }
+        }
+        self.wait(LONGEST_PHASE, |run| run.mesh.operator().is_done() && run.clients.is_idle());
+        self.wait(LONGEST_PHASE, |run| {
+            let evidence = run.evidence();
+            let all_closed = run.unclosed(&evidence).next().is_none();
+            let done = all_closed && audit(run.plan, &evidence, Moment::Settled).violations.is_empty();
+            if !done {
+                run.clients.close_accounts(&mut run.mesh);
+            }
+            done
+        });
+    }
+
+    /// Honest nodes that still have payouts pending. One that is kept short of money may.
+    fn unclosed(&self, evidence: &Evidence) -> impl Iterator<Item = usize> {
+        let funded = self.plan.scenario.network.funding >= 1.0;
+        let is_open = |node: &usize| evidence.customers.get(node).is_none_or(|held| held.balance.is_none());
+        (0..self.plan.nodes.len())
+            .filter(move |node| funded && !self.plan.schedule.is_hostile(*node) && is_open(node))
+    }
+
+    fn outcome(mut self, origin: Time) -> Outcome {
+        let (plan, evidence) = (self.plan, self.evidence());
+        let unpaid: Vec<_> = self.unclosed(&evidence).map(Process::Node).collect();
+        self.violations.extend(unpaid.iter().map(|node| format!("P6: {node} never finished its payouts")));
+        let refused = self.mesh.operator().refused.iter();
+        self.violations.extend(refused.map(|(order, refusal)| format!("a hub refused {order:?}: {refusal}")));
+
+        let mut report = self.clients.tally.report(plan.scenario.traffic.seconds);
+        report.audit = audit(plan, &evidence, Moment::Settled);
+        report.audit.violations.splice(..0, self.violations);
+        report.capital.hold_limits_usd = Some(plan.hold_limits_usd());
+        report.capital.settled_usd = Some(settled_usd(plan, &evidence));
+        report.processes = Some(plan.processes().count());
+        report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
+        report.judge(&plan.scenario.expect);
+        let (fingerprint, rounds) = (self.mesh.fingerprint(), self.mesh.rounds());
+        Outcome { report, fingerprint, rounds, in_flight_at_kills_usd: self.in_flight_at_kills_usd }
+    }
+
+    fn give_up(&mut self) {
+        let is_honest = |node| !self.plan.schedule.is_hostile(node);
+        for payment in self.clients.give_up() {
+            if is_honest(payment.sender) && is_honest(payment.receiver) {
+                let (sender, key) = (Process::Node(payment.sender), payment.key());
+                self.violations.push(format!("P7: payment {key} at {sender} never ended"));
+            }
+        }
+    }
+
+    /// The run's clock.
+    fn clock(&self) -> Duration {
+        self.origin.map_or(Duration::ZERO, |origin| self.mesh.now().since(origin))
+    }
+
+    fn wait(&mut self, longest: Duration, mut done: impl FnMut(&mut Self) -> bool) {
+        let limit = self.mesh.now() + longest;
+        while self.mesh.now() < limit && !done(self) {
+            self.advance(self.mesh.now() + GLANCE);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! `tallow sim`: a scenario, or many random ones, in the deterministic simulator.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, anyhow, ensure};
+use clap::Args;
+use indicatif::ProgressBar;
+use tallow_lab::plan::Plan;
+use tallow_lab::scenario::Scenario;
+use tallow_lab::sim::{self, Draw, Options, Outcome};
+use tracing::Level;
+
+use crate::output::print;
+
+#[derive(Args)]
+pub struct Sim {
+    /// A scenario file. Without one, a small scenario is drawn from the seed
+    file: Option<PathBuf>,
+    /// Replaces the file's seed, or chooses the first random scenario
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Run this many random scenarios, on all cores
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["file", "report", "log"])]
+    seeds: Option<u64>,
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Log the simulated processes: `debug` adds faults and failed payments, `trace` every frame
+    #[arg(long, value_name = "LEVEL")]
+    log: Option<Level>,
+}
+
+impl Sim {
+    pub fn run(self) -> anyhow::Result<()> {
+        if let Some(count) = self.seeds {
+            return sweep(self.seed.unwrap_or(1), count);
+        }
+        if let Some(level) = self.log {
+            tallow_server::start_logs(level, false);
+        }
+        let Outcome { report, fingerprint, rounds, .. } = match &self.file {
+            Some(file) => play(file, self.seed)?,
+            None => {
+                let draw = Draw::new(self.seed.unwrap_or(1));
+                print(format_args!("{}\n# {:?}\n", draw.scenario, draw.options))?;
+                draw.run()
+            }
+        };
+        if let Some(path) = &self.report {
+            fs::write(path, serde_json::to_string_pretty(&report)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        print(format_args!("{report}\nreplay    {rounds} rounds, fingerprint {fingerprint:08x}"))?;
+        ensure!(report.audit.violations.is_empty(), "the audit found violations");
+        Ok(())
+    }
+}
+
+fn play(file: &Path, seed: Option<u64>) -> anyhow::Result<Outcome> {
+    let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let mut scenario: Scenario = text.parse().with_context(|| format!("in {}", file.display()))?;
+    scenario.seed = seed.unwrap_or(scenario.seed);
+    sim::run(&Plan::new(scenario, 1), Options::default()).map_err(|cause| anyhow!(cause))
+}
+
+fn sweep(first: u64, count: u64) -> anyhow::Result<()> {
+    let progress = ProgressBar::new(count);
+    let [failed, fulfilled] = [0, 0].map(AtomicU64::new);
+    sim::sweep(first..first.saturating_add(count), |seed, Outcome { report, .. }| {
+        fulfilled.fetch_add(report.fulfilled, Ordering::Relaxed);
+        if let Some(violation) = report.audit.violations.first() {
+            failed.fetch_add(1, Ordering::Relaxed);
+            progress.suspend(|| _ = print(format_args!("seed {seed}: {violation}")));
+        }
+        progress.inc(1);
+    });
+    progress.finish_and_clear();
+    let [failed, fulfilled] = [failed, fulfilled].map(AtomicU64::into_inner);
+    ensure!(failed == 0, "{failed} of {count} seeds broke a promise: replay one with `tallow sim --seed N`");
+    print(format_args!("{count} seeds, {fulfilled} packets fulfilled, no violation"))
+}
