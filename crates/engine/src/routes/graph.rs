@@ -49,7 +49,7 @@ pub(super) struct Edge {
     largest_bundle: Hint,
 }
 
-/// One lane, in the direction of travel.
+/// An edge in the direction of travel. Those of a path are all lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Hop {
     pub from: VertexIndex,
@@ -175,6 +175,11 @@ impl Graph {
 
     pub fn is_desk(&self, vertex: VertexIndex) -> bool {
         self.vertices[vertex as usize].method == DESK
+    }
+
+    /// Whether the edge joins two nodes, and not a port and a desk.
+    pub fn is_lane(&self, edge: Hop) -> bool {
+        self.owner(edge.from) != self.owner(edge.to)
     }
 
     pub fn edges(&self, vertex: VertexIndex) -> &[Edge] {

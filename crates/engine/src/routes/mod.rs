@@ -7,6 +7,7 @@
 mod announcement;
 mod detour;
 mod finder;
+mod forest;
 mod gossip;
 mod graph;
 mod message;
@@ -23,6 +24,7 @@ mod terms;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod view;
 
 use std::time::Duration;
 

@@ -47,6 +47,8 @@ impl Choices<'_> {
         let graph = self.graph;
         self.detour.reset(graph, avoid);
         let tolls = |hop| self.detour.toll(graph, self.tree.home, hop);
-        Some(graph.path(&self.search.cheapest(graph, &self.tree, graph.port(to, to_method)?, &tolls)?))
+        let target = graph.port(to, to_method)?;
+        let branch = self.tree.branch(graph, target).filter(|_| self.tree.holds(graph, target, &tolls));
+        Some(graph.path(&branch.or_else(|| self.search.cheapest(graph, &self.tree, target, &tolls).0)?))
     }
 }

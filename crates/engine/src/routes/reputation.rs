@@ -17,23 +17,23 @@ use super::{Outcome, Refusal};
 const NODE_REFUSAL: Cost = 16 * HOP_PRICE;
 /// The toll on a link that is said to be full.
 const LINK_REFUSAL: Cost = 4 * HOP_PRICE;
-const REFUSAL_HALF_LIFE: Duration = Duration::from_millis(500);
+/// About half a second.
+const REFUSAL_HALF_LIFE: HalfLife = HalfLife(19);
 
 /// The toll on a node that takes all the blame for a stall or a short delivery.
-const HARM: Cost = 32 * HOP_PRICE;
+const HARM: Cost = 20 * HOP_PRICE;
 /// The same for a refusal, which may be a lie about who refused, or the end of a false route.
 const REFUSAL_HARM: Cost = 2 * HOP_PRICE;
 /// The same for a delivery that was far slower than usual.
 const SLOW_HARM: Cost = 4 * HOP_PRICE;
-/// It doubles with each strike.
-const HARM_HALF_LIFE: Duration = Duration::from_secs(2);
-const MOST_STRIKES: u8 = 6;
+/// By the number of strikes: about 1, 4, 17, 67 and 268 seconds.
+const HARM_HALF_LIVES: [HalfLife; 5] = [HalfLife(20), HalfLife(22), HalfLife(24), HalfLife(26), HalfLife(28)];
+const MOST_STRIKES: u8 = HARM_HALF_LIVES.len() as u8 - 1;
 /// Failures closer together than this are one strike: a crash fails all that was in flight at once.
-const STRIKE_GAP: Duration = Duration::from_secs(2);
+const STRIKE_GAP: Duration = Duration::from_secs(4);
 
 /// A smaller toll counts as none, so that first choices come back.
 const LEAST_TOLL: Cost = HOP_PRICE / 8;
-const MOST_TOLL: Cost = 4 * HARM;
 /// A run of this many deliveries takes back a strike.
 const PROVEN: u8 = 32;
 /// Prices move while a packet travels, so a smaller shortfall is nobody's fault.
@@ -65,19 +65,20 @@ struct Fading {
     at: Time,
 }
 
+/// Two to this power, in microseconds: a search fades a toll at every edge, and cannot afford to divide.
+#[derive(Clone, Copy)]
+struct HalfLife(u32);
+
 impl Fading {
     /// Halves in each half-life, along a straight line.
-    fn get(self, now: Time, half_life: Duration) -> Cost {
-        if self.toll == 0 {
-            return 0;
-        }
-        let sixteenths = now.0.saturating_sub(self.at.0) / (half_life.as_micros() as u64 / 16);
+    fn get(self, now: Time, half_life: HalfLife) -> Cost {
+        let sixteenths = now.0.saturating_sub(self.at.0) >> (half_life.0 - 4);
         let whole = self.toll >> (sixteenths / 16).min(31);
         whole - whole * (sixteenths % 16) as Cost / 32
     }
 
-    fn change(&mut self, now: Time, half_life: Duration, change: impl FnOnce(Cost) -> Cost) {
-        *self = Self { toll: change(self.get(now, half_life)).min(MOST_TOLL), at: now };
+    fn change(&mut self, now: Time, half_life: HalfLife, change: impl FnOnce(Cost) -> Cost) {
+        *self = Self { toll: change(self.get(now, half_life)).min(HARM), at: now };
     }
 
     /// Refusals that come together have one cause, so they do not add up.
@@ -87,8 +88,8 @@ impl Fading {
 }
 
 impl Record {
-    fn half_life(&self) -> Duration {
-        HARM_HALF_LIFE * (1 << self.strikes)
+    fn half_life(&self) -> HalfLife {
+        HARM_HALF_LIVES[usize::from(self.strikes)]
     }
 
     /// How likely this node is to be the cause of a failure, against others on the same path.
@@ -145,8 +146,8 @@ impl Reputation {
             // An honest hop gives up in time to say so. The silent one is next, or one before it is lying.
             Outcome::TimedOut { by: Some(by) } => {
                 self.share_blame(now, nodes, HARM, |place| match place - 1 {
-                    before if before == by => 16,
-                    before if before < by => 4,
+                    before if before == by => 8,
+                    before if before < by => 2,
                     _ => 1,
                 })
             }

@@ -1,15 +1,12 @@
 //! The cheapest legal path under the tolls of the moment.
 //!
-//! The usual answer is a branch of the source's [`Tree`]. When a toll lies on that branch, an A* search runs
+//! It is needed where the branch of the source's [`Tree`] has a toll on it or is not legal. An A* search runs
 //! back from the destination with the tree's costs as its estimate. They are exact wherever no toll is in
-//! the way, so the search looks at little more than the path that it returns.
-
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+//! the way, so the search looks at a small part of the graph.
 
 use super::LONGEST_PATH;
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
-use super::tree::{Cost, Tolls, Tree, UNREACHED, add};
+use super::tree::{Cost, Queue, Tolls, Tree, UNREACHED, add};
 
 /// The most searches that go into finding one path that passes no node twice.
 const MOST_SEARCHES: usize = 16;
@@ -29,23 +26,31 @@ struct Label {
 #[derive(Default)]
 pub(super) struct Search {
     labels: Vec<Label>,
-    queue: BinaryHeap<Reverse<(Cost, VertexIndex)>>,
+    queue: Queue,
     searches: u32,
-    /// The edges looked at, for the caller to read and reset.
-    pub work: usize,
+    /// The edges looked at.
+    work: usize,
 }
 
 impl Search {
+    /// Returns the path, and the number of edges looked at.
     pub fn cheapest(
         &mut self,
         graph: &Graph,
         tree: &Tree,
         target: VertexIndex,
         tolls: &impl Tolls,
+    ) -> (Option<Vec<Hop>>, usize) {
+        (self.legal_walk(graph, tree, target, tolls), std::mem::take(&mut self.work))
+    }
+
+    fn legal_walk(
+        &mut self,
+        graph: &Graph,
+        tree: &Tree,
+        target: VertexIndex,
+        tolls: &impl Tolls,
     ) -> Option<Vec<Hop>> {
-        if let Some(hops) = tree.branch(graph, target, tolls) {
-            return Some(hops);
-        }
         // The cheapest walk may pass a node in two methods. A legal path then lacks one of those two ports,
         // so try without each, always going on from the cheapest walk so far.
         let mut walks = Vec::from_iter(self.walk(graph, tree, target, tolls, Vec::new()));
@@ -114,15 +119,14 @@ impl<T: Tolls> Run<'_, T> {
         self.expand(target, 0, 0);
         self.graph.conversions(target).for_each(|port| self.expand(port, spread, 0));
 
-        while let Some(Reverse((whole_cost, vertex))) = self.space.queue.pop() {
+        while let Some((whole_cost, vertex)) = self.space.queue.pop() {
             let label = &mut self.space.labels[vertex as usize];
             if std::mem::replace(&mut label.closed, true) {
                 continue;
             }
             let Label { cost, hops, .. } = *label;
             if self.graph.owner(vertex) == self.tree.home {
-                let is_lane = |hop: &Hop| self.graph.owner(hop.from) != self.graph.owner(hop.to);
-                let hops = self.onward(vertex).filter(is_lane).collect();
+                let hops = self.onward(vertex).filter(|edge| self.graph.is_lane(*edge)).collect();
                 return Some(Walk { cost: whole_cost, hops, barred: self.barred });
             }
             self.expand(vertex, cost, hops);
@@ -150,7 +154,7 @@ impl<T: Tolls> Run<'_, T> {
                 Label { search, cost, next: to, hops: hops.saturating_add(is_lane.into()), closed: false };
             if (known.search != search || cost < known.cost) && self.allows(from, label.hops) {
                 self.space.labels[from as usize] = label;
-                self.space.queue.push(Reverse((add(cost, estimate), from)));
+                self.space.queue.push(add(cost, estimate), from);
             }
         }
     }

@@ -27,7 +27,7 @@ impl Request {
 
 fn listing(table: &Table, tag: u32, after: Position) -> Vec<u8> {
     let mut later = table.after(after);
-    let listed: Vec<_> = later.by_ref().take(MOST_LISTED).map(|(_, held)| held.fingerprint()).collect();
+    let listed: Vec<_> = later.by_ref().take(MOST_LISTED).map(|(_, fingerprint)| fingerprint).collect();
     let through = later.next().map_or(table.head(), |(position, _)| position - 1);
     Message::Listing { tag, through, fingerprints: listed.as_flattened() }.encode()
 }

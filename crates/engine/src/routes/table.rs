@@ -31,7 +31,8 @@ pub(super) enum Admission {
 
 pub(super) struct Table {
     home: NodeId,
-    log: BTreeMap<Position, Arc<Announcement>>,
+    /// The fingerprint is repeated here so that a listing reads nothing else.
+    log: BTreeMap<Position, (Fingerprint, Arc<Announcement>)>,
     by_node: HashMap<NodeId, Position>,
     by_fingerprint: HashMap<Fingerprint, Position>,
     head: Position,
@@ -61,26 +62,28 @@ impl Table {
     }
 
     pub fn get(&self, node: NodeId) -> Option<&Announcement> {
-        self.by_node.get(&node).map(|position| &*self.log[position])
+        self.by_node.get(&node).map(|position| &*self.log[position].1)
     }
 
     pub fn find(&self, fingerprint: &Fingerprint) -> Option<&Announcement> {
-        self.by_fingerprint.get(fingerprint).map(|position| &*self.log[position])
+        let held = self.by_fingerprint.get(fingerprint).map(|position| &*self.log[position].1);
+        held.filter(|held| !held.is_known_forged())
     }
 
     pub fn holds(&self, fingerprint: &Fingerprint) -> bool {
         self.by_fingerprint.contains_key(fingerprint)
     }
 
-    /// What arrived after `position`, oldest first and less the known forgeries.
-    pub fn after(&self, position: Position) -> impl Iterator<Item = (Position, &Arc<Announcement>)> {
+    /// What arrived after `position`, oldest first.
+    pub fn after(&self, position: Position) -> impl Iterator<Item = (Position, Fingerprint)> {
         let later = self.log.range((Bound::Excluded(position), Bound::Unbounded));
-        later.map(|(position, held)| (*position, held)).filter(|(_, held)| !held.is_known_forged())
+        later.map(|(position, (fingerprint, _))| (*position, *fingerprint))
     }
 
     /// The graph, and the announcement behind each of its nodes.
     pub fn graph(&self) -> (Graph, Vec<Arc<Announcement>>) {
-        let mut sources: Vec<_> = self.after(0).map(|(_, held)| Arc::clone(held)).collect();
+        let held = self.log.values().map(|(_, held)| held);
+        let mut sources: Vec<_> = held.filter(|held| !held.is_known_forged()).cloned().collect();
         sources.sort_unstable_by_key(|held| held.node);
         (Graph::new(sources.iter().map(|held| (held.node, held.terms())).collect()), sources)
     }
@@ -114,7 +117,7 @@ impl Table {
         let (graph, _) = self.graph();
         let standing = graph.standing(self.home);
         let rank = |node| graph.node_index(node).map_or(0, |index| standing[index as usize]);
-        let others = self.log.iter().filter(|(_, held)| held.node != self.home);
+        let others = self.log.values().filter(|(_, held)| held.node != self.home);
         // Among equals the newest go first, so that a flood does not wash out what was here before it.
         let mut order: Vec<_> = others.rev().map(|(_, held)| held.node).collect();
         order.sort_by_cached_key(|node| rank(*node));
@@ -135,15 +138,16 @@ impl Table {
         self.bytes += announcement.bytes().len() + ENTRY_BYTES;
         self.by_node.insert(announcement.node, self.head);
         self.by_fingerprint.insert(announcement.fingerprint(), self.head);
-        self.log.insert(self.head, Arc::new(announcement));
+        self.log.insert(self.head, (announcement.fingerprint(), Arc::new(announcement)));
     }
 
     fn remove(&mut self, node: NodeId) {
-        let Some(held) = self.by_node.remove(&node).and_then(|position| self.log.remove(&position)) else {
+        let position = self.by_node.remove(&node);
+        let Some((fingerprint, held)) = position.and_then(|position| self.log.remove(&position)) else {
             return;
         };
         self.digest = self.digest.wrapping_sub(u128::from_be_bytes(held.hash));
         self.bytes -= held.bytes().len() + ENTRY_BYTES;
-        self.by_fingerprint.remove(&held.fingerprint());
+        self.by_fingerprint.remove(&fingerprint);
     }
 }

@@ -41,8 +41,9 @@ impl Tree {
         let (cost, parent) = (vec![UNREACHED; vertices], vec![0; vertices]);
         let mut tree = Self { source, home, salt, cost, parent, fewest_hops: OnceCell::new() };
         tree.cost[source as usize] = 0;
-        let mut queue = BinaryHeap::from([Reverse((0, source))]);
-        while let Some(Reverse((cost, from))) = queue.pop() {
+        let mut queue = Queue::default();
+        queue.push(0, source);
+        while let Some((cost, from)) = queue.pop() {
             if cost > tree.cost(from) {
                 continue;
             }
@@ -53,7 +54,7 @@ impl Tree {
                 let cost = add(cost, tree.price(graph, Hop { from, to }, tolls));
                 if cost < tree.cost(to) {
                     (tree.cost[to as usize], tree.parent[to as usize]) = (cost, from);
-                    queue.push(Reverse((cost, to)));
+                    queue.push(cost, to);
                 }
             }
         }
@@ -72,7 +73,7 @@ impl Tree {
             let mut queue = VecDeque::from([self.source]);
             while let Some(from) = queue.pop_front() {
                 for to in graph.edges(from).iter().map(|edge| edge.to) {
-                    let is_lane = graph.owner(from) != graph.owner(to);
+                    let is_lane = graph.is_lane(Hop { from, to });
                     let through = hops[from as usize].saturating_add(is_lane.into());
                     if through < hops[to as usize] && !(is_lane && graph.owner(to) == self.home) {
                         hops[to as usize] = through;
@@ -96,24 +97,43 @@ impl Tree {
         add(HOP_PRICE + node.fee.0 + tie as Cost, tolls(edge))
     }
 
-    /// The tree's own way to `target`, if it is a legal path and has grown no dearer since.
-    pub fn branch(&self, graph: &Graph, target: VertexIndex, tolls: &impl Tolls) -> Option<Vec<Hop>> {
+    /// The tree's own way to `target`, if it is a legal path.
+    pub fn branch(&self, graph: &Graph, target: VertexIndex) -> Option<Vec<Hop>> {
         if self.cost(target) == UNREACHED {
             return None;
         }
-        let (mut hops, mut cost, mut to) = (Vec::<Hop>::with_capacity(LONGEST_PATH), 0, target);
-        while to != self.source {
-            let hop = Hop { from: self.parent[to as usize], to };
-            cost = add(cost, self.price(graph, hop, tolls));
-            if graph.owner(hop.from) != graph.owner(to) {
-                hops.push(hop);
-            }
-            to = hop.from;
-        }
+        let mut hops: Vec<_> = self.edges_back(target).filter(|edge| graph.is_lane(*edge)).collect();
         hops.reverse();
         let ends_once = hops.iter().all(|hop| graph.owner(hop.from) != graph.owner(target));
-        let is_legal = hops.len() <= LONGEST_PATH && ends_once && graph.repeat(&hops).is_none();
-        (is_legal && cost <= self.cost(target)).then_some(hops)
+        (hops.len() <= LONGEST_PATH && ends_once && graph.repeat(&hops).is_none()).then_some(hops)
+    }
+
+    /// Whether the branch to `target`, which it must have, is no dearer than when the tree was grown.
+    pub fn holds(&self, graph: &Graph, target: VertexIndex, tolls: &impl Tolls) -> bool {
+        self.edges_back(target).map(|edge| self.price(graph, edge, tolls)).fold(0, add) <= self.cost(target)
+    }
+
+    fn edges_back(&self, target: VertexIndex) -> impl Iterator<Item = Hop> {
+        let into = |to| (to != self.source).then(|| Hop { from: self.parent[to as usize], to });
+        std::iter::successors(into(target), move |edge| into(edge.from))
+    }
+}
+
+/// Vertices, cheapest first. One word for each makes the heap markedly faster than a pair does.
+#[derive(Default)]
+pub(super) struct Queue(BinaryHeap<Reverse<u64>>);
+
+impl Queue {
+    pub fn push(&mut self, cost: Cost, vertex: VertexIndex) {
+        self.0.push(Reverse(u64::from(cost) << 32 | u64::from(vertex)));
+    }
+
+    pub fn pop(&mut self) -> Option<(Cost, VertexIndex)> {
+        self.0.pop().map(|Reverse(word)| ((word >> 32) as Cost, word as VertexIndex))
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
     }
 }
 

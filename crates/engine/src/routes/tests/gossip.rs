@@ -195,7 +195,7 @@ fn a_flood_of_forgeries_uses_up_only_its_own_links_budget() {
 fn a_peer_that_keeps_asking_is_served_no_more_than_its_budget() {
     let map = Map::random(100, 2, 8);
     let (mut routes, mut served) = (map.informed(0), 0);
-    let all: Vec<_> = routes.table.after(0).flat_map(|(_, held)| held.fingerprint()).collect();
+    let all: Vec<_> = routes.table.after(0).flat_map(|(_, fingerprint)| fingerprint).collect();
     for _ in 0..5_000 {
         routes
             .receive(after(0), map.ids[1], &Message::Fetch { tag: 1, fingerprints: &all }.encode())

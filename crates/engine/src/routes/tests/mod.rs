@@ -1,6 +1,7 @@
 //! Routes in memory, with a clock that jumps to the next deadline.
 
 mod gossip;
+mod learning;
 mod parsing;
 mod paths;
 

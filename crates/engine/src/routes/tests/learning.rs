@@ -1,0 +1,141 @@
+use super::*;
+
+const DELIVERED: Outcome = Outcome::Delivered { shortfall: Ppm(0), took: Duration::from_millis(10) };
+
+struct Sender {
+    map: Map,
+    routes: Routes,
+}
+
+impl Sender {
+    fn new(map: Map) -> Self {
+        Self { routes: map.informed(0), map }
+    }
+
+    fn path(&mut self, millis: u64, to: usize) -> Path {
+        self.routes.find(after(millis), &self.map.want(USD, to, USD), &mut |_| true).unwrap()
+    }
+
+    fn route(&mut self, millis: u64, to: usize) -> Vec<usize> {
+        let path = self.path(millis, to);
+        self.map.nodes_of(&path)
+    }
+
+    /// Tries the first choice, and returns its nodes.
+    fn pay(&mut self, millis: u64, to: usize, outcome: Outcome) -> Vec<usize> {
+        let path = self.path(millis, to);
+        self.routes.report(after(millis), &path, outcome);
+        self.map.nodes_of(&path)
+    }
+}
+
+/// Node 1 is our peer and node 2 is a hub beyond it. Each destination, 3 to 5, has a longer way round.
+fn fork() -> Sender {
+    let chains: [&[usize]; 6] = [&[0, 1, 2, 3], &[2, 4], &[1, 5], &[1, 6, 7, 3], &[7, 4], &[0, 8, 9, 5]];
+    Sender::new(Map::of_chains(&chains))
+}
+
+#[test]
+fn a_dead_hub_is_left_after_one_refusal_and_used_again_within_seconds() {
+    let mut sender = fork();
+    assert_eq!(sender.pay(0, 3, Outcome::Refused { by: 1, kind: Refusal::Unreachable }), [1, 2, 3]);
+    assert_eq!(sender.route(1, 4), [1, 6, 7, 4], "every destination goes round it");
+    assert_eq!(sender.route(3_000, 3), [1, 2, 3]);
+}
+
+#[test]
+fn a_long_outage_does_not_delay_the_return() {
+    let mut sender = fork();
+    for millis in (0..60_000).step_by(100) {
+        let dead = sender.route(millis, 3).contains(&2);
+        sender.pay(
+            millis,
+            3,
+            if dead { Outcome::Refused { by: 1, kind: Refusal::Unreachable } } else { DELIVERED },
+        );
+    }
+    assert_eq!(sender.route(63_000, 3), [1, 2, 3]);
+}
+
+#[test]
+fn a_full_lane_diverts_its_own_traffic_and_no_other() {
+    let mut sender = fork();
+    (0..8).for_each(|_| _ = sender.pay(0, 5, DELIVERED));
+    sender.pay(0, 3, Outcome::Refused { by: 2, kind: Refusal::Full });
+    assert_eq!((sender.route(1, 3), sender.route(1, 5)), (vec![1, 6, 7, 3], vec![1, 5]));
+    assert_eq!(sender.route(2_000, 3), [1, 2, 3]);
+}
+
+#[test]
+fn a_node_that_passed_a_failure_on_keeps_its_traffic() {
+    let skimmed = Outcome::Delivered { shortfall: Ppm(5_000), took: Duration::ZERO };
+    let framed = Outcome::TimedOut { by: Some(0) };
+    for failure in [Outcome::TimedOut { by: Some(1) }, framed, Outcome::Short, skimmed] {
+        let (mut sender, mut failures) = (fork(), 0);
+        (0..40).for_each(|_| _ = sender.pay(0, 5, DELIVERED));
+        for millis in (0..60_000).step_by(100) {
+            let hostile = sender.route(millis, 3).contains(&2);
+            failures += usize::from(hostile);
+            sender.pay(millis, 3, if hostile { failure } else { DELIVERED });
+            assert_eq!(sender.pay(millis, 5, DELIVERED), [1, 5], "{failure:?} at {millis} ms");
+        }
+        assert!((1..=5).contains(&failures), "{failure:?}: {failures} of 600 payments met the culprit");
+    }
+}
+
+#[test]
+fn a_crash_that_times_out_all_in_flight_is_soon_forgiven() {
+    let mut sender = fork();
+    let path = sender.path(0, 3);
+    (0..1_000).for_each(|_| sender.routes.report(after(0), &path, Outcome::TimedOut { by: Some(1) }));
+    assert_eq!(sender.route(1_000, 3), [1, 6, 7, 3]);
+    assert_eq!(sender.route(20_000, 3), [1, 2, 3]);
+}
+
+#[test]
+fn a_place_beyond_the_path_is_survived_and_still_counts_against_it() {
+    for lie in
+        [Outcome::TimedOut { by: Some(usize::MAX) }, Outcome::Refused { by: usize::MAX, kind: Refusal::Full }]
+    {
+        let mut sender = fork();
+        assert!((0..20).any(|millis| sender.pay(millis, 3, lie) != [1, 2, 3]));
+    }
+}
+
+#[test]
+fn what_was_learnt_outlasts_a_change_to_the_table() {
+    let mut sender = fork();
+    sender.pay(0, 3, Outcome::TimedOut { by: Some(1) });
+    let strangers = Map::new(30);
+    (10..30).for_each(|node| _ = sender.routes.table.admit(strangers.announcement(node, 1)));
+    assert!(!sender.route(1, 3).contains(&2));
+}
+
+#[test]
+fn nineteen_in_twenty_payments_arrive_within_three_tries_when_a_tenth_of_the_nodes_lie() {
+    let mut map = Map::random(300, 4, 1);
+    let hostile = |node: usize| node % 10 == 5;
+    (0..300).filter(|node| !hostile(*node)).for_each(|node| map.profiles[node].fee = Ppm(100));
+    let (mut rng, mut delivered) = (ChaCha8Rng::seed_from_u64(1), 0);
+    let mut routes = map.informed(0);
+    for payment in 0..1_000 {
+        let (now, to, mut tried) = (after(payment * 20), rng.random_range(1..150) * 2, Vec::new());
+        while tried.len() < 3 {
+            let path =
+                routes.find(now, &Want { avoid: &tried, ..map.want(USD, to, USD) }, &mut |_| true).unwrap();
+            let framed = rng.random_range(1..=path.steps.len());
+            let lies = [
+                Outcome::TimedOut { by: Some(framed) },
+                Outcome::Refused { by: framed, kind: Refusal::Busy },
+            ];
+            if !map.nodes_of(&path).into_iter().any(hostile) {
+                routes.report(now, &path, DELIVERED);
+                delivered += 1;
+                break;
+            }
+            routes.report(now, &path, lies[rng.random_range(0..2)]);
+            tried.push(path);
+        }
+    }
+    assert!(delivered >= 950, "{delivered} of 1000");
+}
