@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::{Body, Method as Verb, RequestBuilder, Response, Url, header};
+use reqwest::{Body, Certificate, Method as Verb, RequestBuilder, Response, Url, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_engine::{Payment, Quote};
@@ -15,6 +15,7 @@ use super::batch::NDJSON;
 use super::lines::{Lines, write_line};
 use super::payments::Enquiry;
 use super::{ApiError, Destination, NewPayment, Outcome, Problem};
+use crate::fetch::client_builder;
 
 const SLOWEST_CONNECT: Duration = Duration::from_secs(10);
 /// Shorter than the node's own limit, so that no request races with the node closing its connection.
@@ -43,14 +44,23 @@ pub struct Client {
 }
 
 impl Client {
+    /// An `https` node is checked against the system's roots.
     pub fn new(base: &str, token: &str) -> Result<Self, ClientError> {
+        // Loading those takes milliseconds and memory, and a drill makes thousands of plain clients.
+        Self::with_roots(base, token, base.starts_with("http:").then(Vec::new))
+    }
+
+    /// For a node whose certificate is its own, or comes from its operator's own authority.
+    pub fn trusting(base: &str, token: &str, pem: &[u8]) -> Result<Self, ClientError> {
+        Self::with_roots(base, token, Some(Certificate::from_pem_bundle(pem)?))
+    }
+
+    fn with_roots(base: &str, token: &str, roots: Option<Vec<Certificate>>) -> Result<Self, ClientError> {
         let url = Url::parse(base).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let base = url.ok_or_else(|| ClientError::Url(base.into()))?;
-        let mut http =
-            crate::fetch::client_builder().connect_timeout(SLOWEST_CONNECT).pool_idle_timeout(LONGEST_IDLE);
-        if base.scheme() == "http" {
-            // Loading the system's roots takes milliseconds and memory, and a drill makes thousands of clients.
-            http = http.tls_certs_only([]);
+        let mut http = client_builder().connect_timeout(SLOWEST_CONNECT).pool_idle_timeout(LONGEST_IDLE);
+        if let Some(roots) = roots {
+            http = http.tls_certs_only(roots);
         }
         Ok(Self { http: http.build()?, base, token: token.into() })
     }

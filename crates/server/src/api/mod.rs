@@ -7,11 +7,14 @@ mod client;
 mod directory;
 mod error;
 mod extract;
+mod history;
 mod lines;
 mod listener;
 mod openapi;
 mod operator;
 mod payments;
+#[cfg(test)]
+mod tests;
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -32,11 +35,13 @@ use directory::Directory;
 pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
 pub(crate) use extract::{Path, read_body};
+pub use history::HistoryPage;
 pub use operator::{Fee, Freeze, WriteOff};
 pub use payments::{Destination, NewPayment};
 
 use crate::config::ApiConfig;
 use crate::interledger::{self, Links};
+use crate::storage::HistoryReader;
 use crate::{Handle, NodeAccess, NodeHandle};
 
 /// What every route shares.
@@ -45,6 +50,7 @@ pub(crate) struct Api {
     pub id: NodeId,
     pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
+    history: HistoryReader,
     pub directory: Directory,
     pub links: Links,
 }
@@ -93,6 +99,7 @@ fn routes() -> Routes {
         .merge(payments::routes())
         .merge(batch::routes())
         .merge(accounts::routes())
+        .merge(history::routes())
         .merge(operator::routes())
         .merge(interledger::routes())
         .merge(openapi::routes())
@@ -105,10 +112,10 @@ pub async fn serve(
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, outputs, .. } = access;
+    let NodeAccess { node, journal, history, outputs } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
     let (directory, links) = Default::default();
-    let api = Arc::new(Api { config, id: key.public().node_id(), node, journal, directory, links });
+    let api = Arc::new(Api { config, id: key.public().node_id(), node, journal, history, directory, links });
     let router = Router::from(routes())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {

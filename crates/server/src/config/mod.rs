@@ -106,6 +106,12 @@ pub struct ApiConfig {
     pub tls: Option<TlsConfig>,
 }
 
+impl ApiConfig {
+    pub fn new(listen: SocketAddr, admin_token: Token) -> Self {
+        Self { listen, admin_token, read_token: None, tls: None }
+    }
+}
+
 /// PEM files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -1,0 +1,73 @@
+//! An account's history, read from the disk without a round of the engine.
+
+use std::io;
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use tallow_engine::Activity;
+use tallow_wire::decode;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::auth::Customer;
+use super::extract::{Json, Query};
+use super::{ApiError, Cause, Routes, Shared};
+use crate::storage::Page;
+
+const USUAL_PAGE: usize = 100;
+const LARGEST_PAGE: usize = 1000;
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(history))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryPage {
+    /// Most recently changed first.
+    pub entries: Vec<Activity>,
+    /// The `before` of the next page. Only its absence marks the end: a page may be short before that.
+    pub next: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Paging {
+    /// The `next` of the page before.
+    #[param(value_type = Option<String>)]
+    before: Option<u64>,
+    /// From 1 to 1,000. Defaults to 100.
+    limit: Option<usize>,
+}
+
+/// A page of the account's ended payments, receipts, credits and payouts
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{account}/history",
+    params(Paging),
+    responses((status = OK, body = HistoryPage)),
+)]
+async fn history(
+    customer: Customer,
+    State(api): Shared,
+    Query(Paging { before, limit }): Query<Paging>,
+) -> Result<Json<HistoryPage>, ApiError> {
+    let limit = limit.unwrap_or(USUAL_PAGE);
+    if !(1..=LARGEST_PAGE).contains(&limit) {
+        return Err(ApiError::invalid(format!("limit must be from 1 to {LARGEST_PAGE}")));
+    }
+    let read = tokio::task::spawn_blocking(move || api.history.page(customer.name.as_str(), before, limit));
+    match read.await.map_err(io::Error::other).flatten().and_then(decode_page) {
+        Ok(page) => Ok(Json(page)),
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(ApiError::invalid(error)),
+        Err(error) => {
+            tracing::error!(%error, "the history cannot be read");
+            Err(ApiError::new(Cause::Unavailable, "the history cannot be read: see the node's log"))
+        }
+    }
+}
+
+fn decode_page(Page { entries, next }: Page) -> io::Result<HistoryPage> {
+    let entries = entries.iter().map(|entry| decode(&entry.value)).collect::<Result<_, _>>();
+    Ok(HistoryPage { entries: entries.map_err(io::Error::other)?, next: next.map(|next| next.to_string()) })
+}

@@ -1,0 +1,98 @@
+use futures_util::{Stream, StreamExt, stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::*;
+use crate::api::{ClientError, Outcome};
+
+const BATCHES: &str = "/v1/accounts/amina/batches";
+
+/// A request that stays open for as long as the sender does.
+async fn open(
+    rig: &Rig,
+) -> (mpsc::UnboundedSender<NewPayment>, impl Stream<Item = Result<Outcome, ClientError>> + Unpin) {
+    let (sender, mut payments) = mpsc::unbounded_channel();
+    let payments = stream::poll_fn(move |cx| payments.poll_recv(cx));
+    (sender, rig.client(AMINA).pay_all(name("amina"), payments).await.unwrap())
+}
+
+async fn outcomes_of(request: reqwest::RequestBuilder) -> Vec<(u64, Option<Cause>)> {
+    let text = request.send().await.unwrap().text().await.unwrap();
+    let outcomes = text.lines().map(|line| serde_json::from_str::<Outcome>(line).unwrap());
+    outcomes.map(|outcome| (outcome.line, outcome.error.map(|error| error.code))).collect()
+}
+
+fn line(key: &str) -> String {
+    serde_json::to_string(&swap(key)).unwrap()
+}
+
+#[tokio::test]
+async fn each_outcome_comes_as_its_payment_ends_while_the_request_is_still_open() {
+    let rig = Rig::start().await;
+    let (sender, mut outcomes) = open(&rig).await;
+    ["slow", "quick"].iter().for_each(|key| sender.send(swap(key)).unwrap());
+    let mut orders = rig.orders(2).await;
+
+    for (line, key) in [(1, "quick"), (0, "slow")] {
+        end(orders.pop().unwrap(), PaymentState::Complete);
+        let outcome = outcomes.next().await.unwrap().unwrap();
+        assert_eq!((outcome.line, outcome.payment.unwrap().order.key.as_str()), (line, key));
+    }
+    drop(sender);
+    assert!(outcomes.next().await.is_none());
+}
+
+#[tokio::test]
+async fn a_bad_line_spoils_only_itself() {
+    let rig = Rig::start().await;
+    let body = format!("\u{feff}{}\r\n\r\nnonsense\r\n{}", line("first"), line("unterminated"));
+    let outcomes = tokio::spawn(outcomes_of(rig.request(Verb::POST, BATCHES, AMINA).body(body)));
+    rig.orders(2).await.into_iter().for_each(|order| end(order, PaymentState::Complete));
+
+    let mut outcomes = outcomes.await.unwrap();
+    outcomes.sort_by_key(|(line, _)| *line);
+    assert_eq!(outcomes, [(0, None), (2, Some(Cause::Invalid)), (3, None)]);
+}
+
+#[tokio::test]
+async fn a_line_without_an_end_is_not_buffered_for_ever() {
+    let rig = Rig::start().await;
+    let request = rig.request(Verb::POST, BATCHES, AMINA).body("x".repeat(20_000));
+    assert_eq!(outcomes_of(request).await, [(0, Some(Cause::TooLarge))]);
+}
+
+#[tokio::test]
+async fn a_large_batch_gets_one_outcome_for_each_line() {
+    const LINES: usize = 20_000;
+    let rig = Rig::start().await;
+    let body: String = (0..LINES).map(|number| line(&number.to_string()) + "\n").collect();
+    let outcomes = tokio::spawn(outcomes_of(rig.request(Verb::POST, BATCHES, AMINA).body(body)));
+    rig.orders(LINES).await.into_iter().for_each(|order| end(order, PaymentState::Complete));
+
+    let mut outcomes = outcomes.await.unwrap();
+    outcomes.sort_by_key(|(line, _)| *line);
+    assert!(outcomes.into_iter().eq((0..LINES as u64).map(|line| (line, None))));
+}
+
+#[tokio::test]
+async fn an_open_request_stops_paying_once_its_token_is_replaced() {
+    let rig = Rig::start().await;
+    let (sender, mut outcomes) = open(&rig).await;
+    rig.set_account("amina", "a-new-token").await;
+    sender.send(swap("stolen")).unwrap();
+
+    assert_eq!(outcomes.next().await.unwrap().unwrap().error.unwrap().code, Cause::Unauthorized);
+    assert!(rig.requests.take().is_empty());
+}
+
+#[tokio::test]
+async fn a_client_that_waits_for_100_continue_is_told_to_go_on() {
+    let rig = Rig::start().await;
+    let mut socket = tokio::net::TcpStream::connect(rig.url.trim_start_matches("http://")).await.unwrap();
+    let headers =
+        format!("Host: node\r\nAuthorization: Bearer {AMINA}\r\nExpect: 100-continue\r\nContent-Length: 9");
+    socket.write_all(format!("POST {BATCHES} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
+
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 100");
+}

@@ -1,0 +1,134 @@
+//! The API over real sockets, in front of a stand-in for the engine that each test answers by hand.
+
+mod access;
+mod batches;
+mod requests;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+
+use reqwest::{Method as Verb, StatusCode};
+use tallow_engine::{Account, Order, Output, Payment, PaymentState, Refusal, Reply, Request};
+use tallow_money::{Amount, Name};
+use tallow_wire::{SecretKey, WallTime};
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use super::{ApiError, Cause, Client, NewPayment, serve};
+use crate::config::{ApiConfig, TlsConfig};
+use crate::storage::HistoryIndex;
+use crate::{Inbox, NodeAccess};
+
+const ADMIN: &str = "token-of-the-admin";
+const READER: &str = "token-of-the-reader";
+const AMINA: &str = "token-of-amina";
+const BRUNO: &str = "token-of-bruno";
+
+type Answer = Result<Reply, Refusal>;
+
+#[derive(Default)]
+struct Bell(Notify);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+struct Rig {
+    url: String,
+    http: reqwest::Client,
+    bell: Arc<Bell>,
+    requests: Inbox<Request, Answer>,
+    outputs: mpsc::UnboundedSender<Vec<Output>>,
+    _folder: tempfile::TempDir,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let rig = Self::starting(None);
+        rig.set_account("amina", AMINA).await;
+        rig.set_account("bruno", BRUNO).await;
+        rig.requests.open();
+        rig
+    }
+
+    fn starting(tls: Option<TlsConfig>) -> Self {
+        let (listener, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let listen = listener.local_addr().unwrap();
+        let token = |text: &str| text.to_string().try_into().unwrap();
+        let config =
+            ApiConfig { read_token: Some(token(READER)), tls, ..ApiConfig::new(listen, token(ADMIN)) };
+        let (bell, (outputs, received)) = (Arc::new(Bell::default()), mpsc::unbounded_channel());
+        let requests = Inbox::new(bell.clone().into());
+        let access = NodeAccess {
+            node: requests.handle(),
+            journal: Inbox::new(Waker::noop().clone()).handle(),
+            history: HistoryIndex::open(folder.path()).unwrap().reader(),
+            outputs: received,
+        };
+        tokio::spawn(serve(listener, config, SecretKey::from_seed([1; 32]), access));
+        let http = crate::fetch::client_builder().tls_certs_only([]).build().unwrap();
+        Self { url: format!("http://{listen}"), http, bell, requests, outputs, _folder: folder }
+    }
+
+    async fn set_account(&self, account: &str, token: &str) {
+        let terms = Account::new("KES@nairobi".parse().unwrap(), token);
+        self.outputs.send(vec![Output::Account(name(account), Some(terms))]).unwrap();
+        tokio::task::yield_now().await;
+    }
+
+    fn client(&self, token: &str) -> Client {
+        Client::new(&self.url, token).unwrap()
+    }
+
+    fn request(&self, verb: Verb, path: &str, token: &str) -> reqwest::RequestBuilder {
+        self.http.request(verb, format!("{}{path}", self.url)).bearer_auth(token)
+    }
+
+    /// Waits until the engine has been given `count` payments.
+    async fn orders(&self, count: usize) -> Vec<(Order, oneshot::Sender<Answer>)> {
+        let mut orders = Vec::new();
+        while orders.len() < count {
+            self.bell.0.notified().await;
+            orders.extend(self.requests.take().into_iter().map(|letter| match letter {
+                (Request::Pay { order, .. }, Some(caller)) => (order, caller),
+                (other, _) => panic!("expected a payment, got {other:?}"),
+            }));
+        }
+        orders
+    }
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn swap(key: &str) -> NewPayment {
+    NewPayment::new(key, "USD@york".parse().unwrap(), Amount::whole(5))
+}
+
+fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
+    let (sent, delivered) = (order.amount, order.amount);
+    let payment = Payment {
+        order,
+        at: WallTime(0),
+        state,
+        minimum: None,
+        sent,
+        delivered,
+        packets: 1,
+        attempts: 1,
+        hops: 1,
+        failure: None,
+    };
+    caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();
+}
+
+/// Sends a request that must be refused, in the one error shape.
+async fn refusal(request: reqwest::RequestBuilder) -> (StatusCode, Cause, String) {
+    let response = request.send().await.unwrap();
+    let status = response.status();
+    let ApiError { error } = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+    (status, error.code, error.message)
+}
