@@ -23,3 +23,16 @@ sees exactly one connection come up in all of them.
   that is active in a round costs one `read` and one `writev`.
 - `TCP_USER_TIMEOUT` is 5 s. Without it TCP doubles its retransmission timer through a partition, and a healed path can
   stay unused for about as long again as it was cut. A fresh dial finds it within the 2 s connect timeout and 1 s pause.
+
+**Costs.** `cargo run --release -p tallow-net --example costs`, three runs on a shared 32-core machine that was busy with
+other work (load average 24). Each figure covers both ends, on loopback.
+
+| | Three runs |
+|---|---|
+| Connect, handshake and greeting | 614, 546, 455 µs |
+| One link's round with 1 frame of 400 bytes | 18.9, 12.7, 9.5 µs |
+| The same with 10 frames | 26.5, 22.2, 21.1 µs |
+| The same with 100 frames | 95, 82, 83 µs |
+
+A round's first frame costs over ten times what each further one does, which is the case for stretching rounds. If the
+listener bears half of a handshake, the budget of 500 a second from one address holds a storm to about an eighth of a core.
