@@ -206,6 +206,14 @@ impl Books {
         self.touch(id);
     }
 
+    /// Has funding look at a lane that was full for want of credit.
+    pub(crate) fn refuse(&mut self, id: LaneId, full: Full) -> Full {
+        if full == Full::Credit {
+            self.starve(id);
+        }
+        full
+    }
+
     pub(crate) fn count_owed(&mut self, id: LaneId, amount: Amount) {
         self[id].counters.owed += amount;
         self.touch(id);

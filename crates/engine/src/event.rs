@@ -35,6 +35,10 @@ pub enum Event {
         balance: Total,
         wanted: Total,
     },
+    /// This node's own price has expired, so it converts nothing.
+    StalePrice,
+    /// This node has used up its loss budget, so it converts nothing.
+    LossLimit,
     /// The peer has captured more than it is owed.
     Drift {
         peer: PublicKey,

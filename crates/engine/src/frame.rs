@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Code, Reject, address};
-use tallow_money::{Amount, Method};
+use tallow_money::{Amount, Method, Round};
 use tallow_wire::{NodeId, Time, sha256};
 
 pub const MOST_PARTS: usize = 256;
@@ -98,6 +98,22 @@ impl Bundle<'_> {
         }
         let sum = self.parts.iter().try_fold(Amount::ZERO, |sum, part| sum.checked_add(part.amount));
         sum.ok_or("the parts add up to more than an amount can hold")
+    }
+
+    pub fn largest_part(&self) -> Amount {
+        self.parts.iter().map(|part| part.amount).max().unwrap_or_default()
+    }
+
+    /// Spreads `given` over the parts, which now add up to `taken`, in the same proportions. Only the sum is
+    /// rounded: a bundle is fulfilled whole, so nobody can pick out the parts that gained a unit.
+    pub fn convert(&mut self, method: Method, taken: Amount, given: Amount) {
+        self.method = method;
+        let (mut sum_in, mut sum_out) = (0, Amount::ZERO);
+        for part in &mut self.parts {
+            sum_in += part.amount.0;
+            let next = given.share(Amount(sum_in), taken, Round::Down);
+            (part.amount, sum_out) = (next.saturating_sub(sum_out), next);
+        }
     }
 
     pub fn is_fulfilled_by(&self, proofs: &[Proof<'_>]) -> bool {

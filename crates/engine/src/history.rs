@@ -6,6 +6,7 @@ use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime, decode, encode, sha256};
 use utoipa::ToSchema;
 
+use crate::address::Address;
 use crate::request::Order;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -69,6 +70,7 @@ pub struct Receipt {
     pub delivered: Amount,
     /// How much of the sender's amount that stands for, in the sender's method.
     pub taken: Amount,
+    pub packets: u32,
     /// Nothing more will be taken.
     pub closed: bool,
     pub memo: String,
@@ -108,6 +110,13 @@ pub enum PayoutState {
 pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
     let hash = sha256([kind, account.as_str(), key].join("\0").as_bytes());
     *hash.first_chunk().expect("a hash is longer than a key")
+}
+
+impl Receipt {
+    pub(crate) fn new(to: &Address, at: WallTime) -> Self {
+        let (delivered, taken, memo) = Default::default();
+        Self { account: to.account, method: to.method, at, delivered, taken, packets: 0, closed: false, memo }
+    }
 }
 
 impl Activity {

@@ -2,20 +2,28 @@
 //!
 //! [`Node`] has no socket, file, clock or randomness of its own, so the server and the simulator run the
 //! same code. Start reading at [`books`], which holds the rules that bound a node's loss.
-#![allow(dead_code)]
 
+mod accounts;
 mod address;
+mod announcer;
 pub mod books;
 mod event;
 pub mod frame;
+pub mod funding;
 mod history;
+mod link;
 mod node;
+mod operator;
+mod payments;
+mod ports;
 pub mod prices;
 mod record;
+mod recovery;
 mod request;
 pub mod routes;
-
 mod settings;
+mod switch;
+mod timers;
 mod view;
 
 pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
@@ -27,4 +35,5 @@ pub use request::{
     Ticket,
 };
 pub use settings::{Account, Change, Gateway, Interledger, Limits, Peer, Settings};
+pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 pub use view::{AccountView, BalanceView, LaneView, PeerView, Status, Traffic};

@@ -13,7 +13,7 @@ use crate::address::Address;
 use crate::event::Event;
 use crate::frame::BundleId;
 use crate::history::{Credit, Payment, Payout};
-use crate::prices::Reading;
+use crate::prices::{Adjustment, PricesView, Reading};
 use crate::settings::{Account, Change, Gateway, Settings};
 use crate::view::{AccountView, PeerView, Status};
 
@@ -128,11 +128,13 @@ pub enum Request {
         amount: Total,
     },
     Feed(Reading),
+    Adjust(Adjustment),
     /// Refuses new work from now on, and answers when nothing is in flight.
     Drain,
 
     Status,
     Peers,
+    Prices,
     Account(Name),
     /// A page of accounts, by name.
     Accounts {
@@ -153,6 +155,7 @@ pub enum Reply {
     Packet(Result<Fulfill, Reject>),
     Status(Box<Status>),
     Peers(Vec<PeerView>),
+    Prices(Box<PricesView>),
     Account(AccountView),
     Accounts(Vec<AccountView>),
     Settings(Box<Settings>),

@@ -1,15 +1,21 @@
 //! What a node shows of itself.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
+use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, PublicKey};
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::books::{Counters, Load};
-use crate::settings::Limits;
+use crate::books::{Counters, Lane, Load};
+use crate::node::Node;
+use crate::request::Refusal;
+use crate::settings::{Account, Limits};
+
+const ACCOUNTS_PAGE: usize = 1_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -89,4 +95,71 @@ pub struct BalanceView {
     pub overdrawn: Total,
     /// Set aside for payments and packets that have not ended.
     pub reserved: Total,
+}
+
+impl Node {
+    pub(crate) fn status(&self, cx: &Context<'_>) -> Status {
+        let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());
+        Status {
+            id: self.id,
+            key: self.key,
+            peers: self.settings.peers.len(),
+            peers_up: self.links.iter().filter(|link| link.is_alive(cx.now.time)).count(),
+            lanes: open().count(),
+            lanes_funded: open().filter(|(_, lane)| lane.sendable() > Total::ZERO).count(),
+            known_nodes: self.routes.known_nodes(),
+            pending_payments: self.payments.pending(),
+            pending_payouts: self.funding.pending_payouts(),
+            bundles_in_flight: self.switch.in_flight(),
+            commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
+            traffic: self.traffic.clone(),
+        }
+    }
+
+    pub(crate) fn peer_views(&self) -> Vec<PeerView> {
+        let names: BTreeMap<_, _> =
+            self.settings.peers.iter().map(|(name, peer)| (peer.key, *name)).collect();
+        let links = self.links.iter().filter(|link| link.wanted || !link.lanes.is_empty());
+        let views = links.map(|link| PeerView {
+            name: names.get(&link.key).copied(),
+            key: link.key,
+            id: link.node,
+            up: link.conn().is_some(),
+            frozen: link.frozen,
+            lanes: link.lanes.iter().map(|(_, lane)| LaneView::of(&self.books[*lane])).collect(),
+        });
+        views.collect()
+    }
+
+    pub(crate) fn account_view(&self, name: Name) -> Result<AccountView, Refusal> {
+        self.account(name).map(|account| self.view_of(name, account))
+    }
+
+    pub(crate) fn account_views(&self, after: Option<Name>) -> Vec<AccountView> {
+        let accounts =
+            self.settings.accounts.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        accounts.take(ACCOUNTS_PAGE).map(|(name, account)| self.view_of(*name, account)).collect()
+    }
+
+    fn view_of(&self, name: Name, account: &Account) -> AccountView {
+        let address = Address { node: self.id, method: account.method, account: name };
+        AccountView { name, address, balances: self.accounts.view(name) }
+    }
+}
+
+impl LaneView {
+    fn of(lane: &Lane) -> Self {
+        Self {
+            method: lane.method,
+            limits: lane.limits,
+            bound: lane.limits.map_or(Total::ZERO, |limits| limits.bound()).max(lane.exposure()),
+            exposure: lane.exposure(),
+            loss: lane.loss(),
+            sendable: lane.sendable(),
+            receivable: lane.unused(),
+            flying_out: lane.flying_out,
+            flying_in: lane.flying_in,
+            counters: *lane.counters(),
+        }
+    }
 }

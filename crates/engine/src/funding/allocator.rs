@@ -161,7 +161,8 @@ mod tests {
     fn an_overdue_claim_goes_first_and_pays_it_back() {
         let (mut allocator, money) = (Allocator::default(), Total::whole(20));
         let mut turn = |overdue| {
-            allocator.allocate(money, 0, &[claim(0, 99, 20, 1), Claim { overdue, ..claim(1, 99, 20, 1) }])[0].0
+            allocator.allocate(money, 0, &[claim(0, 99, 20, 1), Claim { overdue, ..claim(1, 99, 20, 1) }])[0]
+                .0
         };
         assert_eq!([true, true, false, false].map(&mut turn), [1, 1, 0, 0]);
     }
@@ -176,7 +177,13 @@ mod tests {
             for _ in 0..20 {
                 let weights = [0, 1, 1 << 20, u64::MAX].into_iter().enumerate();
                 let claims: Vec<_> = weights
-                    .map(|(key, weight)| Claim { key, want: amount(), least: amount(), weight, overdue: key == 0 })
+                    .map(|(key, weight)| Claim {
+                        key,
+                        want: amount(),
+                        least: amount(),
+                        weight,
+                        overdue: key == 0,
+                    })
                     .collect();
                 let money = amount();
                 let grants = allocator.allocate(money, decimals, &claims);

@@ -1,0 +1,73 @@
+//! Fulfills that a peer may ask for again, because it may have crashed before counting them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallow_journal::Position;
+use tallow_wire::Time;
+
+use crate::frame::BundleId;
+use crate::record::KeptFulfill;
+
+/// A peer that does not say `Forget` has its answers kept this long, or up to twice as long.
+pub(crate) const KEEP: Duration = Duration::from_secs(20);
+/// Over this, the peer's Prepares get T05.
+const MOST_BYTES: usize = 8 << 20;
+const BYTES_PER_ENTRY: usize = 96;
+
+#[derive(Debug, Default)]
+pub(crate) struct Kept {
+    fulfills: BTreeMap<BundleId, Entry>,
+    bytes: usize,
+}
+
+#[derive(Debug)]
+struct Entry {
+    frame: Box<[u8]>,
+    since: Time,
+    durable_at: Position,
+    /// What it adds to `bytes`.
+    charge: usize,
+}
+
+impl Kept {
+    pub fn insert(&mut self, id: BundleId, frame: Vec<u8>, now: Time, durable_at: Position) {
+        self.forget(id);
+        let charge = frame.len() + BYTES_PER_ENTRY;
+        self.bytes += charge;
+        self.fulfills.insert(id, Entry { frame: frame.into(), since: now, durable_at, charge });
+    }
+
+    /// `Forget` is not journalled, so most of these are forgotten already. The peer is not charged for them.
+    pub fn replay(&mut self, KeptFulfill { id, frame }: KeptFulfill<'_>) {
+        let entry = Entry { frame: frame.into(), since: Time(0), durable_at: Position(0), charge: 0 };
+        self.fulfills.insert(id, entry);
+    }
+
+    /// What was replayed is kept as if it were new, since no clock says how long the node was down.
+    pub fn start(&mut self, now: Time) {
+        self.fulfills.values_mut().for_each(|entry| entry.since = now);
+    }
+
+    /// The frame, and the position that must be durable before it leaves.
+    pub fn get(&self, id: BundleId) -> Option<(&[u8], Position)> {
+        self.fulfills.get(&id).map(|entry| (&*entry.frame, entry.durable_at))
+    }
+
+    pub fn forget(&mut self, id: BundleId) {
+        self.bytes -= self.fulfills.remove(&id).map_or(0, |entry| entry.charge);
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        let old = self.fulfills.extract_if(.., |_, entry| entry.since + KEEP <= now);
+        self.bytes -= old.map(|(_, entry)| entry.charge).sum::<usize>();
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= MOST_BYTES
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = KeptFulfill<'_>> {
+        self.fulfills.iter().map(|(id, entry)| KeptFulfill { id: *id, frame: &entry.frame })
+    }
+}

@@ -1,0 +1,283 @@
+//! Links: the connection to each peer, and what lets it resume where it broke.
+
+mod kept;
+mod session;
+
+use std::collections::HashMap;
+use std::ops::{Index, IndexMut};
+
+use tallow_ilp::Code;
+use tallow_journal::Context;
+use tallow_money::Method;
+use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
+
+use self::kept::{KEEP, Kept};
+use self::session::{Duty, Session};
+use crate::books::LaneId;
+use crate::frame::{BundleId, Frame, Rejection};
+use crate::timers::Timers;
+
+/// A link with more than this waiting in its socket takes no new bundles, so that answers are not held up.
+const MOST_UNSENT: usize = 512 << 10;
+/// `Forget` rides with other frames, and goes by itself only once there is this much to say.
+const FORGET_BATCH: usize = 512;
+const ERRANDS: Budget = Budget::new(2_000, 4_000);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LinkId(usize);
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub key: PublicKey,
+    pub node: NodeId,
+    pub lanes: Vec<(Method, LaneId)>,
+    /// False once the operator has removed the peer.
+    pub wanted: bool,
+    pub frozen: bool,
+    pub kept: Kept,
+    /// For work that the peer can ask of this node's receiver without paying.
+    pub errands: Budget,
+    session: Option<Session>,
+    /// Bundles that the peer has yet to answer.
+    unanswered: u32,
+    to_forget: Vec<BundleId>,
+    duty_at: Option<Time>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    links: Vec<Link>,
+    by_node: HashMap<NodeId, LinkId>,
+    by_conn: HashMap<Conn, LinkId>,
+    duties: Timers<LinkId>,
+    sweep_at: Option<Time>,
+}
+
+impl Link {
+    pub fn lane(&self, method: Method) -> Option<LaneId> {
+        self.lanes.iter().find(|(of, _)| *of == method).map(|(_, lane)| *lane)
+    }
+
+    fn open_session(&self) -> Option<&Session> {
+        self.session.as_ref().filter(|session| session.is_open())
+    }
+
+    pub fn conn(&self) -> Option<Conn> {
+        self.open_session().map(|session| session.conn)
+    }
+
+    /// Open, and not silent.
+    pub fn is_alive(&self, now: Time) -> bool {
+        self.open_session().is_some_and(|session| !session.is_silent(now))
+    }
+
+    pub fn is_backed_up(&self, cx: &Context<'_>) -> bool {
+        self.conn().is_some_and(|conn| cx.net.unsent(conn) > MOST_UNSENT)
+    }
+
+    /// Whether the link takes new bundles.
+    pub fn check(&self, cx: &Context<'_>) -> Result<(), Rejection> {
+        if !self.is_alive(cx.now.time) {
+            return Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the next hop is not answering"));
+        }
+        if self.is_backed_up(cx) {
+            return Err(Rejection::new(Code::T02_PEER_BUSY, "the next hop is not keeping up"));
+        }
+        Ok(())
+    }
+
+    pub fn on_peer_clock(&self, ours: Time) -> Option<Time> {
+        self.open_session().map(|session| session.on_peer_clock(ours))
+    }
+
+    /// A frame for a link that is down is dropped: resumption sends again what matters.
+    pub fn send(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
+        self.send_forget(cx);
+        if let Some(conn) = self.conn() {
+            cx.net.send(conn, frame);
+        }
+    }
+
+    /// Sends a kept Fulfill, unless it is not yet durable.
+    pub fn send_kept(&mut self, cx: &mut Context<'_>, id: BundleId) {
+        self.send_forget(cx);
+        if let (Some(conn), Some((frame, durable_at))) = (self.conn(), self.kept.get(id))
+            && durable_at <= cx.journal.committed()
+        {
+            cx.net.send(conn, frame);
+        }
+    }
+
+    /// The peer's Fulfill is on our disk, so the peer need not keep it.
+    pub fn let_forget(&mut self, cx: &mut Context<'_>, id: BundleId) {
+        self.to_forget.push(id);
+        if self.to_forget.len() >= FORGET_BATCH {
+            self.send_forget(cx);
+        }
+    }
+
+    fn send_forget(&mut self, cx: &mut Context<'_>) {
+        if !self.to_forget.is_empty() {
+            let frame = encode(&Frame::Forget(std::mem::take(&mut self.to_forget)));
+            self.conn().inspect(|conn| cx.net.send(*conn, &frame));
+        }
+    }
+
+    pub fn close(&self, cx: &mut Context<'_>) {
+        self.session.as_ref().inspect(|session| cx.net.close(session.conn));
+    }
+
+    fn ping(&mut self, cx: &mut Context<'_>) {
+        self.send_forget(cx);
+        if let Some(session) = &mut self.session {
+            session.pinged(cx.now.time);
+            cx.net.send(session.conn, &encode(&Frame::Ping(cx.now.time)));
+        }
+    }
+
+    fn next_duty(&self) -> Option<(Time, Duty)> {
+        self.session.as_ref().map(|session| session.next_duty(self.unanswered > 0))
+    }
+}
+
+impl Links {
+    pub fn find(&self, node: NodeId) -> Option<LinkId> {
+        self.by_node.get(&node).copied()
+    }
+
+    pub fn find_or_add(&mut self, key: PublicKey) -> LinkId {
+        let node = key.node_id();
+        *self.by_node.entry(node).or_insert_with(|| {
+            self.links.push(Link {
+                key,
+                node,
+                lanes: Vec::new(),
+                wanted: false,
+                frozen: false,
+                kept: Kept::default(),
+                errands: ERRANDS,
+                session: None,
+                unanswered: 0,
+                to_forget: Vec::new(),
+                duty_at: None,
+            });
+            LinkId(self.links.len() - 1)
+        })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Link> {
+        self.links.iter()
+    }
+
+    pub fn start(&mut self, now: Time) {
+        self.links.iter_mut().for_each(|link| link.kept.start(now));
+        self.sweep_at = Some(now + KEEP);
+    }
+
+    /// Closes a connection from a key that is no peer's.
+    pub fn connect(&mut self, cx: &mut Context<'_>, conn: Conn, key: PublicKey) {
+        let Some(id) = self.find(key.node_id()).filter(|id| self[*id].wanted && self[*id].key == key) else {
+            tracing::debug!(%key, "refused a connection: this key is not a peer's");
+            return cx.net.close(conn);
+        };
+        self.by_conn.insert(conn, id);
+        self[id].session = Some(Session::new(conn, cx.now.time));
+        self[id].ping(cx);
+        self.schedule(id);
+    }
+
+    /// Returns the link if it was open.
+    pub fn disconnect(&mut self, conn: Conn) -> Option<LinkId> {
+        let id = self.by_conn.remove(&conn)?;
+        let session = self[id].session.take()?;
+        self.schedule(id);
+        session.is_open().then_some(id)
+    }
+
+    /// Notes that a frame came, and returns its link.
+    pub fn hear(&mut self, conn: Conn, now: Time) -> Option<LinkId> {
+        let id = *self.by_conn.get(&conn)?;
+        let session = self[id].session.as_mut()?;
+        let was_pinged = session.next_duty(false).1 == Duty::Close;
+        session.heard(now);
+        if was_pinged {
+            self.schedule(id);
+        }
+        Some(id)
+    }
+
+    /// Takes the clock from a Ping or a Pong, and returns whether that opened the link.
+    pub fn read_clock(&mut self, id: LinkId, now: Time, clock: Time) -> bool {
+        let Some(session) = &mut self[id].session else { return false };
+        let opens = !session.is_open();
+        session.read_clock(now, clock);
+        opens
+    }
+
+    pub fn ponged(&mut self, id: LinkId, now: Time) {
+        self[id].session.iter_mut().for_each(|session| session.ponged(now));
+    }
+
+    pub fn expect_answer(&mut self, id: LinkId, now: Time) {
+        self[id].unanswered += 1;
+        if self[id].unanswered == 1 {
+            self[id].session.iter_mut().for_each(|session| session.begin_waiting(now));
+            self.schedule(id);
+        }
+    }
+
+    pub fn answered(&mut self, id: LinkId) {
+        self[id].unanswered -= 1;
+        if self[id].unanswered == 0 {
+            self.schedule(id);
+        }
+    }
+
+    pub fn send_to(&mut self, cx: &mut Context<'_>, node: NodeId, frame: &Frame<'_>) {
+        if let Some(id) = self.find(node) {
+            self[id].send(cx, &encode(frame));
+        }
+    }
+
+    pub fn fire_timers(&mut self, cx: &mut Context<'_>) {
+        let now = cx.now.time;
+        while let Some(id) = self.duties.pop_due(now) {
+            match self[id].next_duty() {
+                Some((at, Duty::Close)) if at <= now => {
+                    self[id].close(cx);
+                    continue;
+                }
+                Some((at, Duty::Ping)) if at <= now => self[id].ping(cx),
+                _ => {}
+            }
+            self.schedule(id);
+        }
+        if self.sweep_at.is_some_and(|at| at <= now) {
+            self.links.iter_mut().for_each(|link| link.kept.sweep(now));
+            self.sweep_at = Some(now + KEEP);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.duties.next(), self.sweep_at])
+    }
+
+    fn schedule(&mut self, id: LinkId) {
+        let link = &mut self.links[id.0];
+        let at = link.next_duty().map(|(at, _)| at);
+        self.duties.reset(&mut link.duty_at, at, id);
+    }
+}
+
+impl Index<LinkId> for Links {
+    type Output = Link;
+    fn index(&self, id: LinkId) -> &Link {
+        &self.links[id.0]
+    }
+}
+
+impl IndexMut<LinkId> for Links {
+    fn index_mut(&mut self, id: LinkId) -> &mut Link {
+        &mut self.links[id.0]
+    }
+}

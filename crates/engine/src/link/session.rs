@@ -1,0 +1,123 @@
+//! One connection to a peer: whether it is alive, and what time it is at the other end.
+
+use std::time::Duration;
+
+use tallow_wire::{Conn, Time};
+
+/// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
+/// unanswered before the link takes no new ones. Two round trips are added to each.
+const PATIENCE: Duration = Duration::from_millis(150);
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
+const IDLE: Duration = Duration::from_secs(20);
+const DEAD: Duration = Duration::from_secs(5);
+/// Two monotonic clocks drift apart by no more than one part in this many.
+const CLOCK_TOLERANCE: u64 = 2_000;
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub conn: Conn,
+    /// The peer's clock was at least the first time when ours was the second.
+    reading: Option<(Time, Time)>,
+    quiet_since: Time,
+    /// When a ping left, if nothing has been heard since.
+    pinged: Option<Time>,
+    last_ping: Time,
+    round_trip: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Duty {
+    Ping,
+    Close,
+}
+
+impl Session {
+    pub fn new(conn: Conn, now: Time) -> Self {
+        Self {
+            conn,
+            reading: None,
+            quiet_since: now,
+            pinged: None,
+            last_ping: now,
+            round_trip: Duration::ZERO,
+        }
+    }
+
+    /// Deadlines can be put on the peer's clock once it has shown it.
+    pub fn is_open(&self) -> bool {
+        self.reading.is_some()
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.pinged.is_some_and(|pinged| now > pinged + self.patience())
+    }
+
+    pub fn heard(&mut self, now: Time) {
+        (self.quiet_since, self.pinged) = (now, None);
+    }
+
+    /// Silence counts from the first bundle that is waiting for an answer.
+    pub fn begin_waiting(&mut self, now: Time) {
+        self.quiet_since = now;
+    }
+
+    pub fn pinged(&mut self, now: Time) {
+        (self.pinged, self.last_ping) = (Some(now), now);
+    }
+
+    pub fn ponged(&mut self, now: Time) {
+        let sample = now.since(self.last_ping).min(LONGEST_ROUND_TRIP);
+        self.round_trip = if self.round_trip.is_zero() { sample } else { (self.round_trip * 3 + sample) / 4 };
+    }
+
+    /// Keeps the reading that was delayed least.
+    pub fn read_clock(&mut self, now: Time, clock: Time) {
+        self.reading = Some((clock.max(self.on_peer_clock(now)), now));
+    }
+
+    /// A time by which the peer must answer, for the answer to be here by `ours`. The reading was already
+    /// one trip old when it arrived, so the answer's trip is allowed for.
+    pub fn on_peer_clock(&self, ours: Time) -> Time {
+        let Some((clock, read_at)) = self.reading else { return Time(0) };
+        let elapsed = ours.0.saturating_sub(read_at.0);
+        Time(clock.0.saturating_add(elapsed - elapsed / CLOCK_TOLERANCE))
+    }
+
+    pub fn next_duty(&self, waiting: bool) -> (Time, Duty) {
+        match self.pinged {
+            Some(pinged) => (pinged + DEAD, Duty::Close),
+            None => (self.quiet_since + if waiting { self.patience() } else { IDLE }, Duty::Ping),
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE + self.round_trip * 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deadline_is_never_later_on_the_peers_clock_than_on_ours() {
+        const AHEAD: u64 = 7_000_000;
+        let mut session = Session::new(Conn(1), Time(0));
+        for (sent, delay) in [(0, 900_000), (1_000_000, 20_000), (2_000_000, 400_000)] {
+            session.read_clock(Time(sent + delay), Time(sent + AHEAD));
+        }
+        let early = Time(5_000_000 + AHEAD).since(session.on_peer_clock(Time(5_000_000)));
+        assert!((20..25).contains(&early.as_millis()), "early by the quickest trip, not by {early:?}");
+    }
+
+    #[test]
+    fn an_unanswered_ping_silences_a_link_until_anything_is_heard() {
+        let mut session = Session::new(Conn(1), Time(0));
+        assert_eq!(session.next_duty(true), (Time(0) + PATIENCE, Duty::Ping));
+        session.pinged(Time(0) + PATIENCE);
+        assert!(session.is_silent(Time(1) + PATIENCE * 2));
+        assert_eq!(session.next_duty(true).1, Duty::Close);
+        session.heard(Time(400_000));
+        assert!(!session.is_silent(Time(400_000)));
+    }
+}

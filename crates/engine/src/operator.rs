@@ -1,0 +1,235 @@
+//! What an operator does to a running node. All of it is journalled, and nothing else changes a limit.
+
+use std::borrow::Cow;
+
+use tallow_journal::{Context, Urgency};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::{Endpoint, PublicKey};
+
+use crate::books::LaneId;
+use crate::event::Event;
+use crate::history::{Activity, Credit, Payout, PayoutState, entry_key};
+use crate::node::Node;
+use crate::record::Record;
+use crate::request::{Output, Refusal, Reply, check_key};
+use crate::settings::{Account, Change, Peer, Settings};
+
+impl Node {
+    pub(crate) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
+        self.check_change(&self.settings, &change)?;
+        self.make(cx, change);
+        Ok(())
+    }
+
+    /// Applies all that was edited in the file, or none of it.
+    pub(crate) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
+        let changes = file.changes_since(&self.filed);
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let mut trial = self.settings.clone();
+        for change in &changes {
+            self.check_change(&trial, change)?;
+            trial.apply(change.clone());
+        }
+        for change in changes {
+            Record::Filed(Cow::Borrowed(&change)).append(cx, Urgency::Now);
+            self.filed.apply(change.clone());
+            self.make(cx, change);
+        }
+        Ok(())
+    }
+
+    /// Adds to the settings' own checks those that need the node's key and books.
+    fn check_change(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
+        settings.check_change(change).map_err(Refusal::Invalid)?;
+        let cause = match change {
+            Change::Peer(name, Some(peer)) if peer.key == self.key => {
+                format!("peer {name} has this node's own key")
+            }
+            Change::Maker(Some(maker)) if maker.follow.contains(&self.id) => {
+                "a maker cannot follow itself".into()
+            }
+            Change::Hub(name, hub)
+                if settings
+                    .hubs
+                    .get(name)
+                    .is_some_and(|old| hub.as_ref().is_none_or(|new| new.key != old.key))
+                    && self.books.iter().any(|(_, lane)| lane.method.hub() == *name) =>
+            {
+                format!("hub {name} keeps this node's holds, so only its address can change")
+            }
+            _ => return Ok(()),
+        };
+        Err(Refusal::Invalid(cause))
+    }
+
+    fn make(&mut self, cx: &mut Context<'_>, change: Change) {
+        Record::Change(Cow::Borrowed(&change)).append(cx, Urgency::Now);
+        match &change {
+            Change::Hub(name, hub) => self.funding.set_hub(cx, *name, hub.as_ref()),
+            Change::Peer(_, Some(peer)) => dial(cx, peer),
+            Change::Peer(name, None) => {
+                if let Some(peer) = self.settings.peers.get(name) {
+                    cx.net.forget(peer.key);
+                    let link = self.links.find_or_add(peer.key);
+                    self.links[link].close(cx);
+                }
+            }
+            Change::Account(name, account) => self.output(cx, Output::Account(*name, account.clone())),
+            _ => {}
+        }
+        self.apply(change);
+        self.announcer.reconsider(cx.now.time);
+    }
+
+    /// Brings the links, the books and the prices into line with a change. Replay comes here too.
+    pub(crate) fn apply(&mut self, change: Change) {
+        let name = match &change {
+            Change::Peer(name, _) | Change::Lane(name, ..) => Some(*name),
+            Change::Maker(maker) => {
+                self.prices.configure(maker.clone()).expect("checked before it was journalled");
+                None
+            }
+            _ => None,
+        };
+        let before = name.and_then(|name| self.settings.peers.get(&name)).map(|peer| peer.key);
+        self.settings.apply(change);
+        let peer = name.and_then(|name| self.settings.peers.get(&name)).cloned();
+        let Some(key) = peer.as_ref().map(|peer| peer.key).or(before) else { return };
+
+        let link = self.links.find_or_add(key);
+        self.links[link].wanted = peer.is_some();
+        for method in peer.iter().flat_map(|peer| peer.lanes.keys()) {
+            self.lane(key, *method);
+        }
+        for &(method, id) in &self.links[link].lanes {
+            let lane = &mut self.books[id];
+            lane.limits = peer.as_ref().and_then(|peer| peer.lanes.get(&method)).copied();
+            lane.weight = peer.as_ref().map_or(1, |peer| peer.weight);
+            lane.frozen = self.links[link].frozen;
+            self.books.touch(id);
+        }
+    }
+
+    pub(crate) fn lane(&mut self, peer: PublicKey, method: Method) -> LaneId {
+        let (lane, link) = (self.books.find_or_add(peer, method), self.links.find_or_add(peer));
+        if self.links[link].lane(method).is_none() {
+            self.links[link].lanes.push((method, lane));
+        }
+        lane
+    }
+
+    /// Does at start what [`Node::make`] did when each setting was new.
+    pub(crate) fn connect_all(&mut self, cx: &mut Context<'_>) {
+        self.settings.hubs.iter().for_each(|(name, hub)| self.funding.set_hub(cx, *name, Some(hub)));
+        self.settings.peers.values().for_each(|peer| dial(cx, peer));
+        let accounts = self
+            .settings
+            .accounts
+            .iter()
+            .map(|(name, account)| Output::Account(*name, Some(account.clone())));
+        self.outputs.extend(accounts);
+    }
+
+    pub(crate) fn freeze(&mut self, cx: &mut Context<'_>, name: Name, frozen: bool) -> Result<(), Refusal> {
+        let key = self.peer(name)?.key;
+        Record::Frozen(key, frozen).append(cx, Urgency::Now);
+        self.set_frozen(key, frozen);
+        self.announcer.reconsider(cx.now.time);
+        Ok(())
+    }
+
+    pub(crate) fn set_frozen(&mut self, peer: PublicKey, frozen: bool) {
+        let link = self.links.find_or_add(peer);
+        self.links[link].frozen = frozen;
+        for &(_, lane) in &self.links[link].lanes {
+            self.books[lane].frozen = frozen;
+            self.books.touch(lane);
+        }
+    }
+
+    pub(crate) fn write_off(
+        &mut self,
+        cx: &mut Context<'_>,
+        name: Name,
+        method: Method,
+        amount: Total,
+    ) -> Result<(), Refusal> {
+        let lane = self.books.find(self.peer(name)?.key, method);
+        let lane =
+            lane.ok_or_else(|| Refusal::NotFound(format!("there is no lane {method} with peer {name}")))?;
+        let loss = self.books[lane].loss();
+        if amount > loss {
+            return Err(Refusal::Invalid(format!("the known loss on this lane is only {loss}")));
+        }
+        self.books.write_off(cx, lane, amount);
+        Ok(())
+    }
+
+    pub(crate) fn credit(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+    ) -> Result<Reply, Refusal> {
+        check_key(&key)?;
+        let entry = entry_key("credit", account, &key);
+        if let Some(Activity::Credit(first)) = Activity::find(cx, &entry) {
+            let same = (first.method, first.amount) == (method, amount);
+            return if same { Ok(Reply::Credit(first)) } else { Err(Refusal::KeyReused(key)) };
+        }
+        self.account(account)?;
+        if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
+            return Err(Refusal::Invalid(format!(
+                "a credit is above zero, and an account's add up to at most {}",
+                Total::MAX
+            )));
+        }
+        self.accounts.credit(cx, account, method, amount);
+        let credit = Credit { account, key, method, amount, at: cx.now.wall };
+        let activity = Activity::Credit(credit.clone());
+        activity.archive(cx, entry);
+        self.events.push(Event::Activity(activity));
+        Ok(Reply::Credit(credit))
+    }
+
+    pub(crate) fn payout(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+        to: PublicKey,
+    ) -> Result<Reply, Refusal> {
+        check_key(&key)?;
+        self.account(account)?;
+        let payout =
+            Payout { account, key, method, amount, to, at: cx.now.wall, state: PayoutState::Pending };
+        self.with_funding(cx, |funding, cx, parts| funding.payout(cx, parts, payout)).map(Reply::Payout)
+    }
+
+    pub(crate) fn account(&self, name: Name) -> Result<&Account, Refusal> {
+        self.settings
+            .accounts
+            .get(&name)
+            .ok_or_else(|| Refusal::NotFound(format!("there is no account named {name}")))
+    }
+
+    fn peer(&self, name: Name) -> Result<&Peer, Refusal> {
+        self.settings
+            .peers
+            .get(&name)
+            .ok_or_else(|| Refusal::NotFound(format!("there is no peer named {name}")))
+    }
+}
+
+fn dial(cx: &mut Context<'_>, peer: &Peer) {
+    match peer.address.clone() {
+        Some(address) => cx.net.keep(&Endpoint { key: peer.key, address }),
+        None => cx.net.forget(peer.key),
+    }
+}

@@ -1,0 +1,151 @@
+//! What a sender and a receiver say to each other inside STREAM, where no hop can read or change it.
+
+use std::collections::HashMap;
+
+use data_encoding::BASE64URL_NOPAD;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
+use tallow_journal::EntryKey;
+use tallow_money::Amount;
+use tallow_wire::{ExchangeKey, SecretKey, decode, encode, hmac};
+
+use crate::address::Address;
+
+/// Starts the last segment of a Tallow payment's destination. It is also the version of all in this file.
+const MARK: &str = "~1";
+/// A STREAM frame type that the RFC leaves unassigned.
+const TALLOW_FRAME: u8 = 0x70;
+const MOST_SECRETS: usize = 8_192;
+
+/// What one bundle is. Its first part carries this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Terms {
+    /// The stretch of the sender's amount that the bundle stands for.
+    pub offset: Amount,
+    pub value: Amount,
+    pub parts: u16,
+    /// The least that the payment must have delivered in all, once this bundle is added.
+    pub least: Amount,
+    /// Nothing follows this bundle.
+    pub last: bool,
+    pub memo: String,
+}
+
+/// The receiver's account of the whole payment so far. Every reply carries one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub verdict: Verdict,
+    pub taken: Amount,
+    pub delivered: Amount,
+    pub packets: u32,
+    pub closed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Verdict {
+    Taken,
+    /// The bundle does not start where the last one ended, or the payment is closed.
+    Spent,
+    UnderMinimum,
+    NoAccount,
+}
+
+/// The keys of one payment.
+#[derive(Debug)]
+pub(super) struct Envelope {
+    secret: [u8; 32],
+    keys: Keys,
+}
+
+/// This node's exchange key, and the secrets that it has agreed on lately.
+#[derive(Debug)]
+pub(super) struct Secrets {
+    key: SecretKey,
+    pub own: ExchangeKey,
+    blind: [u8; 32],
+    agreed: HashMap<ExchangeKey, [u8; 32]>,
+}
+
+/// Whether the segments after an account's address name a Tallow payment.
+pub(crate) fn is_for_receiver(rest: &str) -> bool {
+    rest.starts_with(MARK)
+}
+
+pub(super) fn sender_of(destination: &str) -> Option<ExchangeKey> {
+    let token = BASE64URL_NOPAD.decode(destination.rsplit_once(MARK)?.1.as_bytes()).ok()?;
+    token.first_chunk().copied().map(ExchangeKey)
+}
+
+impl Secrets {
+    pub fn new(key: &SecretKey) -> Self {
+        Self {
+            key: key.clone(),
+            own: key.exchange_key(),
+            blind: key.derive("payment ids"),
+            agreed: HashMap::new(),
+        }
+    }
+
+    /// It tells the receiver whose key to agree with, and gives the payment a name that hides its key.
+    pub fn destination(&self, to: &Address, key: &EntryKey) -> String {
+        let token = [&self.own.0[..], &hmac(&self.blind, key)[..16]].concat();
+        format!("{to}.{MARK}{}", BASE64URL_NOPAD.encode(&token))
+    }
+
+    pub fn knows(&self, other: &ExchangeKey) -> bool {
+        self.agreed.contains_key(other)
+    }
+
+    pub fn envelope(&mut self, other: &ExchangeKey, destination: &str) -> Option<Envelope> {
+        if !self.knows(other) {
+            if self.agreed.len() >= MOST_SECRETS {
+                self.agreed.clear();
+            }
+            self.agreed.insert(*other, self.key.agree(other)?);
+        }
+        let secret = hmac(&self.agreed[other], destination.as_bytes());
+        Some(Envelope { secret, keys: Keys::new(&secret) })
+    }
+}
+
+impl Envelope {
+    /// The same sequence is only ever sealed with the same contents, so it can serve as the IV.
+    pub fn seal_part(&self, sequence: u64, least: Amount, terms: Option<&Terms>) -> Vec<u8> {
+        let frames = std::iter::once(Frame::StreamMoney { stream: 1, shares: 1 })
+            .chain(terms.map(tallow_frame))
+            .collect();
+        let iv = *u128::from(sequence).to_le_bytes().first_chunk().expect("16 bytes hold 12");
+        self.keys.seal(iv, &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames }.encode())
+    }
+
+    pub fn open_part(&self, sealed: &[u8]) -> Option<Packet> {
+        self.keys.open_packet(Kind::Prepare, sealed)
+    }
+
+    pub fn preimage(&self, sealed: &[u8]) -> [u8; 32] {
+        self.keys.preimage(sealed)
+    }
+
+    /// One sequence may get different replies, so the IV is made from the reply itself.
+    pub fn seal_reply(&self, kind: Kind, sequence: u64, arrived: Amount, tally: &Tally) -> Vec<u8> {
+        let text = Packet { kind, sequence, amount: arrived.0, frames: vec![tallow_frame(tally)] }.encode();
+        self.keys.seal(*hmac(&self.secret, &text).first_chunk().expect("32 bytes hold 12"), &text)
+    }
+
+    pub fn open_reply(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<Tally> {
+        contents(&self.keys.open_packet(kind, sealed).filter(|packet| packet.sequence == sequence)?)
+    }
+}
+
+fn tallow_frame(contents: &impl Serialize) -> Frame {
+    Frame::Unknown { kind: TALLOW_FRAME, data: encode(contents) }
+}
+
+/// What the packet's Tallow frame holds.
+pub(super) fn contents<T: DeserializeOwned>(packet: &Packet) -> Option<T> {
+    packet.frames.iter().find_map(|frame| match frame {
+        Frame::Unknown { kind: TALLOW_FRAME, data } => decode(data).ok(),
+        _ => None,
+    })
+}

@@ -1,0 +1,82 @@
+//! Payments between Tallow nodes, over STREAM.
+//!
+//! A payment's amount is a range, and each bundle carries the next stretch of it. The receiver takes a bundle
+//! only if it starts where the last one ended, so nothing is taken twice however often it is sent. A whole
+//! payment is a single bundle.
+//!
+//! Neither a Reject nor a timeout proves that nothing arrived. A payment that falls short therefore ends only
+//! when the receiver has closed it and said what it took.
+
+mod envelope;
+mod orders;
+mod outcome;
+mod plan;
+mod progress;
+mod quotes;
+mod receiver;
+mod sender;
+mod sending;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use tallow_journal::EntryKey;
+use tallow_wire::{NodeId, SecretKey, Time, earliest};
+
+use self::envelope::Secrets;
+pub(crate) use self::envelope::is_for_receiver;
+pub(crate) use self::outcome::{Outcome, lesson};
+pub(crate) use self::progress::Progress;
+use self::quotes::Enquiry;
+use self::sending::Sending;
+use crate::request::Ticket;
+use crate::timers::Timers;
+
+#[derive(Debug)]
+pub(crate) struct Payments {
+    pub outcomes: VecDeque<(EntryKey, Outcome)>,
+    sending: HashMap<EntryKey, Box<Sending>>,
+    retries: Timers<EntryKey>,
+    /// Callers who would rather hear "pending" than wait longer.
+    waits: Timers<(EntryKey, Ticket)>,
+    /// Payments that wait for a maker's snapshot.
+    unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
+    enquiries: Vec<Enquiry>,
+    secrets: Secrets,
+}
+
+impl Payments {
+    pub fn new(key: &SecretKey) -> Self {
+        Self {
+            outcomes: VecDeque::new(),
+            sending: HashMap::new(),
+            retries: Timers::default(),
+            waits: Timers::default(),
+            unpriced: BTreeMap::new(),
+            enquiries: Vec::new(),
+            secrets: Secrets::new(key),
+        }
+    }
+
+    pub fn pending(&self) -> usize {
+        self.sending.len()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let outcomes = self.outcomes.front().map(|_| Time(0));
+        earliest([outcomes, self.retries.next(), self.waits.next()])
+    }
+
+    pub fn replay(&mut self, progress: Progress) {
+        self.sending.insert(progress.payment.order.entry_key(), Box::new(Sending::new(progress)));
+    }
+
+    pub fn replay_end(&mut self, key: &EntryKey) {
+        self.sending.remove(key);
+    }
+
+    /// In the order of their keys.
+    pub fn checkpoint(&self) -> impl Iterator<Item = &Progress> {
+        let sorted: BTreeMap<_, _> = self.sending.iter().collect();
+        sorted.into_values().map(|sending| &sending.progress)
+    }
+}

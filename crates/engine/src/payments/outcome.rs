@@ -1,0 +1,172 @@
+//! What a sender makes of the answer to a bundle: the charge to the account, and the lesson for the next try.
+
+use tallow_ilp::Code;
+use tallow_ilp::stream::Kind;
+use tallow_journal::Context;
+use tallow_money::{Amount, Ppm, Round};
+use tallow_wire::Time;
+
+use super::envelope::{Tally, Verdict};
+use super::plan::Plan;
+use super::progress::Attempt;
+use super::sending::{Phase, Sending};
+use crate::frame::Rejection;
+use crate::node::Node;
+use crate::routes::{self, Path, Refusal};
+
+/// How a payment's bundle ended.
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    /// With the data of the first part's Fulfill.
+    Fulfilled(Vec<u8>),
+    Rejected(Rejection),
+}
+
+impl Node {
+    pub(super) fn absorb(&mut self, cx: &mut Context<'_>, sending: &mut Sending, outcome: Outcome) {
+        let (Phase::Flying { since, envelope, plan }, Some(attempt)) =
+            (std::mem::replace(&mut sending.phase, Phase::Ready), sending.progress.attempt.take())
+        else {
+            unreachable!("only a bundle in flight has an outcome");
+        };
+        let now = cx.now.time;
+        let (sent, delivered) = (sending.progress.payment.sent, sending.progress.payment.delivered);
+        let open = |kind, data| envelope.open_reply(kind, attempt.first_sequence(), data);
+        let tally = match &outcome {
+            Outcome::Fulfilled(data) => {
+                // The switch has charged the account, in the record that counted the Fulfill.
+                self.spend(sending, attempt.end());
+                open(Kind::Fulfill, data)
+            }
+            Outcome::Rejected(rejection) => open(Kind::Reject, &rejection.reject.data),
+        };
+        if let Some(tally) = tally {
+            self.believe(cx, sending, tally);
+        }
+
+        let moved = sending.progress.payment.sent > sent;
+        let path = || plan.as_ref().map(|plan| plan.path.clone());
+        let taught = match (&outcome, tally.map(|tally| tally.verdict)) {
+            (Outcome::Rejected(rejection), None) => {
+                sending.refused(now, &attempt, path(), rejection);
+                self.refetch_price(cx, plan.as_ref(), rejection);
+                lesson(rejection)
+            }
+            (Outcome::Rejected(_), Some(Verdict::UnderMinimum)) => {
+                let cause = "less than the minimum reached the receiver";
+                sending.set_back(
+                    now,
+                    path(),
+                    &Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause),
+                );
+                routes::Outcome::Short
+            }
+            (_, verdict) => {
+                if !moved {
+                    sending.turned_away(now, verdict);
+                }
+                let arrived = sending.progress.payment.delivered.saturating_sub(delivered);
+                let expected =
+                    plan.as_ref().filter(|_| verdict == Some(Verdict::Taken)).map(|plan| plan.delivered);
+                routes::Outcome::Delivered {
+                    shortfall: shortfall(expected.unwrap_or(arrived), arrived),
+                    took: now.since(since),
+                }
+            }
+        };
+        if let Some(plan) = &plan {
+            self.routes.report(cx.now, &plan.path, taught);
+        }
+        if moved {
+            sending.setbacks = 0;
+            sending.window = Amount(sending.window.0.saturating_mul(2));
+            // A payment that is about to end needs no record of this step.
+            if sending.final_state(now).is_none() {
+                sending.record(cx);
+            }
+        }
+    }
+
+    /// Moves the payment's `sent` up to `until`, out of what it had reserved, and returns the step.
+    fn spend(&mut self, sending: &mut Sending, until: Amount) -> Amount {
+        let payment = &mut sending.progress.payment;
+        let step = until.saturating_sub(payment.sent);
+        self.accounts.balance(payment.order.account, payment.order.from).reserved -= step;
+        payment.sent = payment.sent.max(until);
+        step
+    }
+
+    /// The customer pays for what the receiver took, even if its Fulfill was lost on the way back.
+    fn believe(&mut self, cx: &mut Context<'_>, sending: &mut Sending, tally: Tally) {
+        let taken = tally.taken.min(sending.progress.reached);
+        let uncharged = self.spend(sending, taken);
+        let (told, payment) = (&mut sending.progress.told, &mut sending.progress.payment);
+        if uncharged > Amount::ZERO {
+            self.accounts.debit(cx, payment.order.account, payment.order.from, uncharged.total());
+        }
+        if taken >= *told {
+            (*told, payment.delivered, payment.packets) = (taken, tally.delivered, tally.packets);
+        }
+        sending.closed |= tally.closed;
+    }
+
+    /// A maker that refuses on price may have a newer snapshot than the one that was quoted from.
+    fn refetch_price(&mut self, cx: &Context<'_>, plan: Option<&Plan>, rejection: &Rejection) {
+        let Some(steps) = plan.map(|plan| &plan.path.steps) else { return };
+        if let routes::Outcome::Refused { by: by @ 1.., kind: Refusal::Price } = lesson(rejection)
+            && steps.get(by).is_some_and(|next| next.method != steps[by - 1].method)
+        {
+            self.prices.fetch(cx.now, &steps[..by].iter().map(|step| step.node).collect::<Vec<_>>());
+        }
+    }
+}
+
+impl Sending {
+    /// Any hop may be lying, so no Reject is final: each only steers the next attempt.
+    fn refused(&mut self, now: Time, attempt: &Attempt, path: Option<Path>, rejection: &Rejection) {
+        self.set_back(now, path, rejection);
+        if attempt.value == Amount::ZERO {
+            return;
+        }
+        let part = Amount(attempt.value.0.div_ceil(attempt.parts.into()));
+        if let Some((received, largest)) =
+            rejection.reject.limit().filter(|(received, largest)| largest < received)
+        {
+            // Shrinking by more than half at a time would let one liar make dust of the payment.
+            let allowed = part.share(Amount(largest), Amount(received), Round::Down);
+            self.packet = allowed.max(Amount(part.0.div_ceil(2)));
+        } else if matches!(lesson(rejection), routes::Outcome::Refused { kind: Refusal::Full, .. }) {
+            // A streamed payment tries half as much, but no less than one packet.
+            self.window = Amount(attempt.value.0 / 2).max(part);
+        }
+    }
+
+    /// The receiver itself has answered, and took nothing.
+    fn turned_away(&mut self, now: Time, verdict: Option<Verdict>) {
+        let cause = match verdict {
+            Some(Verdict::NoAccount) => "the receiver has no such account",
+            _ => "the payment was closed before all of it arrived",
+        };
+        self.set_back(now, None, &Rejection::new(Code::F07_CANNOT_RECEIVE, cause));
+        self.give_up(now);
+    }
+}
+
+/// What a Reject teaches the routes.
+pub(crate) fn lesson(rejection: &Rejection) -> routes::Outcome {
+    let by = usize::from(rejection.distance);
+    let kind = match rejection.reject.code {
+        Code::R00_TRANSFER_TIMED_OUT => return routes::Outcome::TimedOut { by: Some(by) },
+        Code::T04_INSUFFICIENT_LIQUIDITY | Code::T05_RATE_LIMITED => Refusal::Full,
+        Code::T01_PEER_UNREACHABLE | Code::T02_PEER_BUSY => Refusal::Unreachable,
+        Code::T03_CONNECTOR_BUSY => Refusal::Busy,
+        Code::T99_APPLICATION_ERROR | Code::F04_INSUFFICIENT_DESTINATION_AMOUNT => Refusal::Price,
+        _ => Refusal::Other,
+    };
+    routes::Outcome::Refused { by, kind }
+}
+
+fn shortfall(expected: Amount, arrived: Amount) -> Ppm {
+    let ppm = Amount(Ppm::WHOLE.0.into()).share(expected.saturating_sub(arrived), expected, Round::Down);
+    Ppm(ppm.0 as u32)
+}

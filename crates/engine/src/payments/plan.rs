@@ -1,0 +1,277 @@
+//! Picks a route for one bundle, prices it hop by hop, and sizes the bundle to fit.
+
+use tallow_ilp::Code;
+use tallow_journal::Context;
+use tallow_money::{Amount, Method, Name, Ppm, Rate, Round};
+use tallow_wire::NodeId;
+
+use crate::books::{Books, Load};
+use crate::frame::{MOST_PARTS, Rejection};
+use crate::link::Links;
+use crate::node::Node;
+use crate::prices::{self, Prices, QuoteError};
+use crate::record::Party;
+use crate::routes::{NoRoute, Path, Routes, Want};
+use crate::switch::{Switch, no_lane};
+
+/// After a conversion, parts are sized this much under a hop's limit, because the price may move.
+const HEADROOM: Ppm = Ppm(20_000);
+
+/// What a sender would like to send next.
+#[derive(Clone, Copy)]
+pub(super) struct Shipment<'a> {
+    pub want: Want<'a>,
+    /// Who pays. A quote has nobody, and does not ask whether the first lane has room.
+    pub account: Option<Name>,
+    pub value: Amount,
+    /// Less than `value` will do.
+    pub divisible: bool,
+    pub packet: Amount,
+    /// The least that each unit sent must deliver.
+    pub minimum: Option<Rate>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Plan {
+    pub path: Path,
+    pub value: Amount,
+    pub parts: u16,
+    /// What should reach each step of the path.
+    pub amounts: Vec<Amount>,
+    pub delivered: Amount,
+}
+
+pub(super) enum Stuck {
+    /// This maker's snapshot has been asked for.
+    Unpriced(NodeId, Path),
+    /// It is worth trying again.
+    ForNow(Rejection),
+    /// Every route that was offered is too small or too dear, or there is none.
+    ForGood(Rejection),
+}
+
+/// Why one path will not do.
+enum Unfit {
+    Unpriced(NodeId),
+    /// A smaller bundle might fit.
+    Size(Stuck),
+    Other(Stuck),
+}
+
+/// The parts of a node that judge a path, while the routes are busy offering them.
+struct Surveyor<'a, 'b> {
+    cx: &'a Context<'b>,
+    home: NodeId,
+    prices: &'a mut Prices,
+    links: &'a Links,
+    books: &'a mut Books,
+    switch: &'a Switch,
+}
+
+impl Node {
+    pub(super) fn plan(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
+        let (mut surveyor, routes) = self.surveyor(cx);
+        let mut best: Option<Result<Plan, Stuck>> = None;
+        let found = routes.find(cx.now, &shipment.want, &mut |path| {
+            let fitted = surveyor.fit(path, shipment);
+            let settles = matches!(fitted, Ok(_) | Err(Stuck::Unpriced(..)));
+            // The cheapest path's reason is the one to give, unless another path is only busy.
+            let busy = matches!((&best, &fitted), (Some(Err(Stuck::ForGood(_))), Err(Stuck::ForNow(_))));
+            if settles || busy || best.is_none() {
+                best = Some(fitted);
+            }
+            settles
+        });
+        best.unwrap_or_else(|| Err(self.no_route(cx, found.err().unwrap_or(NoRoute::Refused))))
+    }
+
+    /// A route for a packet of an ILP client, which sets its own minimum and needs no quote.
+    pub(crate) fn path_for_packet(
+        &mut self,
+        cx: &Context<'_>,
+        account: Name,
+        want: &Want<'_>,
+        amount: Amount,
+    ) -> Result<Path, Rejection> {
+        let (mut surveyor, routes) = self.surveyor(cx);
+        let mut has_room = |path: &Path| {
+            let first =
+                path.steps.first().filter(|step| step.method == want.from).map_or(Amount::ZERO, |_| amount);
+            surveyor.check_first_lane(path, Party::Account(account, want.from), Load::of(first, 1)).is_ok()
+        };
+        // If none has room, the switch refuses the best one with the right code.
+        let found =
+            routes.find(cx.now, want, &mut has_room).or_else(|_| routes.find(cx.now, want, &mut |_| true));
+        found.map_err(|why| self.no_route(cx, why).into())
+    }
+
+    fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {
+        if why == NoRoute::Unknown && self.routes.settled(cx.now) {
+            Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))
+        } else {
+            Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, NoRoute::Refused.to_string()))
+        }
+    }
+
+    fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
+        let Self { id, prices, links, books, switch, routes, .. } = self;
+        (Surveyor { cx, home: *id, prices, links, books, switch }, routes)
+    }
+}
+
+impl Surveyor<'_, '_> {
+    fn fit(&mut self, path: &Path, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
+        let (mut value, mut too_large) = (shipment.value, None);
+        let plan = loop {
+            match self.size(path, shipment, value) {
+                Ok(plan) => break plan,
+                Err(Unfit::Size(stuck)) if shipment.divisible && value.0 > 1 => {
+                    (value.0, too_large) = (value.0 / 2, Some(stuck));
+                }
+                // If it was halved to dust, then what made it too large is the real reason.
+                Err(Unfit::Size(stuck) | Unfit::Other(stuck)) => return Err(too_large.unwrap_or(stuck)),
+                Err(Unfit::Unpriced(maker)) => {
+                    self.fetch_prices(path, &shipment.want);
+                    return Err(Stuck::Unpriced(maker, path.clone()));
+                }
+            }
+        };
+        if shipment
+            .minimum
+            .is_some_and(|rate| value.convert(rate, Round::Up).is_none_or(|least| plan.delivered < least))
+        {
+            let message =
+                format!("the best route delivers {} for {value}, which is under the minimum", plan.delivered);
+            return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
+        }
+        if let (Some(account), Some(first)) = (shipment.account, plan.amounts.first()) {
+            let from = Party::Account(account, shipment.want.from);
+            self.check_first_lane(path, from, Load::of(*first, plan.parts.into())).map_err(Stuck::ForNow)?;
+        }
+        Ok(plan)
+    }
+
+    fn size(&mut self, path: &Path, shipment: &Shipment<'_>, value: Amount) -> Result<Plan, Unfit> {
+        let too_large = || {
+            let message = "the payment is too large to be in flight at once: send it streamed";
+            Unfit::Size(Stuck::ForGood(Rejection::new(Code::F08_AMOUNT_TOO_LARGE, message)))
+        };
+        let (amounts, delivered) = self.price(path, &shipment.want, value)?;
+        let mut parts = value.0.div_ceil(shipment.packet.0).max(1);
+        for (step, amount) in path.steps.iter().zip(&amounts) {
+            if *amount > step.largest_bundle {
+                return Err(too_large());
+            }
+            let converted = step.method != shipment.want.from;
+            let limit = if converted { HEADROOM.take_from(step.largest_packet) } else { step.largest_packet };
+            parts = parts.max(amount.0.div_ceil(limit.0.max(1)));
+        }
+        if parts > MOST_PARTS as u64 {
+            return Err(too_large());
+        }
+        Ok(Plan { path: path.clone(), value, parts: parts as u16, amounts, delivered })
+    }
+
+    /// Does what each node on the path will do: takes its fee if it relays, then converts.
+    fn price(&mut self, path: &Path, want: &Want<'_>, value: Amount) -> Result<(Vec<Amount>, Amount), Unfit> {
+        let mut amounts = Vec::with_capacity(path.steps.len() + 1);
+        let mut amount = value;
+        for (index, (node, from, to)) in stops(self.home, path, want).enumerate() {
+            if (1..path.steps.len()).contains(&index) {
+                amount = path.steps[index - 1].fee.take_from(amount);
+            }
+            if from != to {
+                amount = self
+                    .prices
+                    .quote(self.cx.now, node, from, to, amount)
+                    .map_err(|error| unfit(node, error))?;
+            }
+            amounts.push(amount);
+        }
+        if amount == Amount::ZERO && value > Amount::ZERO {
+            return Err(Unfit::Other(Stuck::ForGood(prices::Refusal::Nothing.into())));
+        }
+        amounts.pop();
+        Ok((amounts, amount))
+    }
+
+    /// Asks for every snapshot that the path lacks at once.
+    fn fetch_prices(&mut self, path: &Path, want: &Want<'_>) {
+        let via: Vec<_> = path.steps.iter().map(|step| step.node).collect();
+        for (index, (node, from, to)) in stops(self.home, path, want).enumerate() {
+            if from != to
+                && self.prices.quote(self.cx.now, node, from, to, Amount(1)) == Err(QuoteError::Missing)
+            {
+                self.prices.fetch(self.cx.now, &via[..index]);
+            }
+        }
+    }
+
+    fn check_first_lane(&mut self, path: &Path, from: Party, load: Load) -> Result<(), Rejection> {
+        let Some(step) = path.steps.first() else { return Ok(()) };
+        let link = &self.links[self.links.find(step.node).ok_or_else(no_lane)?];
+        link.check(self.cx)?;
+        self.switch.check_room(
+            self.cx.now.time,
+            self.books,
+            from,
+            link.lane(step.method).ok_or_else(no_lane)?,
+            load,
+        )
+    }
+}
+
+impl Plan {
+    /// What `expected`, an amount on this bundle's way, comes to if all of `amount` goes at the same rate.
+    pub fn scaled(&self, expected: Amount, amount: Amount) -> Option<Amount> {
+        expected.convert(Rate::new(amount.0, self.value.0)?, Round::Down)
+    }
+}
+
+/// Each node from this one to the destination, with the methods in which it takes and gives.
+fn stops<'a>(
+    home: NodeId,
+    path: &'a Path,
+    want: &Want<'_>,
+) -> impl Iterator<Item = (NodeId, Method, Method)> + use<'a> {
+    let takes =
+        std::iter::once((home, want.from)).chain(path.steps.iter().map(|step| (step.node, step.method)));
+    let gives = path.steps.iter().map(|step| step.method).chain([want.to_method]);
+    takes.zip(gives).map(|((node, from), to)| (node, from, to))
+}
+
+fn unfit(maker: NodeId, error: QuoteError) -> Unfit {
+    use prices::Refusal::{NoDepth, Nothing, Overflow, PositionLimit};
+    match error {
+        QuoteError::Missing => Unfit::Unpriced(maker),
+        QuoteError::Refused(refusal @ (NoDepth | PositionLimit)) => {
+            Unfit::Size(Stuck::ForNow(refusal.into()))
+        }
+        QuoteError::Refused(refusal @ Overflow) => Unfit::Size(Stuck::ForGood(refusal.into())),
+        QuoteError::Refused(refusal @ Nothing) => Unfit::Other(Stuck::ForGood(refusal.into())),
+        QuoteError::Refused(refusal) => Unfit::Other(Stuck::ForNow(refusal.into())),
+    }
+}
+
+impl From<Stuck> for Rejection {
+    fn from(stuck: Stuck) -> Self {
+        match stuck {
+            Stuck::Unpriced(..) => prices::Refusal::Stale.into(),
+            Stuck::ForNow(rejection) | Stuck::ForGood(rejection) => rejection,
+        }
+    }
+}
+
+impl From<prices::Refusal> for Rejection {
+    /// Only a T code makes ILP clients try again.
+    fn from(refusal: prices::Refusal) -> Self {
+        use prices::Refusal::{LossLimit, NoDepth, Nothing, Overflow, PositionLimit, Stale, UnknownPair};
+        let code = match refusal {
+            Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
+            Overflow => Code::F08_AMOUNT_TOO_LARGE,
+            NoDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
+            Stale | LossLimit | UnknownPair => Code::T99_APPLICATION_ERROR,
+        };
+        Self::new(code, refusal.to_string())
+    }
+}

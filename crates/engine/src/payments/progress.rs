@@ -1,0 +1,125 @@
+//! What is journalled of a payment that has not ended, and the bundles that follow from it.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Amount, Round};
+use tallow_wire::{ExchangeKey, WallTime};
+
+use super::envelope::{Envelope, Terms};
+use super::plan::Plan;
+use crate::frame::{Hop, MOST_PARTS};
+use crate::history::{Payment, PaymentState};
+use crate::request::{Minimum, Mode, Order};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub(super) payment: Payment,
+    /// Kept, so that the payment can go on after a restart before any announcement has come.
+    pub(super) receiver: Option<ExchangeKey>,
+    /// The bundle in flight. After a restart it is sent again exactly as it was.
+    pub(super) attempt: Option<Attempt>,
+    /// The most that the receiver can have taken.
+    pub(super) reached: Amount,
+    /// How much of `payment.sent` the receiver has accounted for in `payment.delivered`.
+    pub(super) told: Amount,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    pub number: u32,
+    pub offset: Amount,
+    /// A bundle of nothing closes the payment.
+    pub value: Amount,
+    pub parts: u16,
+    pub route: Vec<Hop>,
+}
+
+impl Progress {
+    pub(super) fn new(order: Order, at: WallTime) -> Self {
+        let minimum = match order.minimum {
+            Minimum::Amount(minimum) => Some(minimum),
+            Minimum::Slippage(_) => None,
+        };
+        let payment = Payment {
+            order,
+            at,
+            state: PaymentState::Pending,
+            minimum,
+            sent: Amount::ZERO,
+            delivered: Amount::ZERO,
+            packets: 0,
+            attempts: 0,
+            hops: 0,
+            failure: None,
+        };
+        Self { payment, receiver: None, attempt: None, reached: Amount::ZERO, told: Amount::ZERO }
+    }
+
+    pub(super) fn remaining(&self) -> Amount {
+        self.payment.order.amount.saturating_sub(self.payment.sent)
+    }
+
+    /// The share of the minimum that falls to this much of the amount.
+    fn least(&self, of: Amount, round: Round) -> Amount {
+        self.payment.minimum.unwrap_or_default().share(of, self.payment.order.amount, round)
+    }
+
+    /// The first plan is the quote under which a slippage sets the minimum. `None` if that quote overflows.
+    pub(super) fn next_attempt(&mut self, plan: &Plan) -> Option<Attempt> {
+        if let (None, Minimum::Slippage(slippage)) = (self.payment.minimum, self.payment.order.minimum) {
+            self.payment.minimum =
+                Some(slippage.take_from(plan.scaled(plan.delivered, self.payment.order.amount)?));
+        }
+        let least = self.least(plan.value, Round::Down).min(plan.delivered);
+        let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| Hop {
+            node: step.node,
+            method: step.method,
+            least: expected.share(least, plan.delivered, Round::Down),
+        });
+        let (number, offset) = (self.payment.attempts, self.payment.sent);
+        Some(Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect() })
+    }
+
+    /// Each part's amount and data. The same attempt always gives the same bytes.
+    pub(super) fn seal(&self, envelope: &Envelope, attempt: &Attempt) -> Vec<(Amount, Vec<u8>)> {
+        let order = &self.payment.order;
+        let terms = Terms {
+            offset: attempt.offset,
+            value: attempt.value,
+            parts: attempt.parts,
+            least: self.least(attempt.end(), Round::Up),
+            last: attempt.end() == order.amount,
+            memo: order.memo.clone(),
+        };
+        let parts = u64::from(attempt.parts);
+        let seal = |index| {
+            let amount = Amount(attempt.value.0 / parts + u64::from(index < attempt.value.0 % parts));
+            let least =
+                if order.mode == Mode::Streamed { self.least(amount, Round::Down) } else { Amount::ZERO };
+            (
+                amount,
+                envelope.seal_part(attempt.first_sequence() + index, least, (index == 0).then_some(&terms)),
+            )
+        };
+        (0..parts).map(seal).collect()
+    }
+
+    pub(super) fn launched(&mut self, attempt: Attempt) {
+        self.reached = self.reached.max(attempt.end());
+        self.payment.attempts = attempt.number + 1;
+        if attempt.value > Amount::ZERO {
+            self.payment.hops = attempt.route.len() as u8;
+        }
+        self.attempt = Some(attempt);
+    }
+}
+
+impl Attempt {
+    pub fn end(&self) -> Amount {
+        self.offset.checked_add(self.value).expect("an attempt lies inside its payment's amount")
+    }
+
+    /// The STREAM sequence number of its first part.
+    pub fn first_sequence(&self) -> u64 {
+        u64::from(self.number) * MOST_PARTS as u64
+    }
+}

@@ -1,0 +1,142 @@
+//! The receiving end of a payment. Its only state is the payment's receipt in the history.
+
+use tallow_ilp::stream::Kind;
+use tallow_ilp::{Code, Reject};
+use tallow_journal::Context;
+use tallow_money::Amount;
+use tallow_wire::sha256;
+
+use super::envelope::{Envelope, Tally, Terms, Verdict, contents, sender_of};
+use crate::address::Address;
+use crate::event::Event;
+use crate::frame::{Bundle, Proof, Rejection};
+use crate::history::{Activity, Receipt, entry_key};
+use crate::node::{Held, Node};
+use crate::record::Party;
+use crate::request::LONGEST_MEMO;
+use crate::switch::{Passage, Upstream};
+
+/// A bundle whose parts are all there, and all from the sender.
+struct Opened {
+    terms: Terms,
+    sequence: u64,
+    /// Each part has at least the amount that its sender asked for.
+    parts_suffice: bool,
+    preimages: Vec<[u8; 32]>,
+}
+
+impl Node {
+    pub(crate) fn receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        passage: Passage,
+        to: Address,
+        bundle: &Bundle<'_>,
+    ) -> Result<(), Rejection> {
+        let (envelope, opened) = self.unseal(cx, passage.upstream, bundle)?;
+        let key = entry_key("received", to.account, bundle.destination);
+        let mut receipt = match Activity::find(cx, &key) {
+            Some(Activity::Received(receipt)) => receipt,
+            _ => Receipt::new(&to, cx.now.wall),
+        };
+        let was_closed = receipt.closed;
+        let verdict =
+            take(&mut receipt, &opened, passage.given, self.settings.accounts.contains_key(&to.account));
+        let Receipt { taken, delivered, packets, closed, .. } = receipt;
+        if verdict == Verdict::Taken || closed != was_closed {
+            let activity = Activity::Received(receipt);
+            activity.archive(cx, key);
+            self.events.extend((verdict == Verdict::Taken).then_some(Event::Activity(activity)));
+        }
+
+        let tally = Tally { verdict, taken, delivered, packets, closed };
+        let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
+        if verdict == Verdict::Taken {
+            let reply = reply(Kind::Fulfill);
+            let mut proofs: Vec<_> =
+                opened.preimages.iter().map(|&preimage| Proof { preimage, data: &[] }).collect();
+            proofs[0].data = &reply;
+            self.fulfill(cx, passage, Party::Account(to.account, to.method), proofs);
+            self.traffic.packets_received += passage.parts as u64;
+        } else {
+            if let Some(fill) = passage.fill {
+                self.prices.cancel(fill);
+            }
+            // The sender will rely on this tally, so it waits for the disk as a Fulfill does.
+            let reject =
+                Reject { data: reply(Kind::Reject), ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
+            self.gate.hold(cx.journal.flush(), Held::Reject(Box::new((passage.upstream, reject.into()))));
+        }
+        Ok(())
+    }
+
+    fn unseal(
+        &mut self,
+        cx: &Context<'_>,
+        upstream: Upstream,
+        bundle: &Bundle<'_>,
+    ) -> Result<(Envelope, Opened), Rejection> {
+        let unexpected =
+            || Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the bundle is not as its sender sealed it");
+        let sender = sender_of(bundle.destination).ok_or_else(unexpected)?;
+        if !self.payments.secrets.knows(&sender) {
+            self.charge_errand(cx, upstream)?;
+        }
+        let envelope = self.payments.secrets.envelope(&sender, bundle.destination).ok_or_else(unexpected)?;
+        let opened = open(&envelope, bundle).ok_or_else(unexpected)?;
+        if opened.terms.value == Amount::ZERO {
+            self.charge_errand(cx, upstream)?;
+        }
+        Ok((envelope, opened))
+    }
+
+    /// Agreeing on a key and closing a payment cost this node something, and the sender nothing.
+    fn charge_errand(&mut self, cx: &Context<'_>, upstream: Upstream) -> Result<(), Rejection> {
+        match upstream {
+            Upstream::Peer { link, .. } if !self.links[link].errands.take(cx.now.time, 1) => Err(
+                Rejection::new(Code::T05_RATE_LIMITED, "too many new senders and empty payments on one link"),
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A hop can drop, repeat or mix parts, or change their conditions, and none of that gets past here.
+fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
+    let packets: Vec<_> =
+        bundle.parts.iter().map(|part| envelope.open_part(part.data)).collect::<Option<_>>()?;
+    let (terms, sequence): (Terms, _) = (contents(packets.first()?)?, packets[0].sequence);
+    let preimages: Vec<_> = bundle.parts.iter().map(|part| envelope.preimage(part.data)).collect();
+    let whole = usize::from(terms.parts) == packets.len()
+        && terms.memo.len() <= LONGEST_MEMO
+        && (0..).zip(&packets).all(|(index, packet)| sequence.checked_add(index) == Some(packet.sequence))
+        && bundle.parts.iter().zip(&preimages).all(|(part, preimage)| sha256(preimage) == part.condition);
+    let parts_suffice =
+        bundle.parts.iter().zip(&packets).all(|(part, packet)| part.amount.0 >= packet.amount);
+    whole.then_some(Opened { terms, sequence, parts_suffice, preimages })
+}
+
+/// P3 is kept here: under the sender's minimum, the preimages stay with the receiver.
+fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bool) -> Verdict {
+    let Terms { offset, value, parts, least, last, ref memo } = opened.terms;
+    if value == Amount::ZERO {
+        receipt.closed = true;
+    }
+    if receipt.closed || offset != receipt.taken {
+        return Verdict::Spent;
+    }
+    if !has_account {
+        return Verdict::NoAccount;
+    }
+    let (Some(taken), Some(delivered)) = (offset.checked_add(value), receipt.delivered.checked_add(arrived))
+    else {
+        return Verdict::Spent;
+    };
+    if delivered < least || arrived == Amount::ZERO || !opened.parts_suffice {
+        return Verdict::UnderMinimum;
+    }
+    (receipt.taken, receipt.delivered, receipt.closed) = (taken, delivered, last);
+    receipt.packets = receipt.packets.saturating_add(parts.into());
+    receipt.memo.clone_from(memo);
+    Verdict::Taken
+}

@@ -1,0 +1,184 @@
+//! The sending end of a payment: one bundle at a time, until all has arrived or the receiver has closed it.
+//!
+//! Only one is ever in flight. With two, a receiver in league with the customer could fulfil both, and the
+//! node would pay twice for what it charged once.
+
+use std::time::Duration;
+
+use tallow_ilp::Code;
+use tallow_journal::{Context, EntryKey};
+use tallow_wire::{NodeId, Time, sha256};
+
+use super::plan::{Plan, Stuck};
+use super::progress::Attempt;
+use super::sending::{PROMPT_RETRIES, Phase, Sending};
+use crate::frame::{Bundle, Part, Rejection};
+use crate::node::{Held, Node};
+use crate::prices;
+use crate::routes::{Outcome, Refusal};
+use crate::switch::{MARGIN, Upstream};
+
+/// What the last hop gets. A node on the route that crashes has this long to come back.
+const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
+const RECOVERY_RETRY: Duration = Duration::from_millis(50);
+
+impl Node {
+    pub(crate) fn step_payments(&mut self, cx: &mut Context<'_>) {
+        while let Some(key) = self.payments.retries.pop_due(cx.now.time) {
+            let sending = self.payments.sending.remove(&key).expect("a payment that ends cancels its retry");
+            self.advance(cx, key, sending);
+        }
+        self.end_waits(cx);
+    }
+
+    /// Runs last in every round, so that a Fulfill and the payment's progress commit together.
+    pub(crate) fn absorb_outcomes(&mut self, cx: &mut Context<'_>) {
+        while let Some((key, outcome)) = self.payments.outcomes.pop_front() {
+            let mut sending = self.payments.sending.remove(&key).expect("a payment outlives its bundle");
+            self.absorb(cx, &mut sending, outcome);
+            if sending.progress.payment.order.to.node == self.id && sending.final_state(cx.now.time).is_none()
+            {
+                // This node's own receiver answers at once, so the next bundle waits for the next round.
+                let retry_at = cx.now.time + sending.pause(cx.now.time, &key);
+                self.park(key, sending, Some(retry_at));
+            } else {
+                self.carry_on(cx, key, sending);
+            }
+        }
+    }
+
+    /// A fetch of the maker's snapshot has ended.
+    pub(crate) fn on_fetched(&mut self, cx: &mut Context<'_>, maker: NodeId, arrived: bool) {
+        self.resume_quotes(cx, maker, arrived);
+        for key in self.payments.unpriced.remove(&maker).unwrap_or_default() {
+            let Some(mut sending) = self.payments.sending.remove(&key) else { continue };
+            if let (Phase::Unpriced(path), false) =
+                (std::mem::replace(&mut sending.phase, Phase::Ready), arrived)
+            {
+                let by = path.steps.iter().position(|step| step.node == maker).map_or(0, |index| index + 1);
+                self.routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
+                sending.set_back(cx.now.time, Some(path), &prices::Refusal::Stale.into());
+                self.carry_on(cx, key, sending);
+            } else {
+                self.advance(cx, key, sending);
+            }
+        }
+    }
+
+    /// Takes the next step, now or after a pause.
+    fn carry_on(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: Box<Sending>) {
+        match sending.pause(cx.now.time, &key) {
+            Duration::ZERO => self.advance(cx, key, sending),
+            pause => self.park(key, sending, Some(cx.now.time + pause)),
+        }
+    }
+
+    pub(super) fn park(&mut self, key: EntryKey, mut sending: Box<Sending>, retry_at: Option<Time>) {
+        self.payments.retries.reset(&mut sending.retry_at, retry_at, key);
+        self.payments.sending.insert(key, sending);
+    }
+
+    /// Ends the payment, or sends its next bundle. It has none in flight.
+    pub(super) fn advance(&mut self, cx: &mut Context<'_>, key: EntryKey, mut sending: Box<Sending>) {
+        let now = cx.now.time;
+        if let (Phase::Recovering { until }, Some(attempt)) =
+            (&sending.phase, sending.progress.attempt.clone())
+        {
+            let patient = now < *until;
+            match self.send(cx, key, &mut sending, attempt, None) {
+                Ok(()) => return self.park(key, sending, None),
+                Err(refused) if patient && refused.reject.code.is_temporary() => {
+                    return self.park(key, sending, Some(now + RECOVERY_RETRY));
+                }
+                Err(_) => sending.progress.attempt = None,
+            }
+        }
+        if let Some(state) = sending.final_state(now) {
+            return self.end(cx, key, *sending, state);
+        }
+        if self.draining.is_some() {
+            return self.park(key, sending, None);
+        }
+
+        match self.attempt(cx, key, &mut sending) {
+            Ok(()) => return self.park(key, sending, None),
+            Err(Stuck::Unpriced(maker, path)) => {
+                sending.phase = Phase::Unpriced(path);
+                self.payments.unpriced.entry(maker).or_default().push(key);
+                return self.park(key, sending, None);
+            }
+            Err(Stuck::ForNow(rejection)) => sending.set_back(now, None, &rejection),
+            Err(Stuck::ForGood(rejection)) => {
+                sending.set_back(now, None, &rejection);
+                // A route that was avoided may be the only one that is good enough.
+                if std::mem::take(&mut sending.avoid).is_empty() {
+                    sending.give_up(now);
+                }
+            }
+        }
+        // The same routes would give the same answer at once.
+        sending.setbacks = sending.setbacks.max(PROMPT_RETRIES + 1);
+        self.carry_on(cx, key, sending);
+    }
+
+    fn attempt(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: &mut Sending) -> Result<(), Stuck> {
+        let plan = self.plan(cx, &sending.shipment(cx.now.time))?;
+        let progress = &mut sending.progress;
+        let to = progress.payment.order.to.node;
+        progress.receiver = progress.receiver.or_else(|| {
+            (to == self.id)
+                .then_some(self.payments.secrets.own)
+                .or_else(|| Some(self.routes.node(to)?.exchange_key))
+        });
+        let attempt =
+            progress.next_attempt(&plan).ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
+        self.send(cx, key, sending, attempt, Some(plan)).map_err(Stuck::ForNow)
+    }
+
+    /// Seals the attempt and hands it to the switch, which holds it until the payment's record is durable.
+    fn send(
+        &mut self,
+        cx: &mut Context<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+        attempt: Attempt,
+        plan: Option<Plan>,
+    ) -> Result<(), Rejection> {
+        let progress = &mut sending.progress;
+        let order = &progress.payment.order;
+        let destination = self.payments.secrets.destination(&order.to, &key);
+        let envelope =
+            progress.receiver.and_then(|receiver| self.payments.secrets.envelope(&receiver, &destination));
+        let envelope = envelope.ok_or_else(|| {
+            Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
+        })?;
+
+        let sealed = progress.seal(&envelope, &attempt);
+        let parts = sealed.iter().map(|(amount, data)| Part {
+            amount: *amount,
+            condition: sha256(&envelope.preimage(data)),
+            data,
+        });
+        let id = self.switch.outgoing_id(key, attempt.number.into());
+        let bundle = Bundle {
+            id,
+            deadline: cx.now.time + LAST_HOP_EXPIRY + MARGIN * attempt.route.len() as u32,
+            resent: plan.is_none(),
+            method: order.from,
+            route: attempt.route.clone(),
+            destination: &destination,
+            parts: parts.collect(),
+        };
+        self.forward(
+            cx,
+            Upstream::Payment { account: order.account, method: order.from, key },
+            bundle,
+            attempt.value,
+        )?;
+
+        progress.launched(attempt);
+        sending.phase = Phase::Flying { since: cx.now.time, envelope: Box::new(envelope), plan };
+        self.gate.hold(sending.record(cx), Held::Launch(id));
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! A payment that has not ended: what it has learnt so far, and what it should try next.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use tallow_journal::{Context, EntryKey, Position, Urgency};
+use tallow_money::{Amount, Rate};
+use tallow_wire::Time;
+
+use super::Progress;
+use super::envelope::Envelope;
+use super::plan::{Plan, Shipment};
+use crate::frame::Rejection;
+use crate::history::{Failure, PaymentState};
+use crate::record::Record;
+use crate::request::{Mode, Reply, Ticket};
+use crate::routes::{Path, Want};
+
+/// After a restart, how long the bundle that was in flight waits for its first link.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
+/// The first retries take another route at once. Later ones wait, each twice as long.
+pub(super) const PROMPT_RETRIES: u32 = 2;
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_CLOSING_PAUSE: Duration = Duration::from_secs(4);
+const MOST_AVOIDED: usize = 8;
+const LONGEST_FAILURE: usize = 200;
+
+#[derive(Debug)]
+pub(super) struct Sending {
+    pub progress: Progress,
+    recorded: bool,
+    pub phase: Phase,
+    pub waiters: Vec<(Time, Ticket)>,
+    pub retry_at: Option<Time>,
+    /// From then on, the payment only tries to close.
+    pub give_up_at: Time,
+    /// The receiver will take nothing more.
+    pub closed: bool,
+    /// Tries in a row that moved nothing.
+    pub setbacks: u32,
+    pub avoid: Vec<Path>,
+    /// The largest bundle and the largest part that the routes have not refused.
+    pub window: Amount,
+    pub packet: Amount,
+}
+
+#[derive(Debug)]
+pub(super) enum Phase {
+    Ready,
+    /// The journalled attempt may have been in flight at the crash.
+    Recovering {
+        until: Time,
+    },
+    Unpriced(Path),
+    /// A recovered attempt has no plan.
+    Flying {
+        since: Time,
+        envelope: Box<Envelope>,
+        plan: Option<Plan>,
+    },
+}
+
+impl Sending {
+    pub fn new(progress: Progress) -> Self {
+        Self {
+            packet: progress.payment.order.packet.unwrap_or(Amount::MAX),
+            progress,
+            recorded: false,
+            phase: Phase::Ready,
+            waiters: Vec::new(),
+            retry_at: None,
+            give_up_at: Time(0),
+            closed: false,
+            setbacks: 0,
+            avoid: Vec::new(),
+            window: Amount::MAX,
+        }
+    }
+
+    pub fn recover(&mut self, now: Time) {
+        self.recorded = true;
+        self.phase = Phase::Recovering { until: now + RECOVERY_PATIENCE };
+    }
+
+    pub fn record(&mut self, cx: &mut Context<'_>) -> Position {
+        self.recorded = true;
+        Record::Payment(Cow::Borrowed(&self.progress)).append(cx, Urgency::Now)
+    }
+
+    /// Once a caller has been told of a payment, no crash may forget it.
+    pub fn report(&mut self, cx: &mut Context<'_>) -> Reply {
+        if !self.recorded {
+            self.record(cx);
+        }
+        Reply::Payment(Box::new(self.progress.payment.clone()))
+    }
+
+    pub fn set_back(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
+        self.setbacks += 1;
+        if let Some(path) = path {
+            self.avoid.drain(..(self.avoid.len() + 1).saturating_sub(MOST_AVOIDED));
+            self.avoid.push(path);
+        }
+        // Trouble in closing is not why the payment fell short.
+        if !self.is_closing(now) || self.progress.payment.failure.is_none() {
+            let message = &rejection.reject.message;
+            let message = message[..message.floor_char_boundary(LONGEST_FAILURE)].into();
+            self.progress.payment.failure =
+                Some(Failure { code: rejection.reject.code.to_string(), message });
+        }
+    }
+
+    pub fn give_up(&mut self, now: Time) {
+        self.give_up_at = self.give_up_at.min(now);
+    }
+
+    fn is_closing(&self, now: Time) -> bool {
+        now >= self.give_up_at || self.progress.remaining() == Amount::ZERO
+    }
+
+    /// How the payment has ended, if its account is exact.
+    pub fn final_state(&self, now: Time) -> Option<PaymentState> {
+        let Progress { payment, told, .. } = &self.progress;
+        if self.progress.remaining() == Amount::ZERO && (*told == payment.sent || self.closed) {
+            Some(PaymentState::Complete)
+        } else if self.closed || (payment.attempts == 0 && self.is_closing(now)) {
+            Some(if payment.sent == Amount::ZERO { PaymentState::Failed } else { PaymentState::Partial })
+        } else {
+            None
+        }
+    }
+
+    /// How long to wait before the next step.
+    pub fn pause(&self, now: Time, key: &EntryKey) -> Duration {
+        if self.setbacks <= PROMPT_RETRIES || self.final_state(now).is_some() {
+            return Duration::ZERO;
+        }
+        let longest = if self.is_closing(now) { LONGEST_CLOSING_PAUSE } else { LONGEST_PAUSE };
+        let pause = (FIRST_PAUSE * (1 << (self.setbacks - PROMPT_RETRIES - 1).min(16))).min(longest);
+        // The key is a hash, so it keeps payments that failed together from retrying together.
+        pause / 2 + pause * u32::from(key[self.setbacks as usize % key.len()]) / 512
+    }
+
+    pub fn shipment(&self, now: Time) -> Shipment<'_> {
+        let payment = &self.progress.payment;
+        let order = &payment.order;
+        let divisible = order.mode == Mode::Streamed;
+        let value = match (self.is_closing(now), divisible) {
+            (true, _) => Amount::ZERO,
+            (false, true) => self.progress.remaining().min(self.window),
+            (false, false) => self.progress.remaining(),
+        };
+        Shipment {
+            want: Want {
+                from: order.from,
+                to: order.to.node,
+                to_method: order.to.method,
+                avoid: &self.avoid,
+            },
+            account: Some(order.account),
+            value,
+            divisible,
+            packet: self.packet,
+            minimum: payment.minimum.and_then(|minimum| Rate::new(minimum.0, order.amount.0)),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! From the journal to the node's state, and back as a checkpoint.
+
+use std::borrow::Cow;
+
+use tallow_journal::Checkpoint;
+use tallow_wire::encode;
+
+use crate::node::Node;
+use crate::record::{Party, Record};
+use crate::settings::Settings;
+
+impl Node {
+    pub(crate) fn replay_record(&mut self, record: Record<'_>) {
+        match record {
+            Record::Fulfilled(transfer, kept) => {
+                self.count(&transfer);
+                if let Some(fill) = transfer.fill {
+                    self.prices.replay_fill(fill);
+                }
+                if let (Party::Lane(lane), Some(kept)) = (transfer.from, kept) {
+                    self.replay_record(Record::Kept(self.books[lane].peer, kept));
+                }
+            }
+            Record::Kept(peer, kept) => {
+                let link = self.links.find_or_add(peer);
+                self.links[link].kept.replay(kept);
+            }
+            Record::Lane(peer, method) => _ = self.lane(peer, method),
+            Record::Counters(lane, counters) => self.books.replay(lane, counters),
+            Record::Balance { account, method, credited, debited } => {
+                let balance = self.accounts.balance(account, method);
+                (balance.credited, balance.debited) = (credited, debited);
+            }
+            Record::Payment(progress) => self.payments.replay(progress.into_owned()),
+            Record::PaymentEnded(key) => self.payments.replay_end(&key),
+            Record::Change(change) => self.apply(change.into_owned()),
+            Record::Filed(change) => self.filed.apply(change.into_owned()),
+            Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
+            Record::Announced(sequence, profile) => {
+                self.announcer.last = Some((sequence, profile.into_owned()))
+            }
+            Record::Prices(record) => self.prices.replay(record),
+            Record::Funding(record) => self.funding.replay(record),
+        }
+    }
+
+    pub(crate) fn write_checkpoint(&self, out: &mut Checkpoint<'_>) {
+        let mut write = |record: Record<'_>| out(&encode(&record));
+        for (id, lane) in self.books.iter() {
+            write(Record::Lane(lane.peer, lane.method));
+            write(Record::Counters(id, *lane.counters()));
+        }
+        let from_nothing =
+            |settings: &Settings| settings.changes_since(&Settings::default()).into_iter().map(Cow::Owned);
+        from_nothing(&self.settings).map(Record::Change).for_each(&mut write);
+        from_nothing(&self.filed).map(Record::Filed).for_each(&mut write);
+        for link in self.links.iter() {
+            link.frozen.then_some(Record::Frozen(link.key, true)).into_iter().for_each(&mut write);
+            link.kept.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
+        }
+        if let Some((sequence, profile)) = &self.announcer.last {
+            write(Record::Announced(*sequence, Cow::Borrowed(profile)));
+        }
+        self.accounts.checkpoint().for_each(&mut write);
+        self.payments
+            .checkpoint()
+            .map(|progress| Record::Payment(Cow::Borrowed(progress)))
+            .for_each(&mut write);
+        self.prices.checkpoint().map(Record::Prices).for_each(&mut write);
+        self.funding.checkpoint().map(Record::Funding).for_each(&mut write);
+    }
+}

@@ -1,0 +1,152 @@
+//! Packets from and to an account's own ILP client. This node routes them, and the client retries them.
+
+use tallow_ilp::{Answer, Code, Prepare, Reject};
+use tallow_journal::Context;
+use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::{Time, WallTime};
+
+use super::{Downstream, MARGIN, Upstream};
+use crate::address::Address;
+use crate::books::{Full, Load};
+use crate::frame::{Bundle, BundleId, Hop, Part, Proof, Rejection};
+use crate::node::Node;
+use crate::request::{Output, Refusal, Ticket};
+use crate::routes::{Path, Want};
+use crate::settings::Gateway;
+
+impl Node {
+    pub(crate) fn on_client_prepare(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        name: Name,
+        prepare: &Prepare,
+    ) -> Result<(), Refusal> {
+        let method = self.account(name)?.method;
+        let upstream = Upstream::Client { account: name, method, ticket };
+        if let Err(rejection) = self.admit_client(cx, upstream, name, prepare) {
+            self.count_rejection(&rejection);
+            self.reject(cx, upstream, rejection);
+        }
+        Ok(())
+    }
+
+    fn admit_client(
+        &mut self,
+        cx: &mut Context<'_>,
+        upstream: Upstream,
+        name: Name,
+        prepare: &Prepare,
+    ) -> Result<(), Rejection> {
+        let (account, amount) = (&self.settings.accounts[&name], Amount(prepare.amount));
+        let method = account.method;
+        if amount > account.largest_packet {
+            return Err(Reject::too_large("", amount.0, account.largest_packet.0).into());
+        }
+        let balance = self.accounts.balance(name, account.method);
+        if amount.total() > balance.available(account.overdraft) {
+            return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account's balance is too low"));
+        }
+        if balance.flying_in.count >= account.count {
+            return Err(Full::Count.into());
+        }
+        self.check_pace(cx)?;
+        // The client's clock is not ours, so it gets a second margin.
+        let deadline = cx.now.time + WallTime(prepare.expires_at_ms).since(cx.now.wall) - MARGIN;
+        if deadline <= cx.now.time + MARGIN {
+            return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left"));
+        }
+
+        let path = self.client_path(cx, name, method, &prepare.destination, amount)?;
+        self.switch.client_packets += 1;
+        let bundle = Bundle {
+            id: self.switch.outgoing_id(self.switch.run.to_le_bytes(), self.switch.client_packets),
+            deadline,
+            resent: false,
+            method,
+            route: path
+                .steps
+                .iter()
+                .map(|step| Hop { node: step.node, method: step.method, least: Amount::ZERO })
+                .collect(),
+            destination: &prepare.destination,
+            parts: vec![Part { amount, condition: prepare.condition, data: &prepare.data }],
+        };
+        bundle.value().map_err(|limit| Rejection::new(Code::F01_INVALID_PACKET, limit))?;
+        let id = bundle.id;
+        self.forward(cx, upstream, bundle, amount)?;
+        if let Some(flight) = self.switch.flights.get_mut(&id) {
+            flight.path = Some(path);
+        }
+        Ok(())
+    }
+
+    fn client_path(
+        &mut self,
+        cx: &mut Context<'_>,
+        name: Name,
+        from: Method,
+        destination: &str,
+        amount: Amount,
+    ) -> Result<Path, Rejection> {
+        let unreachable = || Rejection::new(Code::F02_UNREACHABLE, "no route covers the destination");
+        let (node, method) = match Address::split(destination) {
+            Some((address, _)) => (address.node, address.method),
+            None => match self.settings.gateway(destination).ok_or_else(unreachable)? {
+                Gateway::Node { id, method } => (id, method),
+                Gateway::Account(gateway) if gateway == name => return Err(unreachable()),
+                Gateway::Account(gateway) => {
+                    (self.id, self.settings.accounts.get(&gateway).ok_or_else(unreachable)?.method)
+                }
+            },
+        };
+        self.path_for_packet(cx, name, &Want { from, to: node, to_method: method, avoid: &[] }, amount)
+    }
+
+    pub(super) fn deliver(
+        &mut self,
+        cx: &Context<'_>,
+        name: Name,
+        bundle: &Bundle<'_>,
+        load: Load,
+        deadline: Time,
+    ) -> Result<(), Rejection> {
+        let [Part { amount, condition, data }] = bundle.parts[..] else {
+            return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
+        };
+        let account = &self.settings.accounts[&name];
+        let balance = self.accounts.balance(name, account.method);
+        let after =
+            (balance.credited + balance.flying_out.value + load.value).saturating_sub(balance.debited);
+        if after > account.ceiling.unwrap_or(Total::MAX) {
+            return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account is at its ceiling"));
+        }
+        if balance.flying_out.count >= account.count {
+            return Err(Full::Count.into());
+        }
+        let prepare = Prepare {
+            amount: amount.0,
+            expires_at_ms: (cx.now.wall + deadline.since(cx.now.time)).0,
+            condition,
+            destination: bundle.destination.into(),
+            data: data.into(),
+        };
+        self.outputs.push(Output::Deliver { id: bundle.id, account: name, prepare });
+        Ok(())
+    }
+
+    pub(crate) fn on_client_answer(&mut self, cx: &mut Context<'_>, id: BundleId, answer: &Answer) {
+        if self
+            .switch
+            .flights
+            .get(&id)
+            .is_some_and(|flight| matches!(flight.downstream, Downstream::Client { .. }))
+        {
+            let answer = match answer {
+                Ok(fulfill) => Ok(vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]),
+                Err(reject) => Err(reject.clone().into()),
+            };
+            self.conclude(cx, id, answer);
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! An admitted bundle: where does it go next, for how much, and does rule 2 let it leave?
+
+use tallow_ilp::{Code, Reject};
+use tallow_journal::Context;
+use tallow_money::{Amount, Method, Round};
+use tallow_wire::{Time, decode, encode};
+
+use super::admit::no_lane;
+use super::{Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Passage, Switch, Upstream};
+use crate::address::Address;
+use crate::books::{Books, Full, LaneId, Load};
+use crate::frame::{Bundle, BundleId, Frame, Rejection};
+use crate::link::LinkId;
+use crate::node::Node;
+use crate::payments;
+use crate::record::Party;
+use crate::settings::Gateway;
+
+#[derive(Clone, Copy)]
+enum Next {
+    Away(Downstream),
+    /// This node's own STREAM receiver.
+    Receiver(Address),
+}
+
+impl Node {
+    /// Takes a bundle of `taken` that has its outgoing id, but is otherwise as it came in. On `Ok` the
+    /// upstream party gets exactly one answer; on `Err` nothing has changed.
+    pub(crate) fn forward(
+        &mut self,
+        cx: &mut Context<'_>,
+        upstream: Upstream,
+        mut bundle: Bundle<'_>,
+        taken: Amount,
+    ) -> Result<(), Rejection> {
+        let (next, method, least) = self.next_stop(&mut bundle)?;
+        let relays = matches!((upstream, next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
+        let net = if relays { self.settings.fee_ppm.take_from(taken) } else { taken };
+        // A bundle of nothing carries only data, and needs no price.
+        let converts = method != bundle.method && net > Amount::ZERO;
+        let fill = converts.then(|| self.prices.convert(cx.now, bundle.method, method, net)).transpose()?;
+        let given = fill.map_or(net, |fill| fill.given);
+
+        let passage = Passage { upstream, taken, given, parts: bundle.parts.len(), fill };
+        let passed = check_amount(&passage, least).and_then(|()| {
+            let largest_in = bundle.largest_part();
+            bundle.convert(method, taken, given);
+            match next {
+                Next::Receiver(address) => self.receive(cx, passage, address, &bundle),
+                Next::Away(downstream) => self.launch(cx, passage, downstream, bundle, largest_in),
+            }
+        });
+        if let (Err(_), Some(fill)) = (&passed, fill) {
+            self.prices.cancel(fill);
+        }
+        passed
+    }
+
+    /// Takes the next hop off the route, and gives its method and the least that it must get.
+    fn next_stop(&self, bundle: &mut Bundle<'_>) -> Result<(Next, Method, Amount), Rejection> {
+        if !bundle.route.is_empty() {
+            let hop = bundle.route.remove(0);
+            let link = self.links.find(hop.node).ok_or_else(no_lane)?;
+            let lane = self.links[link].lane(hop.method).ok_or_else(no_lane)?;
+            return Ok((Next::Away(Downstream::Peer { link, lane }), hop.method, hop.least));
+        }
+        let unreachable = |cause| Rejection::new(Code::F02_UNREACHABLE, cause);
+        let (account, method) = match Address::split(bundle.destination) {
+            Some((address, _)) if address.node != self.id => {
+                return Err(unreachable("the route ends at the wrong node"));
+            }
+            Some((address, rest)) if payments::is_for_receiver(rest) => {
+                return Ok((Next::Receiver(address), address.method, Amount::ZERO));
+            }
+            Some((address, _)) => (address.account, Some(address.method)),
+            None => match self.settings.gateway(bundle.destination) {
+                Some(Gateway::Account(account)) => (account, None),
+                _ => return Err(unreachable("no route covers the destination")),
+            },
+        };
+        let home = self.settings.accounts.get(&account).map(|account| account.method);
+        let method = home.filter(|home| method.is_none_or(|method| method == *home));
+        let method = method.ok_or_else(|| unreachable("there is no such account"))?;
+        Ok((Next::Away(Downstream::Client { account, method }), method, Amount::ZERO))
+    }
+
+    fn launch(
+        &mut self,
+        cx: &mut Context<'_>,
+        passage: Passage,
+        downstream: Downstream,
+        mut bundle: Bundle<'_>,
+        largest_in: Amount,
+    ) -> Result<(), Rejection> {
+        let (now, id) = (cx.now.time, bundle.id);
+        let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
+        let deadline = (bundle.deadline - MARGIN).min(now + longest);
+        if deadline <= now + MARGIN {
+            return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
+        }
+        let limit = match downstream {
+            Downstream::Peer { lane, .. } => {
+                self.books[lane].open_limits().ok_or(Full::Closed)?.largest_packet
+            }
+            Downstream::Client { account, .. } => self.settings.accounts[&account].largest_packet,
+        };
+        let largest_out = bundle.largest_part();
+        if largest_out > limit {
+            return Err(Reject::too_large(
+                "",
+                largest_in.0,
+                largest_in.share(limit, largest_out, Round::Down).0,
+            )
+            .into());
+        }
+        if self.switch.flights.contains_key(&id) {
+            return Err(Rejection::new(Code::T00_INTERNAL_ERROR, "two bundles drew the same id"));
+        }
+
+        let held = matches!(passage.upstream, Upstream::Payment { .. });
+        let frame = match downstream {
+            Downstream::Peer { link, lane } => {
+                self.links[link].check(cx)?;
+                self.switch.check_room(
+                    now,
+                    &mut self.books,
+                    passage.upstream.party(),
+                    lane,
+                    passage.load_out(),
+                )?;
+                bundle.deadline = self.links[link].on_peer_clock(deadline).expect("the link is alive");
+                let frame = encode(&Frame::Prepare(bundle));
+                if !held {
+                    self.links[link].send(cx, &frame);
+                }
+                frame
+            }
+            Downstream::Client { account, .. } => {
+                self.deliver(cx, account, &bundle, passage.load_out(), deadline)?;
+                encode(&Frame::Prepare(bundle))
+            }
+        };
+        self.take_off(id, Flight { passage, downstream, since: now, deadline, held, frame, path: None });
+        Ok(())
+    }
+
+    fn take_off(&mut self, id: BundleId, flight: Flight) {
+        let Flight { passage, downstream, .. } = &flight;
+        if let Some(flying) = self.flying_in(passage.upstream) {
+            flying.add(passage.load_in());
+        }
+        self.flying_out(*downstream).add(passage.load_out());
+        if let Downstream::Peer { link, lane } = *downstream {
+            self.switch.shares.take((passage.upstream.party(), lane), passage.load_out());
+            self.links.expect_answer(link, flight.since);
+        }
+        self.switch.expiries.set(flight.deadline, id);
+        self.switch.flights.insert(id, flight);
+    }
+
+    /// Undoes [`Node::take_off`].
+    pub(super) fn land(&mut self, now: Time, id: BundleId) -> Flight {
+        let flight = self.switch.flights.remove(&id).expect("the caller found it");
+        let Flight { passage, downstream, .. } = &flight;
+        if let Some(flying) = self.flying_in(passage.upstream) {
+            flying.remove(passage.load_in());
+        }
+        self.flying_out(*downstream).remove(passage.load_out());
+        if let Downstream::Peer { link, lane } = *downstream {
+            let (key, limits) = ((passage.upstream.party(), lane), self.books[lane].limits.as_ref());
+            self.switch.shares.give_back(now, key, limits, passage.load_out(), flight.since);
+            self.links.answered(link);
+        }
+        self.switch.expiries.cancel(flight.deadline, id);
+        flight
+    }
+
+    /// A payment has reserved its whole amount, so its bundles need no count of their own.
+    fn flying_in(&mut self, upstream: Upstream) -> Option<&mut Load> {
+        match upstream {
+            Upstream::Peer { lane, .. } => Some(&mut self.books[lane].flying_in),
+            Upstream::Client { account, method, .. } => {
+                Some(&mut self.accounts.balance(account, method).flying_in)
+            }
+            Upstream::Payment { .. } => None,
+        }
+    }
+
+    fn flying_out(&mut self, downstream: Downstream) -> &mut Load {
+        match downstream {
+            Downstream::Peer { lane, .. } => &mut self.books[lane].flying_out,
+            Downstream::Client { account, method } => &mut self.accounts.balance(account, method).flying_out,
+        }
+    }
+
+    /// The payment behind this bundle is durable, so the bundle may leave.
+    pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, id: BundleId) {
+        if let Some(flight) = self.switch.flights.get_mut(&id) {
+            flight.held = false;
+            self.send_prepare(cx, id, false);
+        }
+    }
+
+    /// Sends again, oldest first, all that the peer has not answered.
+    pub(crate) fn resume(&mut self, cx: &mut Context<'_>, link: LinkId) {
+        let on_link =
+            |flight: &Flight| matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link);
+        let mut unanswered: Vec<_> = (self.switch.flights.iter())
+            .filter(|(_, flight)| !flight.held && on_link(flight))
+            .map(|(id, flight)| (flight.since, *id))
+            .collect();
+        unanswered.sort_unstable();
+        unanswered.into_iter().for_each(|(_, id)| self.send_prepare(cx, id, true));
+    }
+
+    fn send_prepare(&mut self, cx: &mut Context<'_>, id: BundleId, again: bool) {
+        let flight = &self.switch.flights[&id];
+        if let Downstream::Peer { link, .. } = flight.downstream
+            && let Some(deadline) = self.links[link].on_peer_clock(flight.deadline)
+        {
+            let bundle = flight.bundle();
+            let frame = Frame::Prepare(Bundle { deadline, resent: again || bundle.resent, ..bundle });
+            self.links[link].send(cx, &encode(&frame));
+        }
+    }
+}
+
+impl Switch {
+    /// Rule 2, and the party's share of the lane.
+    pub fn check_room(
+        &self,
+        now: Time,
+        books: &mut Books,
+        from: Party,
+        id: LaneId,
+        load: Load,
+    ) -> Result<(), Rejection> {
+        books[id].can_send(load).map_err(|full| books.refuse(id, full))?;
+        let limits = books[id].open_limits().ok_or(Full::Closed)?;
+        if !self.shares.allows(now, (from, id), limits, books[id].flying_out, load) {
+            return Err(Rejection::new(
+                Code::T04_INSUFFICIENT_LIQUIDITY,
+                "the sender has used its share of the lane",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Flight {
+    pub(super) fn bundle(&self) -> Bundle<'_> {
+        match decode(&self.frame) {
+            Ok(Frame::Prepare(bundle)) => bundle,
+            _ => unreachable!("a flight holds the Prepare that this node encoded"),
+        }
+    }
+}
+
+fn check_amount(passage: &Passage, least: Amount) -> Result<(), Rejection> {
+    if passage.given == Amount::ZERO && passage.taken > Amount::ZERO {
+        return Err(Rejection::new(Code::R01_INSUFFICIENT_SOURCE_AMOUNT, "the amount rounds to nothing"));
+    }
+    if passage.given < least {
+        return Err(Rejection::new(
+            Code::F04_INSUFFICIENT_DESTINATION_AMOUNT,
+            "the sender's minimum is out of reach",
+        ));
+    }
+    Ok(())
+}

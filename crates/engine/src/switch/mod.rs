@@ -1,0 +1,180 @@
+//! The switch: takes a bundle from one party, passes it to another, and counts both when it is fulfilled.
+//!
+//! A bundle in flight lives in memory only. After a crash its upstream peer sends it again, it gets the same
+//! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal.
+
+mod admit;
+mod answer;
+mod client;
+mod forward;
+mod shares;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use siphasher::sip::SipHasher13;
+use tallow_journal::EntryKey;
+use tallow_money::{Amount, Method, Name};
+use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
+
+use self::admit::Deferred;
+pub(crate) use self::admit::no_lane;
+use self::shares::Shares;
+pub(crate) use self::shares::largest_bundle;
+use crate::books::{LaneId, Load};
+use crate::frame::BundleId;
+use crate::link::LinkId;
+use crate::prices::Fill;
+use crate::record::{Party, Transfer};
+use crate::request::Ticket;
+use crate::routes::Path;
+use crate::timers::Timers;
+
+/// Each hop gives the next this much less time, in which to commit a Fulfill and send it on.
+pub const MARGIN: Duration = Duration::from_millis(500);
+/// No bundle stays in flight for longer, whatever its sender asks.
+pub const LONGEST_EXPIRY: Duration = Duration::from_secs(15);
+/// A bundle that converts is a free option to whoever holds it.
+pub const LONGEST_SWAP_EXPIRY: Duration = Duration::from_secs(6);
+/// With commits slower than this, a Fulfill at the last instant could miss its deadline upstream.
+pub(crate) const MOST_LAG: Duration = MARGIN.checked_div(4).unwrap();
+
+const _: () = assert!(
+    LONGEST_SWAP_EXPIRY.as_millis() >= MARGIN.as_millis() * crate::frame::MOST_HOPS as u128,
+    "a swap must be able to cross the longest route"
+);
+
+/// Where a bundle came from, and so where its answer goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Upstream {
+    /// `conn` is the connection on which the peer last sent it.
+    Peer {
+        link: LinkId,
+        lane: LaneId,
+        conn: Conn,
+        id: BundleId,
+    },
+    Client {
+        account: Name,
+        method: Method,
+        ticket: Ticket,
+    },
+    Payment {
+        account: Name,
+        method: Method,
+        key: EntryKey,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Downstream {
+    Peer { link: LinkId, lane: LaneId },
+    Client { account: Name, method: Method },
+}
+
+/// A bundle that was admitted and priced, and is about to leave.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Passage {
+    pub upstream: Upstream,
+    pub taken: Amount,
+    pub given: Amount,
+    pub parts: usize,
+    pub fill: Option<Fill>,
+}
+
+#[derive(Debug)]
+struct Flight {
+    passage: Passage,
+    downstream: Downstream,
+    since: Time,
+    deadline: Time,
+    /// The payment's record is not yet durable, so the bundle has not left.
+    held: bool,
+    /// The outgoing Prepare, to check preimages against and to send again.
+    frame: Vec<u8>,
+    /// The route that this node picked for a client's packet, to learn from its answer.
+    path: Option<Path>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Switch {
+    /// By outgoing id.
+    flights: HashMap<BundleId, Flight>,
+    expiries: Timers<BundleId>,
+    shares: Shares,
+    deferred: Deferred,
+    /// Keyed, so that no peer can aim an id at another's bundle.
+    ids: SipHasher13,
+    /// Makes the ids of clients' packets, which are never sent again, differ from those of every other run.
+    run: u128,
+    client_packets: u64,
+}
+
+impl Switch {
+    pub fn new(key: &SecretKey) -> Self {
+        Self {
+            flights: HashMap::new(),
+            expiries: Timers::default(),
+            shares: Shares::default(),
+            deferred: Deferred::default(),
+            ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),
+            run: 0,
+            client_packets: 0,
+        }
+    }
+
+    pub fn start(&mut self, now: Now) {
+        self.deferred.start(now.time);
+        self.run = u128::from(now.wall.0) << 64 | u128::from(now.time.0);
+    }
+
+    /// The same `source` and `number` give the same outgoing id, after a restart too.
+    pub fn outgoing_id(&self, source: [u8; 16], number: u64) -> BundleId {
+        let mut text = [0; 24];
+        text[..16].copy_from_slice(&source);
+        text[16..].copy_from_slice(&number.to_le_bytes());
+        BundleId(self.ids.hash(&text))
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.flights.len()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.expiries.next(), self.deferred.retry_at()])
+    }
+}
+
+impl Upstream {
+    pub fn party(&self) -> Party {
+        match *self {
+            Self::Peer { lane, .. } => Party::Lane(lane),
+            Self::Client { account, method, .. } | Self::Payment { account, method, .. } => {
+                Party::Account(account, method)
+            }
+        }
+    }
+}
+
+impl Downstream {
+    fn party(&self) -> Party {
+        match *self {
+            Self::Peer { lane, .. } => Party::Lane(lane),
+            Self::Client { account, method } => Party::Account(account, method),
+        }
+    }
+}
+
+impl Passage {
+    fn load_in(&self) -> Load {
+        Load::of(self.taken, self.parts)
+    }
+
+    fn load_out(&self) -> Load {
+        Load::of(self.given, self.parts)
+    }
+
+    fn transfer(&self, to: Party) -> Transfer {
+        Transfer { from: self.upstream.party(), taken: self.taken, to, given: self.given, fill: self.fill }
+    }
+}
