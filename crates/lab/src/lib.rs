@@ -1,9 +1,11 @@
 //! Scenarios, the simulator, drills, hostile peers and the audit.
 
 pub mod audit;
+pub mod drill;
 pub mod hostile;
 pub mod layer;
 pub mod market;
+pub mod mesh;
 pub mod plan;
 pub mod report;
 pub mod scenario;

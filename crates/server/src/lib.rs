@@ -14,4 +14,6 @@ pub mod storage;
 pub use handle::{Handle, Inbox, Labelled, MOST_QUEUED, Pending, Unavailable};
 pub use hub_client::{HubClient, HubError};
 pub use logs::start_logs;
-pub use runtime::{Direct, Harness, NodeAccess, NodeHandle, run_hub, run_mirror, run_node};
+pub use runtime::{
+    Direct, Harness, NodeAccess, NodeHandle, raise_open_file_limit, run_hub, run_mirror, run_node,
+};

@@ -2,6 +2,7 @@
 
 mod exit;
 mod key;
+mod lab;
 mod ledger;
 mod node;
 mod output;
@@ -29,6 +30,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Lab(lab::LabCommand),
     /// Write a new node's key, config and mirrors
     Init(setup::InitNode),
     /// Write a new hub's keys, config and mirrors
@@ -55,7 +58,9 @@ enum Command {
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
+        tallow_lab::mesh::tether()?;
         match self {
+            Self::Lab(command) => command.run(),
             Self::Init(init) => init.run(),
             Self::InitHub(init) => init.run(),
             Self::InitMirror(init) => init.run(),

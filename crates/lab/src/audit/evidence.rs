@@ -32,6 +32,8 @@ pub struct Evidence {
     /// The nodes that showed their books. What a node claims can only count against it.
     pub questioned: BTreeSet<usize>,
     pub claims: BTreeMap<LaneEnd, Claim>,
+    /// The nodes for whose customers every answer is here.
+    pub senders_heard: BTreeSet<usize>,
     /// By node.
     pub customers: BTreeMap<usize, Customer>,
     pub swaps_below_minimum: u64,
@@ -158,6 +160,7 @@ impl Evidence {
     /// Only a witness that saw all of its node's lives may be added.
     pub fn add_witness(&mut self, plan: &Plan, node: usize, witness: &Witness) {
         self.witnessed.insert(node);
+        self.senders_heard.insert(node);
         let ends = ends_of(plan, node);
         let busy = witness.tallies().filter(|(.., tally)| *tally != LaneTally::default());
         self.tallies.extend(busy.map(|(peer, method, tally)| (ends[&(peer, method)], tally)));
@@ -188,6 +191,7 @@ impl Evidence {
         self.supplies.extend(other.supplies);
         self.holds.extend(other.holds);
         self.witnessed.extend(other.witnessed);
+        self.senders_heard.extend(other.senders_heard);
         self.tallies.extend(other.tallies);
         self.questioned.extend(other.questioned);
         self.claims.extend(other.claims);

@@ -94,7 +94,7 @@ fn check_answers(evidence: &Evidence, found: &mut Findings) {
 /// A customer ends with what it was given and sent, less what it paid.
 fn check_customers(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
     // A machine that left no record took with it what its senders were told.
-    let all_senders_heard = evidence.witnessed.len() == plan.nodes.len();
+    let all_senders_heard = evidence.senders_heard.len() == plan.nodes.len();
     for (&node, customer) in evidence.customers.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node)) {
         let Customer { credited, sent, received, balance: Some(balance), wallet: Some(wallet), .. } =
             *customer

@@ -71,7 +71,7 @@ impl Plan {
         self.treasury_period().as_secs_f64()
     }
 
-    pub(super) fn highest_surge(&self) -> f64 {
+    pub fn highest_surge(&self) -> f64 {
         let surges = &self.schedule;
         let edges = surges.episodes(Target::Traffic).iter().flat_map(|surge| [surge.from, surge.until]);
         edges.filter(|&at| at < self.end()).map(|at| surges.factor(Target::Traffic, at)).fold(1.0, f64::max)

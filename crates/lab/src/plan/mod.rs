@@ -23,6 +23,7 @@ pub use demand::Demand;
 pub use flows::{Flow, Flows, profile};
 pub use lanes::Lane;
 pub use placement::Placement;
+pub(crate) use placement::deal;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use schedule::{Condition, Episode, Schedule, Target};
@@ -48,6 +49,15 @@ pub enum Process {
 }
 
 impl Process {
+    /// The subcommand that runs it.
+    pub fn role(self) -> &'static str {
+        match self {
+            Self::Mirror(_) => "mirror",
+            Self::Hub(_) => "hub",
+            Self::Node(_) => "node",
+        }
+    }
+
     pub fn name(self) -> Name {
         self.to_string().parse().expect("a word and a number make a name")
     }
@@ -55,11 +65,8 @@ impl Process {
 
 impl fmt::Display for Process {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Mirror(index) => write!(f, "mirror{index}"),
-            Self::Hub(index) => write!(f, "hub{index}"),
-            Self::Node(index) => write!(f, "node{index}"),
-        }
+        let (Self::Mirror(index) | Self::Hub(index) | Self::Node(index)) = self;
+        write!(f, "{}{index}", self.role())
     }
 }
 
@@ -149,6 +156,14 @@ impl Plan {
         ((0..self.placement.mirrors()).map(Process::Mirror))
             .chain((0..self.hubs.len()).map(Process::Hub))
             .chain((0..self.nodes.len()).map(Process::Node))
+    }
+
+    pub fn processes_on(&self, machine: usize) -> impl Iterator<Item = Process> {
+        self.processes().filter(move |&process| self.placement.machine_of(process) == machine)
+    }
+
+    pub fn nodes_on(&self, machine: usize) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(move |&node| self.placement.machine_of(Process::Node(node)) == machine)
     }
 
     pub fn secret_key(&self, process: Process) -> SecretKey {

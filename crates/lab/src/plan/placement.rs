@@ -20,7 +20,9 @@ pub struct Placement {
 
 impl Placement {
     pub(super) fn new(plan: &Plan, machines: usize) -> Self {
-        let copies = plan.scenario.network.mirrors;
+        // A journal has no mirrors, two or three.
+        let asked = plan.scenario.network.mirrors;
+        let copies = if asked == 0 { 0 } else { asked.clamp(2, 3) };
         let owners = plan.nodes.len() + plan.hubs.len();
         let for_room = (owners * copies).div_ceil(JOURNALS_PER_MIRROR).div_ceil(machines);
         let for_distance = copies.div_ceil(machines.saturating_sub(1).max(1));
@@ -49,21 +51,14 @@ impl Placement {
         self.mirrors_of.get(&process).map_or(&[], Vec::as_slice)
     }
 
-    /// The heaviest process goes first, each to the machine that has least to do.
     fn spread(&mut self, plan: &Plan) {
         let mean = plan.nodes.iter().map(|node| node.load).sum::<f64>() / plan.nodes.len() as f64;
         let base = (mean * BASE_COST).max(1.0);
         let hubs = (0..plan.hubs.len()).map(|hub| (Process::Hub(hub), 2.0 * base));
         let nodes =
             plan.nodes.iter().enumerate().map(|(index, node)| (Process::Node(index), base + node.load));
-        let costs: Vec<_> = hubs.chain(nodes).collect();
-        let mut loads = vec![0.0_f64; self.machines];
-        for place in ranked(costs.iter().map(|&(_, cost)| cost)) {
-            let lightest = (0..self.machines).min_by(|&a, &b| loads[a].total_cmp(&loads[b]));
-            let (lightest, (process, cost)) = (lightest.expect("there is a machine"), costs[place]);
-            loads[lightest] += cost;
-            self.machine_of.insert(process, lightest);
-        }
+        let (processes, costs): (Vec<_>, Vec<_>) = hubs.chain(nodes).unzip();
+        self.machine_of.extend(processes.into_iter().zip(deal(&costs, self.machines)));
     }
 
     /// Mirrors take turns. Neighbours in that order are on different machines.
@@ -75,4 +70,14 @@ impl Placement {
             self.mirrors_of.insert(owner, elsewhere.take(copies).collect());
         }
     }
+}
+
+/// Which worker gets each job. The costliest goes first, each to the worker that has least to do.
+pub fn deal(costs: &[f64], workers: usize) -> Vec<usize> {
+    let (mut loads, mut dealt) = (vec![0.0_f64; workers], vec![0; costs.len()]);
+    for job in ranked(costs.iter().copied()) {
+        dealt[job] = (0..workers).min_by(|&a, &b| loads[a].total_cmp(&loads[b])).expect("there is a worker");
+        loads[dealt[job]] += costs[job];
+    }
+    dealt
 }

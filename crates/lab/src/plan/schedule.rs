@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use tallow_wire::WallTime;
 
 use super::{DOLLAR, HEALING, Plan, Process, WARM_UP, ranked};
 use crate::scenario::{Act, Disk, Event, Fault, Pick, Role};
@@ -24,6 +25,13 @@ pub struct Episode {
     /// `Duration::MAX` if it is never undone.
     pub until: Duration,
     pub fault: Fault,
+}
+
+impl Episode {
+    /// The first moment after `at` when one of them begins or ends.
+    pub fn next_edge(episodes: &[Self], at: Duration) -> Option<Duration> {
+        episodes.iter().flat_map(|episode| [episode.from, episode.until]).filter(|&edge| edge > at).min()
+    }
 }
 
 /// All that is wrong with a process at one moment. Overlapping events add up.
@@ -67,6 +75,11 @@ impl Condition {
         now
     }
 
+    /// What the process's wall clock shows.
+    pub fn skewed(&self, wall: WallTime) -> WallTime {
+        WallTime(wall.0.saturating_add_signed(self.skew_ms))
+    }
+
     /// Honest, running and not cut off. A full disk stops a process, so it is not running.
     pub fn is_sound(&self) -> bool {
         self.acts.is_empty() && self.dead.is_none() && !self.paused && !self.mute && !self.disk_full
@@ -93,7 +106,7 @@ impl Schedule {
             // Even the shortest kill is a kill.
             let lasts = |for_s| Duration::from_secs_f64(for_s).max(Duration::from_millis(1));
             let until = event.for_s.map_or(Duration::MAX, |for_s| from + lasts(for_s));
-            let heals = !matches!(event.fault, Fault::Hostile(_) | Fault::PriceJump { .. });
+            let heals = !matches!(event.fault, Fault::PriceJump { .. });
             let until = if heals { until.min(plan.end() + HEALING) } else { until };
             if from >= plan.end() + HEALING {
                 continue;
@@ -121,7 +134,7 @@ impl Schedule {
         for (target, episodes) in &self.episodes {
             let Target::Process(process) = *target else { continue };
             let edges = episodes.iter().flat_map(|episode| [episode.from, episode.until]);
-            changes.extend(edges.filter(|&at| at < Duration::MAX).map(|at| (at, process)));
+            changes.extend(edges.map(|at| (at, process)));
         }
         changes
     }
@@ -144,8 +157,7 @@ impl Schedule {
 
     /// The first moment after `at` when [`Schedule::factor`] may change.
     pub fn next_change(&self, target: Target, at: Duration) -> Duration {
-        let edges = self.episodes(target).iter().flat_map(|episode| [episode.from, episode.until]);
-        edges.filter(|&edge| edge > at).min().unwrap_or(Duration::MAX)
+        Episode::next_edge(self.episodes(target), at).unwrap_or(Duration::MAX)
     }
 }
 

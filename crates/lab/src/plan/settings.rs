@@ -27,7 +27,7 @@ pub type Addresses<'a> = dyn Fn(Process) -> String + 'a;
 
 /// The name of the one account at each node.
 pub fn customer() -> Name {
-    "customer".parse().expect("it is a name")
+    "main".parse().expect("it is a name")
 }
 
 /// Makers are cheaper, so that traffic between others crosses the wide lanes.

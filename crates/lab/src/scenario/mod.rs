@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 pub use event::{Act, Disk, Event, Fault, Pick, Role};
 use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
 
 const MOST_NODES: f64 = 1e6;
 const MOST_METHODS: f64 = 1e3;
@@ -22,6 +23,8 @@ pub enum ScenarioError {
     Range { key: &'static str, value: f64, least: f64, most: f64 },
     #[error("`expect` names {0:?}, which is not a number in the report")]
     Expect(String),
+    #[error("{0:?} is not a change to a scenario: write KEY=VALUE, such as traffic.seconds=30")]
+    Edit(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -172,6 +175,24 @@ impl Scenario {
             None => Ok(()),
         }
     }
+}
+
+/// The text of a scenario with some keys changed. Each edit is a line of TOML, such as `traffic.seconds=30`.
+pub fn edit(text: &str, edits: &[String]) -> Result<String, ScenarioError> {
+    fn overlay(table: &mut Table, changes: Table) {
+        for (key, value) in changes {
+            match (table.get_mut(&key), value) {
+                (Some(Value::Table(inner)), Value::Table(changes)) => overlay(inner, changes),
+                (_, value) => drop(table.insert(key, value)),
+            }
+        }
+    }
+    let mut table: Table = text.parse()?;
+    for edit in edits {
+        overlay(&mut table, edit.parse().map_err(|_| ScenarioError::Edit(edit.clone()))?);
+    }
+    let text = table.to_string();
+    text.parse::<Scenario>().map(|_| text)
 }
 
 impl Network {

@@ -36,17 +36,17 @@ pub fn write_key(path: &Path, key: &SecretKey) -> anyhow::Result<()> {
         ensure!(read_key(path)?.public() == key.public(), "{} already holds another key", path.display());
         return Ok(());
     }
-    write_private(path, &format!("{PREFIX}{}\n", HEXLOWER.encode(key.seed())))
+    write_private(path, format!("{PREFIX}{}\n", HEXLOWER.encode(key.seed())))
 }
 
 /// Replaces the file whole and durably, with mode 0600, and makes its folder if need be.
-pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
+pub fn write_private(path: &Path, text: impl AsRef<[u8]>) -> anyhow::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);
         fs::create_dir_all(folder)?;
         let mut file = NamedTempFile::new_in(folder)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(text.as_ref())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
         File::open(folder)?.sync_all()

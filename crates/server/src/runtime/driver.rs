@@ -95,7 +95,7 @@ impl<'a> Driver<'a> {
 }
 
 /// Many systems start a process with 1,024, which a hub outgrows.
-fn raise_open_file_limit() {
+pub fn raise_open_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

@@ -20,6 +20,7 @@ use tallow_wire::{Now, SecretKey};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
 use driver::Driver;
+pub use driver::raise_open_file_limit;
 pub use node::{NodeAccess, NodeHandle, run_node};
 use side::{Side, Signal};
 

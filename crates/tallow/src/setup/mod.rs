@@ -186,7 +186,7 @@ impl Place {
             address = self.address,
             mirrors = entries,
         );
-        write_private(&path, &config(process)).map(|()| path)
+        write_private(&path, config(process)).map(|()| path)
     }
 
     fn report(&self, command: &str, invite: &Invite, address: Option<Address>) -> anyhow::Result<()> {

@@ -1,0 +1,186 @@
+//! A drilled process: the server's own code, between a witness and a network, disk and clock that go wrong on cue.
+//!
+//! It reads its faults from a file when it starts, and the run's start from another. Nothing commands it.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tallow_journal::{FileId, Write};
+use tallow_net::{Sockets, Transport};
+use tallow_server::config::{Config, NodeConfig, read_key};
+use tallow_server::storage::{Device, Files};
+use tallow_server::{Harness, run_hub, run_mirror, run_node};
+use tallow_wire::{Now, PublicKey, decode, encode};
+
+use super::distance::Distant;
+use super::notes::Notes;
+use crate::hostile::{self, Brief};
+use crate::layer::Layered;
+use crate::mesh::{ProcessFolder, RunClock};
+use crate::plan::{Condition, Episode, Plan, Process, Target};
+use crate::scenario::Disk;
+use crate::witness::Witness;
+
+/// Before a kill that loses unsynced writes, the disk stops syncing for this long.
+const LAST_WRITES: Duration = Duration::from_millis(20);
+/// How often a process that has faults to come looks for the run's start.
+const LOOK_FOR_START: Duration = Duration::from_millis(250);
+
+/// All that one process needs of the plan.
+#[derive(Serialize, Deserialize)]
+pub struct Script {
+    process: Process,
+    episodes: Vec<Episode>,
+    /// One way, to each process that is not near.
+    delays: BTreeMap<PublicKey, Duration>,
+    brief: Brief,
+}
+
+pub fn arguments(_: Process, folder: &ProcessFolder) -> Vec<OsString> {
+    vec!["drilled".into(), folder.0.clone().into()]
+}
+
+fn script_file(folder: &ProcessFolder) -> PathBuf {
+    folder.0.join("script")
+}
+
+/// It lies outside the data folder, so that no fault of the disk reaches it.
+pub fn witness_file(folder: &ProcessFolder) -> PathBuf {
+    folder.0.join("witness")
+}
+
+impl Script {
+    pub fn new(plan: &Plan, process: Process) -> Self {
+        let (others, brief): (Vec<_>, _) = match process {
+            Process::Mirror(_) => Default::default(),
+            Process::Hub(_) => ((0..plan.nodes.len()).map(Process::Node).collect(), Brief::default()),
+            Process::Node(node) => {
+                let peers = plan.nodes[node].peers.iter().copied().map(Process::Node);
+                (
+                    peers.chain(plan.hubs_of(node).into_iter().map(Process::Hub)).collect(),
+                    Brief::new(plan, node),
+                )
+            }
+        };
+        let delays =
+            others.into_iter().map(|other| (plan.public_key(other), plan.round_trip(process, other) / 2));
+        let episodes = plan.schedule.episodes(Target::Process(process)).to_vec();
+        Self { process, episodes, delays: delays.filter(|(_, delay)| !delay.is_zero()).collect(), brief }
+    }
+
+    pub fn write(&self, folder: &ProcessFolder) -> io::Result<()> {
+        fs::write(script_file(folder), encode(self))
+    }
+}
+
+/// Runs the process whose folder this is.
+pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
+    let (notes, folder) = (Notes::in_run(&folder.join("..")), ProcessFolder(folder.into()));
+    let script = fs::read(script_file(&folder)).context("this is not the folder of a drilled process")?;
+    let Script { process, episodes, delays, brief } = decode(&script)?;
+    let cues = Arc::new(Cues { episodes, notes, clock: RunClock::default() });
+    let (config, harness) = (folder.config(), Drilled { cues: cues.clone(), delays });
+    match process {
+        Process::Mirror(_) => run_mirror(&config, &harness),
+        Process::Hub(_) => run_hub(&config, &harness),
+        Process::Node(_) => run_node(&config, &harness, |node| {
+            let NodeConfig { process, node: settings, .. } = NodeConfig::read(&config)?;
+            let cue = Arc::new(move |act| cues.condition().acts.contains(&act));
+            let part =
+                hostile::Part { key: &read_key(&process.key_file)?, settings: &settings, brief: &brief, cue };
+            let node = hostile::wrap(Box::new(node), &part).map_err(anyhow::Error::msg)?;
+            let witness = Witness::new(&settings, |peer| brief.is_honest(peer));
+            Ok(Layered::new(witness.kept_in(&witness_file(&folder))?, node))
+        }),
+    }
+}
+
+/// What is wrong with this process, and when that changes.
+pub struct Cues {
+    episodes: Vec<Episode>,
+    notes: Notes,
+    clock: RunClock,
+}
+
+impl Cues {
+    pub fn condition(&self) -> Condition {
+        Condition::at(&self.episodes, self.now())
+    }
+
+    pub fn until_change(&self) -> Option<Duration> {
+        let now = self.now();
+        let next = Episode::next_edge(&self.episodes, now)?;
+        Some(if self.clock.is_set() { next - now } else { LOOK_FOR_START })
+    }
+
+    fn now(&self) -> Duration {
+        if !self.episodes.is_empty()
+            && !self.clock.is_set()
+            && let Some(start) = self.notes.start()
+        {
+            self.clock.start_at(start);
+        }
+        self.clock.now()
+    }
+}
+
+struct Drilled {
+    cues: Arc<Cues>,
+    delays: BTreeMap<PublicKey, Duration>,
+}
+
+impl Harness for Drilled {
+    fn transport(&self, sockets: Sockets) -> Box<dyn Transport> {
+        if self.cues.episodes.is_empty() && self.delays.is_empty() {
+            return Box::new(sockets);
+        }
+        Box::new(Distant::new(sockets, self.delays.clone(), self.cues.clone()))
+    }
+
+    fn device(&self, files: Files) -> Arc<dyn Device> {
+        Arc::new(Failing { files, cues: self.cues.clone() })
+    }
+
+    fn clock(&self, now: Now) -> Now {
+        Now { wall: self.cues.condition().skewed(now.wall), ..now }
+    }
+}
+
+struct Failing {
+    files: Files,
+    cues: Arc<Cues>,
+}
+
+impl Device for Failing {
+    fn write(&self, write: &Write) -> io::Result<()> {
+        let condition = self.cues.condition();
+        if condition.disk_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        thread::sleep(condition.sync_delay);
+        // A kill alone would leave the write in the system's cache. So half of it is kept, as a power cut
+        // might, and it never completes.
+        if Condition::at(&self.cues.episodes, self.cues.now() + LAST_WRITES).dead == Some(Disk::UnsyncedLost)
+        {
+            self.files.write(&Write { bytes: write.bytes[..write.bytes.len() / 2].to_vec(), ..*write })?;
+            loop {
+                thread::park();
+            }
+        }
+        self.files.write(write)
+    }
+
+    fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.files.read(file, offset, length)
+    }
+
+    fn size(&self, file: FileId) -> io::Result<u64> {
+        self.files.size(file)
+    }
+}

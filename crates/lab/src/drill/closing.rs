@@ -1,0 +1,145 @@
+//! Customers' payouts, and the end of a drill: all is paid out and settled, and the evidence is collected.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures_util::{StreamExt, stream};
+use tallow_engine::{Payout, PeerView, Status};
+use tallow_money::{Round, Total};
+use tallow_server::api::NewPayout;
+use tallow_server::config::{Config, NodeConfig};
+use tokio::time::sleep;
+
+use super::cast::witness_file;
+use crate::audit::Evidence;
+use crate::mesh::Mesh;
+use crate::plan::{Process, customer};
+use crate::treasury::surplus;
+use crate::witness::Witness;
+
+const AT_ONCE: usize = 16;
+const PAUSE: Duration = Duration::from_millis(200);
+/// For each step. What has not happened by then is for the audit to judge.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Each period, pays out what a customer has above its float. Nodes take turns within the period.
+pub async fn keep_paying_out(mesh: Arc<Mesh>, node: usize) {
+    let (plan, period) = (&mesh.plan, mesh.plan.treasury_period());
+    let mut at = period.mul_f64(node as f64 / plan.nodes.len() as f64);
+    loop {
+        at = (at + period).max(mesh.clock.now());
+        if at >= plan.end() {
+            return;
+        }
+        mesh.clock.sleep_until(at).await;
+        // One that fails leaves more for the next.
+        pay_out(&mesh, node, plan.float(node)).await.ok();
+    }
+}
+
+/// Says whether there was anything to pay out.
+async fn pay_out(mesh: &Mesh, node: usize, keep: Total) -> anyhow::Result<bool> {
+    let balance = mesh.balance(node).await?.unwrap_or_default();
+    let Some(amount) = surplus(&mesh.plan, node, balance, keep) else { return Ok(false) };
+    let payout = NewPayout {
+        key: mesh.clock.now().as_micros().to_string(),
+        method: None,
+        amount,
+        to: mesh.plan.wallet(node),
+    };
+    let path = format!("/v1/accounts/{}/payouts", customer());
+    mesh.ask(node, |api| api.post::<Payout>(&path, &payout)).await.map(|_| true)
+}
+
+/// Tries `step` on every node of this machine until it succeeds. Gives each node's result, or last error.
+async fn on_every_node<T>(
+    mesh: &Mesh,
+    step: impl AsyncFn(usize) -> anyhow::Result<T>,
+) -> Vec<(usize, anyhow::Result<T>)> {
+    let (mut waiting, mut results, deadline) =
+        (Vec::from_iter(mesh.nodes()), Vec::new(), Instant::now() + PATIENCE);
+    loop {
+        let tries = stream::iter(waiting).map(async |node| (node, step(node).await)).buffered(AT_ONCE);
+        let mut tried: Vec<_> = tries.collect().await;
+        let is_last = Instant::now() > deadline;
+        results.extend(tried.extract_if(.., |(_, result)| result.is_ok() || is_last));
+        if tried.is_empty() {
+            return results;
+        }
+        waiting = tried.into_iter().map(|(node, _)| node).collect();
+        sleep(PAUSE).await;
+    }
+}
+
+async fn is_paid_out(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+    ensure!(!pay_out(mesh, node, Total::ZERO).await?, "its customer still has money to pay out");
+    let status: Status = mesh.ask(node, |api| api.get("/v1/status")).await?;
+    ensure!(status.pending_payouts == 0, "{} payouts are still pending", status.pending_payouts);
+    Ok(())
+}
+
+/// Empties every customer's account into its wallet. Gives what went wrong at honest nodes.
+pub async fn pay_out_all(mesh: &Mesh) -> Vec<String> {
+    let results = on_every_node(mesh, async |node| is_paid_out(mesh, node).await).await.into_iter();
+    let honest = results.filter(|(node, _)| !mesh.plan.schedule.is_hostile(*node));
+    honest
+        .filter_map(|(node, result)| Some(format!("P6: node{node} did not pay out: {:#}", result.err()?)))
+        .collect()
+}
+
+async fn books(mesh: &Mesh, node: usize) -> anyhow::Result<Vec<PeerView>> {
+    mesh.ask(node, |api| api.get("/v1/peers")).await
+}
+
+async fn has_captured(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+    for lane in books(mesh, node).await?.iter().flat_map(|peer| &peer.lanes) {
+        let method = mesh
+            .plan
+            .methods
+            .iter()
+            .find(|method| method.name == lane.method)
+            .context("an unplanned lane")?;
+        ensure!(
+            lane.counters.hold_in.captured >= lane.counters.earned.round_to(method.decimals, Round::Down)
+        );
+    }
+    Ok(())
+}
+
+/// Waits for the nodes to capture what they have earned, and takes down their books and customers' balances.
+pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) {
+    on_every_node(mesh, async |node| has_captured(mesh, node).await).await;
+    let statements = on_every_node(mesh, async |node| {
+        is_paid_out(mesh, node).await?;
+        Ok((books(mesh, node).await?, mesh.balance(node).await?))
+    });
+    for (node, statement) in statements.await {
+        let Ok((books, balance)) = statement else { continue };
+        evidence.add_books(&mesh.plan, node, &books);
+        evidence.customer(node).balance = Some(balance.unwrap_or_default());
+    }
+}
+
+/// The nodes must have stopped.
+pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()> {
+    for node in mesh.nodes() {
+        let folder = mesh.folder.of(Process::Node(node));
+        let witness =
+            Witness::new(&NodeConfig::read(&folder.config())?.node, |_| true).read(&witness_file(&folder));
+        evidence.add_witness(
+            &mesh.plan,
+            node,
+            &witness.with_context(|| format!("cannot read the witness of node{node}"))?,
+        );
+    }
+    Ok(())
+}
+
+/// A witness's file is never synced, so what a power cut leaves of it proves nothing.
+pub fn dismiss_witnesses(mesh: &Mesh) {
+    for node in mesh.nodes() {
+        fs::remove_file(witness_file(&mesh.folder.of(Process::Node(node)))).ok();
+    }
+}

@@ -1,0 +1,155 @@
+//! A first look: a small network, a remittance, a refused swap, a crash under load, and the audit.
+
+use anyhow::{Context, ensure};
+use tallow_engine::{Address, Minimum, Order, PaymentState, Quote, QuotedHop};
+use tallow_money::{Amount, Method};
+use tallow_server::api::Destination;
+
+use super::{Record, conduct};
+use crate::mesh::{Mesh, Site};
+use crate::plan::{Plan, Process, WARM_UP, customer};
+use crate::report::Report;
+use crate::traffic::Payment;
+
+const SCENARIO: &str = r#"
+[network]
+nodes = 16
+hubs = 3
+methods = 8
+countries = 4
+peers = [3, 12]
+maker_share = 0.25
+
+[traffic]
+seconds = 5
+packets_per_s = 1000
+
+[[event]]
+at_s = 1
+kind = "kill"
+pick = "busiest"
+disk = "unsynced-lost"
+for_s = 1
+"#;
+
+const REMITTANCE_USD: f64 = 100.0;
+
+/// Tells its story on standard output, and returns the report.
+pub fn demo() -> anyhow::Result<Report> {
+    println!("Starting a network of real processes, each with its own key, sockets and journal...");
+    let (_, report) = conduct(SCENARIO, &Site::default(), None, async |mesh, record| {
+        let plan = &mesh.plan;
+        println!(
+            "{} nodes, {} hubs and {} mirrors are ready.",
+            plan.nodes.len(),
+            plan.hubs.len(),
+            plan.placement.mirrors()
+        );
+        let sender = remit(mesh, record).await?;
+        refuse_swap(mesh, sender).await?;
+        let (killed_at, victim) = *plan.schedule.changes().first().expect("the scenario has a kill");
+        println!("\n3. Traffic of {} packets a second.", plan.scenario.traffic.packets_per_s);
+        println!(
+            "   After {:?} the busiest node, {victim}, is killed in the middle of a write, and then restarted.",
+            killed_at - WARM_UP
+        );
+        Ok(())
+    })?;
+
+    println!("\n   second  offered  fulfilled");
+    for second in &report.timeline {
+        println!("   {:>6}  {:>7}  {:>9}", second.s, second.offered, second.fulfilled);
+    }
+    println!("\n4. The audit, from the hubs' ledgers, the customers' receipts and the wire.\n\n{report}");
+    println!("\nAll processes are stopped and their files deleted. `tallow up` starts a network that stays.");
+    Ok(report)
+}
+
+async fn quote(mesh: &Mesh, sender: usize, to: Address) -> anyhow::Result<Quote> {
+    let amount = mesh.plan.home(sender).worth(REMITTANCE_USD).saturating_amount();
+    mesh.ask(sender, |api| api.quote(customer(), None, Destination::Address(to), amount)).await
+}
+
+async fn pay(mesh: &Mesh, sender: usize, order: Order) -> anyhow::Result<tallow_engine::Payment> {
+    let payment = order.into();
+    mesh.ask(sender, |api| api.pay(customer(), &payment)).await
+}
+
+/// The first pair of ordinary nodes whose route converts twice.
+async fn far_apart(mesh: &Mesh) -> anyhow::Result<(usize, usize, Quote)> {
+    let ordinary = || mesh.nodes().filter(|&node| !mesh.plan.nodes[node].is_maker());
+    for (sender, receiver) in ordinary().flat_map(|sender| ordinary().map(move |receiver| (sender, receiver)))
+    {
+        let Ok(quote) = quote(mesh, sender, mesh.plan.address(receiver)).await else { continue };
+        let mut methods: Vec<_> = quote.route.iter().map(|hop| hop.method).collect();
+        methods.dedup();
+        if methods.len() >= 3 {
+            return Ok((sender, receiver, quote));
+        }
+    }
+    anyhow::bail!("no route converts twice")
+}
+
+/// Returns the sender.
+async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
+    let (plan, (sender, receiver, quote)) = (&mesh.plan, far_apart(mesh).await?);
+    println!("\n1. A remittance from a customer of node{sender} to a customer of node{receiver}.\n");
+    println!("   {:<8} pays      {}", Process::Node(sender).name(), money(plan, quote.amount, quote.from));
+    for QuotedHop { node, method, amount } in quote.route {
+        let node = plan.nodes.iter().position(|planned| planned.id == node).context("an unplanned node")?;
+        let maker = if plan.nodes[node].is_maker() { "  (a maker)" } else { "" };
+        println!("   {:<8} receives  {}{maker}", Process::Node(node).name(), money(plan, amount, method));
+    }
+
+    let payment = Payment {
+        sender,
+        receiver,
+        number: u64::MAX,
+        due: Default::default(),
+        packets: 1,
+        packet: quote.amount,
+        whole: true,
+    };
+    let told = pay(mesh, sender, Order { packet: None, ..payment.order(plan) }).await?;
+    record.evidence.add_payment(plan, &payment, Some(&told));
+    ensure!(told.state == PaymentState::Complete, "the remittance failed: {:?}", told.failure);
+    let cost = mesh.market.cost_ppm(plan, &payment, told.sent, told.delivered).unwrap_or_default();
+    let [delivered, minimum] =
+        [told.delivered, told.minimum.unwrap_or_default()].map(|amount| money(plan, amount, quote.to.method));
+    println!("\n   Delivered {delivered}, against a minimum of {minimum}.");
+    println!("   Fees and spreads cost {:.2}% of the market's rate.", cost as f64 / 1e4);
+    Ok(sender)
+}
+
+async fn refuse_swap(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+    let plan = &mesh.plan;
+    let other = plan.methods_of(node).into_iter().find(|&method| method != plan.nodes[node].home);
+    let to = Address { method: plan.methods[other.context("no second method")?].name, ..plan.address(node) };
+    let Quote { from, amount, delivered, .. } = quote(mesh, node, to).await?;
+    let minimum = Amount(delivered.0 + delivered.0 / 20);
+    println!("\n2. A swap of {} that asks for 5% more than the market gives.\n", money(plan, amount, from));
+    println!(
+        "   Quoted {}; the minimum is {}.",
+        money(plan, delivered, to.method),
+        money(plan, minimum, to.method)
+    );
+
+    let order = Order {
+        minimum: Minimum::Amount(minimum),
+        timeout_s: 1,
+        ..Order::new(customer(), "swap", from, to, amount)
+    };
+    let told = pay(mesh, node, order).await?;
+    let failure = told.failure.filter(|_| told.sent == Amount::ZERO).context("the swap was not refused")?;
+    println!("   Refused with {}: {}. Nothing was charged.", failure.code, failure.message);
+    Ok(())
+}
+
+fn money(plan: &Plan, amount: Amount, method: Method) -> String {
+    let decimals = plan
+        .methods
+        .iter()
+        .find(|planned| planned.name == method)
+        .map_or(2, |planned| planned.decimals.min(4));
+    format!("{:.*} {method}", decimals.into(), amount.total().to_f64())
+}

@@ -1,0 +1,148 @@
+//! Distance and cuts, for a drilled process's connections.
+//!
+//! Frames are held back and not dropped, as TCP would hold them: a cut that heals before either end gives up
+//! loses nothing. A handshake still gets through a cut, but no frame follows it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tallow_net::{Receiver, Sockets, Transport};
+use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey};
+
+use super::cast::Cues;
+
+pub struct Distant {
+    sockets: Sockets,
+    delays: BTreeMap<PublicKey, Duration>,
+    cues: Arc<Cues>,
+    mute: bool,
+    deaf: bool,
+    /// The connections that the process knows to be up, and the delay of each.
+    open: BTreeMap<Conn, Duration>,
+    /// By when each may leave, and then in the order sent.
+    leaving: BTreeMap<(Instant, u64), Departure>,
+    sent: u64,
+    arrived: VecDeque<Arrival>,
+    /// Closed by the process, which has yet to see them go down.
+    closed: Vec<Conn>,
+}
+
+/// A frame, or `None` to close the connection.
+type Departure = (Conn, Option<Vec<u8>>);
+
+enum Arrival {
+    Up(Conn, PublicKey),
+    Frame(Conn, Vec<u8>),
+    Down(Conn),
+}
+
+impl Distant {
+    pub fn new(sockets: Sockets, delays: BTreeMap<PublicKey, Duration>, cues: Arc<Cues>) -> Self {
+        let (open, leaving, arrived, closed) = Default::default();
+        Self { sockets, delays, cues, mute: false, deaf: false, open, leaving, sent: 0, arrived, closed }
+    }
+
+    fn pass_on(&mut self, conn: Conn, delay: Duration, frame: Option<&[u8]>) {
+        if delay.is_zero() && !self.mute {
+            return write(&mut self.sockets, conn, frame);
+        }
+        self.sent += 1;
+        self.leaving.insert((Instant::now() + delay, self.sent), (conn, frame.map(Vec::from)));
+    }
+
+    /// The next event that the process should see.
+    fn next_arrival(&mut self) -> Option<Arrival> {
+        if let Some(conn) = self.closed.pop() {
+            return Some(Arrival::Down(conn));
+        }
+        while let Some(arrival) = self.arrived.pop_front_if(|_| !self.deaf) {
+            let is_news = match arrival {
+                Arrival::Up(conn, key) => {
+                    self.open.insert(conn, self.delays.get(&key).copied().unwrap_or_default());
+                    true
+                }
+                Arrival::Frame(conn, _) => self.open.contains_key(&conn),
+                Arrival::Down(conn) => self.open.remove(&conn).is_some(),
+            };
+            if is_news {
+                return Some(arrival);
+            }
+        }
+        None
+    }
+}
+
+fn write(sockets: &mut Sockets, conn: Conn, frame: Option<&[u8]>) {
+    match frame {
+        Some(frame) => sockets.send(conn, frame),
+        None => sockets.close(conn),
+    }
+}
+
+impl Network for Distant {
+    fn keep(&mut self, endpoint: &Endpoint) {
+        self.sockets.keep(endpoint);
+    }
+
+    fn forget(&mut self, key: PublicKey) {
+        self.sockets.forget(key);
+    }
+
+    fn send(&mut self, conn: Conn, frame: &[u8]) {
+        if let Some(&delay) = self.open.get(&conn) {
+            self.pass_on(conn, delay, Some(frame));
+        }
+    }
+
+    fn close(&mut self, conn: Conn) {
+        if let Some(delay) = self.open.remove(&conn) {
+            self.pass_on(conn, delay, None);
+            self.closed.push(conn);
+        }
+    }
+
+    fn unsent(&self, conn: Conn) -> usize {
+        self.sockets.unsent(conn)
+    }
+}
+
+impl Transport for Distant {
+    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        let leaves = self.leaving.first_key_value().filter(|_| !self.mute);
+        let leaves = leaves.map(|((at, _), _)| at.saturating_duration_since(Instant::now()));
+        let goes_down = (!self.closed.is_empty()).then_some(Duration::ZERO);
+        self.sockets
+            .wait([timeout, leaves, goes_down, self.cues.until_change()].into_iter().flatten().min())?;
+
+        let (condition, now) = (self.cues.condition(), Instant::now());
+        (self.mute, self.deaf) = (condition.mute, condition.deaf);
+        while let Some(due) = self.leaving.first_entry().filter(|first| !self.mute && first.key().0 <= now) {
+            let (conn, frame) = due.remove();
+            write(&mut self.sockets, conn, frame.as_deref());
+        }
+        Ok(())
+    }
+
+    fn deliver(&mut self, receiver: &mut Receiver<'_>) {
+        self.sockets.deliver(&mut |_, event| {
+            self.arrived.push_back(match event {
+                NetEvent::Up(conn, key) => Arrival::Up(conn, key),
+                NetEvent::Frame(conn, frame) => Arrival::Frame(conn, frame.into()),
+                NetEvent::Down(conn) => Arrival::Down(conn),
+            });
+        });
+        while let Some(arrival) = self.next_arrival() {
+            match arrival {
+                Arrival::Up(conn, key) => receiver(self, NetEvent::Up(conn, key)),
+                Arrival::Frame(conn, frame) => receiver(self, NetEvent::Frame(conn, &frame)),
+                Arrival::Down(conn) => receiver(self, NetEvent::Down(conn)),
+            }
+        }
+    }
+
+    fn flush(&mut self) {
+        self.sockets.flush();
+    }
+}

@@ -1,0 +1,241 @@
+//! Offers the scenario's payments to this machine's nodes, through their HTTP API.
+//!
+//! A few threads each serve some of the senders. Each sender has one long batch request, so a burst of
+//! payments costs one write, and nothing waits for an answer before it sends more.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use tallow_engine::PaymentState;
+use tallow_server::api::{Cause, Client, ClientError, NewPayment, Outcome};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{LocalSet, spawn_blocking, spawn_local};
+use tokio::time::sleep;
+
+use super::notes::Notes;
+use super::progress::Progress;
+use crate::mesh::{Mesh, runtime};
+use crate::plan::{Process, customer, deal};
+use crate::traffic::{Payment, Traffic, payments_per_s};
+
+/// One thread is given about this many payments a second.
+const THREAD_RATE: f64 = 12_000.0;
+const MOST_THREADS: usize = 16;
+/// Between tries at a node that is down or busy.
+const RETRY: Duration = Duration::from_millis(50);
+/// After the traffic: a payment's 30 s of trying, and time to learn how its last try went.
+const LONGEST_DRAIN: Duration = Duration::from_secs(45);
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// Nothing is sent that is due later than this after the last saved progress. So a machine that comes back
+/// knows which payments it may have sent.
+const UNSAVED: Duration = Duration::from_secs(3);
+
+/// Starts the threads. Each gives its progress when its payments have ended or been given up.
+/// `rejoined` is when this machine came back to a run that was under way.
+pub fn offer(
+    mesh: &Arc<Mesh>,
+    rejoined: Option<Duration>,
+) -> anyhow::Result<Vec<oneshot::Receiver<anyhow::Result<Progress>>>> {
+    let (plan, nodes) = (&mesh.plan, Vec::from_iter(mesh.nodes()));
+    let rates: Vec<_> =
+        nodes.iter().map(|&node| plan.demand.sends[node] * payments_per_s(&plan.scenario.traffic)).collect();
+    let threads = ((rates.iter().sum::<f64>() * plan.highest_surge() / THREAD_RATE).ceil() as usize)
+        .clamp(1, MOST_THREADS);
+    let dealt = deal(&rates, threads);
+    let spawn = |thread: usize| {
+        let senders =
+            nodes.iter().zip(&dealt).filter(|(_, to)| **to == thread).map(|(&node, _)| node).collect();
+        let (mesh, (done, progress)) = (mesh.clone(), oneshot::channel());
+        let work =
+            move || LocalSet::new().block_on(&runtime()?, Load::new(mesh, thread, senders).run(rejoined));
+        thread::Builder::new().name("load".into()).spawn(move || drop(done.send(work())))?;
+        Ok(progress)
+    };
+    (0..threads).map(spawn).collect()
+}
+
+struct Load {
+    mesh: Arc<Mesh>,
+    notes: Notes,
+    note_name: String,
+    progress: RefCell<Progress>,
+    /// Payments due up to this time may be sent.
+    allowed: Cell<Duration>,
+    senders: BTreeMap<usize, RefCell<Sender>>,
+}
+
+#[derive(Default)]
+struct Sender {
+    /// The lines of the batch request, while one is open.
+    lines: Option<mpsc::UnboundedSender<NewPayment>>,
+    lines_sent: u64,
+    /// By line.
+    asked: HashMap<u64, Ask>,
+    held: Vec<Payment>,
+}
+
+#[derive(Clone, Copy)]
+struct Ask {
+    payment: Payment,
+    /// A node that is busy refuses a new payment for good. One that had to wait for it is tried again.
+    has_waited: bool,
+}
+
+impl Load {
+    fn new(mesh: Arc<Mesh>, thread: usize, senders: Vec<usize>) -> Rc<Self> {
+        let (notes, note_name) = (Notes::in_run(mesh.folder.path()), format!("progress-{thread}"));
+        let senders = senders.into_iter().map(|node| (node, RefCell::default())).collect();
+        let progress = RefCell::new(notes.read(&note_name).unwrap_or_default());
+        Rc::new(Self { mesh, notes, note_name, progress, allowed: Cell::new(Duration::MAX), senders })
+    }
+
+    async fn run(self: Rc<Self>, rejoined: Option<Duration>) -> anyhow::Result<Progress> {
+        let mesh = &*self.mesh;
+        let mut traffic = Traffic::new(&mesh.plan, self.senders.keys().copied());
+        if let Some(rejoined) = rejoined {
+            self.catch_up(&mut traffic, rejoined);
+        }
+        for &node in self.senders.keys() {
+            let api =
+                Client::new(&format!("http://{}", mesh.layout.api(node)), &mesh.folder.customer_token(node))?;
+            spawn_local(self.clone().stay_connected(node, api));
+        }
+        spawn_local(self.clone().retry());
+        tokio::select! {
+            biased;
+            failed = self.keep_saving(), if mesh.plan.placement.machines() > 1 => failed?,
+            () = self.offer_all(traffic) => {}
+        }
+        self.progress.borrow_mut().give_up(mesh);
+        while !self.progress.borrow_mut().count(mesh) {
+            sleep(RETRY).await;
+        }
+        Ok(self.progress.take())
+    }
+
+    /// Asks again for all that may have been sent before the power went, and skips the rest of the outage.
+    fn catch_up(&self, traffic: &mut Traffic, now: Duration) {
+        let (plan, mut progress) = (&self.mesh.plan, self.progress.borrow_mut());
+        let saved = progress.drawn;
+        while let Some(payment) = traffic.pop(plan, now) {
+            match payment.due {
+                due if due <= saved => {}
+                due if due <= saved + UNSAVED => progress.open(payment),
+                _ => progress.tally.exclude(&payment),
+            }
+        }
+        progress.outages.push(saved..now);
+        progress.drawn = now;
+        progress
+            .still_open()
+            .for_each(|payment| self.senders[&payment.sender].borrow_mut().held.push(payment));
+    }
+
+    async fn keep_saving(&self) -> anyhow::Result<()> {
+        self.allowed.set(Duration::ZERO);
+        loop {
+            let (notes, name, progress) =
+                (self.notes.clone(), self.note_name.clone(), self.progress.borrow().clone());
+            let drawn = progress.drawn;
+            spawn_blocking(move || notes.write(&name, &progress)).await??;
+            self.allowed.set(drawn + UNSAVED);
+            sleep(SAVE_EVERY).await;
+        }
+    }
+
+    async fn offer_all(&self, mut traffic: Traffic) {
+        let Mesh { plan, clock, .. } = &*self.mesh;
+        while let Some(due) = traffic.next_due() {
+            // It wakes in a lull too, so that the saved progress keeps up with the clock.
+            clock.sleep_until(due.clamp(clock.now() + Duration::from_micros(1), clock.now() + RETRY)).await;
+            let until = clock.now().min(self.allowed.get());
+            let mut progress = self.progress.borrow_mut();
+            while let Some(payment) = traffic.pop(plan, until) {
+                if plan.schedule.condition(Process::Node(payment.sender), payment.due).dead.is_some() {
+                    progress.tally.exclude(&payment);
+                } else {
+                    progress.open(payment);
+                    self.ask(Ask { payment, has_waited: false });
+                }
+            }
+            progress.drawn = progress.drawn.max(until);
+        }
+        while self.progress.borrow().still_open().next().is_some() && clock.now() < plan.end() + LONGEST_DRAIN
+        {
+            sleep(RETRY).await;
+        }
+    }
+
+    fn ask(&self, ask: Ask) {
+        let sender = &mut *self.senders[&ask.payment.sender].borrow_mut();
+        match &sender.lines {
+            Some(lines) => {
+                // If the request has just broken, all that was asked on it is asked again.
+                lines.send(ask.payment.order(&self.mesh.plan).into()).ok();
+                sender.asked.insert(sender.lines_sent, ask);
+                sender.lines_sent += 1;
+            }
+            None => sender.held.push(ask.payment),
+        }
+    }
+
+    async fn retry(self: Rc<Self>) {
+        loop {
+            sleep(RETRY).await;
+            for sender in self.senders.values().filter(|sender| sender.borrow().lines.is_some()) {
+                let held = std::mem::take(&mut sender.borrow_mut().held);
+                held.into_iter().for_each(|payment| self.ask(Ask { payment, has_waited: true }));
+            }
+            self.progress.borrow_mut().count(&self.mesh);
+        }
+    }
+
+    /// What has no answer when a request breaks is sent again under the same idempotency key.
+    async fn stay_connected(self: Rc<Self>, node: usize, api: Client) {
+        loop {
+            self.batch(node, &api).await.ok();
+            self.senders[&node].replace_with(|broken| {
+                let mut held = std::mem::take(&mut broken.held);
+                held.extend(broken.asked.values().map(|ask| ask.payment));
+                held.sort_by_key(|payment| payment.number);
+                Sender { held, ..Sender::default() }
+            });
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn batch(&self, node: usize, api: &Client) -> Result<(), ClientError> {
+        api.get::<()>("/ready").await?;
+        let (lines, mut to_send) = mpsc::unbounded_channel();
+        let mut outcomes = api.pay_all(customer(), stream::poll_fn(move |cx| to_send.poll_recv(cx))).await?;
+        self.senders[&node].borrow_mut().lines = Some(lines);
+        while let Some(outcome) = outcomes.next().await {
+            self.hear(node, outcome?);
+        }
+        Ok(())
+    }
+
+    fn hear(&self, node: usize, outcome: Outcome) {
+        let sender = &self.senders[&node];
+        let Some(Ask { payment, has_waited }) = sender.borrow_mut().asked.remove(&outcome.line) else {
+            return;
+        };
+        let mut progress = self.progress.borrow_mut();
+        match (outcome.payment, outcome.error.map(|problem| problem.code)) {
+            (Some(told), _) if told.state != PaymentState::Pending => {
+                if let Some(payment) = progress.answered(&self.mesh, payment, &told) {
+                    self.ask(Ask { payment, has_waited });
+                }
+            }
+            (_, Some(cause)) if cause != Cause::Unavailable && !(cause == Cause::Busy && has_waited) => {
+                progress.refused(self.mesh.clock.now(), payment, format!("{cause:?}"));
+            }
+            _ => sender.borrow_mut().held.push(payment),
+        }
+    }
+}

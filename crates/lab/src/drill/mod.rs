@@ -1,0 +1,217 @@
+//! A scenario on real processes, sockets and disks, on one machine or several.
+//!
+//! Each machine launches its share, offers its own nodes' payments, runs the treasury at its own hubs, applies
+//! the faults that fall on it, and ends with a [`Record`].
+
+mod cast;
+mod closing;
+mod demo;
+mod distance;
+mod faults;
+mod load;
+mod notes;
+mod progress;
+mod record;
+mod teller;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+pub use cast::run_drilled;
+pub use demo::demo;
+pub use record::{Record, merge};
+use tallow_wire::WallTime;
+use tokio::time::sleep;
+
+use crate::mesh::{Folder, Mesh, Site, Stage, runtime, until_interrupted, wall_time};
+use crate::plan::{HEALING, Plan, Process, WARM_UP};
+use crate::report::Report;
+use cast::Script;
+use faults::Faults;
+use notes::Notes;
+use teller::Teller;
+
+/// How long a machine listens for a run that is under way, before it takes part in a new one.
+const LISTEN: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(20);
+const LONGEST_REFILL: Duration = Duration::from_secs(30);
+const MOST_LISTED: usize = 20;
+
+/// Runs this machine's share of a scenario, given as its text. Without `dir` it works in a folder that it
+/// deletes afterwards. The report covers only this machine.
+pub fn drill(scenario: &str, site: &Site, dir: Option<&Path>) -> anyhow::Result<(Record, Report)> {
+    conduct(scenario, site, dir, async |_, _| Ok(()))
+}
+
+/// `prelude` has the network to itself once that is ready, and adds its own payments to the record.
+fn conduct(
+    scenario: &str,
+    site: &Site,
+    dir: Option<&Path>,
+    prelude: impl AsyncFnOnce(&Mesh, &mut Record) -> anyhow::Result<()>,
+) -> anyhow::Result<(Record, Report)> {
+    let began = Instant::now();
+    site.check()?;
+    let plan = Plan::new(scenario.parse()?, site.machines());
+    let scratch = dir.is_none().then(scratch_folder).transpose()?;
+    let dir = dir.or(scratch.as_ref().map(|scratch| scratch.path())).expect("one of the two is set");
+    let mesh = Arc::new(Mesh::new(plan, scenario, site, Folder::lock(dir)?, cast::arguments)?);
+
+    let run = record::Run { scenario: scenario.into(), machines: site.machines(), start: WallTime(0) };
+    let cores = std::thread::available_parallelism()?.get();
+    let record = Record { run, machine: site.index, cores, ..Record::default() };
+    let drill = Drill { mesh: mesh.clone(), notes: Notes::in_run(dir), tellers: Vec::new(), record };
+    let outcome = until_interrupted(&runtime()?, drill.run(began, prelude));
+    mesh.children().kill_all();
+    let record = outcome?.context("interrupted")??;
+    Ok((record.clone(), record::report(&mesh.plan, vec![record])))
+}
+
+/// `/tmp` is often kept in memory, where a sync costs nothing.
+fn scratch_folder() -> anyhow::Result<tempfile::TempDir> {
+    let within = std::env::var_os("TMPDIR").map_or_else(|| PathBuf::from("/var/tmp"), PathBuf::from);
+    let made = tempfile::Builder::new().prefix("tallow-drill-").tempdir_in(&within);
+    made.with_context(|| format!("cannot make a folder in {}: set TMPDIR", within.display()))
+}
+
+struct Drill {
+    mesh: Arc<Mesh>,
+    notes: Notes,
+    tellers: Vec<Teller>,
+    record: Record,
+}
+
+impl Drill {
+    async fn run(
+        mut self,
+        began: Instant,
+        prelude: impl AsyncFnOnce(&Mesh, &mut Record) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Record> {
+        let (mesh, under_way) = (self.mesh.clone(), self.find_run().await);
+        let kept_notes = under_way.is_some() && under_way == self.notes.start_of(mesh.roll.run());
+        if !kept_notes {
+            mesh.folder.clear()?;
+        }
+        let rejoined = match under_way {
+            Some(start) => Some(self.rejoin(start).await?),
+            None => {
+                self.launch().await?;
+                mesh.ready().await?;
+                prelude(&mesh, &mut self.record).await?;
+                self.set_start(mesh.agree_on_start().await?)?;
+                self.record.start_up = Some(began.elapsed());
+                None
+            }
+        };
+
+        let mut faults = Faults::new(&mesh);
+        tokio::select! {
+            failed = faults.apply() => match failed? {},
+            done = self.traffic_and_settlement(rejoined) => done?,
+        }
+        self.record.violations.extend(faults.crashes);
+        mesh.children().kill(&Vec::from_iter(mesh.nodes().map(Process::Node)));
+        if rejoined.is_none() {
+            closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
+        } else if kept_notes {
+            self.record.evidence.senders_heard.extend(mesh.nodes());
+        }
+        self.read_ledgers().await
+    }
+
+    /// The start of the run that this machine was part of when it stopped, if that is still going on.
+    async fn find_run(&self) -> Option<WallTime> {
+        let Mesh { plan, roll, .. } = &*self.mesh;
+        if plan.placement.machines() == 1 {
+            return None;
+        }
+        sleep(LISTEN).await;
+        // When all machines lost power together, there is nobody to hear.
+        let noted = self.notes.start_of(roll.run()).filter(|&start| wall_time() < start + plan.end());
+        roll.start_heard().or(noted)
+    }
+
+    async fn rejoin(&mut self, start: WallTime) -> anyhow::Result<Duration> {
+        eprintln!("rejoining the run, {:.1?} after its start", wall_time().since(start));
+        self.set_start(start)?;
+        closing::dismiss_witnesses(&self.mesh);
+        self.launch().await?;
+        Ok(self.mesh.clock.now())
+    }
+
+    async fn launch(&mut self) -> anyhow::Result<()> {
+        let mesh = &self.mesh;
+        mesh.configure()?;
+        for process in mesh.processes() {
+            Script::new(&mesh.plan, process).write(&mesh.folder.of(process))?;
+        }
+        self.tellers = mesh.hubs().map(|hub| Teller::spawn(mesh, hub)).collect::<Result<_, _>>()?;
+        mesh.launch(until(|| mesh.clock.is_set() || self.tellers.iter().all(Teller::has_opened))).await
+    }
+
+    fn set_start(&mut self, start: WallTime) -> anyhow::Result<()> {
+        self.mesh.roll.set_start(start);
+        self.record.run.start = start;
+        self.notes.set_start(self.mesh.roll.run(), start)
+    }
+
+    async fn traffic_and_settlement(&mut self, rejoined: Option<Duration>) -> anyhow::Result<()> {
+        let mesh = self.mesh.clone();
+        let threads = load::offer(&mesh, rejoined)?;
+        for node in mesh.nodes() {
+            tokio::spawn(closing::keep_paying_out(mesh.clone(), node));
+        }
+        self.measure(rejoined.is_some()).await;
+        for thread in threads {
+            let progress = thread.await??;
+            self.record.tally.merge(&progress.tally);
+            self.record.evidence.merge(progress.evidence);
+        }
+
+        let healed = mesh.plan.schedule.changes().last().map_or(Duration::ZERO, |&(at, _)| at);
+        mesh.clock.sleep_until(healed.min(mesh.plan.end() + HEALING)).await;
+        tokio::time::timeout(LONGEST_REFILL, until(|| self.tellers.iter().all(Teller::has_refilled)))
+            .await
+            .ok();
+        mesh.roll.meet(Stage::Drained).await;
+        self.record.violations.extend(closing::pay_out_all(&mesh).await.into_iter().take(MOST_LISTED));
+        closing::settle(&mesh, &mut self.record.evidence).await;
+        Ok(())
+    }
+
+    /// Returns at the end of the measured time.
+    async fn measure(&mut self, rejoined: bool) {
+        let mesh = &self.mesh;
+        mesh.clock.sleep_until(WARM_UP).await;
+        let before = mesh.children().cpu_time().filter(|_| !rejoined);
+        mesh.clock.sleep_until(mesh.plan.end()).await;
+        let children = mesh.children();
+        self.record.cpu_time =
+            children.cpu_time().zip(before).map(|(after, before)| after.saturating_sub(before));
+        for kib in mesh.nodes().filter_map(|node| children.resident_kib(Process::Node(node))) {
+            self.record.node_rss_kib.add(kib as i64, 1);
+        }
+    }
+
+    /// The ledgers are still once every machine's nodes have stopped. Mirrors stay until all are read.
+    async fn read_ledgers(mut self) -> anyhow::Result<Record> {
+        self.mesh.roll.meet(Stage::Settled).await;
+        for teller in self.tellers {
+            match tokio::task::spawn_blocking(|| teller.close()).await? {
+                Ok(ledger) => self.record.evidence.merge(ledger),
+                Err(error) => self.record.violations.push(format!("{error:#}")),
+            }
+        }
+        self.mesh.roll.meet(Stage::Recorded).await;
+        self.mesh.roll.linger().await;
+        Ok(self.record)
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        sleep(POLL).await;
+    }
+}

@@ -1,0 +1,107 @@
+//! What a set of senders has asked and been told. It is saved as the run goes, to outlive a power cut.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_engine::PaymentState;
+
+use crate::audit::Evidence;
+use crate::mesh::Mesh;
+use crate::plan::Process;
+use crate::report::{Answer, Tally};
+use crate::traffic::Payment;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub tally: Tally,
+    pub evidence: Evidence,
+    /// All that was due by this time has been opened.
+    pub drawn: Duration,
+    /// When this machine was not running.
+    pub outages: Vec<Range<Duration>>,
+    /// By sender and number: the payments that have no final answer.
+    open: BTreeMap<(usize, u64), Payment>,
+    /// These wait to learn whether the receiver's machine was running when they were due.
+    uncounted: VecDeque<(Payment, Option<Ending>)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Ending {
+    at: Duration,
+    fulfilled: u32,
+    code: String,
+    hops: u32,
+    cost_ppm: Option<i64>,
+}
+
+impl Progress {
+    pub fn open(&mut self, payment: Payment) {
+        self.open.insert((payment.sender, payment.number), payment);
+    }
+
+    pub fn still_open(&self) -> impl Iterator<Item = Payment> {
+        self.open.values().copied()
+    }
+
+    /// Takes a node's final answer. It returns the payment to send in this one's place, if there is one.
+    pub fn answered(
+        &mut self,
+        mesh: &Mesh,
+        payment: Payment,
+        told: &tallow_engine::Payment,
+    ) -> Option<Payment> {
+        self.evidence.add_payment(&mesh.plan, &payment, Some(told));
+        let failure = told.failure.as_ref().filter(|_| told.state != PaymentState::Complete);
+        let code = failure.map(|failure| failure.code.clone()).unwrap_or_default();
+        if let Some(sequel) = payment.sequel(told.state, &code) {
+            self.open(sequel);
+            return Some(sequel);
+        }
+        let cost_ppm = mesh.market.cost_ppm(&mesh.plan, &payment, told.sent, told.delivered);
+        let fulfilled = payment.packets_in(told.sent);
+        self.end(
+            payment,
+            Some(Ending { at: mesh.clock.now(), fulfilled, code, hops: told.hops.into(), cost_ppm }),
+        );
+        None
+    }
+
+    /// The node did not take the payment on.
+    pub fn refused(&mut self, at: Duration, payment: Payment, code: String) {
+        self.end(payment, Some(Ending { at, fulfilled: 0, code, hops: 0, cost_ppm: None }));
+    }
+
+    /// Whatever is still open stays in doubt.
+    pub fn give_up(&mut self, mesh: &Mesh) {
+        for payment in std::mem::take(&mut self.open).into_values() {
+            self.evidence.add_payment(&mesh.plan, &payment, None);
+            self.uncounted.push_back((payment, None));
+        }
+    }
+
+    fn end(&mut self, payment: Payment, ending: Option<Ending>) {
+        self.open.remove(&(payment.sender, payment.number));
+        self.uncounted.push_back((payment, ending));
+    }
+
+    /// Tallies what can be tallied by now, and says whether that was everything.
+    pub fn count(&mut self, mesh: &Mesh) -> bool {
+        while let Some((payment, ending)) = self.uncounted.front() {
+            let machine = mesh.plan.placement.machine_of(Process::Node(payment.receiver));
+            let Some(was_there) = mesh.roll.was_present(machine, payment.due) else { return false };
+            let was_here = !self.outages.iter().any(|outage| outage.contains(&payment.due));
+            if was_here && was_there && payment.counts(&mesh.plan) {
+                let answer = ending.as_ref().map(|&Ending { at, fulfilled, ref code, hops, cost_ppm }| {
+                    Answer { at, fulfilled, code, hops, cost_ppm }
+                });
+                self.tally.count(payment, answer.as_ref());
+            } else {
+                self.tally.exclude(payment);
+            }
+            self.uncounted.pop_front();
+        }
+        true
+    }
+}

@@ -1,0 +1,109 @@
+//! What one machine saw of a drill, and the report that all the machines' records make.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use miniz_oxide::deflate::compress_to_vec_zlib;
+use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
+use serde::{Deserialize, Serialize};
+use tallow_wire::{WallTime, decode, encode};
+
+use crate::audit::{Evidence, Moment, audit, settled_usd};
+use crate::plan::Plan;
+use crate::report::{Histogram, Memory, Report, Tally};
+
+const HEADER: &[u8] = b"tallow drill record 1\n";
+const COMPRESSION: u8 = 6;
+const LARGEST: usize = 1 << 30;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub run: Run,
+    pub machine: usize,
+    pub tally: Tally,
+    pub evidence: Evidence,
+    /// What went wrong that the evidence does not show.
+    pub violations: Vec<String>,
+    pub cores: usize,
+    /// Neither is known on a machine that rejoined. The CPU time covers the measured time.
+    pub start_up: Option<Duration>,
+    pub cpu_time: Option<Duration>,
+    pub node_rss_kib: Histogram,
+}
+
+/// The same in every record of one run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub scenario: String,
+    pub machines: usize,
+    pub start: WallTime,
+}
+
+impl Record {
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        let bytes = [HEADER, &compress_to_vec_zlib(&encode(self), COMPRESSION)].concat();
+        fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let bytes = fs::read(path)?;
+            let packed = bytes.strip_prefix(HEADER).context("it is not a drill record of this version")?;
+            let body = decompress_to_vec_zlib_with_limit(packed, LARGEST).ok().context("it is damaged")?;
+            anyhow::Ok(decode(&body)?)
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+}
+
+/// The report of a run. A machine that left no record is listed in `missed`, and what it ran is not audited.
+pub fn merge(records: Vec<Record>) -> anyhow::Result<Report> {
+    let run = &records.first().context("there are no records")?.run;
+    ensure!(records.iter().all(|record| record.run == *run), "the records are not all of one run");
+    for machine in 0..run.machines {
+        let count = records.iter().filter(|record| record.machine == machine).count();
+        ensure!(count <= 1, "{count} of the records are from machine {machine}");
+    }
+    Ok(report(&Plan::new(run.scenario.parse()?, run.machines), records))
+}
+
+pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
+    let machines = 0..plan.placement.machines();
+    let absent: Vec<_> =
+        machines.filter(|&machine| records.iter().all(|record| record.machine != machine)).collect();
+    let start_up = records.iter().filter_map(|record| record.start_up).max();
+    let cpu_time =
+        records.iter().map(|record| record.cpu_time).sum::<Option<Duration>>().filter(|_| absent.is_empty());
+    let mut all = Record::default();
+    for record in records {
+        all.tally.merge(&record.tally);
+        all.evidence.merge(record.evidence);
+        all.violations.extend(record.violations);
+        all.cores += record.cores;
+        all.node_rss_kib.merge(&record.node_rss_kib);
+    }
+
+    let rss_mib = |share| all.node_rss_kib.quantile(share).map(|kib| kib as f64 / 1024.0);
+    let hops = Some(all.tally.hops()).filter(|&hops| hops > 0);
+    let mut report = Report {
+        processes: Some(plan.processes().count()),
+        cores: Some(all.cores),
+        start_up_s: start_up.map(|time| time.as_secs_f64()),
+        cpu_us_per_hop: cpu_time.zip(hops).map(|(time, hops)| time.as_secs_f64() * 1e6 / hops as f64),
+        node_rss_mib: Memory { p50: rss_mib(0.5), max: rss_mib(1.0) },
+        audit: audit(plan, &all.evidence, Moment::Settled),
+        ..all.tally.report(plan.scenario.traffic.seconds)
+    };
+    report.capital.hold_limits_usd = Some(plan.hold_limits_usd());
+    report.capital.settled_usd = Some(settled_usd(plan, &all.evidence));
+    report.audit.violations.extend(all.violations);
+    report.judge(&plan.scenario.expect);
+    if !absent.is_empty() {
+        report.missed.push(format!(
+            "machines {absent:?} left no record, so their senders and hubs are not in this report"
+        ));
+    }
+    report
+}

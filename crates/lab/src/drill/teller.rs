@@ -1,0 +1,111 @@
+//! Runs the treasury at one hub, on a thread of its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Context;
+use tallow_ledger::{Order, Refusal};
+use tallow_server::{HubClient, HubError};
+
+use crate::audit::Evidence;
+use crate::mesh::{Mesh, carry_out};
+use crate::treasury::Treasury;
+
+const PAUSE: Duration = Duration::from_millis(20);
+/// After the traffic, payouts may be waiting for money.
+const CLOSING_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct Teller {
+    signs: Arc<Signs>,
+    thread: JoinHandle<anyhow::Result<Evidence>>,
+}
+
+#[derive(Default)]
+struct Signs {
+    opened: AtomicBool,
+    refilled: AtomicBool,
+    closing: AtomicBool,
+}
+
+struct Desk {
+    mesh: Arc<Mesh>,
+    signs: Arc<Signs>,
+    client: HubClient,
+    treasury: Treasury,
+    /// Orders that the hub has yet to confirm.
+    backlog: Vec<Order>,
+    restored: Duration,
+}
+
+impl Teller {
+    pub fn spawn(mesh: &Arc<Mesh>, hub: usize) -> anyhow::Result<Self> {
+        let (signs, treasury) = (Arc::<Signs>::default(), Treasury::new(&mesh.plan, hub));
+        let (client, backlog) = (mesh.hub_client(hub)?, treasury.opening(&mesh.plan));
+        let desk = Desk {
+            mesh: mesh.clone(),
+            signs: signs.clone(),
+            client,
+            treasury,
+            backlog,
+            restored: Duration::ZERO,
+        };
+        let work = move || desk.work(hub).with_context(|| format!("the treasury failed at hub{hub}"));
+        Ok(Self { signs, thread: thread::Builder::new().name("treasury".into()).spawn(work)? })
+    }
+
+    /// Whether the accounts are open.
+    pub fn has_opened(&self) -> bool {
+        self.signs.opened.load(Ordering::Relaxed) || self.thread.is_finished()
+    }
+
+    /// Whether every customer has had its last refill.
+    pub fn has_refilled(&self) -> bool {
+        self.signs.refilled.load(Ordering::Relaxed) || self.thread.is_finished()
+    }
+
+    /// Reads the hub's ledger, which nobody may be changing.
+    pub fn close(self) -> anyhow::Result<Evidence> {
+        self.signs.closing.store(true, Ordering::Relaxed);
+        self.thread.join().expect("the treasury does not panic")
+    }
+}
+
+impl Desk {
+    fn work(mut self, hub: usize) -> anyhow::Result<Evidence> {
+        while !self.signs.closing.load(Ordering::Relaxed) {
+            match self.round() {
+                Ok(()) | Err(HubError::Unreachable(_) | HubError::Refused(Refusal::Busy)) => {
+                    thread::sleep(PAUSE)
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        carry_out(&mut self.client, &self.backlog)?;
+        let mut evidence = Evidence::default();
+        evidence.add_ledger(&self.mesh.plan, hub, self.client.balances(None)?, self.client.holds(None)?);
+        for (&node, &credited) in self.treasury.credited() {
+            evidence.customer(node).credited = credited;
+        }
+        Ok(evidence)
+    }
+
+    fn round(&mut self) -> Result<(), HubError> {
+        let (plan, at) = (&self.mesh.plan, self.mesh.clock.now());
+        let is_over = at >= plan.end();
+        self.backlog.extend(self.treasury.refills(plan, if is_over { Duration::MAX } else { at }));
+        carry_out(&mut self.client, &self.backlog)?;
+        self.backlog.clear();
+        self.signs.opened.store(true, Ordering::Relaxed);
+        self.signs.refilled.store(is_over, Ordering::Relaxed);
+
+        let period = if is_over { CLOSING_PERIOD } else { plan.treasury_period() };
+        if at >= self.restored + period {
+            let (balances, holds) = (self.client.balances(None)?, self.client.holds(None)?);
+            self.client.orders(&self.treasury.restore(plan, at, balances, holds))?;
+            self.restored = at;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! The processes that a launcher started. It signals no others, and none of them outlives it.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rustix::param::{clock_ticks_per_second, page_size};
+use rustix::process::{Pid, Signal, getppid, kill_process};
+
+use crate::plan::Process;
+
+/// Gives a child the id of its launcher.
+const LAUNCHER: &str = "TALLOW_LAUNCHER";
+
+/// A child stays in here until it is reaped, so its id cannot have gone to another process.
+#[derive(Default)]
+pub struct Children(BTreeMap<Process, Child>);
+
+/// Has the system kill this process when its launcher dies, however that dies. Without a launcher it does nothing.
+pub fn tether() -> anyhow::Result<()> {
+    let Ok(launcher) = std::env::var(LAUNCHER) else { return Ok(()) };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(Pid::as_raw(getppid()).to_string() == launcher, "the launcher has gone");
+    Ok(())
+}
+
+impl Children {
+    /// Runs this program again. The child is tied to the calling thread, so call it on one that lasts.
+    pub fn start(&mut self, process: Process, arguments: &[OsString], log: &Path) -> anyhow::Result<()> {
+        let log = File::options().create(true).append(true).open(log)?;
+        let child = Command::new(std::env::current_exe()?)
+            .args(arguments)
+            .env(LAUNCHER, std::process::id().to_string())
+            // Ctrl-C reaches only the launcher, which stops the others in order.
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {process}"))?;
+        assert!(self.0.insert(process, child).is_none(), "{process} was started twice");
+        Ok(())
+    }
+
+    pub fn id(&self, process: Process) -> Option<u32> {
+        self.0.get(&process).map(Child::id)
+    }
+
+    pub fn signal(&self, process: Process, signal: Signal) {
+        if let Some(child) = self.0.get(&process) {
+            // It can only fail for a child that has just exited.
+            kill_process(Pid::from_child(child), signal).ok();
+        }
+    }
+
+    /// Kills them all at once, and returns when they are gone.
+    pub fn kill(&mut self, processes: &[Process]) {
+        processes.iter().for_each(|&process| self.signal(process, Signal::KILL));
+        for mut child in processes.iter().filter_map(|process| self.0.remove(process)) {
+            child.wait().ok();
+        }
+    }
+
+    pub fn kill_all(&mut self) {
+        self.kill(&Vec::from_iter(self.0.keys().copied()));
+    }
+
+    /// Those that have exited by themselves since the last call.
+    pub fn reap(&mut self) -> Vec<(Process, ExitStatus)> {
+        let exited =
+            self.0.iter_mut().filter_map(|(&process, child)| Some((process, child.try_wait().ok()??)));
+        let exited: Vec<_> = exited.collect();
+        self.0.retain(|process, _| exited.iter().all(|(gone, _)| gone != process));
+        exited
+    }
+
+    /// The CPU time of the launcher and of all its children, living or dead, where the system tells it.
+    pub fn cpu_time(&self) -> Option<Duration> {
+        let ticks = |id: u32| {
+            let stat = fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
+            // After the name: user and system time, then the same for reaped children.
+            let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(4);
+            times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
+        };
+        let ids = self.0.values().map(Child::id).chain([std::process::id()]);
+        Some(Duration::from_secs_f64(
+            ids.map(ticks).sum::<Option<u64>>()? as f64 / clock_ticks_per_second() as f64,
+        ))
+    }
+
+    pub fn resident_kib(&self, process: Process) -> Option<u64> {
+        let statm = fs::read_to_string(format!("/proc/{}/statm", self.id(process)?)).ok()?;
+        Some(statm.split_whitespace().nth(1)?.parse::<u64>().ok()? * page_size() as u64 / 1024)
+    }
+}
+
+impl Drop for Children {
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}

@@ -1,0 +1,148 @@
+//! A run's folder: one subfolder for each process, with its key, config, data and log.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use data_encoding::HEXLOWER;
+use tallow_server::config::{
+    ApiConfig, Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, Token, write_key, write_private,
+};
+use tallow_wire::hmac;
+
+use super::Layout;
+use crate::plan::{Plan, Process};
+
+/// Holds the id of the process that uses the folder, and marks the folder as Tallow's.
+const LOCK: &str = "launcher.lock";
+
+/// Only one launcher at a time has it.
+pub struct Folder {
+    path: PathBuf,
+    /// The API's tokens derive from it, so they stay the same from run to run. Unlike keys, they do not
+    /// follow from the seed.
+    secret: String,
+    _lock: File,
+}
+
+impl Folder {
+    /// Makes the folder if need be. One that holds anything but an earlier run is refused.
+    pub fn lock(path: &Path) -> anyhow::Result<Self> {
+        let shown = path.display();
+        fs::create_dir_all(path).with_context(|| format!("cannot make the folder {shown}"))?;
+        let is_ours = path.join(LOCK).exists() || fs::read_dir(path)?.next().is_none();
+        ensure!(is_ours, "{shown} holds other files: name a new or empty folder");
+        let mut lock = File::options().create(true).append(true).open(path.join(LOCK))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("a network is running in {shown}: stop it with `tallow down`")
+            }
+            locked => locked?,
+        }
+        lock.set_len(0)?;
+        write!(lock, "{}", std::process::id())?;
+
+        let secret = path.join("secret");
+        if !secret.exists() {
+            write_private(&secret, Token::random().as_str())?;
+        }
+        Ok(Self { path: fs::canonicalize(path)?, secret: fs::read_to_string(secret)?, _lock: lock })
+    }
+
+    /// The id of the launcher that has the folder now. Its lock shows that the id is not a stale one.
+    pub fn holder(path: &Path) -> anyhow::Result<Option<i32>> {
+        let Ok(mut lock) = File::open(path.join(LOCK)) else { return Ok(None) };
+        let Err(TryLockError::WouldBlock) = lock.try_lock_shared() else { return Ok(None) };
+        let mut id = String::new();
+        lock.read_to_string(&mut id)?;
+        Ok(Some(id.parse().context("the launcher is only just starting: try again")?))
+    }
+
+    /// Deletes what an earlier run left.
+    pub fn clear(&self) -> anyhow::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if ["mirror", "hub", "node", "drill"].contains(&name.trim_end_matches(char::is_numeric)) {
+                fs::remove_dir_all(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn of(&self, process: Process) -> ProcessFolder {
+        ProcessFolder(self.path.join(process.to_string()))
+    }
+
+    /// The key that deposits at every hub.
+    pub fn operator_key(&self) -> PathBuf {
+        self.path.join("operator.key")
+    }
+
+    pub fn admin_token(&self, node: usize) -> String {
+        self.token("admin", node)
+    }
+
+    pub fn customer_token(&self, node: usize) -> String {
+        self.token("customer", node)
+    }
+
+    fn token(&self, role: &str, node: usize) -> String {
+        HEXLOWER.encode(&hmac(self.secret.as_bytes(), format!("{role} {node}").as_bytes())[..20])
+    }
+
+    /// Writes a process's key and config, as its operator would.
+    pub fn configure(&self, plan: &Plan, layout: &Layout, process: Process) -> anyhow::Result<()> {
+        let folder = self.of(process);
+        let (key_file, data, listen) = (PathBuf::from("key"), PathBuf::from("data"), layout.listen(process));
+        write_key(&folder.0.join(&key_file), &plan.secret_key(process))?;
+        let addresses = |process| layout.address(process);
+        let common = ProcessConfig::new(key_file, data, listen, plan.mirror_endpoints(process, &addresses));
+        match process {
+            Process::Mirror(mirror) => {
+                let ProcessConfig { key_file, data, .. } = common;
+                MirrorConfig { key_file, data, listen, clients: plan.mirror_clients(mirror) }
+                    .write(&folder.config())
+            }
+            Process::Hub(hub) => {
+                HubConfig { process: common, hub: plan.hub_settings(hub) }.write(&folder.config())
+            }
+            Process::Node(node) => {
+                let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
+                let api = ApiConfig { listen: layout.api(node), admin_token, read_token: None, tls: None };
+                let node = plan.node_settings(node, &addresses, &self.customer_token(node));
+                NodeConfig { process: common, api, feed: None, node }.write(&folder.config())
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ProcessFolder(pub PathBuf);
+
+impl ProcessFolder {
+    pub fn config(&self) -> PathBuf {
+        self.0.join("tallow.toml")
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.0.join("log")
+    }
+
+    /// The end of the log, on one line. It says why a process stopped.
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(self.log()).unwrap_or_default();
+        let lines: Vec<_> =
+            log.lines().filter(|line| !line.is_empty() && !line.starts_with("note:")).collect();
+        lines[lines.len().saturating_sub(2)..].join(" ")
+    }
+}

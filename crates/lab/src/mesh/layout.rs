@@ -1,0 +1,125 @@
+//! Which machine this is, and where every process listens.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+
+use crate::plan::{Plan, Process};
+
+/// With several machines, each one's ports count up from here unless it is told otherwise.
+const FIRST_PORT: u16 = 7000;
+/// A lone machine looks for free ports here, under the range that the system gives to outgoing connections.
+const FREE_PORTS: Range<u16> = 12_000..32_000;
+/// Free ports are claimed in blocks, by holding the first of each. So two runs never pick the same ones.
+const BLOCK: u16 = 64;
+
+/// The machines of a run, as the command line gives them. No hosts means this machine alone, on loopback.
+#[derive(Clone, Debug, Default)]
+pub struct Site {
+    /// Each is `host`, or `host:port` for that machine's first port.
+    pub hosts: Vec<String>,
+    pub index: usize,
+    /// The first port of a machine that names none.
+    pub port: Option<u16>,
+}
+
+impl Site {
+    pub fn machines(&self) -> usize {
+        self.hosts.len().max(1)
+    }
+
+    pub fn check(&self) -> anyhow::Result<()> {
+        let (index, machines) = (self.index, self.machines());
+        ensure!(index < machines, "the index is {index}, and counts from 0 in a list of {machines} hosts");
+        Ok(())
+    }
+
+    /// Each machine's name and first port. That port is the launcher's own.
+    fn bases(&self) -> anyhow::Result<Vec<(&str, u16)>> {
+        let usual = self.port.unwrap_or(FIRST_PORT);
+        if self.hosts.is_empty() {
+            return Ok(vec![("127.0.0.1", usual)]);
+        }
+        let port =
+            |host: &str, port: &str| port.parse().with_context(|| format!("{host}: {port:?} is not a port"));
+        (self.hosts.iter())
+            .map(|host| {
+                host.split_once(':')
+                    .map_or(Ok((host.as_str(), usual)), |(host, first)| Ok((host, port(host, first)?)))
+            })
+            .collect()
+    }
+
+    /// Where each machine's launcher can be heard.
+    pub(crate) fn launchers(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let resolve = |(host, port): (&str, u16)| {
+            let mut found =
+                (host, port).to_socket_addrs().with_context(|| format!("cannot look up {host}"))?;
+            found.find(SocketAddr::is_ipv4).with_context(|| format!("{host} has no IPv4 address"))
+        };
+        self.bases()?.into_iter().map(resolve).collect()
+    }
+
+    /// Nothing listens beyond loopback unless another machine has to reach it.
+    pub(crate) fn listen_on(&self) -> anyhow::Result<IpAddr> {
+        let all_local = self.launchers()?.iter().all(|launcher| launcher.ip().is_loopback());
+        Ok(if all_local { self.launchers()?[self.index].ip() } else { Ipv4Addr::UNSPECIFIED.into() })
+    }
+}
+
+pub struct Layout {
+    /// Each process's host, its port, and the port of its API if it has one.
+    places: BTreeMap<Process, (String, u16, Option<u16>)>,
+    listen_on: IpAddr,
+    _claims: Vec<TcpListener>,
+}
+
+impl Layout {
+    pub fn new(plan: &Plan, site: &Site) -> anyhow::Result<Self> {
+        let (mut places, mut claims) = (BTreeMap::new(), Vec::new());
+        for (machine, (host, first)) in site.bases()?.into_iter().enumerate() {
+            let processes: Vec<_> = plan.processes_on(machine).collect();
+            let count =
+                processes.iter().map(|process| 1 + usize::from(matches!(process, Process::Node(_)))).sum();
+            let ports = if site.hosts.is_empty() && site.port.is_none() {
+                claim_free(count, &mut claims)
+            } else {
+                (first..=u16::MAX).skip(1).take(count).collect()
+            };
+            ensure!(ports.len() == count, "{host} needs {count} ports, and has only {}", ports.len());
+            let mut ports = ports.into_iter();
+            for process in processes {
+                let port = ports.next().expect("they were counted");
+                let api = if let Process::Node(_) = process { ports.next() } else { None };
+                places.insert(process, (host.to_string(), port, api));
+            }
+        }
+        Ok(Self { places, listen_on: site.listen_on()?, _claims: claims })
+    }
+
+    pub fn address(&self, process: Process) -> String {
+        let (host, port, _) = &self.places[&process];
+        format!("{host}:{port}")
+    }
+
+    pub fn listen(&self, process: Process) -> SocketAddr {
+        SocketAddr::new(self.listen_on, self.places[&process].1)
+    }
+
+    /// Always on loopback: each machine drives only its own nodes.
+    pub fn api(&self, node: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.places[&Process::Node(node)].2.expect("a node has an API")).into()
+    }
+}
+
+/// Up to `count` ports that nothing listens on, and that no other run will take while `claims` lives.
+fn claim_free(count: usize, claims: &mut Vec<TcpListener>) -> Vec<u16> {
+    let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+    let claim = |first: u16| {
+        claims.push(bind(first)?);
+        Some((first + 1..first + BLOCK).filter(|&port| bind(port).is_some()))
+    };
+    FREE_PORTS.step_by(BLOCK.into()).filter_map(claim).flatten().take(count).collect()
+}

@@ -1,0 +1,201 @@
+//! How the machines of a run keep in step with none in charge.
+//!
+//! Each sends the others a small datagram a few times a second that says how far it has got. A beacon is a
+//! fact about its sender and never an order: each machine works out for itself when to start and to go on.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tallow_server::config::random_bytes;
+use tallow_wire::{WallTime, decode, encode, sha256};
+
+use super::{RunClock, Site, wall_time};
+
+const VERSION: u8 = 1;
+const PERIOD: Duration = Duration::from_millis(200);
+/// A machine that is silent for this long was down or cut off, from its last beacon on.
+const ABSENT: Duration = Duration::from_secs(2);
+/// Nobody waits for a machine that has been silent for this long.
+const GONE: Duration = Duration::from_secs(15);
+/// From the last machine being ready to the start.
+const NOTICE: Duration = Duration::from_millis(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    Launching,
+    Launched,
+    /// Since this time.
+    Ready(WallTime),
+    Drained,
+    Settled,
+    Recorded,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Beacon {
+    version: u8,
+    /// A hash of the scenario and the hosts.
+    run: [u8; 32],
+    machine: usize,
+    /// Drawn afresh each time the command is run.
+    life: [u8; 8],
+    stage: Stage,
+    start: Option<WallTime>,
+}
+
+pub struct Roll {
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    own: Beacon,
+    began: Instant,
+    clock: RunClock,
+    machines: Vec<Machine>,
+}
+
+#[derive(Clone, Default)]
+struct Machine {
+    last: Option<(Instant, Beacon)>,
+    /// On the run's clock: when it last showed its processes running, and the times that it did not.
+    seen_running: Duration,
+    absences: Vec<Range<Duration>>,
+}
+
+impl Roll {
+    /// Machines hear each other only if they give the same scenario and hosts.
+    pub fn call(site: &Site, scenario: &str, clock: RunClock) -> anyhow::Result<Self> {
+        let run = sha256(&encode(&(scenario, &site.hosts)));
+        let (machine, life) = (site.index, random_bytes());
+        let own = Beacon { version: VERSION, run, machine, life, stage: Stage::Launching, start: None };
+        let machines = vec![Machine::default(); site.machines()];
+        let state = Arc::new(Mutex::new(State { own, began: Instant::now(), clock, machines }));
+        if site.machines() > 1 {
+            let mut others = site.launchers()?;
+            let listen = SocketAddr::new(site.listen_on()?, others.remove(site.index).port());
+            let socket = UdpSocket::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+            let state = Arc::downgrade(&state);
+            thread::Builder::new().name("roll".into()).spawn(move || keep(&socket, &others, &state))?;
+        }
+        Ok(Self { state })
+    }
+
+    pub fn run(&self) -> [u8; 32] {
+        self.lock().own.run
+    }
+
+    pub fn reach(&self, stage: Stage) {
+        self.lock().own.stage = stage;
+    }
+
+    /// The machines that have not reached `stage`, whether they are heard or not.
+    pub fn behind(&self, stage: Stage) -> Vec<usize> {
+        let state = self.lock();
+        let is_behind = |machine: &Machine| machine.last.is_none_or(|(_, beacon)| beacon.stage < stage);
+        state.others().filter(|(_, machine)| is_behind(machine)).map(|(index, _)| index).collect()
+    }
+
+    /// Reaches `stage`, and waits for every machine that is still heard to reach it too.
+    pub async fn meet(&self, stage: Stage) {
+        self.reach(stage);
+        let is_heard = |&index: &usize| {
+            let state = self.lock();
+            state.machines[index].last.map_or(state.began, |(heard, _)| heard).elapsed() < GONE
+        };
+        while self.behind(stage).iter().any(is_heard) {
+            tokio::time::sleep(PERIOD / 4).await;
+        }
+    }
+
+    /// Gives the others time to hear the last stage.
+    pub async fn linger(&self) {
+        if self.lock().machines.len() > 1 {
+            tokio::time::sleep(3 * PERIOD).await;
+        }
+    }
+
+    /// The start of a run that other machines are in the middle of.
+    pub fn start_heard(&self) -> Option<WallTime> {
+        let state = self.lock();
+        let beacons = state.others().filter_map(|(_, machine)| Some(machine.last?.1));
+        beacons.filter(|beacon| beacon.stage < Stage::Recorded).find_map(|beacon| beacon.start)
+    }
+
+    /// Says that this machine is ready. All machines come to the same start once all are.
+    pub fn propose_start(&self) -> Option<WallTime> {
+        let heard = self.start_heard();
+        let mut state = self.lock();
+        if state.own.stage <= Stage::Launched {
+            state.own.stage = Stage::Ready(wall_time());
+        }
+        let ready_at = |stage| if let Stage::Ready(at) = stage { Some(at) } else { None };
+        let others = state.others().map(|(_, machine)| ready_at(machine.last?.1.stage));
+        let all: Option<Vec<_>> = others.chain([ready_at(state.own.stage)]).collect();
+        heard.or_else(|| Some(all?.into_iter().max()? + NOTICE))
+    }
+
+    pub fn set_start(&self, start: WallTime) {
+        let mut state = self.lock();
+        state.own.start = Some(start);
+        state.clock.start_at(start);
+        let now = state.clock.now();
+        state.machines.iter_mut().for_each(|machine| machine.seen_running = now);
+    }
+
+    /// Whether a machine was running and in reach at `at`. That may take up to two seconds to know.
+    pub fn was_present(&self, machine: usize, at: Duration) -> Option<bool> {
+        let state = self.lock();
+        let Machine { seen_running, absences, .. } = &state.machines[machine];
+        if machine == state.own.machine || at <= *seen_running {
+            return Some(!absences.iter().any(|absence| absence.contains(&at)));
+        }
+        (state.clock.now() >= *seen_running + ABSENT).then_some(false)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+impl State {
+    fn others(&self) -> impl Iterator<Item = (usize, &Machine)> {
+        self.machines.iter().enumerate().filter(|&(index, _)| index != self.own.machine)
+    }
+
+    fn hear(&mut self, beacon: Beacon) {
+        let is_ours = (beacon.version, beacon.run) == (VERSION, self.own.run);
+        let Some(machine) = self.machines.get_mut(beacon.machine).filter(|_| is_ours) else { return };
+        let was_running =
+            machine.last.is_none_or(|(_, last)| last.life == beacon.life && last.stage > Stage::Launching);
+        machine.last = Some((Instant::now(), beacon));
+        if beacon.stage > Stage::Launching {
+            let now = self.clock.now();
+            if !was_running || now >= machine.seen_running + ABSENT {
+                machine.absences.push(machine.seen_running..now);
+            }
+            machine.seen_running = now;
+        }
+    }
+}
+
+/// Sends and hears beacons until the roll is dropped. A datagram that is lost is made up for by the next.
+fn keep(socket: &UdpSocket, others: &[SocketAddr], state: &Weak<Mutex<State>>) {
+    let mut datagram = [0; 256];
+    while let Some(state) = state.upgrade() {
+        let lock = || state.lock().expect("no holder panics");
+        let (own, next) = (encode(&lock().own), Instant::now() + PERIOD);
+        others.iter().for_each(|other| drop(socket.send_to(&own, other)));
+        while socket.set_read_timeout(Some(next.saturating_duration_since(Instant::now()))).is_ok() {
+            if let Some(beacon) =
+                socket.recv(&mut datagram).ok().and_then(|size| decode(&datagram[..size]).ok())
+            {
+                lock().hear(beacon);
+            }
+        }
+    }
+}
