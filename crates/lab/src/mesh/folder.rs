@@ -114,7 +114,7 @@ impl Folder {
             }
             Process::Node(node) => {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
-                let api = ApiConfig { listen: layout.api(node), admin_token, read_token: None, tls: None };
+                let api = ApiConfig::new(layout.api(node), admin_token);
                 let node = plan.node_settings(node, &addresses, &self.customer_token(node));
                 NodeConfig { process: common, api, feed: None, node }.write(&folder.config())
             }
