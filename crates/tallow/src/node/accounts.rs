@@ -69,7 +69,8 @@ impl AccountAction {
                     ceiling: known.ceiling,
                     largest_packet: Some(known.largest_packet),
                     count: Some(known.count),
-                    ..AccountTerms::new(known.method)
+                    method: known.method,
+                    interledger: known.interledger.clone(),
                 };
                 (name, terms)
             }

@@ -2,9 +2,12 @@
 
 mod accounts;
 mod batch;
+mod export;
+mod history;
 mod pay;
 mod peers;
 mod remote;
+mod routes;
 mod sheet;
 mod views;
 
@@ -24,6 +27,10 @@ pub enum NodeCommand {
     Status(Remote),
     /// Show an account's balances and addresses
     Balance(Remote),
+    /// List an account's latest payments, receipts, deposits and payouts
+    Payments(At<history::Payments>),
+    /// Show one payment, by its key
+    Payment(At<history::OnePayment>),
     /// Credit an account with money that its owner gave you
     Deposit(At<accounts::Deposit>),
     /// Move a balance to an account at its hub
@@ -40,6 +47,14 @@ pub enum NodeCommand {
     Exposure(Remote),
     /// Show each lane's limits, credit and packets in flight
     Holds(Remote),
+    /// Show the makers' prices that the node has, and its own risk as a maker
+    Prices(Remote),
+    /// List the networks that the node reaches
+    Routes(Remote),
+    /// Add or remove a route to another Interledger network
+    Route(Do<routes::RouteAction>),
+    /// Print the books as CSV
+    Export(At<export::Export>),
     /// Join another hub
     Join(At<peers::Join>),
     /// Set the fee for forwarding
@@ -79,6 +94,10 @@ impl NodeCommand {
             Self::Payout(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Payments(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Payment(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Export(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Route(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Account(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Peer(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Status(remote) => remote.run(views::status),
@@ -86,6 +105,8 @@ impl NodeCommand {
             Self::Accounts(remote) => remote.run(views::accounts),
             Self::Peers(remote) => remote.run(views::peers),
             Self::Exposure(remote) => remote.run(views::exposure),
+            Self::Prices(remote) => remote.run(views::prices),
+            Self::Routes(remote) => remote.run(routes::list),
             Self::Holds(remote) => remote.run(views::holds),
         }
     }

@@ -1,6 +1,8 @@
 //! Finds a running node, and says what its errors mean for the exit code.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
@@ -32,6 +34,9 @@ pub struct Remote {
     /// An admin, read-only or customer token. Other users cannot see it if it is in the environment
     #[arg(long, env = "TALLOW_TOKEN", hide_env_values = true, global = true)]
     token: Option<String>,
+    /// The PEM certificate to trust, for an API that no public authority vouches for
+    #[arg(long, env = "TALLOW_CA", value_name = "FILE", global = true)]
+    ca: Option<PathBuf>,
     /// The customer account to act for
     #[arg(short, long, env = "TALLOW_ACCOUNT", default_value = OWN_ACCOUNT, global = true)]
     account: Name,
@@ -47,17 +52,25 @@ pub struct Node {
 
 impl Remote {
     pub async fn connect(self) -> anyhow::Result<Node> {
-        let (url, token) = match (self.api, self.token) {
-            (Some(url), Some(token)) => (url, token),
+        let (url, token, authority) = match (self.api, self.token) {
+            (Some(url), Some(token)) => (url, token, self.ca),
             (_, token) => {
                 let api =
                     NodeConfig::read(&self.file.config).context("name the node with --config or --api")?.api;
                 let scheme = if api.tls.is_some() { "https" } else { "http" };
                 let url = format!("{scheme}://{}", crate::local_address(api.listen));
-                (url, token.unwrap_or_else(|| api.admin_token.as_str().into()))
+                let token = token.unwrap_or_else(|| api.admin_token.as_str().into());
+                (url, token, self.ca.or(api.tls.map(|tls| tls.certificate)))
             }
         };
-        let node = Node { client: Client::new(&url, &token)?, account: self.account, format: self.format };
+        let client = match authority {
+            Some(file) => {
+                let pem = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+                Client::trusting(&url, &token, &pem)?
+            }
+            None => Client::new(&url, &token)?,
+        };
+        let node = Node { client, account: self.account, format: self.format };
         let _spinner = spinner("Waiting for the node");
         node.wait_until_ready().await.with_context(|| format!("the node at {url} is not ready"))?;
         Ok(node)

@@ -1,6 +1,7 @@
 //! What a node shows of itself.
 
 use serde_json::{Value, json};
+use tallow_engine::prices::{PricesView, RiskView, Rung};
 use tallow_engine::{AccountView, LaneView, PeerView, Status};
 
 use super::accounts;
@@ -73,6 +74,35 @@ pub async fn holds(node: &Node) -> anyhow::Result<()> {
         row![peer, lane.method, or_dash(hold), or_dash(cap), lane.sendable, lane.receivable, out, inward]
     })
     .await
+}
+
+pub async fn prices(node: &Node) -> anyhow::Result<()> {
+    node.format.show(&node.get::<PricesView>("/v1/prices").await?, |prices| {
+        let best = |side: &[Rung]| or_dash(side.first().map(|rung| rung.price));
+        let rows = prices.snapshots.iter().flat_map(|snapshot| {
+            let age =
+                format!("{} ms{}", snapshot.age_ms, if snapshot.left_ms == 0 { ", expired" } else { "" });
+            snapshot.ladders.iter().map(move |ladder| {
+                row![
+                    snapshot.maker,
+                    ladder.method,
+                    best(&ladder.bids),
+                    best(&ladder.asks),
+                    snapshot.unit,
+                    age
+                ]
+            })
+        });
+        let ladders = table(["maker", "method", "bid", "ask", "in", "age"], rows);
+        ladders + &prices.risk.as_ref().map(risk).unwrap_or_default()
+    })
+}
+
+fn risk(RiskView { unit, loss, loss_budget, positions, .. }: &RiskView) -> String {
+    let rows =
+        positions.iter().map(|position| row![position.asset, position.long, position.short, position.limit]);
+    let positions = table(["asset", "long", "short", "limit"], rows);
+    format!("\n\nThis maker has lost {loss} of its budget of {loss_budget} {unit}.\n\n{positions}")
 }
 
 async fn show_lanes<const N: usize>(

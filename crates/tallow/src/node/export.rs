@@ -1,0 +1,134 @@
+//! The books as CSV, on standard output.
+
+use std::io::{self, Stdout};
+
+use clap::{Args, ValueEnum};
+use tallow_engine::PeerView;
+
+use super::remote::{Node, spinner};
+use super::{accounts, history, views};
+use crate::output::row;
+
+#[derive(Args)]
+pub struct Export {
+    book: Book,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Book {
+    /// Each lane's counters, exposure and loss
+    Lanes,
+    /// Every customer's balances
+    Accounts,
+    /// All of one account's history, newest first
+    History,
+}
+
+struct Sheet(csv::Writer<Stdout>);
+
+impl Sheet {
+    fn write<const N: usize>(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> anyhow::Result<()> {
+        rows.into_iter().try_for_each(|row| Ok(self.0.write_record(row.map(inert))?))
+    }
+}
+
+/// Strangers write memos, and a spreadsheet runs a cell that looks like a formula. One set to split at semicolons
+/// or tabs would start a cell after those too.
+fn inert(cell: String) -> String {
+    let mut safe = String::with_capacity(cell.len());
+    let mut at_start = true;
+    for c in cell.chars() {
+        if at_start && "=+-@".contains(c) {
+            safe.push('\'');
+        }
+        at_start = ";\t\r\n".contains(c) || (at_start && (c == '"' || c.is_whitespace()));
+        safe.push(if c.is_control() && !c.is_whitespace() { char::REPLACEMENT_CHARACTER } else { c });
+    }
+    safe
+}
+
+impl Export {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        anyhow::ensure!(!node.format.json, "an export is CSV: `peers`, `accounts` and `payments` print JSON");
+        let mut sheet = Sheet(csv::Writer::from_writer(io::stdout()));
+        match self.book {
+            Book::Lanes => lanes(node, &mut sheet).await?,
+            Book::Accounts => balances(node, &mut sheet).await?,
+            Book::History => {
+                let progress = spinner("Exporting");
+                sheet.write([history::HEADER.map(String::from)])?;
+                let write = |page: Vec<_>| progress.suspend(|| sheet.write(page.iter().map(history::cells)));
+                history::read(node, usize::MAX, write).await?;
+            }
+        }
+        Ok(sheet.0.flush()?)
+    }
+}
+
+async fn lanes(node: &Node, sheet: &mut Sheet) -> anyhow::Result<()> {
+    let peers: Vec<PeerView> = node.get("/v1/peers").await?;
+    sheet.write([row![
+        "peer",
+        "method",
+        "owed",
+        "funded_out",
+        "captured_out",
+        "released_out",
+        "earned",
+        "funded_in",
+        "captured_in",
+        "released_in",
+        "written_off",
+        "bound",
+        "exposure",
+        "loss",
+    ]])?;
+    sheet.write(views::lanes(&peers).map(|(peer, lane)| {
+        let (counters, out, inward) = (&lane.counters, &lane.counters.hold_out, &lane.counters.hold_in);
+        row![
+            peer,
+            lane.method,
+            counters.owed,
+            out.funded,
+            out.captured,
+            out.released,
+            counters.earned,
+            inward.funded,
+            inward.captured,
+            inward.released,
+            counters.written_off,
+            lane.bound,
+            lane.exposure,
+            lane.loss,
+        ]
+    }))
+}
+
+async fn balances(node: &Node, sheet: &mut Sheet) -> anyhow::Result<()> {
+    let accounts = accounts::all(node).await?;
+    sheet.write([row!["account", "method", "balance", "overdrawn", "reserved"]])?;
+    sheet.write(accounts.iter().flat_map(|account| {
+        account
+            .balances
+            .iter()
+            .map(|view| row![account.name, view.method, view.balance, view.overdrawn, view.reserved])
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_memo_becomes_a_formula() {
+        for (memo, cell) in [
+            ("=1+1", "'=1+1"),
+            (" \t@SUM(A1)", " \t'@SUM(A1)"),
+            ("rent;-2+3", "rent;'-2+3"),
+            ("\x1b[2J", "\u{fffd}[2J"),
+            ("KES@nairobi, 2027-01-05", "KES@nairobi, 2027-01-05"),
+        ] {
+            assert_eq!(inert(memo.into()), cell);
+        }
+    }
+}
