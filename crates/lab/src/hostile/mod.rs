@@ -1,5 +1,8 @@
 //! Hostile peers. Each is an honest node inside one [`Layer`] for each of its acts.
 
+mod holds;
+mod packets;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -7,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tallow_engine::{Engine, Settings};
 use tallow_wire::{PublicKey, SecretKey};
 
+use self::holds::{CaptureAll, NeverFund};
+use self::packets::Meddler;
 use crate::layer::{Layer, Layered};
 use crate::plan::{Plan, Process, Target};
 use crate::scenario::{Act, Fault};
@@ -49,7 +54,16 @@ impl Brief {
 
 /// Puts a node inside the layers of its acts. An honest node has none.
 pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Result<Box<dyn Engine>, String> {
-    part.brief.acts.iter().try_fold(node, |_node, &act| Err(format!("the act {act:?} is not built")))
+    part.brief.acts.iter().try_fold(node, |node, &act| {
+        Ok(match act {
+            Act::CaptureAll => inside(CaptureAll::new(part), node),
+            Act::NeverFund => inside(NeverFund::new(part), node),
+            Act::Overspend | Act::FulfilLate | Act::FulfilTwice | Act::BadPreimage | Act::Stall => {
+                inside(Meddler::new(act, part), node)
+            }
+            _ => return Err(format!("the act {act:?} is not built")),
+        })
+    })
 }
 
 pub fn inside(layer: impl Layer + 'static, node: Box<dyn Engine>) -> Box<dyn Engine> {

@@ -14,6 +14,9 @@ use super::mesh::Hardware;
 use super::run::{Options, Outcome, run};
 use crate::plan::Plan;
 
+const ACTS: [&str; 7] =
+    ["capture-all", "never-fund", "overspend", "fulfil-late", "fulfil-twice", "bad-preimage", "stall"];
+
 /// A scenario file, and the machines that it runs on.
 pub struct Draw {
     pub scenario: String,
@@ -91,7 +94,7 @@ fn event(dice: &mut Dice, may_lose_disks: Option<&str>, mirror_lost: &mut bool) 
     let kind = dice.one_of(&[
         "kill", "kill", "kill", "kill", "hub-kill", "hub-kill", "mirror-kill", "mirror-kill", "pause", "hub-pause",
         "mirror-pause", "cut", "cut", "hub-cut", "disk-slow", "disk-full", "clock-skew", "feed-stall", "surge",
-        "price-jump",
+        "price-jump", "hostile",
     ]);
     let mut count = dice.one_of(&[1, 1, 2, 8]);
     let extra = match kind {
@@ -107,6 +110,10 @@ fn event(dice: &mut Dice, may_lose_disks: Option<&str>, mirror_lost: &mut bool) 
         "cut" | "hub-cut" => format!("one_way = {}", dice.one_of(&[true, false])),
         "disk-slow" => format!("ms = {}", dice.one_of(&[20, 200, 2000])),
         "clock-skew" => format!("ms = {}", dice.one_of(&[-3_600_000, -2000, -200, 200, 2000, 3_600_000])),
+        "hostile" => {
+            count = 1;
+            format!("acts = {:?}", [dice.one_of(&ACTS), dice.one_of(&ACTS)])
+        }
         "surge" => "times = 3".into(),
         "price-jump" => format!("ppm = {}", dice.one_of(&[-20_000, 20_000])),
         _ => String::new(),

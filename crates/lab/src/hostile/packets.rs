@@ -1,0 +1,125 @@
+//! Acts on the bundles that pass through a node, and on their answers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallow_engine::frame::{Bundle, BundleId, Frame};
+use tallow_money::{Amount, Method};
+use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode};
+
+use super::{Cue, Part};
+use crate::layer::{Layer, Verdict, Wire};
+use crate::scenario::Act;
+
+/// These would hide one another, so a node that performs several gives each a share of its bundles.
+const RIVALS: [Act; 3] = [Act::Stall, Act::FulfilLate, Act::BadPreimage];
+/// A late Fulfill leaves up to this long after its deadline, so that some are too close to call.
+const LATEST: Duration = Duration::from_millis(1000);
+const ECHO_AFTER: Duration = Duration::from_millis(100);
+/// What an overspender adds to each of its node's bundles.
+const COPIES: u64 = 100;
+
+/// Performs one of `stall`, `fulfil-late`, `fulfil-twice`, `bad-preimage` and `overspend`.
+pub struct Meddler {
+    act: Act,
+    cue: Cue,
+    /// It takes the bundles whose ids leave the first number when divided by the second.
+    share: (u64, u64),
+    /// Each lane's largest packet.
+    lanes: BTreeMap<PublicKey, BTreeMap<Method, Amount>>,
+    deadlines: BTreeMap<(Conn, BundleId), Time>,
+    delayed: BTreeMap<(Time, Conn, BundleId), Vec<u8>>,
+}
+
+impl Meddler {
+    pub fn new(act: Act, part: &Part<'_>) -> Self {
+        let rivals: Vec<_> = RIVALS.iter().filter(|rival| part.brief.acts.contains(rival)).collect();
+        let place = rivals.iter().position(|rival| **rival == act);
+        let largest = |peer: &tallow_engine::Peer| {
+            (peer.key, peer.lanes.iter().map(|(method, limits)| (*method, limits.largest_packet)).collect())
+        };
+        Self {
+            act,
+            cue: part.cue.clone(),
+            share: place.map_or((0, 1), |place| (place as u64, rivals.len() as u64)),
+            lanes: part.settings.peers.values().map(largest).collect(),
+            deadlines: BTreeMap::new(),
+            delayed: BTreeMap::new(),
+        }
+    }
+
+    /// A frame to or from a peer, while the act is in force.
+    fn read<'a>(&self, wire: &Wire<'_>, conn: Conn, frame: &'a [u8]) -> Option<Frame<'a>> {
+        wire.conns().get(&conn).filter(|key| self.lanes.contains_key(key) && (self.cue)(self.act))?;
+        decode(frame).ok()
+    }
+
+    fn takes(&self, id: BundleId) -> bool {
+        id.0 % self.share.1 == self.share.0
+    }
+
+    /// Sends copies that nobody can fulfil, of the largest packets, whatever the credit and the caps.
+    fn flood(&self, wire: &mut Wire<'_>, conn: Conn, mut bundle: Bundle<'_>) {
+        let Some(&largest) = self.lanes[&wire.conns()[&conn]].get(&bundle.method) else { return };
+        bundle.parts.iter_mut().for_each(|part| (part.amount, part.condition) = (largest, [0; 32]));
+        for copy in 1..=COPIES {
+            let id = BundleId(bundle.id.0.wrapping_add(copy));
+            wire.net.send(conn, &encode(&Frame::Prepare(Bundle { id, ..bundle.clone() })));
+        }
+    }
+}
+
+impl Layer for Meddler {
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        if let NetEvent::Frame(conn, frame) = event
+            && let Some(Frame::Prepare(bundle)) = self.read(wire, conn, frame)
+            && self.takes(bundle.id)
+        {
+            match self.act {
+                Act::Stall => return Verdict::Drop,
+                Act::FulfilLate => _ = self.deadlines.insert((conn, bundle.id), bundle.deadline),
+                _ => {}
+            }
+        }
+        Verdict::Pass
+    }
+
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
+        match (self.act, self.read(wire, conn, frame)) {
+            (Act::FulfilLate, Some(Frame::Reject(id, _))) => _ = self.deadlines.remove(&(conn, id)),
+            (Act::FulfilLate, Some(Frame::Fulfill(id, _))) => {
+                let Some(deadline) = self.deadlines.remove(&(conn, id)) else { return Verdict::Pass };
+                let late = LATEST * u32::from(id.0.to_be_bytes()[0]) / u32::from(u8::MAX);
+                self.delayed.insert((deadline + late, conn, id), frame.into());
+                return Verdict::Drop;
+            }
+            (Act::FulfilTwice, Some(Frame::Fulfill(id, _))) => {
+                wire.net.send(conn, frame);
+                self.delayed.insert((wire.now.time + ECHO_AFTER, conn, id), frame.into());
+            }
+            (Act::BadPreimage, Some(Frame::Fulfill(id, mut proofs))) if self.takes(id) => {
+                proofs.last_mut().into_iter().for_each(|proof| proof.preimage[0] ^= 1);
+                wire.net.send(conn, &encode(&Frame::Fulfill(id, proofs)));
+                return Verdict::Drop;
+            }
+            (Act::Overspend, Some(Frame::Prepare(bundle))) => {
+                wire.net.send(conn, frame);
+                self.flood(wire, conn, bundle);
+                return Verdict::Drop;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    }
+
+    fn tick(&mut self, wire: &mut Wire<'_>) {
+        while let Some(due) = self.delayed.first_entry().filter(|first| first.key().0 <= wire.now.time) {
+            let ((_, conn, _), frame) = due.remove_entry();
+            wire.net.send(conn, &frame);
+        }
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.delayed.first_key_value().map(|((at, ..), _)| *at)
+    }
+}
