@@ -25,7 +25,7 @@ pub enum Failure {
     #[error("fenced: mirror {0} serves a newer copy of this process; do not restart this one")]
     Fenced(PublicKey),
     #[error(
-        "two copies of the journal are lost, and the last may lack confirmed records; \
+        "two copies of the journal are lost or no longer listed, and the last may lack confirmed records; \
          restore one, or set accept_loss for one start"
     )]
     TwoCopiesLost,

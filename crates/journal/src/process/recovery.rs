@@ -37,7 +37,7 @@ pub fn choose_log(
 
     // A first start waits for every copy, so once a batch exists, a copy without a log has lost it.
     let survivors = heard.iter().filter(|copy| copy.log.is_some()).count() + usize::from(own.is_some());
-    let had_three = copies.mirrors.exist() && copies.own().log().is_none_or(|log| log.mirrored);
+    let had_three = copies.own().log().is_none_or(|log| log.mirrored);
     if had_three && survivors == 1 && furthest.tip > 0 && !settings.accept_loss {
         return Err(Failure::TwoCopiesLost);
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tallow_journal::memory::{MemoryDisk, RecordingNetwork};
-use tallow_journal::{Io, Service};
+use tallow_journal::{FileId, Io, Service};
 use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time};
 
 pub enum Event {
@@ -24,6 +24,7 @@ pub struct Host<S> {
     pub halted: Option<String>,
     pub paused_until: Time,
     pub disk_stuck_until: Time,
+    pub archives_stuck: bool,
     pub disk_full: bool,
     pub syncs: u64,
     round_due: bool,
@@ -31,20 +32,19 @@ pub struct Host<S> {
 
 impl<S: Service> Host<S> {
     pub fn new(key: PublicKey) -> Self {
-        let (disk, net, inbox, paused_until, disk_stuck_until) = Default::default();
-        let (service, halted, disk_full, syncs, round_due) = (None, None, false, 0, false);
         Self {
             key,
-            service,
-            disk,
-            net,
-            inbox,
-            halted,
-            paused_until,
-            disk_stuck_until,
-            disk_full,
-            syncs,
-            round_due,
+            service: None,
+            disk: MemoryDisk::default(),
+            net: RecordingNetwork::default(),
+            inbox: VecDeque::new(),
+            halted: None,
+            paused_until: Time(0),
+            disk_stuck_until: Time(0),
+            archives_stuck: false,
+            disk_full: false,
+            syncs: 0,
+            round_due: false,
         }
     }
 
@@ -75,10 +75,8 @@ impl<S: Service> Host<S> {
         if !self.is_awake(now) {
             return;
         }
-        if now.time >= self.disk_stuck_until && !self.disk.in_flight.is_empty() && random.random_bool(0.7) {
-            self.disk.in_flight.swap(0, random.random_range(0..self.disk.in_flight.len()));
-            self.round_due |= if self.disk_full { self.disk.fail_write() } else { self.disk.finish_write() };
-            self.syncs += 1;
+        if now.time >= self.disk_stuck_until && random.random_bool(0.7) {
+            self.finish_a_write(random);
         }
         while let Some(event) = self.inbox.pop_front_if(|_| random.random_bool(0.8)) {
             let event = match &event {
@@ -96,6 +94,19 @@ impl<S: Service> Host<S> {
         if let Some(reason) = self.service.as_ref().and_then(S::halted) {
             self.halted = Some(reason.into());
             self.kill(random);
+        }
+    }
+
+    fn finish_a_write(&mut self, random: &mut ChaCha8Rng) {
+        let writes = &mut self.disk.in_flight;
+        let chosen = random.random_range(0..writes.len().max(1));
+        if writes
+            .get(chosen)
+            .is_some_and(|write| !self.archives_stuck || matches!(write.file, FileId::Log(_)))
+        {
+            writes.swap(0, chosen);
+            self.round_due |= if self.disk_full { self.disk.fail_write() } else { self.disk.finish_write() };
+            self.syncs += 1;
         }
     }
 

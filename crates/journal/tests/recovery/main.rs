@@ -152,6 +152,48 @@ fn every_disk_can_be_lost_in_turn_with_a_long_log_and_history() {
 }
 
 #[test]
+fn a_tail_that_one_start_abandoned_is_not_revived_by_the_next() {
+    let mut world = busy(2, Eager::OwnDisk);
+    world.load = 0.0;
+    world.run(SECOND);
+    (0..2).for_each(|mirror| world.cut(0, mirror));
+    world.load = 0.2;
+    world.run(SECOND);
+    let with_tail = world.hosts[0].disk.files.clone();
+    world.load = 0.0;
+    world.cuts.clear();
+    restart_empty(&mut world);
+    world.run(SECOND);
+    let answered = world.confirmed();
+
+    world.kill(0);
+    world.hosts[0].disk.files = with_tail;
+    world.boot(0);
+    world.run(SECOND);
+    assert!(world.is_ready(0));
+    assert_eq!(world.confirmed(), answered);
+}
+
+#[test]
+fn a_checkpoint_drops_no_history_that_only_one_archive_holds() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.mirrors.iter_mut().for_each(|mirror| mirror.archives_stuck = true);
+    world.run(10 * SECOND);
+    restart_empty(&mut world);
+    world.run(SECOND);
+    assert!(world.is_ready(0));
+}
+
+#[test]
+fn a_mirrored_journal_does_not_start_alone_without_the_operators_word() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.kill(0);
+    world.journals[0].settings.mirrors.clear();
+    world.boot(0);
+    expect_halt(&mut world, 0, "no longer listed");
+}
+
+#[test]
 fn both_mirrors_can_be_replaced_while_commits_go_on() {
     let mut world = busy(2, Eager::Mirrors);
     for old in 0..2 {

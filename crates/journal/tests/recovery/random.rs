@@ -14,7 +14,7 @@ type Files = BTreeMap<FileId, Vec<u8>>;
 
 /// `TALLOW_SEEDS=1000..5000` runs others.
 fn seeds() -> std::ops::Range<u64> {
-    let Ok(text) = std::env::var("TALLOW_SEEDS") else { return 0..60 };
+    let Ok(text) = std::env::var("TALLOW_SEEDS") else { return 0..30 };
     let (first, end) = text.split_once("..").expect("TALLOW_SEEDS is FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
 }

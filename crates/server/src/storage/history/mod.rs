@@ -24,7 +24,7 @@ use stored::Stored;
 /// Rows are written once this many bytes have gathered. It also bounds what a start must add again.
 const FLUSH_BYTES: usize = 2 << 20;
 /// With this much waiting behind a flush, `add` waits for it.
-const LARGEST_BACKLOG_BYTES: usize = 128 << 20;
+const LARGEST_BACKLOG_BYTES: usize = 64 << 20;
 /// A page ends early after passing over this many replaced rows.
 const MOST_SKIPPED_ROWS: usize = 2_000;
 
