@@ -27,6 +27,9 @@ pub trait Engine: Machine {
 
     /// Moves what is ready into `outputs`. Called after each round.
     fn take_outputs(&mut self, outputs: &mut Vec<Output>);
+
+    /// The node itself, inside any wrappers.
+    fn node(&self) -> &Node;
 }
 
 pub struct Node {
@@ -179,6 +182,10 @@ impl Node {
 }
 
 impl Engine for Node {
+    fn node(&self) -> &Node {
+        self
+    }
+
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, request: Request) {
         // `None`: the part that took the request will answer it.
         let later = |()| None;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tallow_engine::{Engine, Output, Request, Ticket};
+use tallow_engine::{Engine, Node, Output, Request, Ticket};
 use tallow_journal::{Checkpoint, Context, Machine};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, Network, Now, PublicKey, Time, earliest};
 
@@ -162,6 +162,10 @@ impl<L: Layer> Machine for Layered<L> {
 }
 
 impl<L: Layer> Engine for Layered<L> {
+    fn node(&self) -> &Node {
+        self.inner.node()
+    }
+
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, mut request: Request) {
         self.outside(cx, |layer, wire| layer.request(wire, &mut request));
         self.inside(cx, |node, cx| node.request(cx, ticket, request));

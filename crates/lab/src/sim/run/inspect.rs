@@ -1,7 +1,10 @@
 //! Gathers the audit's evidence, all from one instant.
 
+use tallow_engine::Engine;
+
 use super::{Chore, GLANCE, Run};
 use crate::audit::{Evidence, Moment, audit};
+use crate::plan::Process;
 
 impl Run<'_> {
     /// What the wires and the books show at this instant.
@@ -9,6 +12,14 @@ impl Run<'_> {
         for node in 0..self.plan.nodes.len() {
             let layered = self.mesh.node(node);
             evidence.add_witness(self.plan, node, &layered.layer);
+            if self.mesh.is_ready(Process::Node(node)) {
+                let lanes = layered.node().books().iter();
+                evidence.add_counters(
+                    self.plan,
+                    node,
+                    lanes.map(|(_, lane)| (lane.peer, lane.method, *lane.counters())),
+                );
+            }
         }
         evidence
     }
