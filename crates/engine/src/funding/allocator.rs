@@ -28,6 +28,12 @@ pub struct Allocator<K> {
     leads: BTreeMap<K, i128>,
 }
 
+/// The operator's weight for a peer, times the root of the lane's traffic. With the root, a core peer gets
+/// more than a small one and yet cannot crowd it out.
+pub fn weight(by_operator: u16, traffic: Total) -> u64 {
+    u64::try_from(traffic.0.isqrt() * u128::from(by_operator)).unwrap_or(u64::MAX)
+}
+
 impl<K> Default for Allocator<K> {
     fn default() -> Self {
         Self { leads: BTreeMap::new() }

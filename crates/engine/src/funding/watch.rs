@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
-use super::allocator::Claim;
+use super::allocator::{self, Claim};
 use crate::books::Lane;
 use crate::event::Event;
 
@@ -107,11 +107,10 @@ impl Watch {
         self.dry_since = None;
     }
 
-    /// The operator's weight times the root of recent traffic, with the hold limit standing in for traffic
-    /// not yet seen. With the root, a core peer gets more than a small one and yet cannot crowd it out.
+    /// The hold limit stands in for traffic not yet seen.
     pub fn weight(&self, now: Time, lane: &Lane) -> u64 {
         let size = lane.limits.map_or(Total::ZERO, |limits| limits.hold) + self.traffic(now);
-        u64::try_from(size.0.isqrt() * u128::from(lane.weight)).unwrap_or(u64::MAX)
+        allocator::weight(lane.weight, size)
     }
 
     fn traffic(&self, now: Time) -> Total {
