@@ -15,7 +15,6 @@ const ROUNDS: usize = 1500;
 const WARM_UP: usize = 300;
 const OVERDUE_ROUNDS: usize = 8;
 const OFFERED_PER_S: f64 = 20_000.0;
-const FUNDING: f64 = 0.33;
 const HOLD_S: f64 = 4.0;
 const HOLD_FLOOR: f64 = 200.0;
 const LARGEST_PACKET: f64 = 20.0;
@@ -80,7 +79,13 @@ impl Lane {
     }
 }
 
-fn split(policy: Policy, allocator: &mut Allocator<usize>, lanes: &[Lane], round: usize, money: f64) -> Vec<(usize, f64)> {
+fn split(
+    policy: Policy,
+    allocator: &mut Allocator<usize>,
+    lanes: &[Lane],
+    round: usize,
+    money: f64,
+) -> Vec<(usize, f64)> {
     let mut waiting: Vec<_> = (0..LANES).filter(|&lane| lanes[lane].waiting_since.is_some()).collect();
     waiting.sort_by_key(|&lane| lanes[lane].waiting_since);
     let want = |lane: usize| lanes[lane].hold - lanes[lane].credit;
@@ -113,7 +118,7 @@ fn split(policy: Policy, allocator: &mut Allocator<usize>, lanes: &[Lane], round
     }
 }
 
-fn run(policy: Policy) -> Vec<Lane> {
+fn run(policy: Policy, funding: f64) -> Vec<Lane> {
     let harmonic: f64 = (1..=LANES).map(|rank| 1.0 / rank as f64).sum();
     let lane = |rank: usize| {
         let rate = OFFERED_PER_S / harmonic / rank as f64;
@@ -125,7 +130,7 @@ fn run(policy: Policy) -> Vec<Lane> {
     let (mut random, mut allocator, mut money) = (ChaCha8Rng::seed_from_u64(1), Allocator::default(), 0.0);
     for round in 0..ROUNDS {
         lanes.iter_mut().for_each(|lane| lane.carry(round, &mut random));
-        money += OFFERED_PER_S * FUNDING * ROUND_MS as f64 / 1e3;
+        money += OFFERED_PER_S * funding * ROUND_MS as f64 / 1e3;
         for (lane, grant) in split(policy, &mut allocator, &lanes, round, money) {
             money -= grant;
             lanes[lane].credit += grant;
@@ -141,22 +146,31 @@ fn run(policy: Policy) -> Vec<Lane> {
 }
 
 /// Jain's index of what each lane delivered over its weighted max-min share of what all of them delivered.
+/// Hold limits are the weights, since traffic depends on the policy under test.
 fn jain_index(lanes: &[Lane]) -> f64 {
     let claim = |(key, lane): (usize, &Lane)| Claim {
         key,
         want: total(lane.offered),
         least: Total::ZERO,
-        weight: lane.weight(),
+        weight: weight(1, total(lane.hold)),
         overdue: false,
     };
     let claims: Vec<_> = lanes.iter().enumerate().map(claim).collect();
-    let shares = Allocator::default().allocate(total(lanes.iter().map(|lane| lane.delivered).sum()), 9, &claims);
+    let shares =
+        Allocator::default().allocate(total(lanes.iter().map(|lane| lane.delivered).sum()), 9, &claims);
     let ratios: Vec<_> = shares.iter().map(|(lane, share)| lanes[*lane].delivered / share.to_f64()).collect();
     ratios.iter().sum::<f64>().powi(2) / (ratios.len() as f64 * ratios.iter().map(|x| x * x).sum::<f64>())
 }
 
 fn main() {
-    println!("| policy | Jain | core: served | core: longest dry | small: served | small: longest dry | flooder, /s | all, /s |");
+    [0.33, 0.1].into_iter().for_each(compare);
+}
+
+fn compare(funding: f64) {
+    println!("\nWith {funding} of the money that the lanes could use:\n");
+    println!(
+        "| policy | Jain | core: served | core: longest dry | small: served | small: longest dry | flooder, /s | all, /s |"
+    );
     println!("|---|---|---|---|---|---|---|---|");
     let seconds = ((ROUNDS - WARM_UP) * ROUND_MS) as f64 / 1e3;
     for policy in [
@@ -166,7 +180,7 @@ fn main() {
         Policy::MaxMinWithoutOverdue,
         Policy::MaxMin,
     ] {
-        let lanes = run(policy);
+        let lanes = run(policy, funding);
         let group = |lanes: &[Lane]| {
             let sum = |field: fn(&Lane) -> f64| lanes.iter().map(field).sum::<f64>();
             let dry_ms = lanes.iter().map(|lane| lane.longest_dry * ROUND_MS).max().unwrap_or(0);

@@ -28,10 +28,9 @@ pub struct Allocator<K> {
     leads: BTreeMap<K, i128>,
 }
 
-/// The operator's weight for a peer, times the root of the lane's traffic. With the root, a core peer gets
-/// more than a small one and yet cannot crowd it out.
-pub fn weight(by_operator: u16, traffic: Total) -> u64 {
-    u64::try_from(traffic.0.isqrt() * u128::from(by_operator)).unwrap_or(u64::MAX)
+/// The operator's weight for a peer, times the size of its lane. Only ratios matter, so the low bits go.
+pub fn weight(by_operator: u16, size: Total) -> u64 {
+    u64::try_from((size.0 >> 10).max(1) * u128::from(by_operator)).unwrap_or(u64::MAX)
 }
 
 impl<K> Default for Allocator<K> {
