@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p tallow-engine --example allocators`
 
+use std::time::Duration;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::funding::allocator::{Allocator, Claim, weight};
@@ -13,7 +15,7 @@ const ROUND_MS: usize = 200;
 const ROUNDS: usize = 1500;
 /// Holds start full, so the first rounds are not measured.
 const WARM_UP: usize = 300;
-const OVERDUE_ROUNDS: usize = 8;
+const OVERDUE: Duration = Duration::from_secs(2);
 const OFFERED_PER_S: f64 = 20_000.0;
 const HOLD_S: f64 = 4.0;
 const HOLD_FLOOR: f64 = 200.0;
@@ -109,8 +111,9 @@ fn split(
                 want: total(want(key)),
                 least: total(LARGEST_PACKET),
                 weight: lanes[key].weight(),
-                overdue: matches!(policy, Policy::MaxMin)
-                    && lanes[key].dry_since.is_some_and(|since| round - since >= OVERDUE_ROUNDS),
+                overdue: match (policy, lanes[key].dry_since) {
+(Policy::MaxMin, Some(since)) => Duration::from_millis(((round - since) * ROUND_MS) as u64).saturating_sub(OVERDUE),
+_ => Duration::ZERO},
             };
             let grants = allocator.allocate(total(money), 2, &waiting.iter().map(claim).collect::<Vec<_>>());
             grants.into_iter().map(|(lane, grant)| (lane, grant.to_f64())).collect()
@@ -153,7 +156,7 @@ fn jain_index(lanes: &[Lane]) -> f64 {
         want: total(lane.offered),
         least: Total::ZERO,
         weight: weight(1, total(lane.hold)),
-        overdue: false,
+        overdue: Duration::ZERO,
     };
     let claims: Vec<_> = lanes.iter().enumerate().map(claim).collect();
     let shares =

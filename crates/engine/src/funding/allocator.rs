@@ -4,7 +4,9 @@
 //! vessel that is full takes no more, so wanting more gains nothing. A share too small to use is not paid:
 //! claims take turns at a usable grant, and each keeps its lead or deficit against the level for next time.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tallow_money::{Round, Total};
 
@@ -18,8 +20,8 @@ pub struct Claim<K> {
     /// No grant is smaller, unless it meets the whole want.
     pub least: Total,
     pub weight: u64,
-    /// It has waited too long, so its turn comes first. The grant still counts against its share.
-    pub overdue: bool,
+    /// The claim that is most overdue goes first. Its grant still counts against its share.
+    pub overdue: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -66,7 +68,7 @@ impl<K: Copy + Ord> Allocator<K> {
         }
         let mut turns: Vec<_> =
             claims.map(|claim| (self.leads.remove(&claim.key).unwrap_or(0), claim)).collect();
-        turns.sort_by_key(|(lead, claim)| (!claim.overdue, *lead, claim.key));
+        turns.sort_by_key(|(lead, claim)| (Reverse(claim.overdue), *lead, claim.key));
         let level = level_of(money, &turns);
 
         let (mut left, mut grants) = (money.round_to(decimals, Round::Down), Vec::new());
@@ -114,7 +116,7 @@ mod tests {
     use super::*;
 
     fn claim(key: usize, want: u64, least: u64, weight: u64) -> Claim<usize> {
-        Claim { key, want: Total::whole(want), least: Total::whole(least), weight, overdue: false }
+        Claim { key, want: Total::whole(want), least: Total::whole(least), weight, overdue: Duration::ZERO }
     }
 
     /// What each claim has after `rounds` of `income`, and the most rounds that any went without a grant.
@@ -165,11 +167,11 @@ mod tests {
     #[test]
     fn an_overdue_claim_goes_first_and_pays_it_back() {
         let (mut allocator, money) = (Allocator::default(), Total::whole(20));
-        let mut turn = |overdue| {
+        let mut turn = |seconds| {let overdue = Duration::from_secs(seconds);
             allocator.allocate(money, 0, &[claim(0, 99, 20, 1), Claim { overdue, ..claim(1, 99, 20, 1) }])[0]
                 .0
         };
-        assert_eq!([true, true, false, false].map(&mut turn), [1, 1, 0, 0]);
+        assert_eq!([1, 1, 0, 0].map(&mut turn), [1, 1, 0, 0]);
     }
 
     #[test]
@@ -187,7 +189,7 @@ mod tests {
                         want: amount(),
                         least: amount(),
                         weight,
-                        overdue: key == 0,
+                        overdue: Duration::from_secs(weight % 3),
                     })
                     .collect();
                 let money = amount();

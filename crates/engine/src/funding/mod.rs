@@ -12,6 +12,8 @@ mod outbox;
 mod purse;
 mod session;
 mod teller;
+#[cfg(test)]
+mod tests;
 mod watch;
 
 use std::collections::BTreeMap;

@@ -264,7 +264,7 @@ impl Purse {
             want: payouts,
             least: Total::ZERO,
             weight,
-            overdue: true,
+            overdue: Duration::MAX,
         });
 
         if self.short && now >= self.next_reminder {

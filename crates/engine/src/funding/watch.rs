@@ -16,7 +16,7 @@ const HALF_LIFE: Duration = Duration::from_secs(30);
 /// A lane that this node has not tried to send on for this long is idle.
 const IDLE: Duration = Duration::from_secs(10);
 /// A lane that has been without credit for its largest packet for this long goes first.
-const OVERDUE: Duration = Duration::from_millis(1500);
+const OVERDUE: Duration = Duration::from_secs(2);
 
 pub struct Watch {
     owed: Total,
@@ -98,7 +98,7 @@ impl Watch {
             want if idle => want.min(least),
             want => want,
         };
-        let overdue = !idle && self.dry_since.is_some_and(|since| now.since(since) >= OVERDUE);
+        let overdue = self.dry_since.filter(|_| !idle).map_or(Duration::ZERO, |since| now.since(since + OVERDUE));
         Claim { key, want, least, weight: self.weight(now, lane), overdue }
     }
 

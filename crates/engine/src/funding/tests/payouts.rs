@@ -1,0 +1,78 @@
+use tallow_ledger::Movement;
+use tallow_money::Total;
+
+use super::world::*;
+use crate::history::PayoutState;
+use crate::request::Refusal;
+
+#[test]
+fn p6_a_payout_is_paid_once_wherever_the_node_or_the_hub_crashes() {
+    for (steps, crash) in (0..8).flat_map(|steps| [World::crash_node, World::crash_hub].map(|crash| (steps, crash))) {
+        let mut world = World::new(0, "100"); // Not enough to pay it twice, nor to wait for it twice.
+        world.credit_customer("100");
+        assert_eq!(world.payout("rent", "60", Some(WALLET)), Ok(PayoutState::Pending));
+        world.node.journal.commit();
+        world.node_is_deaf = steps % 2 == 1;
+        world.run(f64::from(steps) / 100.0);
+        world.node_is_deaf = false;
+        world.node.checkpoint();
+        crash(&mut world);
+        world.connect();
+        world.run(1.0);
+        assert_eq!(world.payout("rent", "60", Some(WALLET)), Ok(PayoutState::Paid), "after {steps} steps");
+        let balances = [world.available(WALLET), world.available(NODE), world.customer_balance()];
+        assert_eq!(balances, ["10060", "40", "40"].map(usd));
+        assert_eq!(world.node.machine.funding.pending_payouts(), 0);
+    }
+}
+
+#[test]
+fn p6_a_payout_waits_for_as_long_as_the_account_is_short() {
+    let mut world = World::new(0, "10");
+    world.credit_customer("100");
+    world.payout("out", "60", None).unwrap();
+    world.run(100.0);
+    assert_eq!(world.payout("out", "60", None), Ok(PayoutState::Pending));
+    world.deposit(NODE, usd("50"));
+    world.run(0.5);
+    assert_eq!(world.payout("out", "60", None), Ok(PayoutState::Paid));
+    assert_eq!(world.node.machine.funding.outside_flow(method()), (usd("60"), usd("60")));
+}
+
+#[test]
+fn a_payout_that_the_hub_refuses_for_good_goes_back_to_the_customer() {
+    let mut world = World::new(0, "100");
+    world.credit_customer("100");
+    world.payout("typo", "60", Some(77)).unwrap();
+    world.run(0.5);
+    let state = world.payout("typo", "60", Some(77));
+    assert!(matches!(&state, Ok(PayoutState::Returned(cause)) if cause.contains("no account")), "{state:?}");
+    assert_eq!((world.customer_balance(), world.available(NODE)), (usd("100"), usd("100")));
+}
+
+#[test]
+fn a_bad_payout_is_refused_and_takes_nothing() {
+    let mut world = World::new(0, "100");
+    world.credit_customer("100");
+    world.payout("first", "1", Some(WALLET)).unwrap();
+    assert!(matches!(world.payout("first", "2", Some(WALLET)), Err(Refusal::KeyReused(_))));
+    assert!(matches!(world.payout("a", "100", Some(WALLET)), Err(Refusal::Insufficient { .. })));
+    for (key, amount) in [("a", "0"), ("a", "0.001"), ("", "1")] {
+        assert!(matches!(world.payout(key, amount, Some(WALLET)), Err(Refusal::Invalid(_))), "{key} {amount}");
+    }
+    assert_eq!(world.customer_balance(), usd("99"));
+}
+
+#[test]
+fn transfers_made_while_the_node_was_away_are_credited_to_the_customer_that_they_name() {
+    let mut world = World::new(0, "0");
+    world.crash_node();
+    let memos = [Some(customer()), Some("nobody".parse().unwrap()), None];
+    for memo in memos.into_iter().cycle().take(600) {
+        world.make(WALLET, Movement::Transfer { to: key(NODE), asset: method().asset(), amount: usd("1"), memo });
+    }
+    assert_eq!(world.customer_balance(), Total::ZERO);
+    world.connect();
+    world.run(1.0);
+    assert_eq!((world.customer_balance(), world.available(NODE)), (usd("200"), usd("600")));
+}

@@ -1,0 +1,78 @@
+use tallow_ledger::Order;
+use tallow_money::Total;
+
+use super::world::*;
+use crate::event::Event;
+use crate::history::PayoutState;
+
+/// For each tenth of a second the node earns `income`, and each peer is offered a packet of 10.
+fn press(world: &mut World, peers: u8, income: &str, seconds: usize) {
+    for _ in 0..seconds * 10 {
+        world.deposit(NODE, usd(income));
+        (0..peers).for_each(|peer| _ = world.send(peer, "10"));
+        world.run(0.1);
+    }
+}
+
+#[test]
+fn f1_200_lanes_share_a_short_account_by_weight_and_none_stalls() {
+    let mut world = World::new(200, "0");
+    (0..10).for_each(|core| world.change(core, |books, id| books[id].weight = 3));
+    press(&mut world, 200, "440", 10); // 20 a second for each unit of weight.
+    let funded = |peer| world.hold(NODE, peer).funded.to_f64();
+    let (core, small) = ((0..10).map(funded), (10..200).map(funded));
+    assert!(small.clone().all(|funded| (140.0..220.0).contains(&funded)), "{:?}", Vec::from_iter(small));
+    assert!(core.clone().all(|funded| funded >= 560.0), "{:?}", Vec::from_iter(core));
+
+    let mut totals = std::collections::BTreeMap::new();
+    for order in world.batches.concat() {
+        let Order::Fund { payee, total, .. } = order else { panic!("{order:?}") };
+        let grant = total - totals.insert(payee, total).unwrap_or(Total::ZERO);
+        assert!(grant >= usd("10"), "a grant of {grant} cannot carry the largest packet");
+    }
+}
+
+#[test]
+fn f1_payouts_and_lanes_do_not_starve_each_other() {
+    let mut world = World::new(20, "0");
+    world.credit_customer("2000");
+    world.payout("large", "2000", Some(WALLET)).unwrap();
+    press(&mut world, 20, "50", 6);
+    assert_eq!(world.payout("large", "2000", Some(WALLET)), Ok(PayoutState::Pending));
+    assert!((0..20).all(|peer| world.hold(NODE, peer).funded >= usd("60")));
+    press(&mut world, 20, "50", 3);
+    assert_eq!(world.payout("large", "2000", Some(WALLET)), Ok(PayoutState::Paid));
+}
+
+#[test]
+fn f1_an_idle_peer_is_asked_to_release_and_keeps_one_packets_worth() {
+    let mut world = World::new(2, "200");
+    press(&mut world, 1, "0", 2);
+    assert_eq!(world.node.machine.ask_release, [world.id(1)]);
+    world.order(1, Order::Release { payer: key(NODE), asset: method().asset(), total: usd("100") }).unwrap();
+    press(&mut world, 1, "0", 2);
+    assert_eq!((world.hold(NODE, 0).credit(), world.hold(NODE, 1).credit()), (usd("190"), usd("10")));
+}
+
+#[test]
+fn f1_a_short_node_captures_at_once_to_fund_its_lanes() {
+    let mut world = World::new(1, "100");
+    world.peer_funds(0, "100");
+    press(&mut world, 1, "0", 2);
+    world.receive(0, "30");
+    world.run(0.5);
+    assert_eq!(world.lane(0).sendable(), usd("30"));
+}
+
+#[test]
+fn the_operator_hears_of_a_short_account_and_a_low_hold_before_a_packet_fails() {
+    let mut world = World::new(1, "100");
+    world.node.machine.events.clear();
+    for _ in 0..9 {
+        assert!(world.send(0, "10"));
+        world.run(0.3);
+    }
+    let short = Event::AccountShort { method: method(), balance: Total::ZERO, wanted: usd("30") };
+    let low = Event::HoldLow { peer: key(0), method: method(), sendable: usd("20") };
+    assert_eq!(world.node.machine.events, [short, low]);
+}

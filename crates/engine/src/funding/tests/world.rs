@@ -1,0 +1,305 @@
+//! One node's books and funding, joined to a real hub. The test plays the switch and every peer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallow_journal::memory::Bench;
+use tallow_journal::{Checkpoint, Context, Machine, Urgency};
+use tallow_ledger::{Frame, FromHub, Hold, HoldId, Hub, Movement, Order, Outcome, Reply, Request, ToHub};
+use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime, decode, encode};
+
+use crate::accounts::Accounts;
+use crate::books::{Books, Lane, LaneId, Load};
+use crate::event::Event;
+use crate::funding::{Funding, Parts};
+use crate::history::{Payout, PayoutState};
+use crate::record::Record;
+use crate::request::Refusal;
+use crate::settings::{Account, Limits};
+
+pub const NODE: u8 = 250;
+pub const OPERATOR: u8 = 251;
+pub const WALLET: u8 = 252;
+const HUB: u8 = 253;
+const STEP: Duration = Duration::from_millis(10);
+
+pub fn key(who: u8) -> PublicKey {
+    PublicKey([who; 32])
+}
+
+pub fn method() -> Method {
+    "USD@hub".parse().unwrap()
+}
+
+pub fn customer() -> Name {
+    "customer".parse().unwrap()
+}
+
+pub fn usd(text: &str) -> Total {
+    text.parse().unwrap()
+}
+
+/// Peers are numbered from zero. Each has a hold limit of 100, a cap of 50 and packets of up to 10.
+pub struct Node {
+    pub books: Books,
+    pub accounts: Accounts,
+    pub funding: Funding,
+    pub events: Vec<Event>,
+    pub ask_release: Vec<LaneId>,
+    customers: BTreeMap<Name, Account>,
+}
+
+impl Node {
+    fn new(peers: u8) -> Self {
+        let mut books = Books::default();
+        for peer in 0..peers {
+            let id = books.find_or_add(key(peer), method());
+            books[id].limits = Some(Limits::for_hold(usd("100")));
+        }
+        let customers = [(customer(), Account::new(method(), "token"))].into();
+        let (accounts, funding, events, ask_release) = Default::default();
+        Self { books, accounts, funding, events, ask_release, customers }
+    }
+
+    fn split(&mut self) -> (&mut Funding, Parts<'_>) {
+        let Self { books, accounts, funding, events, ask_release, customers } = self;
+        (funding, Parts { books, accounts, customers, events, ask_release })
+    }
+}
+
+impl Machine for Node {
+    fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
+        match decode(record)? {
+            Record::Counters(id, counters) => self.books.replay(id, counters),
+            Record::Funding(record) => self.funding.replay(record),
+            Record::Balance { account, method, credited, debited } => {
+                let balance = self.accounts.balance(account, method);
+                (balance.credited, balance.debited) = (credited, debited);
+            }
+            _ => unreachable!("funding writes no other record"),
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&self, out: &mut Checkpoint<'_>) {
+        let lanes = self.books.iter().map(|(id, lane)| Record::Counters(id, *lane.counters()));
+        let records = lanes.chain(self.accounts.checkpoint()).chain(self.funding.checkpoint().map(Record::Funding));
+        records.for_each(|record| out(&encode(&record)));
+    }
+
+    fn start(&mut self, cx: &mut Context<'_>) {
+        self.funding.start(cx, key(NODE));
+        self.funding.set_hub(cx, method().hub(), Some(&Endpoint { key: key(HUB), address: "hub:1".into() }));
+    }
+
+    fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {
+        let (funding, mut parts) = self.split();
+        funding.on_net(cx, event, &mut parts);
+    }
+
+    fn end_round(&mut self, cx: &mut Context<'_>) {
+        let (funding, mut parts) = self.split();
+        funding.end_round(cx, &mut parts);
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.funding.deadline()
+    }
+}
+
+pub struct World {
+    pub node: Bench<Node>,
+    pub hub: Bench<Hub>,
+    pub node_disk_works: bool,
+    /// The hub's frames to the node vanish, and the connection stays up.
+    pub node_is_deaf: bool,
+    pub node_rounds: usize,
+    /// Every batch that reached the hub.
+    pub batches: Vec<Vec<Order>>,
+    conn: Option<Conn>,
+    peers: u8,
+    counter: u64,
+}
+
+fn new_hub() -> Hub {
+    Hub::new(tallow_ledger::Settings { operator: key(OPERATOR), assets: [(method().asset(), 2)].into() }).unwrap()
+}
+
+impl World {
+    /// Runs until the node has funded what `balance` allows.
+    pub fn new(peers: u8, balance: &str) -> Self {
+        let mut world = Self {
+            node: Bench::new(Node::new(peers)),
+            hub: Bench::new(new_hub()),
+            node_disk_works: true,
+            node_is_deaf: false,
+            node_rounds: 0,
+            batches: Vec::new(),
+            conn: None,
+            peers,
+            counter: 1000,
+        };
+        (0..peers).chain([WALLET]).for_each(|who| world.deposit(who, usd("10000")));
+        world.deposit(NODE, usd(balance));
+        world.connect();
+        world.run(1.0);
+        world
+    }
+
+    pub fn connect(&mut self) {
+        self.counter += 1;
+        self.conn = Some(Conn(self.counter));
+        self.hub.on_net(NetEvent::Up(Conn(self.counter), key(NODE)));
+        self.node.on_net(NetEvent::Up(Conn(self.counter), key(HUB)));
+    }
+
+    pub fn disconnect(&mut self) {
+        if let Some(conn) = self.conn.take() {
+            self.hub.on_net(NetEvent::Down(conn));
+            self.node.on_net(NetEvent::Down(conn));
+            self.node.end_round();
+        }
+    }
+
+    /// The node comes back without a connection.
+    pub fn crash_node(&mut self) {
+        self.disconnect();
+        self.node.restart(Node::new(self.peers));
+        self.node.end_round();
+    }
+
+    pub fn crash_hub(&mut self) {
+        self.disconnect();
+        self.hub.restart(new_hub());
+    }
+
+    /// The node gets a round only when a frame, a commit or its own deadline calls for one.
+    pub fn run(&mut self, seconds: f64) {
+        for _ in 0..(seconds / STEP.as_secs_f64()).round() as usize {
+            self.node.advance(STEP);
+            self.hub.advance(STEP);
+            if !std::mem::take(&mut self.node.net.closed).is_empty() {
+                self.disconnect();
+                self.connect();
+            }
+            for (conn, frame) in self.node.take_sent().into_iter().filter(|(conn, _)| Some(*conn) == self.conn) {
+                if let Request::Batch { orders, .. } = ToHub::from_bytes(&frame).unwrap().request {
+                    self.batches.push(orders);
+                }
+                self.hub.on_net(NetEvent::Frame(conn, &frame));
+            }
+            self.hub.settle();
+            let mut frames = self.hub.take_sent();
+            frames.retain(|(conn, _)| Some(*conn) == self.conn && !self.node_is_deaf);
+            frames.iter().for_each(|(conn, frame)| self.node.on_net(NetEvent::Frame(*conn, frame)));
+            let commits = self.node_disk_works && self.node.journal.is_urgent();
+            if commits {
+                self.node.journal.commit();
+            }
+            if commits || !frames.is_empty() || self.node.machine.deadline().is_some_and(|at| at <= self.node.now.time) {
+                self.node_rounds += 1;
+                self.node.end_round();
+            }
+        }
+    }
+
+    /// An order from anyone but the node.
+    pub fn order(&mut self, who: u8, order: Order) -> Outcome {
+        let (conn, request) = (Conn(who.into()), Request::Batch { sequence: u64::MAX, orders: vec![order] });
+        self.hub.on_net(NetEvent::Up(conn, key(who)));
+        self.hub.on_net(NetEvent::Frame(conn, &ToHub { id: 0, request }.to_bytes()));
+        self.hub.settle();
+        let (_, answer) = self.hub.net.sent.extract_if(.., |(to, _)| *to == conn).last().unwrap();
+        self.hub.on_net(NetEvent::Down(conn));
+        match FromHub::from_bytes(&answer).unwrap() {
+            FromHub::Answer { reply: Reply::Batch(outcomes), .. } => outcomes[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn make(&mut self, who: u8, movement: Movement) {
+        self.counter += 1;
+        self.order(who, Order::Move { key: u128::from(self.counter).to_le_bytes(), movement }).unwrap();
+    }
+
+    pub fn deposit(&mut self, who: u8, amount: Total) {
+        self.make(OPERATOR, Movement::Deposit { account: key(who), asset: method().asset(), amount });
+    }
+
+    pub fn peer_funds(&mut self, peer: u8, total: &str) {
+        self.order(peer, Order::Fund { payee: key(NODE), asset: method().asset(), total: usd(total) }).unwrap();
+    }
+
+    pub fn add_lane(&mut self, peer: u8) {
+        self.node.machine.books.find_or_add(key(peer), method());
+        self.change(peer, |books, id| books[id].limits = Some(Limits::for_hold(usd("100"))));
+    }
+
+    pub fn id(&self, peer: u8) -> LaneId {
+        self.node.machine.books.find(key(peer), method()).unwrap()
+    }
+
+    pub fn lane(&self, peer: u8) -> &Lane {
+        &self.node.machine.books[self.id(peer)]
+    }
+
+    /// A packet to the peer is fulfilled at once, if the lane has the credit.
+    pub fn send(&mut self, peer: u8, amount: &str) -> bool {
+        let amount: Amount = amount.parse().unwrap();
+        let fits = self.lane(peer).can_send(Load::of(amount, 1)).is_ok();
+        self.change(peer, |books, id| if fits { books.count_owed(id, amount) } else { books.starve(id) });
+        fits
+    }
+
+    pub fn receive(&mut self, peer: u8, amount: &str) {
+        let amount = amount.parse().unwrap();
+        assert_eq!(self.lane(peer).can_admit(Load::of(amount, 1)), Ok(()));
+        self.change(peer, |books, id| books.count_earned(id, amount));
+    }
+
+    pub fn change(&mut self, peer: u8, change: impl FnOnce(&mut Books, LaneId)) {
+        let id = self.id(peer);
+        self.node.call(|node, cx| {
+            change(&mut node.books, id);
+            node.books.touch(id);
+            Record::Counters(id, *node.books[id].counters()).append(cx, Urgency::Now);
+        });
+        self.node.end_round();
+    }
+
+    pub fn credit_customer(&mut self, amount: &str) {
+        self.node.call(|node, cx| node.accounts.credit(cx, customer(), method(), usd(amount)));
+    }
+
+    pub fn payout(&mut self, name: &str, amount: &str, to: Option<u8>) -> Result<PayoutState, Refusal> {
+        let payout = Payout {
+            account: customer(),
+            key: name.into(),
+            method: method(),
+            amount: usd(amount),
+            to: to.map(key),
+            at: WallTime(0),
+            state: PayoutState::Pending,
+        };
+        let result = self.node.call(|node, cx| {
+            let (funding, mut parts) = node.split();
+            funding.payout(cx, &mut parts, payout)
+        });
+        self.node.end_round();
+        result.map(|payout| payout.state)
+    }
+
+    pub fn customer_balance(&self) -> Total {
+        self.node.machine.accounts.available(customer(), method())
+    }
+
+    pub fn available(&self, who: u8) -> Total {
+        self.hub.machine.ledger().balance(key(who), method().asset()).available
+    }
+
+    /// By the hub's ledger.
+    pub fn hold(&self, payer: u8, payee: u8) -> Hold {
+        self.hub.machine.ledger().hold(&HoldId { payer: key(payer), payee: key(payee), asset: method().asset() })
+    }
+}
