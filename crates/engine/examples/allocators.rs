@@ -112,8 +112,11 @@ fn split(
                 least: total(LARGEST_PACKET),
                 weight: lanes[key].weight(),
                 overdue: match (policy, lanes[key].dry_since) {
-(Policy::MaxMin, Some(since)) => Duration::from_millis(((round - since) * ROUND_MS) as u64).saturating_sub(OVERDUE),
-_ => Duration::ZERO},
+                    (Policy::MaxMin, Some(since)) => {
+                        Duration::from_millis(((round - since) * ROUND_MS) as u64).saturating_sub(OVERDUE)
+                    }
+                    _ => Duration::ZERO,
+                },
             };
             let grants = allocator.allocate(total(money), 2, &waiting.iter().map(claim).collect::<Vec<_>>());
             grants.into_iter().map(|(lane, grant)| (lane, grant.to_f64())).collect()

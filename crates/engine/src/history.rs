@@ -91,7 +91,8 @@ pub struct Payout {
     pub key: String,
     pub method: Method,
     pub amount: Total,
-    pub to: PublicKey,
+    /// The hub account that is paid. Without one, the money is withdrawn from the hub.
+    pub to: Option<PublicKey>,
     pub at: WallTime,
     pub state: PayoutState,
 }

@@ -93,14 +93,14 @@ pub enum Request {
         method: Method,
         amount: Total,
     },
-    /// Moves a balance to the hub account `to`, once for each key. Answers [`Reply::Payout`] as soon as the
-    /// payout is durable, with its state; asking again gives the state then.
+    /// Moves a balance to the hub account `to`, or out of the hub, once for each key. Answers
+    /// [`Reply::Payout`] as soon as the payout is durable, with its state; asking again gives the state then.
     Payout {
         account: Name,
         key: String,
         method: Method,
         amount: Total,
-        to: PublicKey,
+        to: Option<PublicKey>,
     },
 
     /// An account's own ILP client sends a packet. Answers [`Reply::Packet`].

@@ -167,7 +167,8 @@ mod tests {
     #[test]
     fn an_overdue_claim_goes_first_and_pays_it_back() {
         let (mut allocator, money) = (Allocator::default(), Total::whole(20));
-        let mut turn = |seconds| {let overdue = Duration::from_secs(seconds);
+        let mut turn = |seconds| {
+            let overdue = Duration::from_secs(seconds);
             allocator.allocate(money, 0, &[claim(0, 99, 20, 1), Claim { overdue, ..claim(1, 99, 20, 1) }])[0]
                 .0
         };

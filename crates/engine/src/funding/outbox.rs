@@ -1,4 +1,4 @@
-//! Payouts that were taken from a customer's balance and have not been answered by the hub.
+//! Payouts and withdrawals that were taken from a customer's balance and have not been answered by the hub.
 //!
 //! A payout is journalled with its debit, and sent under one key until the hub's answer is definite. The hub
 //! remembers keys for ever, so it is paid exactly once.
@@ -9,6 +9,7 @@ use std::mem;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_ledger::{Movement, MovementKey, Order, Outcome, Refusal};
 use tallow_money::Total;
+use tallow_wire::PublicKey;
 
 use super::{Parts, Record};
 use crate::event::Event;
@@ -83,7 +84,7 @@ impl Outbox {
         self.set_aside += grant;
     }
 
-    pub fn send_funded(&mut self, orders: &mut Vec<Order>) {
+    pub fn send_funded(&mut self, own: PublicKey, orders: &mut Vec<Order>) {
         let mut money = mem::take(&mut self.set_aside);
         for (key, payout) in self.pending.iter().take(MOST_PER_BATCH) {
             let Some(rest) = money.checked_sub(payout.amount) else {
@@ -91,15 +92,15 @@ impl Outbox {
                 break;
             };
             money = rest;
-            orders.push(order(*key, payout));
+            orders.push(order(own, *key, payout));
         }
     }
 
     /// Sends the first payouts whatever the balance. One that the hub paid without our hearing has already
     /// left the balance, and would otherwise wait for its money a second time. The hub refuses the others
     /// if it cannot pay them.
-    pub fn send_unanswered(&self, orders: &mut Vec<Order>) {
-        orders.extend(self.pending.iter().take(MOST_PER_BATCH).map(|(key, payout)| order(*key, payout)));
+    pub fn send_unanswered(&self, own: PublicKey, orders: &mut Vec<Order>) {
+        orders.extend(self.pending.iter().take(MOST_PER_BATCH).map(|(key, payout)| order(own, *key, payout)));
     }
 
     pub fn answered(
@@ -124,7 +125,11 @@ impl Outbox {
     }
 }
 
-fn order(key: MovementKey, payout: &Payout) -> Order {
-    let Payout { to, amount, method, .. } = *payout;
-    Order::Move { key, movement: Movement::Transfer { to, asset: method.asset(), amount, memo: None } }
+fn order(own: PublicKey, key: MovementKey, payout: &Payout) -> Order {
+    let (asset, amount) = (payout.method.asset(), payout.amount);
+    let movement = match payout.to {
+        Some(to) => Movement::Transfer { to, asset, amount, memo: None },
+        None => Movement::Withdraw { account: own, asset, amount },
+    };
+    Order::Move { key, movement }
 }

@@ -199,7 +199,7 @@ impl Purse {
         }
     }
 
-    /// Rule 1, and payouts. It spends only money that the hub has reported, so the hub can carry it all out.
+    /// Rule 1, and the payouts' share. It spends only money that the hub has reported, so the hub can carry it all out.
     pub fn spend(&mut self, now: Time, parts: &mut Parts<'_>, orders: &mut Vec<Order>) {
         self.promote_late_top_ups(now);
         let mut waiting = self.to_fund.take();
@@ -220,7 +220,6 @@ impl Purse {
             }
         }
         self.to_fund.lanes = waiting;
-        self.outbox.send_funded(orders);
 
         for id in self.to_reclaim.take_if_due(now) {
             if is_overfunded(&parts.books[id], self.decimals) {

@@ -176,7 +176,7 @@ impl Teller {
         match (request, reply) {
             (Request::Ping, Reply::Pong) => {}
             (Request::Subscribe, Reply::Subscribed { decimals, sequence }) => {
-                self.on_subscribed(decimals, sequence, parts);
+                self.on_subscribed(own, decimals, sequence, parts);
             }
             (Request::Batch { orders, .. }, Reply::Batch(outcomes)) if orders.len() == outcomes.len() => {
                 (orders.into_iter().zip(outcomes))
@@ -196,7 +196,13 @@ impl Teller {
         Ok(())
     }
 
-    fn on_subscribed(&mut self, decimals: BTreeMap<Name, u8>, sequence: u64, parts: &mut Parts<'_>) {
+    fn on_subscribed(
+        &mut self,
+        own: PublicKey,
+        decimals: BTreeMap<Name, u8>,
+        sequence: u64,
+        parts: &mut Parts<'_>,
+    ) {
         let (hub, own_sequence) = (self.hub, self.progress.sequence);
         if sequence > own_sequence {
             self.halted = Some(format!(
@@ -217,7 +223,7 @@ impl Teller {
         if !std::mem::replace(&mut self.told_up, true) {
             parts.events.push(Event::HubUp { hub });
             let mut unanswered = Vec::new();
-            self.purses.values().for_each(|purse| purse.outbox.send_unanswered(&mut unanswered));
+            self.purses.values().for_each(|purse| purse.outbox.send_unanswered(own, &mut unanswered));
             self.planned.extend(unanswered);
         }
     }
@@ -227,7 +233,10 @@ impl Teller {
         let (peer, asset) = match order {
             Order::Fund { payee, asset, .. } => (Some(payee), asset),
             Order::Capture { payer, asset, .. } | Order::Release { payer, asset, .. } => (Some(payer), asset),
-            Order::Move { movement: Movement::Transfer { asset, .. }, .. } => (None, asset),
+            Order::Move {
+                movement: Movement::Transfer { asset, .. } | Movement::Withdraw { asset, .. },
+                ..
+            } => (None, asset),
             Order::Move { .. } => unreachable!("a node sends no other movement"),
         };
         let method = self.purses[&asset].method;
@@ -311,7 +320,7 @@ impl Teller {
         let now = cx.now.time;
         let batch_is_due = self.due.is_some_and(|due| due.max(self.next_batch) <= now);
         if self.subscribed && self.planned.is_empty() && batch_is_due {
-            self.plan(cx, now >= identity.settled_in_at, parts);
+            self.plan(cx, identity, parts);
         }
         let Some(session) = &mut self.session else { return };
         if !self.subscribed {
@@ -327,11 +336,12 @@ impl Teller {
         }
     }
 
-    fn plan(&mut self, cx: &mut Context<'_>, may_release: bool, parts: &mut Parts<'_>) {
-        let mut orders = Vec::new();
+    fn plan(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
+        let (mut orders, may_release) = (Vec::new(), cx.now.time >= identity.settled_in_at);
         for purse in self.purses.values_mut() {
             purse.collect(cx, parts.books, may_release, &mut orders);
             purse.spend(cx.now.time, parts, &mut orders);
+            purse.outbox.send_funded(identity.key, &mut orders);
         }
         self.planned = orders.into();
         self.due = earliest(self.purses.values().map(Purse::due));

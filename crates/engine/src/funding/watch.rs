@@ -98,7 +98,8 @@ impl Watch {
             want if idle => want.min(least),
             want => want,
         };
-        let overdue = self.dry_since.filter(|_| !idle).map_or(Duration::ZERO, |since| now.since(since + OVERDUE));
+        let overdue =
+            self.dry_since.filter(|_| !idle).map_or(Duration::ZERO, |since| now.since(since + OVERDUE));
         Claim { key, want, least, weight: self.weight(now, lane), overdue }
     }
 

@@ -7,7 +7,9 @@ use crate::request::Refusal;
 
 #[test]
 fn p6_a_payout_is_paid_once_wherever_the_node_or_the_hub_crashes() {
-    for (steps, crash) in (0..8).flat_map(|steps| [World::crash_node, World::crash_hub].map(|crash| (steps, crash))) {
+    for (steps, crash) in
+        (0..8).flat_map(|steps| [World::crash_node, World::crash_hub].map(|crash| (steps, crash)))
+    {
         let mut world = World::new(0, "100"); // Not enough to pay it twice, nor to wait for it twice.
         world.credit_customer("100");
         assert_eq!(world.payout("rent", "60", Some(WALLET)), Ok(PayoutState::Pending));
@@ -58,7 +60,10 @@ fn a_bad_payout_is_refused_and_takes_nothing() {
     assert!(matches!(world.payout("first", "2", Some(WALLET)), Err(Refusal::KeyReused(_))));
     assert!(matches!(world.payout("a", "100", Some(WALLET)), Err(Refusal::Insufficient { .. })));
     for (key, amount) in [("a", "0"), ("a", "0.001"), ("", "1")] {
-        assert!(matches!(world.payout(key, amount, Some(WALLET)), Err(Refusal::Invalid(_))), "{key} {amount}");
+        assert!(
+            matches!(world.payout(key, amount, Some(WALLET)), Err(Refusal::Invalid(_))),
+            "{key} {amount}"
+        );
     }
     assert_eq!(world.customer_balance(), usd("99"));
 }
@@ -69,7 +74,10 @@ fn transfers_made_while_the_node_was_away_are_credited_to_the_customer_that_they
     world.crash_node();
     let memos = [Some(customer()), Some("nobody".parse().unwrap()), None];
     for memo in memos.into_iter().cycle().take(600) {
-        world.make(WALLET, Movement::Transfer { to: key(NODE), asset: method().asset(), amount: usd("1"), memo });
+        world.make(
+            WALLET,
+            Movement::Transfer { to: key(NODE), asset: method().asset(), amount: usd("1"), memo },
+        );
     }
     assert_eq!(world.customer_balance(), Total::ZERO);
     world.connect();

@@ -84,7 +84,8 @@ impl Machine for Node {
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {
         let lanes = self.books.iter().map(|(id, lane)| Record::Counters(id, *lane.counters()));
-        let records = lanes.chain(self.accounts.checkpoint()).chain(self.funding.checkpoint().map(Record::Funding));
+        let records =
+            lanes.chain(self.accounts.checkpoint()).chain(self.funding.checkpoint().map(Record::Funding));
         records.for_each(|record| out(&encode(&record)));
     }
 
@@ -123,7 +124,8 @@ pub struct World {
 }
 
 fn new_hub() -> Hub {
-    Hub::new(tallow_ledger::Settings { operator: key(OPERATOR), assets: [(method().asset(), 2)].into() }).unwrap()
+    Hub::new(tallow_ledger::Settings { operator: key(OPERATOR), assets: [(method().asset(), 2)].into() })
+        .unwrap()
 }
 
 impl World {
@@ -183,7 +185,9 @@ impl World {
                 self.disconnect();
                 self.connect();
             }
-            for (conn, frame) in self.node.take_sent().into_iter().filter(|(conn, _)| Some(*conn) == self.conn) {
+            for (conn, frame) in
+                self.node.take_sent().into_iter().filter(|(conn, _)| Some(*conn) == self.conn)
+            {
                 if let Request::Batch { orders, .. } = ToHub::from_bytes(&frame).unwrap().request {
                     self.batches.push(orders);
                 }
@@ -197,7 +201,10 @@ impl World {
             if commits {
                 self.node.journal.commit();
             }
-            if commits || !frames.is_empty() || self.node.machine.deadline().is_some_and(|at| at <= self.node.now.time) {
+            if commits
+                || !frames.is_empty()
+                || self.node.machine.deadline().is_some_and(|at| at <= self.node.now.time)
+            {
                 self.node_rounds += 1;
                 self.node.end_round();
             }
@@ -228,7 +235,8 @@ impl World {
     }
 
     pub fn peer_funds(&mut self, peer: u8, total: &str) {
-        self.order(peer, Order::Fund { payee: key(NODE), asset: method().asset(), total: usd(total) }).unwrap();
+        self.order(peer, Order::Fund { payee: key(NODE), asset: method().asset(), total: usd(total) })
+            .unwrap();
     }
 
     pub fn add_lane(&mut self, peer: u8) {
@@ -300,6 +308,10 @@ impl World {
 
     /// By the hub's ledger.
     pub fn hold(&self, payer: u8, payee: u8) -> Hold {
-        self.hub.machine.ledger().hold(&HoldId { payer: key(payer), payee: key(payee), asset: method().asset() })
+        self.hub.machine.ledger().hold(&HoldId {
+            payer: key(payer),
+            payee: key(payee),
+            asset: method().asset(),
+        })
     }
 }
