@@ -77,7 +77,7 @@ impl<K: Copy + Ord> Allocator<K> {
             if left < least {
                 break; // The rest is kept for this claim, or smaller ones would pass it for ever.
             }
-            let grant = claim.fill(level - *lead).round_to(decimals, Round::Down).max(least).min(left);
+            let grant = claim.fill(level - *lead).round_to(decimals, Round::Up).max(least).min(left);
             left -= grant;
             grants.push((claim.key, grant));
             *lead += claim.rise(grant);

@@ -203,6 +203,6 @@ async fn payout(
     Json(new): Json<NewPayout>,
 ) -> Result<Json<Payout>, ApiError> {
     let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
-    let request = Request::Payout { account: customer.name, key, method, amount: new.amount, to: new.to };
+    let request = Request::Payout { account: customer.name, key, method, amount: new.amount, to: Some(new.to) };
     Ok(Json(ask!(api, request => Payout)))
 }
