@@ -203,7 +203,7 @@ impl Node {
         key: String,
         method: Method,
         amount: Total,
-        to: PublicKey,
+        to: Option<PublicKey>,
     ) -> Result<Reply, Refusal> {
         check_key(&key)?;
         self.account(account)?;
