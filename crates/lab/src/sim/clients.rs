@@ -227,7 +227,7 @@ impl Ask {
                 key: ticket.0.to_string(),
                 method: plan.home(node).name,
                 amount,
-                to: plan.wallet(node),
+                to: Some(plan.wallet(node)),
             },
             Self::Status => Request::Status,
             Self::Surplus | Self::Balance => Request::Account(customer()),
