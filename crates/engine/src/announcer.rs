@@ -13,6 +13,8 @@ use crate::switch::largest_bundle;
 
 /// Changes closer together than this share an announcement.
 const SPACING: Duration = Duration::from_millis(250);
+/// Long enough for a new peer to be dialled and to send what it knows.
+const SPREADING: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Announcer {
@@ -34,6 +36,11 @@ impl Default for Announcer {
 impl Announcer {
     pub fn reconsider(&mut self, now: Time) {
         self.due.get_or_insert(now.max(self.earliest));
+    }
+
+    /// Whether the node's own lanes changed so lately that routes through them may not be known yet.
+    pub fn is_news(&self, now: Time) -> bool {
+        self.due.is_some() || now < self.earliest + SPREADING
     }
 
     pub fn deadline(&self) -> Option<Time> {

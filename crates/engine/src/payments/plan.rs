@@ -106,7 +106,7 @@ impl Node {
     }
 
     fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {
-        if why == NoRoute::Unknown && self.routes.settled(cx.now) {
+        if why == NoRoute::Unknown && self.routes.settled(cx.now) && !self.announcer.is_news(cx.now.time) {
             Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))
         } else {
             Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, NoRoute::Refused.to_string()))
