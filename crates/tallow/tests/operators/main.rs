@@ -1,0 +1,101 @@
+//! The installed binary, used as its operators use it.
+
+mod world;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+use world::{World, eventually};
+
+#[test]
+fn two_operators_who_follow_the_guide_pay_each_other_in_six_commands() {
+    let world = World::after_the_guide();
+    assert!(world.commands_typed.values().all(|count| *count <= 6), "{:?}", world.commands_typed);
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["4972.50", "5027.50"]);
+    eventually("the hub settles both payments", || {
+        let holds = world.json("hub", "tallow ledger holds");
+        let captured = |amount| holds.as_array().unwrap().iter().any(|hold| hold[1]["captured"] == amount);
+        captured("12.50") && captured("40.00")
+    });
+    for secret in ["alice/secret.key", "alice/tallow.toml", "hub/operator.key"] {
+        assert_eq!(fs::metadata(world.path(secret)).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn a_file_of_payments_is_safe_to_run_twice_across_a_crash() {
+    let mut world = World::after_the_guide();
+    let bob = world.variable("BOB_ADDRESS");
+    let file = format!(
+        "\u{feff}To;Amount;Asset;Memo\r\n{bob};10;KES;=1+1\r\n\r\n{bob};10;KES;\r\n{bob};2.50;KES;\r\n"
+    );
+    fs::write(world.path("alice/bad.csv"), format!("{file}{bob};ten;KES;\r\n")).unwrap();
+    fs::write(world.path("alice/good.csv"), file).unwrap();
+
+    assert!(world.fail("alice", "tallow pay --file bad.csv --key march", 1).contains("line 6"));
+    assert!(world.fail("alice", "tallow pay --file good.csv", 1).contains("--key"));
+    assert_eq!(world.balance("alice"), "4972.50");
+
+    world.run("alice", "tallow pay --file good.csv --key march");
+    world.stop_node("alice", Signal::KILL);
+    world.start("alice", "tallow node");
+    world.run("alice", "tallow pay --file good.csv --key march");
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["4950.00", "5050.00"]);
+    assert!(world.run("bob", "tallow export history").contains(",'=1+1"));
+}
+
+#[test]
+fn exit_codes_say_whether_money_moved() {
+    let world = World::after_the_guide();
+    world.fail("alice", "tallow pay $BOB_ADDRESS", 2);
+    assert!(world.fail("alice", "tallow pay $BOB_ADDRESS 0.0000000001 KES", 1).contains("never rounded"));
+    assert!(world.fail("alice", "tallow pay $BOB_ADDRESS 9000 KES", 3).contains("available"));
+    world.fail("alice", "tallow pay $BOB_ADDRESS 10 KES --min 11 --timeout 1", 3);
+    world.fail("alice", "tallow pay $BOB_ADDRESS 10 KES --token not-the-right-token", 3);
+    assert!(world.fail("hub", "tallow ledger deposit $BOB_INVITE 0.001 KES", 3).contains("2 decimals"));
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["4972.50", "5027.50"]);
+}
+
+#[test]
+fn limits_change_without_a_restart_and_outlive_one() {
+    let mut world = World::after_the_guide();
+    world.run("alice", "tallow peer limits bob KES --hold 100");
+    world.run("alice", "tallow peer freeze bob");
+    world.fail("alice", "tallow pay $BOB_ADDRESS 1 KES --timeout 1", 3);
+
+    let config = fs::read_to_string(world.path("alice/tallow.toml")).unwrap();
+    fs::write(world.path("alice/tallow.toml"), "[process").unwrap();
+    world.signal_node("alice", Signal::HUP);
+    eventually("the bad file is refused", || world.log("alice").contains("the config stays as it was"));
+    fs::write(world.path("alice/tallow.toml"), config.replace("accounts.main", "accounts.shop")).unwrap();
+    world.signal_node("alice", Signal::HUP);
+    eventually("the edit applies", || world.json("alice", "tallow accounts")[0]["name"] == "shop");
+
+    assert!(world.stop_node("alice", Signal::TERM).success());
+    world.start("alice", "tallow node");
+    let bob = &world.json("alice", "tallow peers")[0];
+    assert_eq!(bob["frozen"], true);
+    assert_eq!(bob["lanes"][0]["limits"]["hold"], "100.00");
+}
+
+#[test]
+fn a_config_reads_the_same_from_windows_and_its_errors_show_the_line() {
+    let mut world = World::empty();
+    world.run_and_note("hub", "tallow init-hub nairobi --address hub.example:7700 --asset KES:2");
+    assert!(
+        world
+            .fail("hub", "tallow init-hub lagos --address hub.example:7700 --asset NGN:2", 1)
+            .contains("exists")
+    );
+    let (path, invite) = (world.path("hub/tallow.toml"), world.variable("HUB_INVITE"));
+    let config = fs::read_to_string(&path).unwrap();
+
+    fs::write(&path, format!("\u{feff}{}", config.replace('\n', "\r\n"))).unwrap();
+    assert_eq!(world.run("hub", "tallow invite").trim(), invite);
+
+    fs::write(&path, config.replace("listen =", "lissen =")).unwrap();
+    let line = config.lines().position(|line| line.starts_with("listen")).unwrap() + 1;
+    let error = world.fail("hub", "tallow hub", 1);
+    assert!(error.contains(&format!("line {line}")) && error.contains("lissen"), "{error}");
+}

@@ -1,0 +1,156 @@
+//! Three operators, each in a folder of their own, who follow the guide's commands as they are written.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Output};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub struct World {
+    folder: TempDir,
+    /// The invites and addresses that `init` printed.
+    variables: BTreeMap<String, String>,
+    /// By operator and command.
+    running: BTreeMap<(String, String), Child>,
+    pub commands_typed: BTreeMap<String, usize>,
+}
+
+impl World {
+    pub fn empty() -> Self {
+        let (variables, running, commands_typed) = Default::default();
+        Self { folder: TempDir::new().unwrap(), variables, running, commands_typed }
+    }
+
+    /// Only the example hosts are changed, to free ports on loopback.
+    pub fn after_the_guide() -> Self {
+        let guide = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/running-a-node.md");
+        let mut guide = fs::read_to_string(guide).unwrap();
+        for host in ["hub", "alice", "bob"] {
+            guide =
+                guide.replace(&format!("{host}.example:7700"), &format!("127.0.0.1:{}", four_free_ports()));
+        }
+        let mut world = Self::empty();
+        for block in guide.split("```sh\n# ").skip(1) {
+            let mut lines = block.lines().take_while(|line| *line != "```");
+            let operator = lines.next().unwrap().to_lowercase();
+            for line in lines {
+                *world.commands_typed.entry(operator.clone()).or_default() += 1;
+                match line.strip_suffix(" &") {
+                    Some(command) => world.start(&operator, command),
+                    None => world.run_and_note(&operator, line),
+                }
+            }
+        }
+        world
+    }
+
+    pub fn path(&self, relative: &str) -> PathBuf {
+        self.folder.path().join(relative)
+    }
+
+    pub fn variable(&self, name: &str) -> &str {
+        &self.variables[name]
+    }
+
+    fn shell(&self, operator: &str, line: &str) -> Command {
+        fs::create_dir_all(self.path(operator)).unwrap();
+        let binaries = Path::new(env!("CARGO_BIN_EXE_tallow")).parent().unwrap();
+        let mut shell = Command::new("/bin/sh");
+        shell.arg("-c").arg(format!("exec {line}")).current_dir(self.path(operator));
+        shell.env_clear().env("PATH", binaries).envs(&self.variables);
+        shell
+    }
+
+    pub fn start(&mut self, operator: &str, line: &str) {
+        let mut shell = self.shell(operator, line);
+        let log = File::options().create(true).append(true).open(self.path(operator).join("log")).unwrap();
+        self.running.insert((operator.into(), line.into()), shell.stderr(log).spawn().unwrap());
+    }
+
+    pub fn signal_node(&self, operator: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.running[&(operator.into(), "tallow node".into())]), signal)
+            .unwrap();
+    }
+
+    pub fn stop_node(&mut self, operator: &str, signal: Signal) -> ExitStatus {
+        self.signal_node(operator, signal);
+        self.running.remove(&(operator.into(), "tallow node".into())).unwrap().wait().unwrap()
+    }
+
+    fn output(&self, operator: &str, line: &str, code: i32) -> Output {
+        let output = self.shell(operator, line).output().unwrap();
+        assert_eq!(
+            output.status.code(),
+            Some(code),
+            "{operator}: {line}\n{output:?}\n{}",
+            self.log(operator)
+        );
+        output
+    }
+
+    pub fn run(&self, operator: &str, line: &str) -> String {
+        String::from_utf8(self.output(operator, line, 0).stdout).unwrap()
+    }
+
+    /// Returns the error message.
+    pub fn fail(&self, operator: &str, line: &str, code: i32) -> String {
+        String::from_utf8(self.output(operator, line, code).stderr).unwrap()
+    }
+
+    pub fn json(&self, operator: &str, line: &str) -> Value {
+        serde_json::from_str(&self.run(operator, &format!("{line} --json"))).unwrap()
+    }
+
+    pub fn balance(&self, operator: &str) -> Value {
+        self.json(operator, "tallow balance")["balances"][0]["balance"].take()
+    }
+
+    pub fn log(&self, operator: &str) -> String {
+        fs::read_to_string(self.path(operator).join("log")).unwrap_or_default()
+    }
+
+    pub fn run_and_note(&mut self, operator: &str, line: &str) {
+        for line in self.run(operator, line).lines() {
+            if let [label @ ("Invite" | "Address" | "Key"), value] =
+                line.split_whitespace().collect::<Vec<_>>()[..]
+            {
+                self.variables.insert(format!("{operator}_{label}").to_uppercase(), value.into());
+            }
+        }
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        for child in self.running.values_mut() {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+    }
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let give_up = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < give_up, "never happened: {what}");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Below the range from which the system picks, so that no outgoing connection takes one in the meantime.
+fn four_free_ports() -> u16 {
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    loop {
+        let block = (std::process::id() % 100 * 30 + TRIED.fetch_add(1, Ordering::Relaxed)) % 3000;
+        let first = 20_000 + 4 * block as u16;
+        if (first..first + 4).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
+            return first;
+        }
+    }
+}
