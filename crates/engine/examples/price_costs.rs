@@ -64,7 +64,7 @@ fn main() {
 
     let (mut maker, mut reader, mut sink) =
         (Prices::new(&maker_key), Prices::new(&reader_key), Sink::default());
-    maker.configure(Some(settings)).unwrap();
+    maker.configure(Some(settings));
     for subscriber in 0..200 {
         maker.receive(at(0), NodeId([subscriber; 16]), &encode(&Message::Subscribe(true))).unwrap();
     }

@@ -88,7 +88,11 @@ impl Node {
         let name = match &change {
             Change::Peer(name, _) | Change::Lane(name, ..) => Some(*name),
             Change::Maker(maker) => {
-                self.prices.configure(maker.clone()).expect("checked before it was journalled");
+                self.prices.configure(maker.clone());
+                None
+            }
+            Change::Subscribe(makers) => {
+                self.prices.subscribe(makers.iter().copied());
                 None
             }
             _ => None,

@@ -63,7 +63,6 @@ impl Node {
                 PriceEvent::Failed { maker, .. } => self.on_fetched(cx, maker, false),
                 PriceEvent::Stale => self.events.push(Event::StalePrice),
                 PriceEvent::LossLimit => self.events.push(Event::LossLimit),
-                PriceEvent::Accepted(_) => {}
             }
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! These types are stored in the journal as well as read from TOML, so fields are only ever appended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallow_ilp::address;
@@ -10,7 +10,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
 use utoipa::ToSchema;
 
-use crate::prices::MakerSettings;
+use crate::prices::{MOST_SUBSCRIPTIONS, MakerSettings};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -24,6 +24,8 @@ pub struct Settings {
     pub routes: BTreeMap<String, Gateway>,
     #[schema(value_type = Option<Object>)]
     pub maker: Option<MakerSettings>,
+    /// Makers whose prices are kept fresh even when no payment uses them.
+    pub subscribe: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -114,6 +116,7 @@ pub enum Change {
     Account(Name, Option<Account>),
     Route(String, Option<Gateway>),
     Maker(Option<MakerSettings>),
+    Subscribe(BTreeSet<NodeId>),
 }
 
 pub const MOST_PEERS: usize = 1024;
@@ -138,6 +141,7 @@ impl Default for Settings {
             accounts: BTreeMap::new(),
             routes: BTreeMap::new(),
             maker: None,
+            subscribe: BTreeSet::new(),
         }
     }
 }
@@ -261,6 +265,7 @@ impl Settings {
         changes.extend(accounts.map(|(name, account)| Change::Account(name, Some(account))));
         changes.extend(routes.map(|(prefix, gateway)| Change::Route(prefix, Some(gateway))));
         changes.extend((self.maker != old.maker).then(|| Change::Maker(self.maker.clone())));
+        changes.extend((self.subscribe != old.subscribe).then(|| Change::Subscribe(self.subscribe.clone())));
         changes.extend(hubs_gone.map(|name| Change::Hub(name, None)));
         changes
     }
@@ -286,6 +291,9 @@ impl Settings {
             }
             Change::Route(prefix, Some(gateway)) => self.check_route(prefix, gateway),
             Change::Maker(Some(maker)) => maker.check(),
+            Change::Subscribe(makers) if makers.len() > MOST_SUBSCRIPTIONS => {
+                Err(format!("subscribe to at most {MOST_SUBSCRIPTIONS} makers"))
+            }
             _ => Ok(()),
         }
     }
@@ -355,6 +363,7 @@ impl Settings {
             Change::Account(name, account) => set(&mut self.accounts, name, account),
             Change::Route(prefix, gateway) => set(&mut self.routes, prefix, gateway),
             Change::Maker(maker) => self.maker = maker,
+            Change::Subscribe(makers) => self.subscribe = makers,
         }
     }
 

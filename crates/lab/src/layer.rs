@@ -23,6 +23,9 @@ pub trait Layer {
         Verdict::Pass
     }
 
+    /// Comes after the node has taken an event that [`Layer::inbound`] passed.
+    fn handled(&mut self, _now: Now, _node: &dyn Engine) {}
+
     fn outbound(&mut self, _wire: &mut Wire<'_>, _conn: Conn, _frame: &[u8]) -> Verdict {
         Verdict::Pass
     }
@@ -137,6 +140,7 @@ impl<L: Layer> Machine for Layered<L> {
         }
         if self.outside(cx, |layer, wire| layer.inbound(wire, event)) == Verdict::Pass {
             self.inside(cx, |node, cx| node.on_net(cx, event));
+            self.layer.handled(cx.now, &*self.inner);
         }
         if let NetEvent::Down(conn) = event {
             self.port.conns.remove(&conn);

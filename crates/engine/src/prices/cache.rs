@@ -11,6 +11,7 @@ use super::Record;
 use super::snapshot::{CLOCK_TOLERANCE, Head, Held, LONGEST_VALIDITY, Parcel, Sealed, monotonic};
 
 const MOST_MAKERS: usize = 1024;
+pub const MOST_SUBSCRIPTIONS: usize = MOST_MAKERS / 4;
 /// What a bad signature costs its link, in good ones.
 const FORGERY_COST: u32 = 20;
 

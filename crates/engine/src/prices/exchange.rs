@@ -237,7 +237,6 @@ impl Exchange {
         let head = verdict.inspect_err(|why| self.counters.reject(*why))?;
         self.counters.accepted += 1;
         self.effects.push(Effect::Append(Record::Seen { maker: offer.maker, sequence: head.sequence }));
-        self.effects.push(Effect::Event(PriceEvent::Accepted(head)));
         Ok(offer.maker)
     }
 

@@ -44,20 +44,9 @@ impl Maker {
         }
     }
 
-    pub fn configure(&mut self, settings: Option<MakerSettings>) -> Result<(), String> {
-        if settings == self.settings {
-            return Ok(());
-        }
-        if let Some(new) = &settings {
-            new.check()?;
-            if let Some(old) = self.risk.positions.unit.filter(|old| *old != new.unit) {
-                if !self.risk.is_flat() {
-                    return Err(format!(
-                        "clear the positions and the loss in {old} before changing the unit"
-                    ));
-                }
-                self.risk.positions = Default::default();
-            }
+    pub fn configure(&mut self, settings: Option<MakerSettings>) {
+        if let Some(settings) = &settings {
+            self.risk.count_in(settings.unit);
         }
         let terms = |settings: &MakerSettings| (settings.unit, settings.valid_ms, settings.follow.clone());
         if settings.as_ref().map(terms) != self.settings.as_ref().map(terms) {
@@ -65,7 +54,6 @@ impl Maker {
         }
         self.due = settings.as_ref().map(|_| Time(0));
         self.settings = settings;
-        Ok(())
     }
 
     pub fn feed(&mut self, now: Now, reading: Reading) -> Result<(), String> {

@@ -28,7 +28,7 @@ use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, decode, earliest};
 
 pub use board::{Board, Ladder, MOST_PRICES, Refusal, Shape, Sides};
-pub use cache::Rejection;
+pub use cache::{MOST_SUBSCRIPTIONS, Rejection};
 use exchange::Exchange;
 use maker::Maker;
 pub use price::{Price, PriceError, Reading};
@@ -69,8 +69,6 @@ pub enum PriceEvent {
     Arrived { maker: NodeId },
     /// A fetch has ended without one. The maker has no price, or a node on the way withheld it.
     Failed { maker: NodeId, via: Vec<NodeId> },
-    /// Another maker's snapshot passed every check.
-    Accepted(Head),
     /// This node's own price has expired, and it has stopped converting.
     Stale,
     /// This node has used up its loss budget, and has stopped converting.
@@ -99,14 +97,11 @@ impl Prices {
         Self { id, maker: Maker::new(key), exchange: Exchange::default(), watched: BTreeSet::new() }
     }
 
-    /// Makes this node a maker, or stops it being one. Positions and loss outlive any change.
-    pub fn configure(&mut self, settings: Option<MakerSettings>) -> Result<(), String> {
-        if settings.as_ref().is_some_and(|settings| settings.follow.contains(&self.id)) {
-            return Err("a maker cannot follow itself".into());
-        }
-        self.maker.configure(settings)?;
+    /// Makes this node a maker, or stops it being one. The settings have passed [`MakerSettings::check`].
+    /// Positions outlive any change, and so does the loss unless the unit changes.
+    pub fn configure(&mut self, settings: Option<MakerSettings>) {
+        self.maker.configure(settings);
         self.resubscribe();
-        Ok(())
     }
 
     /// Keeps the snapshots of exactly these makers fresh even when no payment uses them.

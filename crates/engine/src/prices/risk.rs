@@ -37,7 +37,7 @@ pub enum Adjustment {
 /// The journalled part of a maker's risk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Positions {
-    pub(super) unit: Option<Name>,
+    unit: Option<Name>,
     pub(super) loss: Total,
     pub(super) assets: BTreeMap<Name, Holding>,
     /// The outside deposits and withdrawals that have been counted.
@@ -97,8 +97,12 @@ impl Holding {
 }
 
 impl Risk {
-    pub fn is_flat(&self) -> bool {
-        self.positions.loss == Total::ZERO && self.positions.assets.values().all(|held| held.quantity == 0)
+    /// Values in another unit mean nothing, so the loss starts again and positions wait for their next price.
+    pub fn count_in(&mut self, unit: Name) {
+        if self.positions.unit.replace(unit).is_some_and(|old| old != unit) {
+            self.positions.loss = Total::ZERO;
+            self.positions.assets.values_mut().for_each(|held| held.mark = None);
+        }
     }
 
     pub fn is_over_budget(&self, settings: &MakerSettings) -> bool {
@@ -157,13 +161,12 @@ impl Risk {
         outside_flow: impl Fn(Method) -> (Total, Total),
     ) {
         let before = self.positions.clone();
-        let Positions { unit, loss, assets, flows } = &mut self.positions;
-        *unit = Some(settings.unit);
+        let Positions { loss, assets, flows, .. } = &mut self.positions;
         let mut lost = signed(*loss);
         for (asset, mid) in mids.iter().filter(|(asset, _)| settings.position_limits.contains_key(asset)) {
             let held = assets.entry(*asset).or_default();
             let value = value_of(held.quantity, *mid);
-            lost += held.value - value;
+            lost += held.mark.map_or(0, |_| held.value - value);
             (held.value, held.mark) = (value, Some(*mid));
         }
         *loss = positive(lost);
@@ -195,8 +198,8 @@ impl Risk {
 impl Positions {
     /// A maker with nothing open writes nothing, however its prices move.
     fn differs_beyond_marks(&self, other: &Self) -> bool {
-        let open = |held: &Holding| (held.quantity, held.value);
-        (self.unit, self.loss, &self.flows) != (other.unit, other.loss, &other.flows)
+        let open = |held: &Holding| (held.quantity, held.value, held.mark.is_some());
+        (self.loss, &self.flows) != (other.loss, &other.flows)
             || !self.assets.values().map(open).eq(other.assets.values().map(open))
     }
 }

@@ -73,6 +73,16 @@ pub(super) struct Held {
     pub until: Time,
 }
 
+impl<'a> Message<'a> {
+    pub fn parcel(&self) -> Option<Parcel<'a>> {
+        match self {
+            Self::Push(parcel) => Some(*parcel),
+            Self::Answer { parcel, .. } => *parcel,
+            Self::Subscribe(_) | Self::Ask { .. } => None,
+        }
+    }
+}
+
 impl Snapshot {
     pub fn seal(&self, key: &SecretKey) -> Vec<u8> {
         let mut bytes = encode(&(self.head, Bytes::new(&encode(&self.board))));

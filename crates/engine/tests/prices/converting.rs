@@ -120,11 +120,10 @@ fn a_bad_reading_or_setting_is_refused_by_name() {
         (MakerSettings { valid_ms: 1000, ..settings() }, "valid_ms"),
         (MakerSettings { spread_ppm: Ppm(500_000), ..settings() }, "spread_ppm"),
         (MakerSettings { position_limits: [].into(), ..settings() }, "add EUR"),
-        (MakerSettings { follow: [id(0)].into(), ..settings() }, "itself"),
     ] {
-        assert!(prices.configure(Some(settings)).unwrap_err().contains(cause), "{cause}");
+        assert!(settings.check().unwrap_err().contains(cause), "{cause}");
     }
-    prices.configure(Some(settings())).unwrap();
+    prices.configure(Some(settings()));
     let minute = Duration::from_secs(60);
     assert!(prices.feed(now, reading("2", now.wall + minute)).unwrap_err().contains("ahead"));
     assert!(prices.feed(now, reading("2", now.wall - minute)).unwrap_err().contains("old"));

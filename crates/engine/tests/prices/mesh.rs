@@ -153,7 +153,7 @@ impl Mesh {
 
     pub fn make(&mut self, node: usize, settings: MakerSettings, feed: Option<&'static str>) {
         let node = &mut self.nodes[node];
-        node.prices.configure(Some(settings.clone())).unwrap();
+        node.prices.configure(Some(settings.clone()));
         (node.settings, node.feed) = (Some(settings), feed);
     }
 
@@ -214,7 +214,7 @@ impl Mesh {
                 Logged::Fill(fill) => prices.replay_fill(*fill),
             }
         }
-        prices.configure(settings.clone()).unwrap();
+        prices.configure(settings.clone());
         self.connect(index);
         for (peer, _) in self.links.clone().into_iter().filter(|(_, to)| *to == index) {
             let now = self.now(peer);

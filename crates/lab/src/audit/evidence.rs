@@ -7,8 +7,10 @@ use tallow_engine::books::Counters;
 use tallow_engine::{PaymentState, PeerView};
 use tallow_ledger::{Balance, Hold, HoldId};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, WallTime};
 
+use super::prices::PriceRecord;
+use crate::market::Market;
 use crate::plan::Plan;
 use crate::traffic::Payment;
 use crate::witness::{LaneTally, Witness};
@@ -36,6 +38,7 @@ pub struct Evidence {
     pub senders_heard: BTreeSet<usize>,
     /// By node.
     pub customers: BTreeMap<usize, Customer>,
+    pub prices: BTreeMap<usize, PriceRecord>,
     pub swaps_below_minimum: u64,
     /// Answers that contradict their orders, such as a whole payment that arrived in part.
     pub wrong_answers: u64,
@@ -166,6 +169,18 @@ impl Evidence {
         self.tallies.extend(busy.map(|(peer, method, tally)| (ends[&(peer, method)], tally)));
     }
 
+    /// Takes what a witness saw of prices. `epoch` is the wall time at which the run's clock started.
+    pub fn add_prices(
+        &mut self,
+        plan: &Plan,
+        market: &Market,
+        epoch: WallTime,
+        node: usize,
+        witness: &Witness,
+    ) {
+        self.prices.insert(node, PriceRecord::new(plan, market, epoch, witness));
+    }
+
     /// Takes a node's answer to `Request::Peers`.
     pub fn add_books(&mut self, plan: &Plan, node: usize, peers: &[PeerView]) {
         let lanes = peers.iter().flat_map(|peer| peer.lanes.iter().map(|lane| (peer.key, lane)));
@@ -195,6 +210,7 @@ impl Evidence {
         self.tallies.extend(other.tallies);
         self.questioned.extend(other.questioned);
         self.claims.extend(other.claims);
+        self.prices.extend(other.prices);
         for (node, theirs) in other.customers {
             let ours = self.customer(node);
             ours.credited += theirs.credited;

@@ -4,6 +4,7 @@
 
 mod evidence;
 mod lanes;
+mod prices;
 
 use std::cmp::Ordering;
 
@@ -34,11 +35,15 @@ struct Findings {
     paid_twice: u64,
     settlements_lost: u64,
     money_created: u64,
+    bad_snapshots_accepted: u64,
+    stale_swaps: u64,
+    worst_price_loss_over_budget: f64,
 }
 
 pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
     let mut found = Findings::default();
     lanes::check(plan, evidence, moment, &mut found);
+    prices::check(plan, evidence, &mut found);
     check_supplies(plan, evidence, &mut found);
     check_answers(evidence, &mut found);
     if moment == Moment::Settled {
@@ -48,6 +53,7 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
         let unlisted = found.violations.drain(MOST_LISTED..).count();
         found.violations.push(format!("and {unlisted} more"));
     }
+    let saw_prices = !evidence.prices.is_empty();
     Audit {
         violations: found.violations,
         worst_loss_over_bound: Some(found.worst_loss_over_bound),
@@ -59,7 +65,9 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
         swaps_below_minimum: Some(evidence.swaps_below_minimum),
         settlements_lost: Some(found.settlements_lost),
         money_created: Some(found.money_created),
-        ..Audit::default()
+        bad_snapshots_accepted: saw_prices.then_some(found.bad_snapshots_accepted),
+        stale_swaps: saw_prices.then_some(found.stale_swaps),
+        worst_price_loss_over_budget: saw_prices.then_some(found.worst_price_loss_over_budget),
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::cast::witness_file;
 use crate::audit::Evidence;
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, wall_time};
 use crate::plan::{Process, customer};
 use crate::treasury::surplus;
 use crate::witness::Witness;
@@ -128,11 +128,9 @@ pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()
         let folder = mesh.folder.of(Process::Node(node));
         let witness =
             Witness::new(&NodeConfig::read(&folder.config())?.node, |_| true).read(&witness_file(&folder));
-        evidence.add_witness(
-            &mesh.plan,
-            node,
-            &witness.with_context(|| format!("cannot read the witness of node{node}"))?,
-        );
+        let witness = witness.with_context(|| format!("cannot read the witness of node{node}"))?;
+        evidence.add_witness(&mesh.plan, node, &witness);
+        evidence.add_prices(&mesh.plan, &mesh.market, wall_time() - mesh.clock.now(), node, &witness);
     }
     Ok(())
 }

@@ -1,11 +1,15 @@
 //! Hostile peers. Each is an honest node inside one [`Layer`] for each of its acts.
 
 mod holds;
+mod liar;
 mod packets;
+mod prices;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liar::Liar;
+use prices::PriceFlood;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Engine, Settings};
 use tallow_wire::{PublicKey, SecretKey};
@@ -61,6 +65,8 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Result<Box<dyn Engine>, S
             Act::Overspend | Act::FulfilLate | Act::FulfilTwice | Act::BadPreimage | Act::Stall => {
                 inside(Meddler::new(act, part), node)
             }
+            Act::StalePrices | Act::ForgedPrices => inside(PriceFlood::new(act, part), node),
+            Act::LyingPrices => inside(Liar::new(part), node),
             _ => return Err(format!("the act {act:?} is not built")),
         })
     })

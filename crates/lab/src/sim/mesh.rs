@@ -21,7 +21,7 @@ use crate::scenario::Disk as Damage;
 use crate::witness::Witness;
 
 /// The start of 2027.
-const FIRST_WALL: WallTime = WallTime(1_798_761_600_000);
+pub const FIRST_WALL: WallTime = WallTime(1_798_761_600_000);
 /// A process that stops by itself is started again after this long, as a supervisor would do.
 const RESTART: Duration = Duration::from_millis(250);
 

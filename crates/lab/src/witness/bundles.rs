@@ -7,8 +7,9 @@ use std::time::Duration;
 use tallow_engine::Limits;
 use tallow_engine::frame::{Bundle, Proof};
 use tallow_money::{Amount, Method, Total};
-use tallow_wire::{PublicKey, Time, sha256};
+use tallow_wire::{Now, PublicKey, Time, sha256};
 
+use super::prices::PriceWatch;
 use super::record::{Key, Record, Way};
 
 /// How far the node's own idea of an expiry may lie from the one that its frames show.
@@ -30,12 +31,13 @@ pub struct Lane {
 pub struct Bundles {
     pub lanes: Vec<Lane>,
     pub record: Record,
+    pub prices: PriceWatch,
     received: HashMap<Key, Received>,
     sent: HashMap<Key, Sent>,
     /// A forward does not wait, so it can only be of the bundle that came last.
     last_received: Option<(Key, Conditions)>,
     /// The node has fired every timer up to here.
-    last_round: Time,
+    last_round: Now,
     next_sweep: Time,
 }
 
@@ -91,6 +93,11 @@ impl Lane {
 }
 
 impl Sent {
+    /// The cause, if the node converted it.
+    fn conversion(&self, lanes: &[Lane]) -> Option<(usize, Amount)> {
+        self.cause.filter(|(lane, value)| lanes[*lane].method != lanes[self.lane].method && value.0 > 0)
+    }
+
     fn leave_flight(&mut self, lanes: &mut [Lane], stage: Stage) {
         if std::mem::replace(&mut self.stage, stage) == Stage::Flying {
             lanes[self.lane].flying_out -= self.value;
@@ -102,14 +109,15 @@ impl Sent {
 }
 
 impl Bundles {
-    pub fn new(lanes: Vec<Lane>) -> Self {
+    pub fn new(lanes: Vec<Lane>, prices: PriceWatch) -> Self {
         Self {
             record: Record::new(lanes.len()),
             lanes,
+            prices,
             received: HashMap::new(),
             sent: HashMap::new(),
             last_received: None,
-            last_round: Time(0),
+            last_round: Now::default(),
             next_sweep: Time(0),
         }
     }
@@ -151,7 +159,11 @@ impl Bundles {
                 (received.lane, received.value)
             });
         self.lanes[lane].flying_out += value;
-        self.sent.insert(key, Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying });
+        let sent = Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying };
+        if sent.conversion(&self.lanes).is_some() && self.prices.is_stale(now) {
+            self.record.count_prices(|tally| tally.stale_swaps += 1);
+        }
+        self.sent.insert(key, sent);
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
     }
 
@@ -192,11 +204,16 @@ impl Bundles {
         let Some(sent) = self.sent.get_mut(&key).filter(|sent| sent.stage != Stage::Fulfilled) else {
             return;
         };
-        let counts = self.last_round <= sent.expiry + GRACE && Conditions::met_by(proofs) == sent.conditions;
+        let counts =
+            self.last_round.time <= sent.expiry + GRACE && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
         if counts {
             let new = self.record.fulfil(key, sent.value);
             self.record.tally_mut(sent.lane).heard += new;
+            if let Some((lane, taken)) = sent.conversion(&self.lanes).filter(|_| new == sent.value) {
+                self.record.swap(self.last_round.wall, lane, taken.0.into());
+                self.record.swap(self.last_round.wall, sent.lane, -i128::from(sent.value.0));
+            }
         }
     }
 
@@ -240,8 +257,9 @@ impl Bundles {
         }
     }
 
-    pub fn end_round(&mut self, now: Time) {
-        self.last_round = now;
+    pub fn end_round(&mut self, round: Now) {
+        self.last_round = round;
+        let now = round.time;
         if now >= self.next_sweep {
             self.next_sweep = now + PATIENCE;
             self.received.retain(|_, received| now < received.at + PATIENCE);

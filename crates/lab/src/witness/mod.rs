@@ -4,6 +4,7 @@
 //! node's favour. A node that is outside those bounds has broken a rule.
 
 mod bundles;
+mod prices;
 mod record;
 
 use std::collections::BTreeMap;
@@ -11,13 +12,14 @@ use std::io;
 use std::path::Path;
 
 use bundles::{Bundles, Lane};
-pub use record::LaneTally;
+use prices::PriceWatch;
 use record::{Key, Way};
-use tallow_engine::Settings;
+pub use record::{LaneTally, PriceTally};
 use tallow_engine::frame::{Bundle, Frame};
+use tallow_engine::{Engine, Request, Settings};
 use tallow_ledger::{Frame as _, FromHub};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, decode};
+use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime, decode};
 
 use crate::layer::{Layer, Verdict, Wire};
 
@@ -57,7 +59,12 @@ impl Witness {
             lanes.extend(peer.lanes.iter().map(|(method, limits)| Lane::new(peer.key, *method, *limits)));
             peers.push(Peer { honest: is_honest(peer.key), lanes: places, clocks: Default::default() });
         }
-        Self { peers, parties, conns: BTreeMap::new(), bundles: Bundles::new(lanes) }
+        Self {
+            peers,
+            parties,
+            conns: BTreeMap::new(),
+            bundles: Bundles::new(lanes, PriceWatch::new(settings.maker.as_ref())),
+        }
     }
 
     /// Takes up the tallies in a file that [`Witness::kept_in`] wrote, and leaves the file alone.
@@ -79,6 +86,17 @@ impl Witness {
     pub fn tallies(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
         let Bundles { lanes, record, .. } = &self.bundles;
         lanes.iter().enumerate().map(|(place, lane)| (lane.peer, lane.method, *record.tally(place)))
+    }
+
+    pub fn price_tally(&self) -> PriceTally {
+        self.bundles.record.prices
+    }
+
+    /// The whole units that conversions brought in, less those that they paid out, second by second.
+    pub fn swapped(&self) -> impl Iterator<Item = (WallTime, Method, f64)> {
+        let Bundles { lanes, record, .. } = &self.bundles;
+        let whole = Total::whole(1).0 as f64;
+        record.swapped.iter().map(move |(&(wall, lane), &net)| (wall, lanes[lane].method, net as f64 / whole))
     }
 
     /// The value that each lane has in flight, both ways together.
@@ -110,6 +128,9 @@ impl Witness {
             Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
             Ok(Frame::Fulfill(id, proofs)) => self.bundles.fulfil(key(back, id), &proofs),
             Ok(Frame::Reject(id, _)) => self.bundles.reject(key(back, id)),
+            Ok(Frame::Prices(message)) if way == Way::In => {
+                self.bundles.prices.offer(message, !self.peers[peer].honest);
+            }
             Ok(Frame::Forget(ids)) if way == Way::Out || self.peers[peer].honest => {
                 ids.into_iter().for_each(|id| self.bundles.forget(key(way, id)));
             }
@@ -160,8 +181,18 @@ impl Layer for Witness {
         Verdict::Pass
     }
 
+    fn handled(&mut self, now: Now, node: &dyn Engine) {
+        self.bundles.prices.judge(now, node.node().prices().counters().accepted, &mut self.bundles.record);
+    }
+
+    fn request(&mut self, wire: &mut Wire<'_>, request: &mut Request) {
+        if let Request::Feed(reading) = request {
+            self.bundles.prices.feed(wire.now, reading);
+        }
+    }
+
     fn round_ended(&mut self, now: Now) {
-        self.bundles.end_round(now.time);
+        self.bundles.end_round(now);
         self.bundles.record.write().expect("a witness that cannot write would falsify the audit");
     }
 }

@@ -3,7 +3,7 @@
 //! The file is a version byte and a list of [`Changes`]. A round's changes are written before its frames
 //! leave, and never synced: they survive SIGKILL, and cost one system call.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::BundleId;
 use tallow_money::{Amount, Total};
-use tallow_wire::{decode, encode_into};
+use tallow_wire::{NodeId, WallTime, decode, encode_into};
 
 const VERSION: u8 = 1;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
@@ -34,6 +34,17 @@ pub struct LaneTally {
     pub over_credit: u32,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PriceTally {
+    /// Snapshots that the node accepted although they were expired, superseded, future-dated or forged.
+    pub bad_snapshots: u64,
+    /// Bundles that it converted and forwarded when the readings that it had were all too old.
+    pub stale_swaps: u64,
+}
+
+/// A whole second on the node's wall clock, and a lane.
+type Slot = (WallTime, usize);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Way {
     In,
@@ -53,6 +64,11 @@ pub struct Record {
     tallies: Vec<LaneTally>,
     /// Bundles that were counted, and may yet be sent again.
     fulfilled: HashMap<Key, Amount>,
+    pub prices: PriceTally,
+    /// The highest that the node accepted from each maker.
+    sequences: BTreeMap<NodeId, u64>,
+    /// What fulfilled conversions brought in, less what they paid out.
+    pub swapped: BTreeMap<Slot, i128>,
     log: Option<Log>,
 }
 
@@ -70,6 +86,9 @@ struct Changes {
     tallies: Vec<(usize, LaneTally)>,
     fulfilled: Vec<(Key, Amount)>,
     forgotten: Vec<Key>,
+    prices: Option<PriceTally>,
+    sequences: Vec<(NodeId, u64)>,
+    swapped: Vec<(Slot, i128)>,
 }
 
 impl Record {
@@ -91,6 +110,9 @@ impl Record {
             }
             self.fulfilled.extend(changes.fulfilled);
             changes.forgotten.iter().for_each(|key| _ = self.fulfilled.remove(key));
+            self.prices = changes.prices.unwrap_or(self.prices);
+            self.sequences.extend(changes.sequences);
+            self.swapped.extend(changes.swapped);
             rest = after;
         }
         Ok(())
@@ -101,7 +123,13 @@ impl Record {
         let tallies = self.tallies.iter().copied().enumerate().collect();
         let fulfilled = self.fulfilled.iter().map(|(key, value)| (*key, *value)).collect();
         let mut buffer = vec![VERSION];
-        push_entry(&mut buffer, &Changes { tallies, fulfilled, forgotten: Vec::new() });
+        let sequences = self.sequences.clone().into_iter().collect();
+        let swapped = self.swapped.clone().into_iter().collect();
+        let prices = Some(self.prices);
+        push_entry(
+            &mut buffer,
+            &Changes { tallies, fulfilled, forgotten: Vec::new(), prices, sequences, swapped },
+        );
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
         file.write_all(&buffer)?;
@@ -113,8 +141,8 @@ impl Record {
 
     pub fn write(&mut self) -> io::Result<()> {
         let Some(Log { path, file, room, unwritten, buffer }) = &mut self.log else { return Ok(()) };
-        // Forgotten bundles can wait: remembering one for too long is harmless.
-        if unwritten.tallies.is_empty() {
+        // Forgotten bundles can wait: remembering one for too long is harmless. So can sequence numbers.
+        if unwritten.tallies.is_empty() && unwritten.prices.is_none() {
             return Ok(());
         }
         unwritten.tallies.iter_mut().for_each(|(lane, tally)| *tally = self.tallies[*lane]);
@@ -123,6 +151,9 @@ impl Record {
         unwritten.tallies.clear();
         unwritten.fulfilled.clear();
         unwritten.forgotten.clear();
+        unwritten.prices = None;
+        unwritten.sequences.clear();
+        unwritten.swapped.clear();
         let Some(left) = room.checked_sub(buffer.len()) else {
             let path = path.clone();
             return self.keep_in(path);
@@ -142,6 +173,35 @@ impl Record {
             tallies.push((lane, LaneTally::default()));
         }
         &mut self.tallies[lane]
+    }
+
+    pub fn count_prices(&mut self, count: impl FnOnce(&mut PriceTally)) {
+        count(&mut self.prices);
+        if let Some(log) = &mut self.log {
+            log.unwritten.prices = Some(self.prices);
+        }
+    }
+
+    /// False if the number is no higher than one before it.
+    pub fn raise_sequence(&mut self, maker: NodeId, sequence: u64) -> bool {
+        let rises = self.sequences.get(&maker).is_none_or(|highest| sequence > *highest);
+        if rises {
+            self.sequences.insert(maker, sequence);
+            if let Some(Log { unwritten: Changes { sequences, .. }, .. }) = &mut self.log {
+                sequences.retain(|(other, _)| *other != maker);
+                sequences.push((maker, sequence));
+            }
+        }
+        rises
+    }
+
+    pub fn swap(&mut self, wall: WallTime, lane: usize, change: i128) {
+        let slot = (WallTime(wall.0 - wall.0 % 1000), lane);
+        let net = self.swapped.entry(slot).or_default();
+        *net += change;
+        if let Some(log) = &mut self.log {
+            log.unwritten.swapped.push((slot, *net));
+        }
     }
 
     pub fn was_fulfilled(&self, key: &Key) -> bool {
