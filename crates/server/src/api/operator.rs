@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::prices::{MakerSettings, Reading};
+use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
 use tallow_journal::JournalStatus;
 use tallow_money::{Method, Name, Ppm, Total};
@@ -33,6 +33,8 @@ pub fn routes() -> Routes {
         .routes(routes!(set_route, remove_route))
         .routes(routes!(set_fee))
         .routes(routes!(set_maker, stop_making))
+        .routes(routes!(prices))
+        .routes(routes!(adjust))
         .routes(routes!(feed))
         .routes(routes!(drain))
 }
@@ -209,6 +211,18 @@ async fn set_maker(_: Operator, State(api): Shared, Json(maker): Json<MakerSetti
 #[utoipa::path(delete, path = "/v1/maker", responses((status = NO_CONTENT)))]
 async fn stop_making(_: Operator, State(api): Shared) -> Done {
     api.order(Request::Change(Change::Maker(None))).await
+}
+
+/// The node's own ladders and risk, and the snapshots that it holds
+#[utoipa::path(get, path = "/v1/prices", responses((status = OK, body = PricesView)))]
+async fn prices(_: Operator, State(api): Shared) -> Result<Json<PricesView>, ApiError> {
+    Ok(Json(*ask!(api, Request::Prices => Prices)))
+}
+
+/// Let a maker that has reached a limit go on
+#[utoipa::path(post, path = "/v1/maker/adjustments", request_body = Adjustment, responses((status = NO_CONTENT)))]
+async fn adjust(_: Operator, State(api): Shared, Json(adjustment): Json<Adjustment>) -> Done {
+    api.order(Request::Adjust(adjustment)).await
 }
 
 /// Give a maker a reading of market prices
