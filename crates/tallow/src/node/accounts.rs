@@ -117,7 +117,7 @@ impl Payout {
         };
         drop(waiting);
         node.format.show(&payout, |payout| {
-            format!("{:?}: {} {method} to {}", payout.state, payout.amount, payout.to)
+            format!("{:?}: {} {method} to {}", payout.state, payout.amount, new.to)
         })?;
         match payout.state {
             PayoutState::Paid => Ok(()),

@@ -118,7 +118,7 @@ pub fn cells(activity: &Activity) -> [String; 10] {
                 state,
                 payout.amount,
                 payout.method,
-                payout.to,
+                payout.to.map_or_else(|| "outside the hub".into(), |to| to.to_string()),
                 "",
                 "",
                 payout.key,
