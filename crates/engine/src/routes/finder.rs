@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tallow_wire::{Budget, NodeId, Time};
 
 use super::detour::Detour;
+use super::effort::Effort;
 use super::forest::Forest;
 use super::graph::{Hop, VertexIndex};
 use super::search::Search;
@@ -18,10 +19,6 @@ const MOST_OFFERS: usize = 8;
 /// A table that keeps changing is rebuilt into a graph at this many nodes a second.
 const REBUILT_PER_SECOND: u32 = 4_096;
 const REBUILT_AT_ONCE: u32 = 16_384;
-/// The edges that searches may look at: about a tenth of a core. Beyond that only trees' branches are
-/// offered, so a node that is overloaded refuses quickly and does not look for ever further detours.
-const SEARCHED_PER_SECOND: u32 = 4_000_000;
-const SEARCHED_AT_ONCE: u32 = 4_000_000;
 
 pub(super) struct Finder {
     home: NodeId,
@@ -30,9 +27,7 @@ pub(super) struct Finder {
     rebuilds: Budget,
     forest: Forest,
     search: Search,
-    searches: Budget,
-    /// The last search's work, which is paid for before the next.
-    unpaid: u32,
+    effort: Effort,
     detour: Detour,
 }
 
@@ -40,8 +35,7 @@ impl Finder {
     pub fn new(home: NodeId) -> Self {
         let (linked, view, forest, search, detour) = Default::default();
         let rebuilds = Budget::new(REBUILT_PER_SECOND, REBUILT_AT_ONCE);
-        let searches = Budget::new(SEARCHED_PER_SECOND, SEARCHED_AT_ONCE);
-        Self { home, linked, view, rebuilds, forest, search, searches, unpaid: 0, detour }
+        Self { home, linked, view, rebuilds, forest, search, effort: Effort::new(), detour }
     }
 
     pub fn set_link(&mut self, peer: NodeId, up: bool) {
@@ -53,6 +47,9 @@ impl Finder {
     }
 
     pub fn report(&mut self, now: Time, path: &Path, outcome: Outcome) {
+        if matches!(outcome, Outcome::Delivered { .. }) {
+            self.effort.earn();
+        }
         let ids = std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
         if let Some(nodes) = ids.map(|id| self.view.graph.node_index(id)).collect::<Option<Vec<_>>>() {
             self.view.reputation.learn(now, &nodes, outcome);
@@ -128,12 +125,12 @@ impl Finder {
                 return Ok(branch);
             }
         }
-        if !self.searches.take(now, self.unpaid) {
+        if !self.effort.allows_search(now) {
             return branch.map(Some).ok_or(NoRoute::Refused);
         }
         let (found, work) = search.cheapest(graph, &kept.tree, target, &tolls);
         kept.work += work;
-        self.unpaid = work.min(SEARCHED_AT_ONCE as usize) as u32;
+        self.effort.spend(work);
         Ok(found)
     }
 }

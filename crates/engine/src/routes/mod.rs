@@ -6,6 +6,7 @@
 
 mod announcement;
 mod detour;
+mod effort;
 mod finder;
 mod forest;
 mod gossip;

@@ -221,3 +221,21 @@ fn the_planner_foretells_first_and_second_choices() {
     }
     assert!(compared > 200, "{compared} compared");
 }
+
+#[test]
+fn a_node_that_delivers_nothing_stops_searching_but_still_offers_first_choices() {
+    let map = Map::random(300, 4, 1);
+    let (mut routes, want) = (map.informed(0), map.want(USD, 150, USD));
+    let mut offers = |now| {
+        let mut count = 0;
+        let found = routes.find(now, &want, &mut |_| {
+            count += 1;
+            false
+        });
+        assert_eq!(found, Err(NoRoute::Refused));
+        count
+    };
+    assert!(offers(after(0)) > 3);
+    assert_eq!((0..5_000).map(|_| offers(after(0))).last(), Some(1));
+    assert!(offers(after(1_000)) > 3);
+}
