@@ -12,15 +12,15 @@ use tallow_lab::plan::{Plan, Process, Target, WARM_UP};
 use tallow_lab::traffic::Traffic;
 use tallow_money::{Amount, Ppm};
 
+use crate::tally::{MOST_TRIES, Tally, Timeline, merge, sum};
 use crate::world::{World, at};
 
 /// One way over one link.
-pub const HOP: Duration = Duration::from_millis(5);
+const HOP: Duration = Duration::from_millis(5);
 /// How long a node takes to notice that a peer has lost power.
-pub const NOTICE: Duration = Duration::from_millis(300);
+const NOTICE: Duration = Duration::from_millis(300);
 /// How long a stalled packet takes to expire.
 const EXPIRY: Duration = Duration::from_secs(3);
-const MOST_TRIES: usize = 10;
 
 /// What hostile nodes do with every packet.
 #[derive(Clone, Copy, Debug)]
@@ -31,26 +31,9 @@ enum Act {
     Frame,
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Tally {
-    payments: u64,
-    /// Delivered at the first try, and within three, five and all tries.
-    within_tries: [u64; 4],
-    within_a_second: u64,
-    hops: u64,
-    finds: u64,
-    finding: Duration,
-}
-
-/// By the second in which the payments were due.
-pub type Timeline = BTreeMap<u64, Tally>;
-
 pub fn crash(plan: &Plan) {
-    print(&simulate(&World::new(plan), Act::Stall));
-}
-
-pub fn print(timeline: &Timeline) {
-    for (second, tally) in timeline.iter().filter(|(_, tally)| tally.within_tries[0] < tally.payments) {
+    let timeline = &simulate(&World::new(plan), Act::Stall);
+    for (second, tally) in timeline.iter().filter(|(_, tally)| tally.has_retries()) {
         println!("{second:>3} s  {tally}");
     }
     println!("  all  {}", sum(timeline));
@@ -194,73 +177,24 @@ impl Sender<'_> {
     }
 
     fn tally(&mut self, due: Duration) -> &mut Tally {
-        tally(&mut self.timeline, due)
+        self.timeline.entry(due.saturating_sub(WARM_UP).as_secs()).or_default()
     }
 }
 
-pub fn tally(timeline: &mut Timeline, due: Duration) -> &mut Tally {
-    timeline.entry(due.saturating_sub(WARM_UP).as_secs()).or_default()
-}
-
-pub fn is_dead(plan: &Plan, node: usize, now: Duration) -> bool {
+fn is_dead(plan: &Plan, node: usize, now: Duration) -> bool {
     plan.schedule.condition(Process::Node(node), now).dead.is_some()
 }
 
 /// When the peers of a node notice that its condition has changed, earliest first.
-pub fn noticed_changes(plan: &Plan) -> Vec<(Duration, usize)> {
+fn noticed_changes(plan: &Plan) -> Vec<(Duration, usize)> {
     let of_node =
         |(at, process)| if let Process::Node(node) = process { Some((at + NOTICE, node)) } else { None };
     plan.schedule.changes().into_iter().filter_map(of_node).collect()
 }
 
 /// How long a packet for a dead node waits before the hop that holds it gives up.
-pub fn until_noticed(plan: &Plan, node: usize, now: Duration) -> Duration {
+fn until_noticed(plan: &Plan, node: usize, now: Duration) -> Duration {
     let target = Target::Process(Process::Node(node));
     let died = plan.schedule.episodes(target).iter().map(|episode| episode.from).rfind(|from| *from <= now);
     (died.unwrap_or_default() + NOTICE).saturating_sub(now)
-}
-
-pub fn merge(mut timeline: Timeline, other: Timeline) -> Timeline {
-    other.into_iter().for_each(|(second, tally)| timeline.entry(second).or_default().add(tally));
-    timeline
-}
-
-fn sum(timeline: &Timeline) -> Tally {
-    let mut sum = Tally::default();
-    timeline.values().for_each(|tally| sum.add(*tally));
-    sum
-}
-
-impl Tally {
-    pub fn offer(&mut self) {
-        self.payments += 1;
-    }
-
-    pub fn deliver(&mut self, tries: usize, took: Duration, hops: usize) {
-        for (count, most) in self.within_tries.iter_mut().zip([1, 3, 5, MOST_TRIES]) {
-            *count += u64::from(tries <= most);
-        }
-        self.within_a_second += u64::from(took <= Duration::from_secs(1));
-        self.hops += hops as u64;
-    }
-
-    fn add(&mut self, other: Self) {
-        self.within_tries.iter_mut().zip(other.within_tries).for_each(|(count, more)| *count += more);
-        self.payments += other.payments;
-        self.within_a_second += other.within_a_second;
-        self.hops += other.hops;
-        self.finds += other.finds;
-        self.finding += other.finding;
-    }
-}
-
-impl std::fmt::Display for Tally {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let percent = |count: u64| 100.0 * count as f64 / self.payments as f64;
-        let [first, three, five, all] = self.within_tries.map(percent);
-        write!(f, "tries 1/3/5/{MOST_TRIES}: {first:6.2} {three:6.2} {five:6.2} {all:6.2}%")?;
-        write!(f, "  in 1 s: {:6.2}%", percent(self.within_a_second))?;
-        write!(f, "  hops: {:.2}", self.hops as f64 / self.within_tries[3] as f64)?;
-        write!(f, "  find: {:.1?}", self.finding / self.finds.max(1) as u32)
-    }
 }

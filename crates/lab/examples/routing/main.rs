@@ -3,7 +3,7 @@
 mod faults;
 mod scale;
 mod start;
-mod vectors;
+mod tally;
 mod world;
 
 use anyhow::{Context, bail};
@@ -21,7 +21,6 @@ fn main() -> anyhow::Result<()> {
         "scale" => scale::run(&plan),
         "start" => start::run(&plan),
         "crash" => faults::crash(&plan),
-        "vectors" => vectors::run(&plan),
         "hostile" => faults::hostile(&plan),
         _ => bail!(USAGE),
     }
