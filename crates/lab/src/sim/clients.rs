@@ -89,13 +89,8 @@ impl<'a> Clients<'a> {
         self.customers.iter().filter_map(|customer| customer.proven)
     }
 
-    /// Asks for the closing balances that are still missing.
-    pub fn close_accounts(&mut self, mesh: &mut Mesh) {
-        for node in 0..self.customers.len() {
-            if self.evidence.customer(node).balance.is_none() {
-                self.ask(mesh, node, Ask::Status);
-            }
-        }
+    pub fn read_closing_balances(&mut self, mesh: &mut Mesh) {
+        (0..self.customers.len()).for_each(|node| self.ask(mesh, node, Ask::Status));
     }
 
     /// Whether the honest nodes have answered everything.
@@ -148,6 +143,7 @@ impl<'a> Clients<'a> {
                 self.count(&payment, Some(&Answer { at, code: code_of(&refusal), ..Answer::default() }));
             }
             (Ask::Probe(payment), Ok(Reply::Payment(told))) => {
+                tracing::debug!(?at, ?payment, ?told.failure, "a probe ended");
                 self.evidence.add_payment(self.plan, &payment, Some(&told));
                 self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
             }

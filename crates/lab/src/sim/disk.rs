@@ -16,6 +16,8 @@ const SURVIVAL: [f64; 4] = [0.0, 0.5, 0.95, 1.0];
 #[derive(Default)]
 pub struct Disk {
     pub memory: MemoryDisk,
+    /// A write has failed in this life, which the process must stop for.
+    pub failed: bool,
     /// Writes in flight whose ends are on the agenda.
     scheduled: usize,
     /// Where the last durable write to the log began.
@@ -38,6 +40,7 @@ impl Disk {
         in_flight.swap(0, place);
         self.scheduled -= 1;
         if fails {
+            self.failed = true;
             self.memory.fail_write();
             return;
         }
@@ -58,7 +61,7 @@ impl Disk {
             _ => f64::from(rng.random::<bool>()),
         };
         self.memory.crash(|| rng.random_bool(survival));
-        self.scheduled = 0;
+        (self.scheduled, self.failed) = (0, false);
         match damage {
             Damage::Kept | Damage::UnsyncedLost => {}
             Damage::Old => (self.memory.files, self.tail) = (self.copy.clone(), None),

@@ -53,7 +53,10 @@ pub enum Notice {
     /// Requests that it has not answered are lost.
     Killed,
     /// The same, by its own decision.
-    Halted(String),
+    Halted {
+        cause: String,
+        disk_failed: bool,
+    },
 }
 
 pub struct Mesh {
@@ -355,7 +358,8 @@ impl Mesh {
         running.service().end_round(io);
 
         if let Some(cause) = running.service().halted().map(String::from) {
-            self.kill(id, Damage::Kept, Notice::Halted(cause));
+            let disk_failed = disk.failed;
+            self.kill(id, Damage::Kept, Notice::Halted { cause, disk_failed });
             return self.schedule(id, self.now + RESTART, Task::Start);
         }
         self.post_notices(id);

@@ -171,7 +171,7 @@ impl Rig {
             match (process, notice) {
                 (_, Notice::Output(Output::Reply(ticket, reply))) => _ = self.replies.insert(ticket, reply),
                 (Process::Node(node), Notice::Output(output)) => self.outputs.push((node, output)),
-                (_, Notice::Halted(cause)) => self.halts.push((process, cause)),
+                (_, Notice::Halted { cause, .. }) => self.halts.push((process, cause)),
                 _ => {}
             }
         }

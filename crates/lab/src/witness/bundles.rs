@@ -10,7 +10,7 @@ use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Now, PublicKey, Time, sha256};
 
 use super::prices::PriceWatch;
-use super::record::{Key, Record, Way};
+use super::record::{Key, Mark, Record, Way};
 
 /// How far the node's own idea of an expiry may lie from the one that its frames show.
 const GRACE: Duration = Duration::from_millis(100);
@@ -124,19 +124,17 @@ impl Bundles {
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         let Ok(value) = bundle.value() else { return };
-        if self.record.was_fulfilled(&key) {
-            return;
-        }
-        if let Some(first) = self.received.get_mut(&key) {
-            // If the two differ, the wire does not show which of them the node goes on to answer.
-            self.record.tally_mut(first.lane).unanswered += value.saturating_sub(first.value);
-            first.value = first.value.min(value);
-            return;
-        }
+        let first = match self.record.mark(&key) {
+            Some(Mark::Fulfilled(_)) => return,
+            Some(Mark::Received(first)) => Some(first),
+            None => None,
+        };
+        // If two with one id differ, the wire does not show which of them the node counts.
+        self.record.tally_mut(lane).unanswered += value.saturating_sub(first.unwrap_or_default());
+        self.record.set_mark(key, Some(Mark::Received(value.min(first.unwrap_or(value)))));
         let conditions = Conditions::of(bundle);
-        self.received.insert(key, Received { lane, value, conditions, at: now, forward: None });
+        self.received.entry(key).or_insert(Received { lane, value, conditions, at: now, forward: None });
         self.last_received = Some((key, conditions));
-        self.record.tally_mut(lane).unanswered += value;
     }
 
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Time) {
@@ -149,7 +147,7 @@ impl Bundles {
             }
             // A new bundle under an old id.
             self.end(key);
-            self.record.forget(key);
+            self.record.set_mark(key, None);
         }
         let cause = (self.last_received.take_if(|(_, received)| *received == conditions))
             .and_then(|(received, _)| self.received.get_mut(&received))
@@ -208,9 +206,11 @@ impl Bundles {
             self.last_round.time <= sent.expiry + GRACE && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
         if counts {
-            let new = self.record.fulfil(key, sent.value);
-            self.record.tally_mut(sent.lane).heard += new;
-            if let Some((lane, taken)) = sent.conversion(&self.lanes).filter(|_| new == sent.value) {
+            let before =
+                if let Some(Mark::Fulfilled(value)) = self.record.mark(&key) { value } else { Amount::ZERO };
+            self.record.set_mark(key, Some(Mark::Fulfilled(sent.value.max(before))));
+            self.record.tally_mut(sent.lane).heard += sent.value.saturating_sub(before);
+            if let Some((lane, taken)) = sent.conversion(&self.lanes).filter(|_| before == Amount::ZERO) {
                 self.record.swap(self.last_round.wall, lane, taken.0.into());
                 self.record.swap(self.last_round.wall, sent.lane, -i128::from(sent.value.0));
             }
@@ -218,12 +218,14 @@ impl Bundles {
     }
 
     fn answer(&mut self, key: Key, proofs: &[Proof<'_>]) {
-        let Some(received) = self.received.remove(&key) else { return };
-        if Conditions::met_by(proofs) == received.conditions {
-            self.record.fulfil(key, received.value);
+        if let Some(received) = self.received.remove(&key)
+            && let Some(Mark::Received(value)) = self.record.mark(&key)
+            && Conditions::met_by(proofs) == received.conditions
+        {
+            self.record.set_mark(key, Some(Mark::Fulfilled(value)));
             let tally = self.record.tally_mut(received.lane);
-            tally.unanswered -= received.value;
-            tally.answered += received.value;
+            tally.unanswered = tally.unanswered.saturating_sub(value.total());
+            tally.answered += value;
             received.forward.into_iter().for_each(|forward| self.acknowledge(forward));
         }
     }
@@ -239,7 +241,11 @@ impl Bundles {
 
     pub fn reject(&mut self, key: Key) {
         if let Some(received) = self.received.remove(&key) {
-            self.record.tally_mut(received.lane).unanswered -= received.value;
+            if let Some(Mark::Received(value)) = self.record.mark(&key) {
+                self.record.set_mark(key, None);
+                let tally = self.record.tally_mut(received.lane);
+                tally.unanswered = tally.unanswered.saturating_sub(value.total());
+            }
             received.forward.into_iter().for_each(|forward| self.end(forward));
         } else if self.sent.get(&key).is_some_and(|sent| sent.stage != Stage::Fulfilled) {
             self.end(key);
@@ -248,7 +254,7 @@ impl Bundles {
 
     pub fn forget(&mut self, key: Key) {
         self.acknowledge(key);
-        self.record.forget(key);
+        self.record.set_mark(key, None);
     }
 
     fn end(&mut self, key: Key) {

@@ -59,11 +59,19 @@ pub struct Key {
     pub id: BundleId,
 }
 
+/// How far a bundle got, and with what value. The value matters because a maker that crashed converts a
+/// bundle again at its new price.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mark {
+    Received(Amount),
+    Fulfilled(Amount),
+}
+
 #[derive(Debug, Default)]
 pub struct Record {
     tallies: Vec<LaneTally>,
-    /// Bundles that were counted, and may yet be sent again.
-    fulfilled: HashMap<Key, Amount>,
+    /// Bundles that are in a tally, and may yet be sent again.
+    marks: HashMap<Key, Mark>,
     pub prices: PriceTally,
     /// The highest that the node accepted from each maker.
     sequences: BTreeMap<NodeId, u64>,
@@ -84,8 +92,7 @@ struct Log {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Changes {
     tallies: Vec<(usize, LaneTally)>,
-    fulfilled: Vec<(Key, Amount)>,
-    forgotten: Vec<Key>,
+    marks: Vec<(Key, Option<Mark>)>,
     prices: Option<PriceTally>,
     sequences: Vec<(NodeId, u64)>,
     swapped: Vec<(Slot, i128)>,
@@ -108,8 +115,7 @@ impl Record {
             for (lane, tally) in changes.tallies {
                 *self.tallies.get_mut(lane).ok_or_else(foreign)? = tally;
             }
-            self.fulfilled.extend(changes.fulfilled);
-            changes.forgotten.iter().for_each(|key| _ = self.fulfilled.remove(key));
+            changes.marks.into_iter().for_each(|(key, mark)| _ = apply(&mut self.marks, key, mark));
             self.prices = changes.prices.unwrap_or(self.prices);
             self.sequences.extend(changes.sequences);
             self.swapped.extend(changes.swapped);
@@ -121,15 +127,12 @@ impl Record {
     /// Replaces the file with the whole record, and keeps it up to date from now on.
     pub fn keep_in(&mut self, path: PathBuf) -> io::Result<()> {
         let tallies = self.tallies.iter().copied().enumerate().collect();
-        let fulfilled = self.fulfilled.iter().map(|(key, value)| (*key, *value)).collect();
+        let marks = self.marks.iter().map(|(key, mark)| (*key, Some(*mark))).collect();
         let mut buffer = vec![VERSION];
         let sequences = self.sequences.clone().into_iter().collect();
         let swapped = self.swapped.clone().into_iter().collect();
         let prices = Some(self.prices);
-        push_entry(
-            &mut buffer,
-            &Changes { tallies, fulfilled, forgotten: Vec::new(), prices, sequences, swapped },
-        );
+        push_entry(&mut buffer, &Changes { tallies, marks, prices, sequences, swapped });
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
         file.write_all(&buffer)?;
@@ -149,8 +152,7 @@ impl Record {
         buffer.clear();
         push_entry(buffer, unwritten);
         unwritten.tallies.clear();
-        unwritten.fulfilled.clear();
-        unwritten.forgotten.clear();
+        unwritten.marks.clear();
         unwritten.prices = None;
         unwritten.sequences.clear();
         unwritten.swapped.clear();
@@ -204,26 +206,23 @@ impl Record {
         }
     }
 
-    pub fn was_fulfilled(&self, key: &Key) -> bool {
-        self.fulfilled.contains_key(key)
+    pub fn mark(&self, key: &Key) -> Option<Mark> {
+        self.marks.get(key).copied()
     }
 
-    /// Returns how much of `value` was not counted before. A maker that crashed may convert a bundle again
-    /// at a new price.
-    pub fn fulfil(&mut self, key: Key, value: Amount) -> Amount {
-        let counted = self.fulfilled.entry(key).or_default();
-        let new = value.saturating_sub(*counted);
-        *counted = value.max(*counted);
-        if let Some(log) = &mut self.log {
-            log.unwritten.fulfilled.push((key, *counted));
+    pub fn set_mark(&mut self, key: Key, mark: Option<Mark>) {
+        if apply(&mut self.marks, key, mark) != mark
+            && let Some(log) = &mut self.log
+        {
+            log.unwritten.marks.push((key, mark));
         }
-        new
     }
+}
 
-    pub fn forget(&mut self, key: Key) {
-        if let (Some(_), Some(log)) = (self.fulfilled.remove(&key), &mut self.log) {
-            log.unwritten.forgotten.push(key);
-        }
+fn apply(marks: &mut HashMap<Key, Mark>, key: Key, mark: Option<Mark>) -> Option<Mark> {
+    match mark {
+        Some(mark) => marks.insert(key, mark),
+        None => marks.remove(&key),
     }
 }
 
@@ -253,8 +252,8 @@ mod tests {
         let mut record = Record::new(2);
         record.keep_in(path.clone()).unwrap();
         for id in 1..=50_000 {
-            record.forget(key(id - 1));
-            record.fulfil(key(id), Amount(1));
+            record.set_mark(key(id - 1), None);
+            record.set_mark(key(id), Some(Mark::Fulfilled(Amount(1))));
             record.tally_mut(1).answered += Total(1);
             record.write().unwrap();
         }
@@ -265,6 +264,6 @@ mod tests {
         let mut read = Record::new(2);
         read.load(&path).unwrap();
         assert_eq!(read.tally(1).answered, Total(50_000));
-        assert_eq!(read.fulfilled, HashMap::from([(key(50_000), Amount(1))]));
+        assert_eq!(read.marks, HashMap::from([(key(50_000), Mark::Fulfilled(Amount(1)))]));
     }
 }

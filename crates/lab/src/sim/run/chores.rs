@@ -78,7 +78,7 @@ impl Run<'_> {
                 };
                 self.in_flight_at_kills_usd += self.mesh.node(node).layer.in_flight().map(usd).sum::<f64>();
             }
-            (_, Notice::Halted(cause)) if !self.mesh.condition(process).disk_full => {
+            (_, Notice::Halted { cause, disk_failed: false }) => {
                 let violation = format!("P7: {process} stopped: {cause}");
                 if !self.violations.contains(&violation) {
                     self.violations.push(violation);

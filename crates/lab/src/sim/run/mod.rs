@@ -161,7 +161,7 @@ impl Run<'_> {
             let all_closed = run.unclosed(&evidence).next().is_none();
             let done = all_closed && audit(run.plan, &evidence, Moment::Settled).violations.is_empty();
             if !done {
-                run.clients.close_accounts(&mut run.mesh);
+                run.clients.read_closing_balances(&mut run.mesh);
             }
             done
         });
