@@ -2,13 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use tallow_journal::{FileId, Write};
+use rustix::fs::{Mode, OFlags, open};
+use tallow_journal::{FileId, Sizes, Write};
 
 use super::Device;
+
+const SECTOR_BYTES: usize = Sizes::REAL.sector_bytes;
 
 #[derive(Debug)]
 pub struct Files {
@@ -22,27 +25,43 @@ impl Files {
         Self { folder, log: Default::default() }
     }
 
-    fn open_to_write(&self, file: FileId) -> io::Result<File> {
-        let path = self.folder.join(file.to_string());
-        let opened = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    /// Each write to the file is durable when it returns.
+    fn open_to_write(&self, file: FileId, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::WRONLY | OFlags::CREATE | OFlags::DSYNC | OFlags::CLOEXEC;
+        let opened = File::from(open(self.folder.join(file.to_string()), flags, Mode::RUSR | Mode::WUSR)?);
         if opened.metadata()?.len() == 0 {
             sync_folder(&self.folder)?;
         }
         Ok(opened)
     }
+
+    /// The log bypasses the page cache, where the file system allows it.
+    fn log(&self, turn: u8) -> io::Result<&File> {
+        let (kept, file) = (&self.log[usize::from(turn)], FileId::Log(turn));
+        if let Some(opened) = kept.get() {
+            return Ok(opened);
+        }
+        let opened = match self.open_to_write(file, OFlags::DIRECT) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                self.open_to_write(file, OFlags::empty())
+            }
+            opened => opened,
+        }?;
+        Ok(kept.get_or_init(|| opened))
+    }
 }
 
 impl Device for Files {
     fn write(&self, write: &Write) -> io::Result<()> {
-        let write_to =
-            |file: &File| file.write_all_at(&write.bytes, write.offset).and_then(|()| file.sync_data());
-        let FileId::Log(turn) = write.file else { return write_to(&self.open_to_write(write.file)?) };
-        let kept = &self.log[usize::from(turn)];
-        if let Some(file) = kept.get() {
-            return write_to(file);
-        }
-        let file = self.open_to_write(write.file)?;
-        write_to(kept.get_or_init(|| file))
+        let FileId::Log(turn) = write.file else {
+            return self.open_to_write(write.file, OFlags::empty())?.write_all_at(&write.bytes, write.offset);
+        };
+        // A direct write needs memory that is aligned as its sectors are.
+        let mut aligned = Vec::<u8>::with_capacity(write.bytes.len() + SECTOR_BYTES);
+        let start = aligned.as_ptr().align_offset(SECTOR_BYTES);
+        aligned.resize(start, 0);
+        aligned.extend_from_slice(&write.bytes);
+        self.log(turn)?.write_all_at(&aligned[start..], write.offset)
     }
 
     fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
