@@ -1,0 +1,29 @@
+# Replication without truncation
+
+**Problem.** After a crash the copies of a log can end in different unconfirmed batches, a disk can come back from any
+earlier moment, and a second crash can strike during the repair. Cutting a tail off in place needs a record of where each epoch
+began, and is not atomic with writing the new tail.
+
+**Choice.** A log is small, since checkpoints bound it, so a start writes the adopted log whole, in one block, under its new
+epoch. A copy that has fallen behind a checkpoint, lost its disk or been replaced gets the same message. No copy ever truncates.
+The cost is that each start sends the log to the mirrors, and that mirrors hold logs in memory.
+
+History is too large for that, so it goes to the archive files only after it has committed in the log. Archives then never
+disagree, and catching up is a copy from an offset. Entries cross the network twice. The alternative, in which a mirror splits
+entries out of the log itself, puts a sync of a growing file on the path of every client's commit at each checkpoint. It was not built.
+
+The own disk and a mirror use the same store, with one journal or many, so there is one format and one recovery.
+
+**A hole found on paper.** A mirror that loses its disk forgets its promise. A fenced twin could refill it, and commit with that
+mirror and its own disk. So a running process uses a mirror that has forgotten its epoch only after the other mirrors confirm that
+the epoch is still the latest.
+
+**Do the tests notice?** 1,600 random seeds passed at the first attempt, which proved little, so five rules were broken on purpose.
+
+| Rule broken | Caught |
+|---|---|
+| Commit on one copy | by 3 tests, the random one among them |
+| Start on one mirror's word | by 6, the random one among them |
+| Use a forgetful mirror at once | only by the test written for it |
+| Prefer the longest log to the latest epoch | **not at first**; now by `a_tail_that_one_start_abandoned_is_not_revived_by_the_next` |
+| Drop history from a checkpoint once the own archive has it | **not at first**; now by `a_checkpoint_drops_no_history_that_only_one_archive_holds` |
