@@ -9,6 +9,8 @@ pub const MOST_PARTS: usize = 256;
 pub const MOST_HOPS: usize = 12;
 /// ILP's own limit for one packet. Here it covers all the parts of a bundle together.
 pub const MOST_DATA: usize = tallow_ilp::LARGEST_DATA;
+/// Against a cap on packets in flight, a packet counts once for each this many bytes. So the cap bounds memory.
+const BYTES_PER_PACKET: usize = 512;
 const LONGEST_MESSAGE: usize = 8_191;
 
 /// Names a bundle on one link. Its sender derives it, so a bundle that is sent again has the same one.
@@ -98,6 +100,12 @@ impl Bundle<'_> {
         }
         let sum = self.parts.iter().try_fold(Amount::ZERO, |sum, part| sum.checked_add(part.amount));
         sum.ok_or("the parts add up to more than an amount can hold")
+    }
+
+    /// How many packets it counts as while in flight.
+    pub fn weight(&self) -> usize {
+        let bytes = self.destination.len() + self.parts.iter().map(|part| part.data.len()).sum::<usize>();
+        self.parts.len().max(bytes.div_ceil(BYTES_PER_PACKET))
     }
 
     pub fn largest_part(&self) -> Amount {

@@ -14,6 +14,8 @@ use crate::link::LinkId;
 use crate::node::Node;
 
 const RETRY: Duration = Duration::from_millis(50);
+/// Keeps the retries to a small share of the node's time, however many wait.
+const RETRY_PER_BUNDLE: Duration = Duration::from_micros(20);
 const MOST_DEFERRED_BYTES: usize = 16 << 20;
 
 /// Bundles that were in flight when this node crashed, and that it cannot forward again just yet: a link is
@@ -41,7 +43,7 @@ impl Deferred {
         if fits {
             self.bytes += frame.len();
             self.frames.push((link, conn, frame.into()));
-            self.retry_at.get_or_insert(now + RETRY);
+            self.retry_at = Some(self.retry_at.unwrap_or(now + RETRY) + RETRY_PER_BUNDLE);
         }
         fits
     }
@@ -115,7 +117,7 @@ impl Node {
         if largest > limit {
             return Err(Reject::too_large("", largest.0, limit.0).into());
         }
-        let admitted = self.books[lane].can_admit(Load::of(value, bundle.parts.len()));
+        let admitted = self.books[lane].can_admit(Load::of(value, bundle.weight()));
         admitted.map_err(|full| self.books.refuse(lane, full).into())
     }
 

@@ -79,6 +79,7 @@ pub(crate) struct Passage {
     pub taken: Amount,
     pub given: Amount,
     pub parts: usize,
+    pub weight: usize,
     pub fill: Option<Fill>,
 }
 
@@ -167,11 +168,11 @@ impl Downstream {
 
 impl Passage {
     fn load_in(&self) -> Load {
-        Load::of(self.taken, self.parts)
+        Load::of(self.taken, self.weight)
     }
 
     fn load_out(&self) -> Load {
-        Load::of(self.given, self.parts)
+        Load::of(self.given, self.weight)
     }
 
     fn transfer(&self, to: Party) -> Transfer {

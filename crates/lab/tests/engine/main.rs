@@ -1,0 +1,8 @@
+//! A node's promises, each on a few simulated nodes with real journals, mirrors and a hub.
+
+mod operator;
+mod packets;
+mod payments;
+mod restarts;
+mod support;
+mod swaps;

@@ -1,0 +1,118 @@
+//! What an operator changes while a node runs, and what survives its restart.
+
+use tallow_engine::frame::Frame;
+use tallow_engine::{Change, Limits, Order, PaymentState, Refusal, Request};
+use tallow_lab::plan::{Process, customer};
+use tallow_lab::scenario::Disk;
+use tallow_lab::sim::Rig;
+use tallow_money::Total;
+
+use crate::support::*;
+
+const PEER: Process = Process::Node(1);
+
+fn restart(rig: &mut Rig) {
+    rig.kill(Process::Node(0), Disk::UnsyncedLost);
+    rig.heal(Process::Node(0));
+}
+
+fn can_pay(rig: &mut Rig, from: usize, to: usize) -> bool {
+    let order = Order { timeout_s: 2, ..rig.order(to, units(1)) };
+    pay(rig, from, order).state == PaymentState::Complete
+}
+
+#[test]
+fn a_restart_does_not_raise_a_limit_that_was_lowered() {
+    let mut rig = Rig::line(2).start(1);
+    let lower = Limits::for_hold(Total::whole(100));
+    rig.ask(0, Request::Change(Change::Lane(PEER.name(), Rig::method(), Some(lower)))).unwrap();
+    restart(&mut rig);
+    assert_eq!(rig.lane(0, 1).limits, Some(lower));
+}
+
+#[test]
+fn a_frozen_peer_gets_nothing_until_it_is_thawed() {
+    let mut rig = Rig::line(2).start(2);
+    rig.ask(0, Request::Freeze { peer: PEER.name(), frozen: true }).unwrap();
+    restart(&mut rig);
+    assert!(!can_pay(&mut rig, 0, 1));
+
+    rig.ask(0, Request::Freeze { peer: PEER.name(), frozen: false }).unwrap();
+    rig.run(SECOND * 2);
+    assert!(can_pay(&mut rig, 0, 1));
+}
+
+#[test]
+fn closing_a_lane_gives_the_rest_of_both_holds_back() {
+    let mut rig = Rig::line(2).start(3);
+    rig.pay(0, 1, units(30));
+    rig.pay(1, 0, units(20));
+    rig.ask(0, Request::Change(Change::Lane(PEER.name(), Rig::method(), None))).unwrap();
+    rig.run_until(|rig| rig.hold(0, 1).locked() == Total::ZERO);
+    rig.ask(1, Request::Change(Change::Lane(Process::Node(0).name(), Rig::method(), None))).unwrap();
+    rig.run_until(|rig| rig.hold(0, 1).locked() + rig.hold(1, 0).locked() == Total::ZERO);
+    assert_eq!((rig.hold(0, 1).captured, rig.hold(1, 0).captured), (Total::whole(30), Total::whole(20)));
+}
+
+#[test]
+fn a_loss_survives_removing_the_peer_and_only_a_write_off_restores_the_room() {
+    let withhold = |frame: &mut Frame<'_>| !matches!(frame, Frame::Fulfill(..));
+    let layout = Rig::line(2).layer(1, move || Tamper(withhold));
+    let peer = layout.settings[0].peers[&PEER.name()].clone();
+    let mut rig = layout.start(4);
+    rig.pay(0, 1, units(300));
+    rig.run_until(|rig| rig.lane(0, 1).loss == Total::whole(300));
+
+    rig.ask(0, Request::Change(Change::Peer(PEER.name(), None))).unwrap();
+    rig.ask(0, Request::Change(Change::Peer(PEER.name(), Some(peer)))).unwrap();
+    rig.run(SECOND * 10);
+    assert_eq!((rig.lane(0, 1).loss, rig.hold(0, 1).credit()), (Total::whole(300), Rig::HOLD));
+
+    let write_off = |units| Request::WriteOff { peer: PEER.name(), method: Rig::method(), amount: Total::whole(units) };
+    assert!(matches!(rig.ask(0, write_off(301)), Err(Refusal::Invalid(_))));
+    rig.ask(0, write_off(300)).unwrap();
+    rig.run_until(|rig| rig.hold(0, 1).credit() == Total::whole(1_300));
+    assert_eq!(rig.lane(0, 1).loss, Total::ZERO);
+}
+
+#[test]
+fn a_file_with_one_bad_edit_changes_nothing() {
+    let layout = Rig::line(2);
+    let mut file = layout.settings[0].clone();
+    let mut rig = layout.start(5);
+    let lanes = &mut file.peers.get_mut(&PEER.name()).unwrap().lanes;
+    lanes.insert(Rig::method(), Limits::for_hold(Total::whole(5)));
+    lanes.insert("USD@nowhere".parse().unwrap(), Limits::for_hold(Rig::HOLD));
+
+    let refusal = rig.ask(0, Request::Reload(Box::new(file))).unwrap_err();
+    assert!(refusal.to_string().contains("no hub named nowhere"), "{refusal}");
+    assert_eq!(rig.lane(0, 1).limits, Some(Limits::for_hold(Rig::HOLD)));
+}
+
+#[test]
+fn a_credit_is_made_once_for_each_key() {
+    let mut rig = Rig::line(2).start(6);
+    let credit = |units| Request::Credit { account: customer(), key: "k".into(), method: Rig::method(), amount: Total::whole(units) };
+    rig.ask(0, credit(5)).unwrap();
+    restart(&mut rig);
+    rig.ask(0, credit(5)).unwrap();
+    assert!(matches!(rig.ask(0, credit(6)), Err(Refusal::KeyReused(_))));
+    assert_eq!(gain(&mut rig, 0), units(5).0.into());
+}
+
+#[test]
+fn a_drain_ends_when_what_was_in_flight_has_been_answered() {
+    let mut rig = Rig::line(3).start(7);
+    pause(&mut rig, 2);
+    let order = rig.order(2, units(1));
+    let payment = rig.begin(0, order);
+    rig.run_until(|rig| status(rig, 1).bundles_in_flight == 1);
+    let drained = rig.send(1, Request::Drain);
+    rig.run(SECOND);
+    assert!(rig.reply(drained).is_none());
+
+    rig.heal(Process::Node(2));
+    rig.wait(drained).unwrap();
+    rig.kill(PEER, Disk::Kept);
+    assert_eq!(rig.payment(payment).state, PaymentState::Complete);
+}

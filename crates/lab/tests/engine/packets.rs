@@ -1,0 +1,177 @@
+//! Plain ILP packets between two accounts' own clients: limits, expiry, and Fulfills that must not count.
+
+use std::time::Duration;
+
+use tallow_engine::frame::BundleId;
+use tallow_engine::{LONGEST_EXPIRY, MARGIN, Output, Reply, Request, Ticket};
+use tallow_ilp::{Answer, Code, Fulfill, Prepare, Reject, condition_of};
+use tallow_lab::plan::{Process, customer};
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::{Amount, Total};
+
+use crate::support::*;
+
+const PREIMAGE: [u8; 32] = [7; 32];
+
+fn send_with(rig: &mut Rig, from: usize, to: usize, edit: impl FnOnce(&mut Prepare)) -> Ticket {
+    let mut prepare = Prepare {
+        amount: 0,
+        expires_at_ms: (rig.mesh.wall(Process::Node(from)) + SECOND * 30).0,
+        condition: condition_of(&PREIMAGE),
+        destination: format!("{}.client", Rig::address(to)),
+        data: Vec::new(),
+    };
+    edit(&mut prepare);
+    rig.send(from, Request::Send { account: customer(), prepare })
+}
+
+fn send(rig: &mut Rig, from: usize, to: usize, amount: Amount) -> Ticket {
+    send_with(rig, from, to, |prepare| prepare.amount = amount.0)
+}
+
+fn delivery(rig: &mut Rig) -> (BundleId, Prepare) {
+    let mut found = None;
+    rig.run_until(|rig| {
+        found = rig.outputs.extract_if(.., |(_, output)| matches!(output, Output::Deliver { .. })).next();
+        found.is_some()
+    });
+    let Some((_, Output::Deliver { id, prepare, .. })) = found else { unreachable!() };
+    (id, prepare)
+}
+
+fn fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) {
+    rig.ask(node, Request::Answer { id, answer: Ok(Fulfill { preimage, data: b"thanks".into() }) }).unwrap();
+}
+
+fn answer(rig: &mut Rig, ticket: Ticket) -> Answer {
+    let Ok(Reply::Packet(answer)) = rig.wait(ticket) else { panic!("no answer") };
+    answer
+}
+
+/// P5: it comes at once.
+fn refusal(rig: &mut Rig, ticket: Ticket) -> Reject {
+    rig.run(Duration::from_millis(20));
+    assert!(rig.reply(ticket).is_some(), "the packet was queued");
+    answer(rig, ticket).unwrap_err()
+}
+
+#[test]
+fn a_fulfill_counts_once_and_only_with_the_right_preimage() {
+    let mut rig = Rig::line(3).start(1);
+    let wrong = send(&mut rig, 0, 2, units(10));
+    let (id, _) = delivery(&mut rig);
+    fulfill(&mut rig, 2, id, [8; 32]);
+    assert_eq!(answer(&mut rig, wrong).unwrap_err().code, Code::F05_WRONG_CONDITION);
+
+    let right = send(&mut rig, 0, 2, units(10));
+    let (id, prepare) = delivery(&mut rig);
+    fulfill(&mut rig, 2, id, PREIMAGE);
+    fulfill(&mut rig, 2, id, PREIMAGE);
+    assert_eq!(answer(&mut rig, right).unwrap().data, b"thanks");
+    assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (-i128::from(units(10).0), prepare.amount.into()));
+}
+
+#[test]
+fn an_unanswered_packet_expires_frees_its_room_and_cannot_be_fulfilled_later() {
+    let mut rig = Rig::line(3).start(2);
+    let began = rig.mesh.wall(Process::Node(2));
+    let ticket = send(&mut rig, 0, 2, units(10));
+    let (id, prepare) = delivery(&mut rig);
+    assert!(prepare.expires_at_ms <= (began + (LONGEST_EXPIRY - MARGIN * 2)).0 + 5, "each hop takes its margin");
+    assert_eq!(rig.lane(1, 2).flying_out.count, 1);
+
+    assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
+    fulfill(&mut rig, 2, id, PREIMAGE);
+    assert_eq!((rig.lane(1, 0).flying_in, rig.lane(1, 2).flying_out), Default::default());
+    assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (0, 0));
+}
+
+#[test]
+fn a_packet_with_too_little_time_is_refused() {
+    let mut rig = Rig::line(3).start(3);
+    for left_ms in [0, 400, 1_700] {
+        let ticket = send_with(&mut rig, 0, 2, |prepare| prepare.expires_at_ms -= 30_000 - left_ms);
+        assert_eq!(refusal(&mut rig, ticket).code, Code::R02_INSUFFICIENT_TIMEOUT);
+    }
+}
+
+#[test]
+fn a_packet_over_the_next_lanes_room_gets_t04_and_goes_no_further() {
+    let mut layout = Rig::line(3);
+    let narrow = limits(&mut layout, 1, 2);
+    (narrow.hold, narrow.cap) = (Total::whole(50), Total::whole(500));
+    let mut rig = layout.start(4);
+    let ticket = send(&mut rig, 0, 2, units(80));
+    assert_eq!(refusal(&mut rig, ticket).code, Code::T04_INSUFFICIENT_LIQUIDITY);
+    assert_eq!(rig.lane(2, 1).flying_in.count, 0);
+}
+
+#[test]
+fn a_packet_in_flight_to_a_peer_gives_that_peer_no_credit() {
+    let mut layout = Rig::line(2);
+    limits(&mut layout, 1, 0).hold = Total::whole(50);
+    let mut rig = layout.start(5);
+    send(&mut rig, 0, 1, units(80));
+    delivery(&mut rig);
+    rig.run(SECOND * 5);
+    let back = send(&mut rig, 1, 0, units(80));
+    assert_eq!(refusal(&mut rig, back).code, Code::T04_INSUFFICIENT_LIQUIDITY);
+    assert_eq!(rig.hold(0, 1).captured, Total::ZERO);
+}
+
+#[test]
+fn a_probe_gets_f08_in_its_senders_units_before_anything_is_reserved() {
+    let mut layout = Rig::line(3);
+    limits(&mut layout, 1, 2).largest_packet = units(10);
+    layout.settings[1].fee_ppm.0 = 100_000;
+    let mut rig = layout.start(6);
+
+    let huge = send(&mut rig, 0, 2, Amount::MAX);
+    assert_eq!(refusal(&mut rig, huge).limit(), Some((u64::MAX, units(100).0)));
+    let large = send(&mut rig, 0, 2, units(90));
+    assert_eq!(refusal(&mut rig, large).limit(), Some((units(90).0, 11_111_111_111)));
+}
+
+#[test]
+fn an_amount_that_the_fee_rounds_to_nothing_gets_r01() {
+    let mut rig = Rig::line(3).start(7);
+    let ticket = send(&mut rig, 0, 2, Amount(1));
+    assert_eq!(refusal(&mut rig, ticket).code, Code::R01_INSUFFICIENT_SOURCE_AMOUNT);
+}
+
+#[test]
+fn one_peer_cannot_fill_a_lanes_slots_for_the_others() {
+    let mut layout = Layout::new(&[(0, 2), (1, 2), (2, 3)]);
+    limits(&mut layout, 2, 3).count = 16;
+    let mut rig = layout.start(8);
+    let held: Vec<_> = (0..20).map(|_| send(&mut rig, 0, 3, Amount::ZERO)).collect();
+    assert!(refusal(&mut rig, held[19]).code.is_temporary());
+    assert_eq!(rig.lane(2, 3).flying_out.count, 14);
+
+    send(&mut rig, 1, 3, units(1));
+    rig.run_until(|rig| rig.lane(2, 3).flying_out.count == 15);
+}
+
+#[test]
+fn the_cap_on_packets_also_bounds_their_bytes() {
+    let mut layout = Rig::line(2);
+    limits(&mut layout, 1, 0).count = 100;
+    let mut rig = layout.start(9);
+    let mut heavy = || send_with(&mut rig, 0, 1, |prepare| prepare.data = vec![0; 32_000]);
+    let (_, second) = (heavy(), heavy());
+    assert_eq!(refusal(&mut rig, second).code, Code::T05_RATE_LIMITED);
+}
+
+#[test]
+fn a_dead_link_gets_t01_and_comes_back_unaided() {
+    let mut rig = Rig::line(3).start(10);
+    pause(&mut rig, 2);
+    rig.run(SECOND * 30);
+    let ticket = send(&mut rig, 0, 2, units(1));
+    assert_eq!(refusal(&mut rig, ticket).code, Code::T01_PEER_UNREACHABLE);
+
+    rig.heal(Process::Node(2));
+    rig.run_until(|rig| status(rig, 1).peers_up == 2);
+    send(&mut rig, 0, 2, units(1));
+    assert_eq!(delivery(&mut rig).1.condition, condition_of(&PREIMAGE));
+}

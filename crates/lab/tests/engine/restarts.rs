@@ -1,0 +1,84 @@
+//! P2 and P7: a crash at any moment costs time, never a right answer.
+
+use std::time::Duration;
+
+use tallow_engine::{Mode, Order, PaymentState};
+use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
+use tallow_lab::sim::Rig;
+use tallow_money::Total;
+
+use crate::support::*;
+
+/// Kills `victims` at each quarter of a millisecond of a payment's life, for a second.
+fn crash_at_every_moment(victims: &[usize], disk: Disk, mode: Mode) {
+    let mut rig = Rig::line(4).start(victims[0] as u64);
+    let (mut sent, mut delivered) = (0, 0);
+    for moment in 0..60 {
+        let order = Order { mode, ..rig.order(3, units(if mode == Mode::Whole { 20 } else { 600 })) };
+        rig.begin(0, order.clone());
+        rig.run(Duration::from_micros(250) * moment);
+        victims.iter().for_each(|node| rig.kill(Process::Node(*node), disk));
+        rig.run(SECOND);
+        victims.iter().for_each(|node| rig.heal(Process::Node(*node)));
+
+        let payment = pay(&mut rig, 0, order);
+        assert_eq!(payment.state, PaymentState::Complete, "at moment {moment}");
+        (sent, delivered) = (sent + i128::from(payment.sent.0), delivered + i128::from(payment.delivered.0));
+        assert_eq!((gain(&mut rig, 0), gain(&mut rig, 3)), (-sent, delivered), "at moment {moment}");
+        for payer in 0..3 {
+            assert_eq!(drift(&mut rig, payer, payer + 1), Total::ZERO, "lane {payer} at moment {moment}");
+        }
+        rig.run(SECOND * 2);
+    }
+}
+
+#[test]
+fn a_sender_that_crashes_finishes_its_payment_once() {
+    crash_at_every_moment(&[0], Disk::UnsyncedLost, Mode::Whole);
+    crash_at_every_moment(&[0], Disk::Empty, Mode::Streamed);
+}
+
+#[test]
+fn a_relay_that_crashes_finishes_what_it_had_in_flight() {
+    crash_at_every_moment(&[1], Disk::UnsyncedLost, Mode::Whole);
+    crash_at_every_moment(&[2], Disk::Empty, Mode::Streamed);
+}
+
+#[test]
+fn a_receiver_that_crashes_is_paid_once() {
+    crash_at_every_moment(&[3], Disk::UnsyncedLost, Mode::Streamed);
+}
+
+#[test]
+fn a_whole_route_that_crashes_together_makes_no_drift() {
+    crash_at_every_moment(&[1, 0, 2, 3], Disk::UnsyncedLost, Mode::Whole);
+}
+
+#[test]
+fn a_connection_that_breaks_makes_no_drift() {
+    let mut rig = Rig::line(3).start(1);
+    for moment in 0..200 {
+        let order = rig.order(2, units(1));
+        let ticket = rig.begin(0, order);
+        rig.run(Duration::from_micros(50) * moment);
+        rig.mesh.reset_a_connection(Process::Node(1));
+        assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+        rig.run(SECOND);
+    }
+    assert_eq!(rig.lane(0, 1).counters.owed, Total::whole(200));
+    assert_eq!((drift(&mut rig, 0, 1), drift(&mut rig, 1, 2)), (Total::ZERO, Total::ZERO));
+}
+
+#[test]
+fn a_node_restarts_and_forwards_while_its_hub_is_down() {
+    let mut rig = Rig::line(3).start(1);
+    rig.run(SECOND * 2);
+    rig.kill(Process::Hub(0), Disk::Kept);
+    rig.kill(Process::Node(1), Disk::UnsyncedLost);
+    rig.heal(Process::Node(1));
+    assert_eq!(rig.pay(0, 2, units(50)).state, PaymentState::Complete);
+
+    rig.heal(Process::Hub(0));
+    rig.run_until(|rig| rig.hold(0, 1).captured == Total::whole(50));
+}

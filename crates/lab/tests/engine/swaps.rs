@@ -1,0 +1,100 @@
+//! P3, with node 1 as the maker between dollars and euros.
+
+use tallow_engine::prices::{MakerSettings, Reading};
+use tallow_ilp::{Code, Prepare};
+use tallow_engine::{Account, Change, Address, LONGEST_SWAP_EXPIRY, Limits, Minimum, Order, PaymentState, Reply, Request};
+use tallow_lab::plan::{Process, customer};
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::{Amount, Method, Total};
+
+use crate::support::*;
+
+fn euros() -> Method {
+    "EUR@hub".parse().unwrap()
+}
+
+/// Nodes 0, 1 and 2 form a triangle whose links all carry both methods.
+fn market(seed: u64) -> Rig {
+    let mut layout = Layout::new(&[(0, 1), (1, 2), (2, 0)]);
+    for peer in layout.settings.iter_mut().flat_map(|settings| settings.peers.values_mut()) {
+        peer.lanes.insert(euros(), Limits::for_hold(Rig::HOLD));
+    }
+    let methods = [Rig::method(), euros()];
+    let positions = methods.map(|method| (method.asset(), Total::whole(10_000))).into();
+    let maker = MakerSettings::new(Rig::method().asset(), methods.into(), units(10_000), Total::whole(1_000), positions);
+    layout.settings[1].maker = Some(maker);
+    layout.start(seed)
+}
+
+fn price_the_euro(rig: &mut Rig, dollars: &str) {
+    let prices = [(euros().asset(), dollars.parse().unwrap())].into();
+    let reading = Reading { prices, read_at: rig.mesh.wall(Process::Node(1)) };
+    rig.ask(1, Request::Feed(reading)).unwrap();
+    rig.run(SECOND);
+}
+
+fn in_euros(rig: &mut Rig, to: usize, amount: Amount) -> Order {
+    Order { to: Address { method: euros(), ..Rig::address(to) }, timeout_s: 2, ..rig.order(to, amount) }
+}
+
+#[test]
+fn a_payment_delivers_what_was_quoted_wherever_the_maker_stands() {
+    let mut rig = market(1);
+    for (from, to) in [(0, 2), (0, 1), (1, 2), (1, 1), (0, 0)] {
+        price_the_euro(&mut rig, "1.25");
+        let order = in_euros(&mut rig, to, units(100));
+        let Ok(Reply::Quote(quote)) = rig.ask(from, Request::Quote { from: order.from, to: order.to, amount: order.amount }) else {
+            panic!("no quote from {from} to {to}")
+        };
+        assert!(units(79) < quote.delivered && quote.delivered < units(80), "{quote:?}");
+        let payment = pay(&mut rig, from, Order { minimum: Minimum::Amount(quote.delivered), packet: Some(units(7)), ..order });
+        assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, quote.delivered), "{from} to {to}");
+    }
+}
+
+#[test]
+fn a_swap_is_refused_when_the_price_moves_under_its_minimum() {
+    let mut rig = market(2);
+    price_the_euro(&mut rig, "1.25");
+    let first = in_euros(&mut rig, 0, units(100));
+    let fair = pay(&mut rig, 0, first).delivered;
+
+    price_the_euro(&mut rig, "1.26");
+    let second = Order { minimum: Minimum::Amount(fair), ..in_euros(&mut rig, 0, units(100)) };
+    let refused = pay(&mut rig, 0, second);
+    assert_eq!((refused.state, code(&refused)), (PaymentState::Failed, "F04"));
+    assert_eq!(gain(&mut rig, 0), -i128::from(units(100).0));
+}
+
+#[test]
+fn swaps_stop_with_the_feed_and_resume_with_it() {
+    let mut rig = market(3);
+    price_the_euro(&mut rig, "1.25");
+    rig.run(SECOND * 3);
+    let stalled = in_euros(&mut rig, 2, units(10));
+    assert_eq!(code(&pay(&mut rig, 0, stalled)), "T99");
+
+    price_the_euro(&mut rig, "1.25");
+    let resumed = in_euros(&mut rig, 2, units(10));
+    assert_eq!(pay(&mut rig, 0, resumed).state, PaymentState::Complete);
+}
+
+#[test]
+fn a_maker_leaves_no_swap_open_for_longer_than_its_own_limit() {
+    let mut rig = market(4);
+    price_the_euro(&mut rig, "1.25");
+    let prepare = Prepare {
+        amount: units(10).0,
+        expires_at_ms: (rig.mesh.wall(Process::Node(0)) + SECOND * 86_400).0,
+        condition: [0; 32],
+        destination: Address { method: euros(), ..Rig::address(2) }.to_string(),
+        data: Vec::new(),
+    };
+    let account = Account::new(euros(), "token");
+    rig.ask(2, Request::Change(Change::Account(customer(), Some(account)))).unwrap();
+
+    let began = rig.mesh.now();
+    let answer = rig.ask(0, Request::Send { account: customer(), prepare });
+    assert!(matches!(answer, Ok(Reply::Packet(Err(reject))) if reject.code == Code::R00_TRANSFER_TIMED_OUT));
+    assert!(rig.mesh.now().since(began) < LONGEST_SWAP_EXPIRY);
+}
