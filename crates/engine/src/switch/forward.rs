@@ -41,7 +41,8 @@ impl Node {
         let fill = converts.then(|| self.prices.convert(cx.now, bundle.method, method, net)).transpose()?;
         let given = fill.map_or(net, |fill| fill.given);
 
-        let passage = Passage { upstream, taken, given, parts: bundle.parts.len(), weight: bundle.weight(), fill };
+        let passage =
+            Passage { upstream, taken, given, parts: bundle.parts.len(), weight: bundle.weight(), fill };
         let passed = check_amount(&passage, least).and_then(|()| {
             let largest_in = bundle.largest_part();
             bundle.convert(method, taken, given);

@@ -68,7 +68,8 @@ fn a_loss_survives_removing_the_peer_and_only_a_write_off_restores_the_room() {
     rig.run(SECOND * 10);
     assert_eq!((rig.lane(0, 1).loss, rig.hold(0, 1).credit()), (Total::whole(300), Rig::HOLD));
 
-    let write_off = |units| Request::WriteOff { peer: PEER.name(), method: Rig::method(), amount: Total::whole(units) };
+    let write_off =
+        |units| Request::WriteOff { peer: PEER.name(), method: Rig::method(), amount: Total::whole(units) };
     assert!(matches!(rig.ask(0, write_off(301)), Err(Refusal::Invalid(_))));
     rig.ask(0, write_off(300)).unwrap();
     rig.run_until(|rig| rig.hold(0, 1).credit() == Total::whole(1_300));
@@ -92,7 +93,12 @@ fn a_file_with_one_bad_edit_changes_nothing() {
 #[test]
 fn a_credit_is_made_once_for_each_key() {
     let mut rig = Rig::line(2).start(6);
-    let credit = |units| Request::Credit { account: customer(), key: "k".into(), method: Rig::method(), amount: Total::whole(units) };
+    let credit = |units| Request::Credit {
+        account: customer(),
+        key: "k".into(),
+        method: Rig::method(),
+        amount: Total::whole(units),
+    };
     rig.ask(0, credit(5)).unwrap();
     restart(&mut rig);
     rig.ask(0, credit(5)).unwrap();

@@ -77,7 +77,10 @@ fn an_unanswered_packet_expires_frees_its_room_and_cannot_be_fulfilled_later() {
     let began = rig.mesh.wall(Process::Node(2));
     let ticket = send(&mut rig, 0, 2, units(10));
     let (id, prepare) = delivery(&mut rig);
-    assert!(prepare.expires_at_ms <= (began + (LONGEST_EXPIRY - MARGIN * 2)).0 + 5, "each hop takes its margin");
+    assert!(
+        prepare.expires_at_ms <= (began + (LONGEST_EXPIRY - MARGIN * 2)).0 + 5,
+        "each hop takes its margin"
+    );
     assert_eq!(rig.lane(1, 2).flying_out.count, 1);
 
     assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);

@@ -19,10 +19,15 @@ fn a_payment_is_charged_delivered_less_fees_and_settled_at_the_hub() {
     let payment = pay(&mut rig, 0, order);
 
     let delivered: Amount = "99.99".parse().unwrap();
-    assert_eq!((payment.state, payment.sent, payment.delivered), (PaymentState::Complete, units(100), delivered));
+    assert_eq!(
+        (payment.state, payment.sent, payment.delivered),
+        (PaymentState::Complete, units(100), delivered)
+    );
     assert_eq!((payment.packets, payment.hops), (10, 2));
     assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (-i128::from(units(100).0), delivered.0.into()));
-    rig.run_until(|rig| (rig.hold(0, 1).captured, rig.hold(1, 2).captured) == (Total::whole(100), delivered.total()));
+    rig.run_until(|rig| {
+        (rig.hold(0, 1).captured, rig.hold(1, 2).captured) == (Total::whole(100), delivered.total())
+    });
 }
 
 #[test]
@@ -50,18 +55,28 @@ fn an_account_cannot_spend_the_same_money_twice() {
     rig.begin(0, most);
     let order = rig.order(1, units(11));
     let rest = rig.begin(0, order);
-    assert!(matches!(rig.wait(rest), Err(Refusal::Insufficient { available, .. }) if available == Total::whole(10)));
+    assert!(
+        matches!(rig.wait(rest), Err(Refusal::Insufficient { available, .. }) if available == Total::whole(10))
+    );
 }
 
 #[test]
 fn a_minimum_of_exactly_the_amount_is_met_and_one_unit_more_costs_nothing() {
     let mut rig = Rig::line(2).start(4);
     for mode in [Mode::Whole, Mode::Streamed] {
-        let mut order = |minimum| Order { minimum: Minimum::Amount(minimum), mode, packet: Some(Amount(7)), ..rig.order(1, Amount(100)) };
+        let mut order = |minimum| Order {
+            minimum: Minimum::Amount(minimum),
+            mode,
+            packet: Some(Amount(7)),
+            ..rig.order(1, Amount(100))
+        };
         let (exact, more) = (order(Amount(100)), order(Amount(101)));
         assert_eq!(pay(&mut rig, 0, exact).delivered, Amount(100));
         let refused = pay(&mut rig, 0, more);
-        assert_eq!((refused.state, refused.sent, code(&refused)), (PaymentState::Failed, Amount::ZERO, "F04"));
+        assert_eq!(
+            (refused.state, refused.sent, code(&refused)),
+            (PaymentState::Failed, Amount::ZERO, "F04")
+        );
     }
     assert_eq!(gain(&mut rig, 0), -200);
 }
@@ -88,7 +103,10 @@ fn a_streamed_payment_that_runs_out_of_credit_says_exactly_what_arrived() {
 
     assert_eq!((payment.state, code(&payment)), (PaymentState::Partial, "T04"));
     assert!(units(500) < payment.sent && payment.sent <= units(1_000), "sent {}", payment.sent);
-    assert_eq!((gain(&mut rig, 0), gain(&mut rig, 1)), (-i128::from(payment.sent.0), payment.delivered.0.into()));
+    assert_eq!(
+        (gain(&mut rig, 0), gain(&mut rig, 1)),
+        (-i128::from(payment.sent.0), payment.delivered.0.into())
+    );
 }
 
 #[test]
@@ -128,7 +146,8 @@ fn a_receiver_takes_no_bundle_with_a_part_missing() {
     };
     let mut rig = Rig::line(3).layer(1, move || Tamper(drop_a_part)).start(9);
     let any_amount = Minimum::Amount(Amount::ZERO);
-    let order = Order { packet: Some(units(1)), minimum: any_amount, timeout_s: 1, ..rig.order(2, units(10)) };
+    let order =
+        Order { packet: Some(units(1)), minimum: any_amount, timeout_s: 1, ..rig.order(2, units(10)) };
     assert_eq!(code(&pay(&mut rig, 0, order)), "F06");
     assert_eq!(gain(&mut rig, 2), 0);
 }
@@ -144,7 +163,10 @@ fn a_fulfill_that_a_hop_turns_into_a_reject_is_found_out_and_not_paid_again() {
     let mut rig = Rig::line(3).layer(1, move || Tamper(deny)).start(10);
     let payment = rig.pay(0, 2, units(10));
     assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
-    assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (-i128::from(units(10).0), payment.delivered.0.into()));
+    assert_eq!(
+        (gain(&mut rig, 0), gain(&mut rig, 2)),
+        (-i128::from(units(10).0), payment.delivered.0.into())
+    );
 }
 
 #[test]
@@ -166,7 +188,10 @@ fn a_timeout_proves_nothing_so_the_payment_waits_for_its_receiver() {
     let mut rig = Rig::line(3).start(12);
     pause(&mut rig, 2);
     let order = Order { timeout_s: 1, ..rig.order(2, units(10)) };
-    let Ok(Reply::Payment(pending)) = rig.ask(0, Request::Pay { order: order.clone(), wait: SECOND * 40 }) else { panic!() };
+    let Ok(Reply::Payment(pending)) = rig.ask(0, Request::Pay { order: order.clone(), wait: SECOND * 40 })
+    else {
+        panic!()
+    };
     assert_eq!(pending.state, PaymentState::Pending);
 
     rig.heal(Process::Node(2));

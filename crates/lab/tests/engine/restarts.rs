@@ -80,5 +80,6 @@ fn a_node_restarts_and_forwards_while_its_hub_is_down() {
     assert_eq!(rig.pay(0, 2, units(50)).state, PaymentState::Complete);
 
     rig.heal(Process::Hub(0));
+    rig.run_until(|rig| rig.mesh.is_ready(Process::Hub(0)));
     rig.run_until(|rig| rig.hold(0, 1).captured == Total::whole(50));
 }

@@ -1,8 +1,10 @@
 //! P3, with node 1 as the maker between dollars and euros.
 
 use tallow_engine::prices::{MakerSettings, Reading};
+use tallow_engine::{
+    Account, Address, Change, LONGEST_SWAP_EXPIRY, Limits, Minimum, Order, PaymentState, Reply, Request,
+};
 use tallow_ilp::{Code, Prepare};
-use tallow_engine::{Account, Change, Address, LONGEST_SWAP_EXPIRY, Limits, Minimum, Order, PaymentState, Reply, Request};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Method, Total};
@@ -21,7 +23,13 @@ fn market(seed: u64) -> Rig {
     }
     let methods = [Rig::method(), euros()];
     let positions = methods.map(|method| (method.asset(), Total::whole(10_000))).into();
-    let maker = MakerSettings::new(Rig::method().asset(), methods.into(), units(10_000), Total::whole(1_000), positions);
+    let maker = MakerSettings::new(
+        Rig::method().asset(),
+        methods.into(),
+        units(10_000),
+        Total::whole(1_000),
+        positions,
+    );
     layout.settings[1].maker = Some(maker);
     layout.start(seed)
 }
@@ -43,12 +51,22 @@ fn a_payment_delivers_what_was_quoted_wherever_the_maker_stands() {
     for (from, to) in [(0, 2), (0, 1), (1, 2), (1, 1), (0, 0)] {
         price_the_euro(&mut rig, "1.25");
         let order = in_euros(&mut rig, to, units(100));
-        let Ok(Reply::Quote(quote)) = rig.ask(from, Request::Quote { from: order.from, to: order.to, amount: order.amount }) else {
+        let Ok(Reply::Quote(quote)) =
+            rig.ask(from, Request::Quote { from: order.from, to: order.to, amount: order.amount })
+        else {
             panic!("no quote from {from} to {to}")
         };
         assert!(units(79) < quote.delivered && quote.delivered < units(80), "{quote:?}");
-        let payment = pay(&mut rig, from, Order { minimum: Minimum::Amount(quote.delivered), packet: Some(units(7)), ..order });
-        assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, quote.delivered), "{from} to {to}");
+        let payment = pay(
+            &mut rig,
+            from,
+            Order { minimum: Minimum::Amount(quote.delivered), packet: Some(units(7)), ..order },
+        );
+        assert_eq!(
+            (payment.state, payment.delivered),
+            (PaymentState::Complete, quote.delivered),
+            "{from} to {to}"
+        );
     }
 }
 
