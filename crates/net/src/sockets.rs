@@ -205,6 +205,10 @@ impl Sockets {
         if let (LISTENER, Some(listener)) = (event.token(), &mut self.listener) {
             listener.due = Some(now);
         }
+        // The slot map would read either of these as the key of its first slot.
+        if matches!(event.token(), WAKER | LISTENER) {
+            return;
+        }
         let conn = Conn(event.token().0 as u64);
         let Some(slot) = self.slots.get_mut(slot_of(conn)) else { return };
         if slot.stage == Stage::Connecting {
