@@ -1,0 +1,144 @@
+//! How fairly a short node split its money, from samples of its lanes' counters.
+//!
+//! A lane's demand is what it was granted, plus what it still asks for at the end: the room in its hold, if
+//! that is at least a quarter of the limit and the lane is in use. Its fair share is the weighted max-min
+//! division of all that was granted in its method, by the weights that the node gave, averaged over time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_engine::Node;
+use tallow_engine::books::LaneId;
+use tallow_money::{Method, Total};
+use tallow_wire::Time;
+
+use crate::report::Funding;
+
+/// A lane that has its credit and has carried nothing for this long asks for no more.
+const IN_USE: Duration = Duration::from_secs(10);
+
+/// Sums over the wanting lanes of short nodes, of each one's grant over its fair share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Split {
+    lanes: u32,
+    sum: f64,
+    sum_of_squares: f64,
+    /// The longest that a lane could not carry the scenario's largest packet. `None` if no node was short.
+    longest_starved: Option<Duration>,
+}
+
+impl Split {
+    pub fn merge(&mut self, other: Self) {
+        self.lanes += other.lanes;
+        self.sum += other.sum;
+        self.sum_of_squares += other.sum_of_squares;
+        self.longest_starved = self.longest_starved.max(other.longest_starved);
+    }
+
+    pub fn report(&self) -> Funding {
+        Funding {
+            jain_index: (self.sum > 0.0).then(|| self.sum.powi(2) / (f64::from(self.lanes) * self.sum_of_squares)),
+            longest_starved_ms: self.longest_starved.map(|span| span.as_secs_f64() * 1e3),
+        }
+    }
+}
+
+pub struct Meter {
+    largest_packets: BTreeMap<Method, Total>,
+    lanes: BTreeMap<(Method, LaneId), Samples>,
+    /// Earlier shortages.
+    finished: Split,
+}
+
+#[derive(Default)]
+struct Samples {
+    funded: Total,
+    owed: Total,
+    credit: Total,
+    granted: Total,
+    unmet: Total,
+    weights: f64,
+    used_at: Option<Time>,
+    starved_since: Option<Time>,
+    longest_starved: Duration,
+}
+
+impl Meter {
+    pub fn new(largest_packets: BTreeMap<Method, Total>) -> Self {
+        Self { largest_packets, lanes: BTreeMap::new(), finished: Split::default() }
+    }
+
+    pub fn look(&mut self, now: Time, node: &Node) {
+        for (id, lane) in node.books().iter() {
+            let Some(limits) = lane.open_limits() else { continue };
+            let (funded, owed) = (lane.counters().hold_out.funded, lane.counters().owed);
+            let seen = self.lanes.entry((lane.method, id)).or_insert(Samples { funded, owed, ..Samples::default() });
+            let grant = funded - seen.funded;
+            let usable = self.largest_packets[&lane.method].min(limits.largest_packet.total());
+
+            seen.longest_starved = seen.longest_starved.max(now.since(seen.starved_since.unwrap_or(now)));
+            // A usable grant ends a wait, even if it is spent before the next sample.
+            let waiting = seen.starved_since.filter(|_| seen.credit + grant < usable);
+            seen.starved_since = (lane.exposure() < usable).then(|| waiting.unwrap_or(now));
+            seen.used_at = if owed > seen.owed { Some(now) } else { seen.used_at };
+
+            let room = limits.hold.saturating_sub(lane.exposure());
+            let in_use = seen.used_at.is_some_and(|at| now.since(at) < IN_USE) || seen.starved_since.is_some();
+            seen.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
+            seen.granted += grant;
+            seen.weights += node.funding_weight(now, id) as f64;
+            (seen.funded, seen.owed, seen.credit) = (funded, owed, lane.exposure());
+        }
+    }
+
+    pub fn so_far(&self) -> Split {
+        let mut split = self.finished;
+        for method in self.largest_packets.keys() {
+            let lanes = self.lanes.iter().filter(|((of, _), _)| of == method).map(|(_, lane)| lane);
+            split.longest_starved = split.longest_starved.max(lanes.clone().map(|lane| lane.longest_starved).max());
+            for ratio in ratios(lanes.filter(|lane| lane.granted + lane.unmet > Total::ZERO).collect()) {
+                split.merge(Split { lanes: 1, sum: ratio, sum_of_squares: ratio * ratio, longest_starved: None });
+            }
+        }
+        split
+    }
+
+    /// Ends one shortage.
+    pub fn finish(&mut self) -> Split {
+        self.finished = self.so_far();
+        self.lanes.clear();
+        self.finished
+    }
+}
+
+/// Each lane's grant over its fair share. It does not use the allocator that it judges.
+fn ratios(mut lanes: Vec<&Samples>) -> Vec<f64> {
+    let demand = |lane: &Samples| (lane.granted + lane.unmet).to_f64();
+    lanes.sort_by(|a, b| (demand(a) / a.weights).total_cmp(&(demand(b) / b.weights)));
+    let mut money: f64 = lanes.iter().map(|lane| lane.granted.to_f64()).sum();
+    let mut weights: f64 = lanes.iter().map(|lane| lane.weights).sum();
+    let ratio = |lane: &Samples| {
+        let share = demand(lane).min(money * lane.weights / weights);
+        (money, weights) = (money - share, weights - lane.weights);
+        (share > 0.0).then(|| lane.granted.to_f64() / share)
+    };
+    lanes.into_iter().filter_map(ratio).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unfair_split_shows_in_the_ratios() {
+        let lane = |granted, unmet, weights| Samples {
+            granted: Total::whole(granted),
+            unmet: Total::whole(unmet),
+            weights,
+            ..Samples::default()
+        };
+        assert_eq!(ratios(vec![&lane(10, 0, 1.0), &lane(60, 99, 2.0), &lane(30, 99, 1.0)]), [1.0; 3]);
+        assert_eq!(ratios(vec![&lane(0, 99, 1.0), &lane(100, 99, 1.0)]), [0.0, 2.0]);
+    }
+}
