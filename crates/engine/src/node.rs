@@ -103,6 +103,11 @@ impl Node {
         &self.books
     }
 
+    /// A lane's claim on a short hub account, against the other lanes in its method.
+    pub fn funding_weight(&self, now: Time, lane: crate::books::LaneId) -> u64 {
+        self.funding.weight(now, lane, &self.books[lane])
+    }
+
     pub fn prices(&self) -> &Prices {
         &self.prices
     }

@@ -9,6 +9,7 @@ pub mod mesh;
 pub mod plan;
 pub mod report;
 pub mod scenario;
+pub mod shortage;
 pub mod sim;
 pub mod traffic;
 pub mod treasury;

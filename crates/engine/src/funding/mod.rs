@@ -27,7 +27,7 @@ use tallow_wire::{Endpoint, NetEvent, PublicKey, Time, earliest};
 use self::purse::Purse;
 use self::teller::{Identity, Progress, Teller};
 use crate::accounts::Accounts;
-use crate::books::{Books, LaneId};
+use crate::books::{Books, Lane, LaneId};
 use crate::event::Event;
 use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
@@ -204,6 +204,10 @@ impl Funding {
     pub fn outside_flow(&self, method: Method) -> (Total, Total) {
         let balance = self.purse(method).map(|purse| purse.balance).unwrap_or_default();
         (balance.deposited, balance.withdrawn)
+    }
+
+    pub fn weight(&self, now: Time, id: LaneId, lane: &Lane) -> u64 {
+        self.purse(lane.method).and_then(|purse| purse.watch(id)).map_or(0, |watch| watch.weight(now, lane))
     }
 
     fn teller(&mut self, hub: Name) -> &mut Teller {

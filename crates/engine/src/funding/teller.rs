@@ -146,7 +146,7 @@ impl Teller {
     fn on_update(&mut self, cx: &mut Context<'_>, own: PublicKey, update: Update, parts: &mut Parts<'_>) {
         let hub = self.hub;
         let method_of = |asset: Name| Method::new(asset.as_str(), hub.as_str()).ok();
-        self.last_receipt = update.last_receipt;
+        self.last_receipt = self.last_receipt.max(update.last_receipt);
         for (asset, balance) in update.balances {
             let room = self.purses.len() < tallow_ledger::MOST_ASSETS || self.purses.contains_key(&asset);
             let Some(method) = method_of(asset).filter(|_| room) else { continue };

@@ -12,6 +12,8 @@ use tallow_wire::{PublicKey, WallTime};
 use super::prices::PriceRecord;
 use crate::market::Market;
 use crate::plan::Plan;
+use crate::report::{Histogram, Report};
+use crate::shortage::Split;
 use crate::traffic::Payment;
 use crate::witness::{LaneTally, Witness};
 
@@ -39,6 +41,8 @@ pub struct Evidence {
     /// By node.
     pub customers: BTreeMap<usize, Customer>,
     pub prices: BTreeMap<usize, PriceRecord>,
+    pub settlement_lags_ms: Histogram,
+    pub split: Split,
     pub swaps_below_minimum: u64,
     /// Answers that contradict their orders, such as a whole payment that arrived in part.
     pub wrong_answers: u64,
@@ -163,6 +167,7 @@ impl Evidence {
     /// Only a witness that saw all of its node's lives may be added.
     pub fn add_witness(&mut self, plan: &Plan, node: usize, witness: &Witness) {
         self.witnessed.insert(node);
+        self.settlement_lags_ms.merge(witness.settlement_lags_ms());
         self.senders_heard.insert(node);
         let ends = ends_of(plan, node);
         let busy = witness.tallies().filter(|(.., tally)| *tally != LaneTally::default());
@@ -202,7 +207,14 @@ impl Evidence {
         }
     }
 
+    pub fn report_funding(&self, report: &mut Report) {
+        report.funding = self.split.report();
+        report.capital.settlement_lag_ms_p99 = self.settlement_lags_ms.quantile(0.99).map(|lag| lag as f64);
+    }
+
     pub fn merge(&mut self, other: Self) {
+        self.settlement_lags_ms.merge(&other.settlement_lags_ms);
+        self.split.merge(other.split);
         self.supplies.extend(other.supplies);
         self.holds.extend(other.holds);
         self.witnessed.extend(other.witnessed);

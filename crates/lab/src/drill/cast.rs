@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -25,6 +26,7 @@ use crate::layer::Layered;
 use crate::mesh::{ProcessFolder, RunClock};
 use crate::plan::{Condition, Episode, Plan, Process, Target};
 use crate::scenario::Disk;
+use crate::shortage::{self, Split, Terms};
 use crate::witness::Witness;
 
 /// Before a kill that loses unsynced writes, the disk stops syncing for this long.
@@ -40,6 +42,7 @@ pub struct Script {
     /// One way, to each process that is not near.
     delays: BTreeMap<PublicKey, Duration>,
     brief: Brief,
+    shortage: Option<Terms>,
 }
 
 pub fn arguments(_: Process, folder: &ProcessFolder) -> Vec<OsString> {
@@ -53,6 +56,11 @@ fn script_file(folder: &ProcessFolder) -> PathBuf {
 /// It lies outside the data folder, so that no fault of the disk reaches it.
 pub fn witness_file(folder: &ProcessFolder) -> PathBuf {
     folder.0.join("witness")
+}
+
+/// Only a node that was short has one.
+pub fn split_file(folder: &ProcessFolder) -> PathBuf {
+    folder.0.join("split")
 }
 
 impl Script {
@@ -70,8 +78,15 @@ impl Script {
         };
         let delays =
             others.into_iter().map(|other| (plan.public_key(other), plan.round_trip(process, other) / 2));
+        let shortage = if let Process::Node(node) = process { Terms::new(plan, node) } else { None };
         let episodes = plan.schedule.episodes(Target::Process(process)).to_vec();
-        Self { process, episodes, delays: delays.filter(|(_, delay)| !delay.is_zero()).collect(), brief }
+        Self {
+            process,
+            episodes,
+            delays: delays.filter(|(_, delay)| !delay.is_zero()).collect(),
+            brief,
+            shortage,
+        }
     }
 
     pub fn write(&self, folder: &ProcessFolder) -> io::Result<()> {
@@ -83,7 +98,7 @@ impl Script {
 pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let (notes, folder) = (Notes::in_run(&folder.join("..")), ProcessFolder(folder.into()));
     let script = fs::read(script_file(&folder)).context("this is not the folder of a drilled process")?;
-    let Script { process, episodes, delays, brief } = decode(&script)?;
+    let Script { process, episodes, delays, brief, shortage } = decode(&script)?;
     let cues = Arc::new(Cues { episodes, notes, clock: RunClock::default() });
     let (config, harness) = (folder.config(), Drilled { cues: cues.clone(), delays });
     match process {
@@ -91,10 +106,12 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
         Process::Hub(_) => run_hub(&config, &harness),
         Process::Node(_) => run_node(&config, &harness, |node| {
             let NodeConfig { process, node: settings, .. } = NodeConfig::read(&config)?;
+            let stage = Rc::new(ShortStage { cues: cues.clone(), file: split_file(&folder) });
+            let node = shortage::wrap(Box::new(node), shortage.as_ref(), &settings, stage);
             let cue = Arc::new(move |act| cues.condition().acts.contains(&act));
             let part =
                 hostile::Part { key: &read_key(&process.key_file)?, settings: &settings, brief: &brief, cue };
-            let node = hostile::wrap(Box::new(node), &part).map_err(anyhow::Error::msg)?;
+            let node = hostile::wrap(node, &part).map_err(anyhow::Error::msg)?;
             let witness = Witness::new(&settings, |peer| brief.is_honest(peer));
             Ok(Layered::new(witness.kept_in(&witness_file(&folder))?, node))
         }),
@@ -127,6 +144,23 @@ impl Cues {
             self.clock.start_at(start);
         }
         self.clock.now()
+    }
+}
+
+struct ShortStage {
+    cues: Arc<Cues>,
+    file: PathBuf,
+}
+
+impl shortage::Stage for ShortStage {
+    fn funding(&self) -> Option<f64> {
+        self.cues.condition().short
+    }
+
+    fn note(&self, split: Split) {
+        let fresh = self.file.with_extension("new");
+        let written = fs::write(&fresh, encode(&split)).and_then(|()| fs::rename(fresh, &self.file));
+        written.expect("a split that cannot be written would falsify the report");
     }
 }
 

@@ -12,7 +12,7 @@ use tallow_server::api::NewPayout;
 use tallow_server::config::{Config, NodeConfig};
 use tokio::time::sleep;
 
-use super::cast::witness_file;
+use super::cast::{split_file, witness_file};
 use crate::audit::Evidence;
 use crate::mesh::{Mesh, wall_time};
 use crate::plan::{Process, customer};
@@ -130,6 +130,9 @@ pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()
             Witness::new(&NodeConfig::read(&folder.config())?.node, |_| true).read(&witness_file(&folder));
         let witness = witness.with_context(|| format!("cannot read the witness of node{node}"))?;
         evidence.add_witness(&mesh.plan, node, &witness);
+        if let Ok(split) = fs::read(split_file(&folder)) {
+            evidence.split.merge(tallow_wire::decode(&split)?);
+        }
         evidence.add_prices(&mesh.plan, &mesh.market, wall_time() - mesh.clock.now(), node, &witness);
     }
     Ok(())

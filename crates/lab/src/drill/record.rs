@@ -98,6 +98,7 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     };
     report.capital.hold_limits_usd = Some(plan.hold_limits_usd());
     report.capital.settled_usd = Some(settled_usd(plan, &all.evidence));
+    all.evidence.report_funding(&mut report);
     report.audit.violations.extend(all.violations);
     report.judge(&plan.scenario.expect);
     if !absent.is_empty() {

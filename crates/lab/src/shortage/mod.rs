@@ -72,11 +72,20 @@ impl Terms {
             let largest_packet = planned.worth(planned.packet_usd(&plan.scenario.traffic)[1]);
             (planned.name, MethodTerms { expected_use, largest_packet })
         };
-        Some(Self { key: plan.nodes[node].key, lasts, methods: plan.methods_of(node).into_iter().map(terms).collect() })
+        Some(Self {
+            key: plan.nodes[node].key,
+            lasts,
+            methods: plan.methods_of(node).into_iter().map(terms).collect(),
+        })
     }
 }
 
-pub fn wrap(node: Box<dyn Engine>, terms: Option<&Terms>, settings: &Settings, stage: Rc<dyn Stage>) -> Box<dyn Engine> {
+pub fn wrap(
+    node: Box<dyn Engine>,
+    terms: Option<&Terms>,
+    settings: &Settings,
+    stage: Rc<dyn Stage>,
+) -> Box<dyn Engine> {
     let Some(terms) = terms else { return node };
     let account = |(method, terms): (&Method, &MethodTerms)| (*method, Account::new(terms.expected_use));
     let shortage = Shortage {
@@ -85,7 +94,9 @@ pub fn wrap(node: Box<dyn Engine>, terms: Option<&Terms>, settings: &Settings, s
         stage,
         hubs: settings.hubs.iter().map(|(name, hub)| (hub.key, *name)).collect(),
         accounts: terms.methods.iter().map(account).collect(),
-        meter: Meter::new(terms.methods.iter().map(|(method, terms)| (*method, terms.largest_packet)).collect()),
+        meter: Meter::new(
+            terms.methods.iter().map(|(method, terms)| (*method, terms.largest_packet)).collect(),
+        ),
         funding: None,
         ticked: Time(0),
         has_looked: false,
@@ -173,14 +184,20 @@ impl Shortage {
 
     fn sweep(&self, wire: &mut Wire<'_>, conn: Conn, hub: Name, funding: f64) {
         let sweep = |(method, account): (&Method, &Account)| {
-            let leave = Total((account.allowance + account.trickle(funding, self.left)).max(0).cast_unsigned());
+            let leave =
+                Total((account.allowance + account.trickle(funding, self.left)).max(0).cast_unsigned());
             let key = *sha256(&encode(&("short", method, wire.now.wall))).first_chunk()?;
-            let movement = Movement::Sweep { account: self.key, asset: method.asset(), most: Total::MAX, leave };
-            (method.hub() == hub && account.balance.available > leave).then_some(Order::Move { key, movement })
+            let movement =
+                Movement::Sweep { account: self.key, asset: method.asset(), most: Total::MAX, leave };
+            (method.hub() == hub && account.balance.available > leave)
+                .then_some(Order::Move { key, movement })
         };
         let orders: Vec<_> = self.accounts.iter().filter_map(sweep).collect();
         if !orders.is_empty() {
-            wire.net.send(conn, &ToHub { id: OWN_REQUEST, request: Request::Batch { sequence: 0, orders } }.to_bytes());
+            wire.net.send(
+                conn,
+                &ToHub { id: OWN_REQUEST, request: Request::Batch { sequence: 0, orders } }.to_bytes(),
+            );
         }
     }
 }
@@ -192,7 +209,10 @@ impl Layer for Shortage {
             Some((_, Ok(FromHub::Answer { id: OWN_REQUEST, .. }))) => Verdict::Drop,
             Some((hub, Ok(FromHub::Update(update)))) => {
                 self.on_update(hub, &update);
-                wire.deliver(conn, FromHub::Update(Update { balances: self.balances(hub), ..update }).to_bytes());
+                wire.deliver(
+                    conn,
+                    FromHub::Update(Update { balances: self.balances(hub), ..update }).to_bytes(),
+                );
                 Verdict::Drop
             }
             _ => Verdict::Pass,
@@ -238,7 +258,8 @@ impl Layer for Shortage {
         let (span, before) = (now.since(self.ticked), self.funding);
         (self.funding, self.ticked, self.has_looked) = (self.stage.funding(), now, false);
         for account in self.accounts.values_mut() {
-            account.allowance = before.map_or(0, |funding| account.allowance + account.trickle(funding, span));
+            account.allowance =
+                before.map_or(0, |funding| account.allowance + account.trickle(funding, span));
         }
         if before.is_none() && self.funding.is_none() {
             return;
@@ -248,8 +269,14 @@ impl Layer for Shortage {
         let sweeps = now >= self.next_sweep || self.funding.is_none();
         let hubs = wire.conns().iter().filter_map(|(conn, key)| Some((*conn, *self.hubs.get(key)?)));
         for (conn, hub) in Vec::from_iter(hubs) {
-            wire.deliver(conn, FromHub::Update(Update { balances: self.balances(hub), ..Update::default() }).to_bytes());
-            self.funding.filter(|_| sweeps).into_iter().for_each(|funding| self.sweep(wire, conn, hub, funding));
+            wire.deliver(
+                conn,
+                FromHub::Update(Update { balances: self.balances(hub), ..Update::default() }).to_bytes(),
+            );
+            self.funding
+                .filter(|_| sweeps)
+                .into_iter()
+                .for_each(|funding| self.sweep(wire, conn, hub, funding));
         }
         if sweeps {
             self.next_sweep = now + SWEEP_EVERY;

@@ -38,7 +38,8 @@ impl Split {
 
     pub fn report(&self) -> Funding {
         Funding {
-            jain_index: (self.sum > 0.0).then(|| self.sum.powi(2) / (f64::from(self.lanes) * self.sum_of_squares)),
+            jain_index: (self.sum > 0.0)
+                .then(|| self.sum.powi(2) / (f64::from(self.lanes) * self.sum_of_squares)),
             longest_starved_ms: self.longest_starved.map(|span| span.as_secs_f64() * 1e3),
         }
     }
@@ -73,7 +74,8 @@ impl Meter {
         for (id, lane) in node.books().iter() {
             let Some(limits) = lane.open_limits() else { continue };
             let (funded, owed) = (lane.counters().hold_out.funded, lane.counters().owed);
-            let seen = self.lanes.entry((lane.method, id)).or_insert(Samples { funded, owed, ..Samples::default() });
+            let seen =
+                self.lanes.entry((lane.method, id)).or_insert(Samples { funded, owed, ..Samples::default() });
             let grant = funded - seen.funded;
             let usable = self.largest_packets[&lane.method].min(limits.largest_packet.total());
 
@@ -84,7 +86,8 @@ impl Meter {
             seen.used_at = if owed > seen.owed { Some(now) } else { seen.used_at };
 
             let room = limits.hold.saturating_sub(lane.exposure());
-            let in_use = seen.used_at.is_some_and(|at| now.since(at) < IN_USE) || seen.starved_since.is_some();
+            let in_use =
+                seen.used_at.is_some_and(|at| now.since(at) < IN_USE) || seen.starved_since.is_some();
             seen.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
             seen.granted += grant;
             seen.weights += node.funding_weight(now, id) as f64;
@@ -96,9 +99,15 @@ impl Meter {
         let mut split = self.finished;
         for method in self.largest_packets.keys() {
             let lanes = self.lanes.iter().filter(|((of, _), _)| of == method).map(|(_, lane)| lane);
-            split.longest_starved = split.longest_starved.max(lanes.clone().map(|lane| lane.longest_starved).max());
+            split.longest_starved =
+                split.longest_starved.max(lanes.clone().map(|lane| lane.longest_starved).max());
             for ratio in ratios(lanes.filter(|lane| lane.granted + lane.unmet > Total::ZERO).collect()) {
-                split.merge(Split { lanes: 1, sum: ratio, sum_of_squares: ratio * ratio, longest_starved: None });
+                split.merge(Split {
+                    lanes: 1,
+                    sum: ratio,
+                    sum_of_squares: ratio * ratio,
+                    longest_starved: None,
+                });
             }
         }
         split

@@ -1,5 +1,6 @@
 //! Turns a plan into simulated processes.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
@@ -9,17 +10,37 @@ use super::program::{Program, Role};
 use crate::hostile::{self, Brief, Part};
 use crate::plan::{Plan, Process};
 use crate::scenario::Act;
+use crate::shortage::{self, Split, Terms};
 
 /// The acts that one node performs just now.
 pub type Acts = Arc<Mutex<BTreeSet<Act>>>;
 
-pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts]) -> Result<Mesh, String> {
+/// How short of money one node is kept just now, and how it has split what it had.
+#[derive(Default)]
+pub struct Short {
+    pub funding: Cell<Option<f64>>,
+    pub split: Cell<Split>,
+}
+
+impl shortage::Stage for Short {
+    fn funding(&self) -> Option<f64> {
+        self.funding.get()
+    }
+
+    fn note(&self, split: Split) {
+        self.split.set(split);
+    }
+}
+
+pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]) -> Result<Mesh, String> {
     let addresses = |process: Process| format!("{process}:7700");
     let program = |process| {
         let role = match process {
             Process::Mirror(mirror) => Role::Mirror { clients: plan.mirror_clients(mirror) },
             Process::Hub(hub) => Role::Hub(plan.hub_settings(hub)),
-            Process::Node(node) => node_role(plan, node, &addresses, acts[node].clone()),
+            Process::Node(node) => {
+                node_role(plan, node, &addresses, acts[node].clone(), shorts[node].clone())
+            }
         };
         let mirrors = plan.mirror_endpoints(process, &addresses);
         (process, Program { key: plan.secret_key(process), mirrors, role })
@@ -30,7 +51,14 @@ pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts]) -> Result<Mesh, Stri
     Mesh::new(programs, plan.treasury_key(), round_trip, hardware, plan.rng("simulator", 0))
 }
 
-fn node_role(plan: &Plan, node: usize, addresses: &dyn Fn(Process) -> String, acts: Acts) -> Role {
+fn node_role(
+    plan: &Plan,
+    node: usize,
+    addresses: &dyn Fn(Process) -> String,
+    acts: Acts,
+    short: Rc<Short>,
+) -> Role {
+    let terms = Terms::new(plan, node);
     let (key, brief) = (plan.secret_key(Process::Node(node)), Brief::new(plan, node));
     let settings = Rc::new(plan.node_settings(node, addresses, "unused"));
     let cue: hostile::Cue = Arc::new(move |act| acts.lock().is_ok_and(|acts| acts.contains(&act)));
@@ -38,6 +66,7 @@ fn node_role(plan: &Plan, node: usize, addresses: &dyn Fn(Process) -> String, ac
         settings: settings.clone(),
         brief: brief.clone(),
         wrap: Rc::new(move |node| {
+            let node = shortage::wrap(node, terms.as_ref(), &settings, short.clone());
             hostile::wrap(node, &Part { key: &key, settings: &settings, brief: &brief, cue: cue.clone() })
         }),
     }

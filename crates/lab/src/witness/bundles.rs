@@ -9,6 +9,7 @@ use tallow_engine::frame::{Bundle, Proof};
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Now, PublicKey, Time, sha256};
 
+use super::lag::Lag;
 use super::prices::PriceWatch;
 use super::record::{Key, Mark, Record, Way};
 
@@ -22,6 +23,7 @@ pub struct Lane {
     pub method: Method,
     /// Of the hold that the node pays into, once the hub has reported it in this life.
     pub credit: Option<Total>,
+    pub lag: Lag,
     limits: Limits,
     flying_out: Total,
     /// Only what was forwarded: the wire does not show when the node admits a bundle that ends there.
@@ -88,7 +90,15 @@ impl Conditions {
 
 impl Lane {
     pub fn new(peer: PublicKey, method: Method, limits: Limits) -> Self {
-        Self { peer, method, credit: None, limits, flying_out: Total::ZERO, flying_in: Total::ZERO }
+        Self {
+            peer,
+            method,
+            credit: None,
+            lag: Lag::default(),
+            limits,
+            flying_out: Total::ZERO,
+            flying_in: Total::ZERO,
+        }
     }
 }
 
@@ -226,6 +236,7 @@ impl Bundles {
             let tally = self.record.tally_mut(received.lane);
             tally.unanswered = tally.unanswered.saturating_sub(value.total());
             tally.answered += value;
+            self.lanes[received.lane].lag.earn(self.last_round.time);
             received.forward.into_iter().for_each(|forward| self.acknowledge(forward));
         }
     }

@@ -4,6 +4,7 @@
 //! node's favour. A node that is outside those bounds has broken a rule.
 
 mod bundles;
+mod lag;
 mod prices;
 mod record;
 
@@ -17,11 +18,12 @@ use record::{Key, Way};
 pub use record::{LaneTally, PriceTally};
 use tallow_engine::frame::{Bundle, Frame};
 use tallow_engine::{Engine, Request, Settings};
-use tallow_ledger::{Frame as _, FromHub};
+use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime, decode};
 
 use crate::layer::{Layer, Verdict, Wire};
+use crate::report::Histogram;
 
 /// Two monotonic clocks drift apart by no more than one part in this many.
 const CLOCK_TOLERANCE: u32 = 2_000;
@@ -99,6 +101,11 @@ impl Witness {
         record.swapped.iter().map(move |(&(wall, lane), &net)| (wall, lanes[lane].method, net as f64 / whole))
     }
 
+    /// For each capture: from the first Fulfill that it covers to the hub's word that it is made.
+    pub fn settlement_lags_ms(&self) -> &Histogram {
+        &self.bundles.record.lags_ms
+    }
+
     /// The value that each lane has in flight, both ways together.
     pub fn in_flight(&self) -> impl Iterator<Item = (Method, Total)> {
         self.bundles.in_flight()
@@ -147,14 +154,37 @@ impl Witness {
         }
     }
 
-    fn on_hub_frame(&mut self, hub: Name, frame: &[u8]) {
+    fn lane_at(&mut self, peer: PublicKey, asset: Name, hub: Name) -> Option<&mut Lane> {
+        let Party::Peer(peer) = *self.parties.get(&peer)? else { return None };
+        let lane = self.peers[peer].lanes.get(&Method::new(asset.as_str(), hub.as_str()).ok()?)?;
+        Some(&mut self.bundles.lanes[*lane])
+    }
+
+    fn on_hub_frame(&mut self, now: Time, hub: Name, frame: &[u8]) {
         let Ok(FromHub::Update(update)) = FromHub::from_bytes(frame) else { return };
         for (id, hold) in update.holds {
-            if let Some(&Party::Peer(peer)) = self.parties.get(&id.payee)
-                && let Ok(method) = Method::new(id.asset.as_str(), hub.as_str())
-                && let Some(&lane) = self.peers[peer].lanes.get(&method)
+            if let Some(lane) = self.lane_at(id.payee, id.asset, hub) {
+                lane.credit = Some(hold.credit());
+            }
+            if let Some(lag) =
+                self.lane_at(id.payer, id.asset, hub).and_then(|lane| lane.lag.settle(now, &hold))
             {
-                self.bundles.lanes[lane].credit = Some(hold.credit());
+                self.bundles.record.add_lag(lag);
+            }
+        }
+    }
+
+    fn on_hub_request(&mut self, hub: Name, frame: &[u8]) {
+        let Ok(ToHub { request: tallow_ledger::Request::Batch { orders, .. }, .. }) =
+            ToHub::from_bytes(frame)
+        else {
+            return;
+        };
+        for order in orders {
+            if let Order::Capture { payer, asset, total } = order
+                && let Some(lane) = self.lane_at(payer, asset, hub)
+            {
+                lane.lag.capture(total);
             }
         }
     }
@@ -167,7 +197,7 @@ impl Layer for Witness {
             NetEvent::Down(conn) => _ = self.conns.remove(&conn),
             NetEvent::Frame(conn, frame) => match self.conns.get(&conn) {
                 Some(&Party::Peer(peer)) => self.on_peer_frame(wire.now.time, peer, Way::In, frame),
-                Some(&Party::Hub(hub)) => self.on_hub_frame(hub, frame),
+                Some(&Party::Hub(hub)) => self.on_hub_frame(wire.now.time, hub, frame),
                 None => {}
             },
         }
@@ -175,8 +205,10 @@ impl Layer for Witness {
     }
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
-        if let Some(&Party::Peer(peer)) = self.conns.get(&conn) {
-            self.on_peer_frame(wire.now.time, peer, Way::Out, frame);
+        match self.conns.get(&conn) {
+            Some(&Party::Peer(peer)) => self.on_peer_frame(wire.now.time, peer, Way::Out, frame),
+            Some(&Party::Hub(hub)) => self.on_hub_request(hub, frame),
+            None => {}
         }
         Verdict::Pass
     }

@@ -7,11 +7,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::BundleId;
 use tallow_money::{Amount, Total};
 use tallow_wire::{NodeId, WallTime, decode, encode_into};
+
+use crate::report::Histogram;
 
 const VERSION: u8 = 1;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
@@ -77,6 +80,7 @@ pub struct Record {
     sequences: BTreeMap<NodeId, u64>,
     /// What fulfilled conversions brought in, less what they paid out.
     pub swapped: BTreeMap<Slot, i128>,
+    pub lags_ms: Histogram,
     log: Option<Log>,
 }
 
@@ -96,6 +100,7 @@ struct Changes {
     prices: Option<PriceTally>,
     sequences: Vec<(NodeId, u64)>,
     swapped: Vec<(Slot, i128)>,
+    lags_ms: Histogram,
 }
 
 impl Record {
@@ -119,6 +124,7 @@ impl Record {
             self.prices = changes.prices.unwrap_or(self.prices);
             self.sequences.extend(changes.sequences);
             self.swapped.extend(changes.swapped);
+            self.lags_ms.merge(&changes.lags_ms);
             rest = after;
         }
         Ok(())
@@ -132,7 +138,10 @@ impl Record {
         let sequences = self.sequences.clone().into_iter().collect();
         let swapped = self.swapped.clone().into_iter().collect();
         let prices = Some(self.prices);
-        push_entry(&mut buffer, &Changes { tallies, marks, prices, sequences, swapped });
+        push_entry(
+            &mut buffer,
+            &Changes { tallies, marks, prices, sequences, swapped, lags_ms: self.lags_ms.clone() },
+        );
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
         file.write_all(&buffer)?;
@@ -156,12 +165,19 @@ impl Record {
         unwritten.prices = None;
         unwritten.sequences.clear();
         unwritten.swapped.clear();
+        unwritten.lags_ms = Histogram::default();
         let Some(left) = room.checked_sub(buffer.len()) else {
             let path = path.clone();
             return self.keep_in(path);
         };
         *room = left;
         file.write_all(buffer)
+    }
+
+    /// It reaches the file with the next tally.
+    pub fn add_lag(&mut self, lag: Duration) {
+        let unwritten = self.log.as_mut().map(|log| &mut log.unwritten.lags_ms);
+        unwritten.into_iter().chain([&mut self.lags_ms]).for_each(|lags| lags.add(lag.as_millis() as i64, 1));
     }
 
     pub fn tally(&self, lane: usize) -> &LaneTally {

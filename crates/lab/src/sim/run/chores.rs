@@ -118,6 +118,7 @@ impl Run<'_> {
         tracing::debug!(at = ?self.clock(), %process, ?condition);
         if let Process::Node(node) = process {
             self.acts[node].lock().expect("the simulator has one thread").clone_from(&condition.acts);
+            self.shorts[node].funding.set(condition.short);
         }
         self.mesh.set_condition(process, condition);
     }

@@ -15,6 +15,7 @@ impl Run<'_> {
         for node in 0..self.plan.nodes.len() {
             let layered = self.mesh.node(node);
             evidence.add_witness(self.plan, node, &layered.layer);
+            evidence.split.merge(self.shorts[node].split.get());
             if self.mesh.is_ready(Process::Node(node)) {
                 let lanes = layered.node().books().iter();
                 evidence.add_counters(

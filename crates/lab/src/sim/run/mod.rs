@@ -3,6 +3,7 @@
 mod chores;
 mod inspect;
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use chores::Chore;
@@ -11,7 +12,7 @@ use tallow_engine::{Request, Ticket};
 use tallow_wire::Time;
 
 use super::agenda::Agenda;
-use super::cast::{self, Acts};
+use super::cast::{self, Acts, Short};
 use super::clients::Clients;
 use super::mesh::{Hardware, Mesh};
 use crate::audit::{Evidence, Moment, audit, settled_usd};
@@ -57,6 +58,7 @@ struct Run<'a> {
     traffic: Traffic,
     treasuries: Vec<Treasury>,
     acts: Vec<Acts>,
+    shorts: Vec<Rc<Short>>,
     chores: Agenda<Chore>,
     rng: ChaCha8Rng,
     /// When the run's clock starts.
@@ -73,15 +75,17 @@ struct Run<'a> {
 pub fn run(plan: &Plan, options: Options) -> Result<Outcome, String> {
     let market = Market::new(plan);
     let acts: Vec<_> = plan.nodes.iter().map(|_| Acts::default()).collect();
+    let shorts: Vec<_> = plan.nodes.iter().map(|_| Rc::default()).collect();
     let mut run = Run {
         plan,
         market: &market,
         options,
-        mesh: cast::mesh(plan, options.hardware, &acts)?,
+        mesh: cast::mesh(plan, options.hardware, &acts, &shorts)?,
         clients: Clients::new(plan, &market),
         traffic: Traffic::new(plan, 0..plan.nodes.len()),
         treasuries: (0..plan.hubs.len()).map(|hub| Treasury::new(plan, hub)).collect(),
         acts,
+        shorts,
         chores: Agenda::default(),
         rng: plan.rng("resets", 0),
         origin: None,
@@ -187,6 +191,7 @@ impl Run<'_> {
         report.audit.violations.splice(..0, self.violations);
         report.capital.hold_limits_usd = Some(plan.hold_limits_usd());
         report.capital.settled_usd = Some(settled_usd(plan, &evidence));
+        evidence.report_funding(&mut report);
         report.processes = Some(plan.processes().count());
         report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
         report.judge(&plan.scenario.expect);
