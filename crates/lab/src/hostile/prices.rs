@@ -81,7 +81,7 @@ impl PriceFlood {
         self.turn += 1;
         let stock = self.stock.get(&maker)?;
         if self.act == Act::StalePrices {
-            return stock.get(self.turn.checked_rem(stock.len() - 1)?).cloned();
+            return stock.get(self.turn.checked_rem(stock.len().checked_sub(1)?)?).cloned();
         }
         let mut snapshot = Sealed::split(stock.back()?)?.open()?;
         for ladder in snapshot.board.ladders.iter_mut().step_by(2) {
