@@ -21,8 +21,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Lane {
     pub peer: PublicKey,
     pub method: Method,
-    /// Of the hold that the node pays into, once the hub has reported it in this life.
-    pub credit: Option<Total>,
+    /// Of the hold that the node pays into, once the hub has reported it in this life. Releases are left out:
+    /// one may come between a bundle's check and its leaving.
+    pub funded: Option<Total>,
     pub lag: Lag,
     limits: Limits,
     flying_out: Total,
@@ -93,7 +94,7 @@ impl Lane {
         Self {
             peer,
             method,
-            credit: None,
+            funded: None,
             lag: Lag::default(),
             limits,
             flying_out: Total::ZERO,
@@ -192,10 +193,10 @@ impl Bundles {
     }
 
     fn breaches(&self, out: usize, cause: Option<usize>) -> [bool; 3] {
-        let Lane { credit, limits, flying_out, .. } = self.lanes[out];
+        let Lane { funded, limits, flying_out, .. } = self.lanes[out];
         let over_cap_in = |lane: &Lane| lane.flying_in > lane.limits.cap_in.unwrap_or(lane.limits.cap);
         [
-            credit.is_some_and(|credit| self.record.tally(out).acknowledged + flying_out > credit),
+            funded.is_some_and(|funded| self.record.tally(out).acknowledged + flying_out > funded),
             flying_out > limits.cap,
             cause.is_some_and(|lane| over_cap_in(&self.lanes[lane])),
         ]

@@ -164,7 +164,7 @@ impl Witness {
         let Ok(FromHub::Update(update)) = FromHub::from_bytes(frame) else { return };
         for (id, hold) in update.holds {
             if let Some(lane) = self.lane_at(id.payee, id.asset, hub) {
-                lane.credit = Some(hold.credit());
+                lane.funded = Some(hold.funded);
             }
             if let Some(lag) =
                 self.lane_at(id.payer, id.asset, hub).and_then(|lane| lane.lag.settle(now, &hold))

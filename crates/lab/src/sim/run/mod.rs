@@ -136,7 +136,7 @@ impl Run<'_> {
     fn demand_progress(&mut self) {
         let hostile = (0..self.plan.nodes.len()).any(|node| self.plan.schedule.is_hostile(node));
         let dead_lanes = audit(self.plan, &self.evidence(), Moment::Settled).lanes_dead != Some(0);
-        if hostile || dead_lanes {
+        if hostile || dead_lanes || self.plan.scenario.network.funding < 1.0 {
             return;
         }
         self.wait(LONGEST_PHASE, |run| {
