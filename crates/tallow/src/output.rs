@@ -25,12 +25,15 @@ impl Format {
     }
 }
 
-/// A reader that has had enough, such as `head`, is no error.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
+    writeln!(io::stdout(), "{text}").or_else(|error| unless_reader_left(error.into()))
+}
+
+/// A reader that has had enough, such as `head`, is no error.
+pub fn unless_reader_left(error: anyhow::Error) -> anyhow::Result<()> {
+    let left =
+        error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
+    if left { Ok(()) } else { Err(error) }
 }
 
 /// One row of a [`table`], from anything that can be displayed.

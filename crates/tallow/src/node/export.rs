@@ -1,13 +1,13 @@
 //! The books as CSV, on standard output.
 
-use std::io::{self, Stdout};
+use std::io::{self, Write};
 
 use clap::{Args, ValueEnum};
 use tallow_engine::PeerView;
 
 use super::remote::{Node, spinner};
 use super::{accounts, history, views};
-use crate::output::row;
+use crate::output::{row, unless_reader_left};
 
 #[derive(Args)]
 pub struct Export {
@@ -24,12 +24,10 @@ enum Book {
     History,
 }
 
-struct Sheet(csv::Writer<Stdout>);
-
-impl Sheet {
-    fn write<const N: usize>(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> anyhow::Result<()> {
-        rows.into_iter().try_for_each(|row| Ok(self.0.write_record(row.map(inert))?))
-    }
+fn write<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> anyhow::Result<()> {
+    let mut text = csv::Writer::from_writer(Vec::new());
+    rows.into_iter().try_for_each(|row| text.write_record(row.map(inert)))?;
+    Ok(io::stdout().write_all(&text.into_inner()?)?)
 }
 
 /// Strangers write memos, and a spreadsheet runs a cell that looks like a formula. One set to split at semicolons
@@ -50,24 +48,24 @@ fn inert(cell: String) -> String {
 impl Export {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         anyhow::ensure!(!node.format.json, "an export is CSV: `peers`, `accounts` and `payments` print JSON");
-        let mut sheet = Sheet(csv::Writer::from_writer(io::stdout()));
-        match self.book {
-            Book::Lanes => lanes(node, &mut sheet).await?,
-            Book::Accounts => balances(node, &mut sheet).await?,
-            Book::History => {
-                let progress = spinner("Exporting");
-                sheet.write([history::HEADER.map(String::from)])?;
-                let write = |page: Vec<_>| progress.suspend(|| sheet.write(page.iter().map(history::cells)));
-                history::read(node, usize::MAX, write).await?;
-            }
-        }
-        Ok(sheet.0.flush()?)
+        let written = match self.book {
+            Book::Lanes => lanes(node).await,
+            Book::Accounts => balances(node).await,
+            Book::History => activities(node).await,
+        };
+        written.or_else(unless_reader_left)
     }
 }
 
-async fn lanes(node: &Node, sheet: &mut Sheet) -> anyhow::Result<()> {
+async fn activities(node: &Node) -> anyhow::Result<()> {
+    write([history::HEADER.map(String::from)])?;
+    let progress = spinner("Exporting");
+    history::read(node, usize::MAX, |page| progress.suspend(|| write(page.iter().map(history::cells)))).await
+}
+
+async fn lanes(node: &Node) -> anyhow::Result<()> {
     let peers: Vec<PeerView> = node.get("/v1/peers").await?;
-    sheet.write([row![
+    write([row![
         "peer",
         "method",
         "owed",
@@ -83,7 +81,7 @@ async fn lanes(node: &Node, sheet: &mut Sheet) -> anyhow::Result<()> {
         "exposure",
         "loss",
     ]])?;
-    sheet.write(views::lanes(&peers).map(|(peer, lane)| {
+    write(views::lanes(&peers).map(|(peer, lane)| {
         let (counters, out, inward) = (&lane.counters, &lane.counters.hold_out, &lane.counters.hold_in);
         row![
             peer,
@@ -104,10 +102,10 @@ async fn lanes(node: &Node, sheet: &mut Sheet) -> anyhow::Result<()> {
     }))
 }
 
-async fn balances(node: &Node, sheet: &mut Sheet) -> anyhow::Result<()> {
+async fn balances(node: &Node) -> anyhow::Result<()> {
     let accounts = accounts::all(node).await?;
-    sheet.write([row!["account", "method", "balance", "overdrawn", "reserved"]])?;
-    sheet.write(accounts.iter().flat_map(|account| {
+    write([row!["account", "method", "balance", "overdrawn", "reserved"]])?;
+    write(accounts.iter().flat_map(|account| {
         account
             .balances
             .iter()

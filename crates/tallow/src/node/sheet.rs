@@ -113,6 +113,8 @@ impl Sheet<'_> {
         {
             bail!("{stray:?} is under no column's name");
         }
+        let has_swallowed_a_row = |cell: &str| cell.contains('\n') && cell.contains("g.tallow.");
+        ensure!(!record.iter().any(has_swallowed_a_row), "a quote on an earlier line is not closed");
         let cell =
             |name| Some(record.get(self.header.iter().position(|column| column == name)?).unwrap_or(""));
         let [to, amount, asset, memo, least] =
@@ -215,6 +217,7 @@ mod tests {
             ("to,amount,asset\n\nTO,\"1,234\",KES\n", "line 3: \"1,234\" may have a thousands separator"),
             ("to,asset,amount\nTO,KES,12,50", "line 2: \"50\" is under no column's name"),
             ("to,amount\nTO,12\n", "line 2: \"12\" is not an amount and an asset"),
+            ("to,amount,memo\nTO,1 KES,\"rent\nTO,2 KES,\n", "line 3: a quote on an earlier line"),
             ("to,amount,minimun\n", "line 1 should be the header: \"minimun\" is not one of"),
             ("key,to,amount\na,TO,1 KES\na,TO,2 KES\n", "line 3: the key \"a\" is on line 2 too"),
         ] {

@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
-use world::{World, eventually};
+use world::{World, eventually, four_free_ports};
 
 #[test]
 fn two_operators_who_follow_the_guide_pay_each_other_in_six_commands() {
@@ -77,6 +77,68 @@ fn limits_change_without_a_restart_and_outlive_one() {
     let bob = &world.json("alice", "tallow peers")[0];
     assert_eq!(bob["frozen"], true);
     assert_eq!(bob["lanes"][0]["limits"]["hold"], "100.00");
+}
+
+#[test]
+fn a_replaced_mirror_brings_back_a_node_that_lost_its_disk() {
+    let mut world = World::after_the_guide();
+    world.kill("alice", "tallow mirror -c mirror-1/tallow.toml");
+    let init =
+        format!("tallow init-mirror --dir new --client $ALICE_KEY --address 127.0.0.1:{}", four_free_ports());
+    let printed = world.run("alice", &init);
+    let entry = printed.lines().last().unwrap();
+    world.start("alice", "tallow mirror -c new/tallow.toml");
+    world.edit("alice/tallow.toml", |config| {
+        config.replace(config.lines().find(|line| line.contains("{ key =")).unwrap(), &format!("{entry},"))
+    });
+    world.signal_node("alice", Signal::HUP);
+    eventually("the new mirror catches up", || {
+        let status = world.json("alice", "tallow status");
+        let mut mirrors = status["journal"]["mirrors"].as_array().unwrap().iter();
+        mirrors.any(|mirror| entry.contains(mirror["key"].as_str().unwrap()) && mirror["caught_up"] == true)
+    });
+    world.run("alice", "tallow pay $BOB_ADDRESS 2.50 KES");
+
+    world.stop_node("alice", Signal::KILL);
+    fs::remove_dir_all(world.path("alice/data")).unwrap();
+    world.start("alice", "tallow node");
+    assert_eq!(world.balance("alice"), "4970.00");
+}
+
+#[test]
+fn a_swap_goes_through_a_peer_that_has_become_a_maker() {
+    let mut world = World::after_the_guide();
+    let init =
+        format!("tallow init-hub york --asset USD:2 --no-mirrors --address 127.0.0.1:{}", four_free_ports());
+    world.run_and_note("york", &init);
+    world.start("york", "tallow hub");
+    for (operator, peer) in [("alice", "bob"), ("bob", "alice")] {
+        world.run(operator, "tallow join $YORK_INVITE");
+        world.run("york", &format!("tallow ledger deposit ${}_INVITE 500 USD", operator.to_uppercase()));
+        world.run(operator, &format!("tallow peer limits {peer} USD@york --hold 100"));
+    }
+    let maker = r#"
+        [node.maker]
+        unit = "USD"
+        methods = ["USD@york", "KES@nairobi"]
+        depth = "100"
+        loss_budget = "10"
+        position_limits = { USD = "100", KES = "10000" }
+        valid_ms = 60000
+        [feed]
+        source = "prices.json"
+        every_ms = 100
+    "#;
+    world.edit("bob/tallow.toml", |config| config + maker);
+    fs::write(world.path("bob/prices.json"), r#"{"prices": {"KES": "0.01"}}"#).unwrap();
+    world.stop_node("bob", Signal::TERM);
+    world.start("bob", "tallow node");
+
+    let swap = world.json("alice", "tallow swap 100 KES --into USD --min '0.99 USD'");
+    assert!(swap["delivered"].as_str().unwrap().starts_with("0.99"), "{swap}");
+    world.fail("alice", "tallow swap 100 KES --into USD --min 1 --timeout 1", 3);
+    assert!(world.run("alice", "tallow quote USD 100 KES").contains("would deliver 0.99"));
+    assert!(world.run("bob", "tallow prices").contains("KES@nairobi"));
 }
 
 #[test]

@@ -55,6 +55,16 @@ impl World {
         self.folder.path().join(relative)
     }
 
+    pub fn edit(&self, file: &str, edit: impl FnOnce(String) -> String) {
+        fs::write(self.path(file), edit(fs::read_to_string(self.path(file)).unwrap())).unwrap();
+    }
+
+    /// Kills the process that `line` started.
+    pub fn kill(&mut self, operator: &str, line: &str) {
+        let mut child = self.running.remove(&(operator.into(), line.into())).unwrap();
+        child.kill().and_then(|()| child.wait()).unwrap();
+    }
+
     pub fn variable(&self, name: &str) -> &str {
         &self.variables[name]
     }
@@ -144,7 +154,7 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 /// Below the range from which the system picks, so that no outgoing connection takes one in the meantime.
-fn four_free_ports() -> u16 {
+pub fn four_free_ports() -> u16 {
     static TRIED: AtomicU32 = AtomicU32::new(0);
     loop {
         let block = (std::process::id() % 100 * 30 + TRIED.fetch_add(1, Ordering::Relaxed)) % 3000;
