@@ -1,8 +1,11 @@
 //! Hostile peers. Each is an honest node inside one [`Layer`] for each of its acts.
 
+mod ambush;
 mod holds;
 mod liar;
+mod noise;
 mod packets;
+mod peers;
 mod prices;
 
 use std::collections::BTreeSet;
@@ -14,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use tallow_engine::{Engine, Settings};
 use tallow_wire::{PublicKey, SecretKey};
 
+use self::ambush::{Ambush, Ambusher, ambushes};
 use self::holds::{CaptureAll, NeverFund};
+use self::noise::Noise;
 use self::packets::Meddler;
 use crate::layer::{Layer, Layered};
 use crate::plan::{Plan, Process, Target};
@@ -27,6 +32,7 @@ pub struct Brief {
     pub acts: BTreeSet<Act>,
     /// Every node that is ever hostile.
     pub hostile: BTreeSet<PublicKey>,
+    pub ambushes: Vec<Ambush>,
 }
 
 /// Says whether an act is in force now.
@@ -48,7 +54,10 @@ impl Brief {
             _ => &[],
         });
         let hostile = (0..plan.nodes.len()).filter(|&node| plan.schedule.is_hostile(node));
-        Self { acts: acts.copied().collect(), hostile: hostile.map(|node| plan.nodes[node].key).collect() }
+        let acts: BTreeSet<_> = acts.copied().collect();
+        let colluding = acts.iter().filter(|act| matches!(act, Act::Jam | Act::Squeeze | Act::Dust));
+        let ambushes = colluding.flat_map(|&act| ambushes(plan, node, act)).collect();
+        Self { acts, ambushes, hostile: hostile.map(|node| plan.nodes[node].key).collect() }
     }
 
     pub fn is_honest(&self, node: PublicKey) -> bool {
@@ -62,9 +71,14 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Result<Box<dyn Engine>, S
         Ok(match act {
             Act::CaptureAll => inside(CaptureAll::new(part), node),
             Act::NeverFund => inside(NeverFund::new(part), node),
-            Act::Overspend | Act::FulfilLate | Act::FulfilTwice | Act::BadPreimage | Act::Stall => {
-                inside(Meddler::new(act, part), node)
-            }
+            Act::Overspend
+            | Act::FulfilLate
+            | Act::FulfilTwice
+            | Act::BadPreimage
+            | Act::Stall
+            | Act::Skim => inside(Meddler::new(act, part), node),
+            Act::Jam | Act::Squeeze | Act::Dust => inside(Ambusher::new(act, part), node),
+            Act::Replay | Act::Garbage | Act::ReconnectStorm => inside(Noise::new(act, part), node),
             Act::StalePrices | Act::ForgedPrices => inside(PriceFlood::new(act, part), node),
             Act::LyingPrices => inside(Liar::new(part), node),
             _ => return Err(format!("the act {act:?} is not built")),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_engine::frame::{Bundle, BundleId, Frame};
-use tallow_money::{Amount, Method};
+use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode};
 
 use super::{Cue, Part};
@@ -18,8 +18,10 @@ const LATEST: Duration = Duration::from_millis(1000);
 const ECHO_AFTER: Duration = Duration::from_millis(100);
 /// What an overspender adds to each of its node's bundles.
 const COPIES: u64 = 100;
+/// A skimmer takes up to this much, so that some thefts fit inside the sender's slippage.
+const GREEDIEST_PPM: u64 = 30_000;
 
-/// Performs one of `stall`, `fulfil-late`, `fulfil-twice`, `bad-preimage` and `overspend`.
+/// Performs one of `stall`, `fulfil-late`, `fulfil-twice`, `bad-preimage`, `skim` and `overspend`.
 pub struct Meddler {
     act: Act,
     cue: Cue,
@@ -100,6 +102,14 @@ impl Layer for Meddler {
             (Act::BadPreimage, Some(Frame::Fulfill(id, mut proofs))) if self.takes(id) => {
                 proofs.last_mut().into_iter().for_each(|proof| proof.preimage[0] ^= 1);
                 wire.net.send(conn, &encode(&Frame::Fulfill(id, proofs)));
+                return Verdict::Drop;
+            }
+            (Act::Skim, Some(Frame::Prepare(mut bundle))) => {
+                let cut = Ppm((bundle.id.0 % GREEDIEST_PPM) as u32);
+                bundle.parts.iter_mut().for_each(|part| part.amount = cut.take_from(part.amount));
+                // No honest hop further on notices, so none can name the skimmer.
+                bundle.route.iter_mut().for_each(|hop| hop.least = Amount::ZERO);
+                wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
                 return Verdict::Drop;
             }
             (Act::Overspend, Some(Frame::Prepare(bundle))) => {

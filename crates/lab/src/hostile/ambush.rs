@@ -1,0 +1,182 @@
+//! `jam`, `squeeze` and `dust`: bundles sent across an honest lane to an accomplice on its far side.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_engine::frame::{self, Bundle, BundleId, Frame, Hop, Proof};
+use tallow_money::{Amount, Method};
+use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode, sha256};
+
+use super::peers::Peers;
+use super::{Cue, Part};
+use crate::layer::{Layer, Verdict, Wire};
+use crate::plan::{Plan, Process, Target};
+use crate::scenario::{Act, Fault};
+
+const MOST_TARGETS: usize = 8;
+const VOLLEY_GAP: Duration = Duration::from_millis(100);
+/// A squeezing accomplice answers up to this long before its deadline.
+const LAST_INSTANT: Duration = Duration::from_millis(4);
+
+/// An honest lane, and the way round it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ambush {
+    act: Act,
+    /// The peer that pays on the honest lane.
+    victim: PublicKey,
+    method: Method,
+    /// The lane's payee, and then the accomplice.
+    route: Vec<Hop>,
+    largest_packet: Amount,
+}
+
+/// Sends on its ambushes, and is the accomplice of every other node with the same act.
+pub struct Ambusher {
+    act: Act,
+    cue: Cue,
+    peers: Peers,
+    ambushes: Vec<Ambush>,
+    /// Accomplices know their bundles by it.
+    preimage: [u8; 32],
+    withheld: BTreeMap<(Time, Conn, BundleId), Vec<u8>>,
+    next_volley: Time,
+    sent: u64,
+}
+
+/// The busiest honest lanes that `node` can surround, if need be as its own accomplice.
+pub fn ambushes(plan: &Plan, node: usize, act: Act) -> Vec<Ambush> {
+    let performs = |node| {
+        let episodes = plan.schedule.episodes(Target::Process(Process::Node(node)));
+        episodes.iter().any(|episode| matches!(&episode.fault, Fault::Hostile(acts) if acts.contains(&act)))
+    };
+    let lanes = |node: usize| {
+        plan.nodes[node].lanes.iter().map(move |&lane| (&plan.lanes[lane], plan.lanes[lane].peer_of(node)))
+    };
+    let honest = |node| lanes(node).filter(|(_, peer)| !plan.schedule.is_hostile(*peer));
+    let mut found = Vec::new();
+    for (first, victim) in honest(node) {
+        for (middle, payee) in honest(victim).filter(|(lane, _)| lane.method == first.method) {
+            let Some((last, accomplice)) =
+                lanes(payee).find(|(lane, peer)| lane.method == first.method && performs(*peer))
+            else {
+                continue;
+            };
+            let method = plan.methods[first.method].name;
+            let hop = |node: usize| Hop { node: plan.nodes[node].id, method, least: Amount::ZERO };
+            let limits = [
+                (first, node),
+                (first, victim),
+                (middle, victim),
+                (middle, payee),
+                (last, payee),
+                (last, accomplice),
+            ];
+            let largest_packet = limits
+                .map(|(lane, end)| plan.limits(lane, end).largest_packet)
+                .into_iter()
+                .min()
+                .unwrap_or_default();
+            let route = vec![hop(payee), hop(accomplice)];
+            let load = plan.nodes[victim].load.min(plan.nodes[payee].load);
+            found.push((load, Ambush { act, victim: plan.nodes[victim].key, method, route, largest_packet }));
+        }
+    }
+    found.sort_by(|a, b| b.0.total_cmp(&a.0));
+    found.into_iter().take(MOST_TARGETS).map(|(_, ambush)| ambush).collect()
+}
+
+impl Ambusher {
+    pub fn new(act: Act, part: &Part<'_>) -> Self {
+        Self {
+            act,
+            cue: part.cue.clone(),
+            peers: Peers::new(part),
+            ambushes: part.brief.ambushes.iter().filter(|ambush| ambush.act == act).cloned().collect(),
+            preimage: sha256(&encode(&act)),
+            withheld: BTreeMap::new(),
+            next_volley: Time(0),
+            sent: 0,
+        }
+    }
+
+    /// The bundles of one volley, as (parts, amount of each), and how long they may take.
+    fn volley(&self, largest: Amount) -> (Vec<(usize, Amount)>, Duration) {
+        match self.act {
+            // Ever smaller values find whatever room is left, and the empty ones go for the count.
+            Act::Jam => {
+                let values = [
+                    (8, largest),
+                    (2, largest),
+                    (1, Amount(largest.0 / 2)),
+                    (frame::MOST_PARTS, Amount::ZERO),
+                ];
+                (values.into(), Duration::from_secs(60))
+            }
+            Act::Squeeze => (vec![(1, Amount(largest.0 / 4))], Duration::from_secs(3)),
+            _ => (vec![(1, Amount(1)), (1, Amount(3)), (100, Amount(1))], Duration::from_secs(3)),
+        }
+    }
+}
+
+impl Layer for Ambusher {
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        let NetEvent::Frame(conn, bytes) = event else { return Verdict::Pass };
+        let Some(Frame::Prepare(bundle)) = self.peers.hear(wire, conn, bytes) else { return Verdict::Pass };
+        if !bundle.route.is_empty()
+            || bundle.parts.first().is_none_or(|part| part.condition != sha256(&self.preimage))
+        {
+            return Verdict::Pass;
+        }
+        let proofs = vec![Proof { preimage: self.preimage, data: &[] }; bundle.parts.len()];
+        let fulfill = encode(&Frame::Fulfill(bundle.id, proofs));
+        match self.act {
+            Act::Jam => {}
+            Act::Squeeze => {
+                let early = LAST_INSTANT * u32::from(bundle.id.0 as u8) / u32::from(u8::MAX);
+                self.withheld.insert((bundle.deadline - early, conn, bundle.id), fulfill);
+            }
+            _ => wire.net.send(conn, &fulfill),
+        }
+        Verdict::Drop
+    }
+
+    fn tick(&mut self, wire: &mut Wire<'_>) {
+        while let Some(due) = self.withheld.first_entry().filter(|first| first.key().0 <= wire.now.time) {
+            let ((_, conn, _), frame) = due.remove_entry();
+            wire.net.send(conn, &frame);
+        }
+        if wire.now.time < self.next_volley {
+            return;
+        }
+        self.next_volley = wire.now.time + VOLLEY_GAP;
+        let condition = sha256(&self.preimage);
+        for ambush in self.ambushes.iter().filter(|_| (self.cue)(self.act)) {
+            let Some((conn, clock)) = self.peers.reach(wire, ambush.victim) else { continue };
+            let (bundles, expiry) = self.volley(ambush.largest_packet);
+            for (parts, amount) in bundles {
+                self.sent += 1;
+                let id = decode(&sha256(&encode(&(self.act, wire.now.wall, self.sent)))[..8])
+                    .expect("an id is 8 bytes");
+                let bundle = Bundle {
+                    id,
+                    deadline: clock + expiry,
+                    resent: false,
+                    method: ambush.method,
+                    route: ambush.route.clone(),
+                    destination: "g.accomplice",
+                    parts: vec![frame::Part { amount, condition, data: &[] }; parts],
+                };
+                wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
+            }
+        }
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        Some(
+            self.withheld
+                .first_key_value()
+                .map_or(self.next_volley, |((at, ..), _)| self.next_volley.min(*at)),
+        )
+    }
+}
