@@ -36,3 +36,9 @@ other work (load average 24). Each figure covers both ends, on loopback.
 
 A round's first frame costs over ten times what each further one does, which is the case for stretching rounds. If the
 listener bears half of a handshake, the budget of 500 a second from one address holds a storm to about an eighth of a core.
+
+**A wrong guess.** The listener's event token, 1, was assumed never to match a connection's slot, because real keys carry
+a version in their high bits. The slot map rounds a version of 0 up to 1, so the token matched the first slot. An accept
+while that slot was still connecting left a deadline that nothing removed, and the loop spun. Drills found it; the unit
+tests had not, since a loopback connect finishes at once. `a_dial_that_nobody_answers_times_out_while_callers_are_accepted`
+hangs on the old code.

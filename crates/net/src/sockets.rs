@@ -31,7 +31,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each new connection makes the logic send its state again.
 const CONNECTIONS_BY_KEY: Budget = Budget::new(5, 30);
 
-// No slot's token is this small.
+// No slot's token is this small, but the slot map would take these for keys, so they must never reach it.
 const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
 
@@ -202,14 +202,14 @@ impl Sockets {
     }
 
     fn on_event(&mut self, now: Time, event: &Event) {
-        if let (LISTENER, Some(listener)) = (event.token(), &mut self.listener) {
-            listener.due = Some(now);
+        match event.token() {
+            WAKER => {}
+            LISTENER => self.listener.iter_mut().for_each(|listener| listener.due = Some(now)),
+            Token(conn) => self.on_ready(now, Conn(conn as u64), event),
         }
-        // The slot map would read either of these as the key of its first slot.
-        if matches!(event.token(), WAKER | LISTENER) {
-            return;
-        }
-        let conn = Conn(event.token().0 as u64);
+    }
+
+    fn on_ready(&mut self, now: Time, conn: Conn, event: &Event) {
         let Some(slot) = self.slots.get_mut(slot_of(conn)) else { return };
         if slot.stage == Stage::Connecting {
             self.coming_up.remove(&(slot.deadline, conn));

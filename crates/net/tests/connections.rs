@@ -1,7 +1,7 @@
 //! Real sockets on loopback.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use tallow_net::{MOST_UNSENT, Sockets, Transport};
@@ -118,6 +118,23 @@ fn a_listener_with_another_key_is_refused() {
     run_until(&mut a, &mut b, |a, _| a.sockets.fault(expected).is_some());
     assert!(a.sockets.fault(expected).unwrap().contains("not the pinned one"));
     assert_eq!((a.ups, b.ups), (0, 0));
+}
+
+#[test]
+fn a_dial_that_nobody_answers_times_out_while_callers_are_accepted() {
+    // A listener whose queue is full drops the packets of further callers.
+    let full = TcpListener::bind("127.0.0.1:0").unwrap();
+    rustix::net::listen(&full, 0).unwrap();
+    let _queued = TcpStream::connect(full.local_addr().unwrap()).unwrap();
+    let silent = Endpoint {
+        key: SecretKey::from_seed([3; 32]).public(),
+        address: full.local_addr().unwrap().to_string(),
+    };
+    let (mut a, mut b) = (End::new(1), End::new(2));
+    a.sockets.keep(&silent);
+    a.round();
+    b.sockets.keep(&a.endpoint);
+    run_until(&mut a, &mut b, |a, b| both_up(a, b) && a.sockets.fault(silent.key).is_some());
 }
 
 #[test]
