@@ -231,12 +231,19 @@ impl Interledger {
 impl Settings {
     /// Says what is wrong with a whole file's settings.
     pub fn check(&self) -> Result<(), String> {
+        self.first_fault().map_or(Ok(()), |(_, cause)| Err(cause))
+    }
+
+    /// The first entry that is wrong, and why.
+    pub fn first_fault(&self) -> Option<(Change, String)> {
         let mut built = Self::default();
-        self.changes_since(&Self::default()).into_iter().try_for_each(|change| {
-            built.check_change(&change)?;
-            built.apply(change);
-            Ok(())
-        })
+        for change in self.changes_since(&Self::default()) {
+            match built.check_change(&change) {
+                Ok(()) => built.apply(change),
+                Err(cause) => return Some((change, cause)),
+            }
+        }
+        None
     }
 
     /// The changes that turn `old` into `self`, in an order in which each is valid. A file that was not

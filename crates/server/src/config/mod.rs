@@ -2,6 +2,7 @@
 //!
 //! A relative path in a config counts from the folder that holds the config.
 
+mod fault;
 mod key_file;
 mod token;
 
@@ -10,13 +11,14 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_journal::Eager;
 use tallow_money::Name;
 use tallow_wire::{Endpoint, PublicKey};
 
+pub use fault::Fault;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
 pub use token::Token;
 
@@ -133,10 +135,18 @@ pub trait Config: Serialize + DeserializeOwned {
     /// Makes relative paths count from `folder`.
     fn anchor(&mut self, folder: &Path);
 
+    /// What is wrong beyond the form of single values.
+    fn fault(&self) -> Option<Fault> {
+        None
+    }
+
     /// An error shows the line at fault.
     fn read(path: &Path) -> anyhow::Result<Self> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config: Self = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        if let Some(fault) = config.fault() {
+            bail!("in {}: {}", path.display(), fault.describe(&text));
+        }
         config.anchor(path.parent().unwrap_or(path));
         Ok(config)
     }
@@ -148,6 +158,10 @@ pub trait Config: Serialize + DeserializeOwned {
 }
 
 impl Config for NodeConfig {
+    fn fault(&self) -> Option<Fault> {
+        self.node.first_fault().map(Fault::in_settings)
+    }
+
     fn anchor(&mut self, folder: &Path) {
         anchor(folder, [&mut self.process.key_file, &mut self.process.data]);
         if let Some(tls) = &mut self.api.tls {
@@ -160,6 +174,10 @@ impl Config for NodeConfig {
 }
 
 impl Config for HubConfig {
+    fn fault(&self) -> Option<Fault> {
+        self.hub.check().err().map(|error| Fault::new(&["hub", "assets"], error))
+    }
+
     fn anchor(&mut self, folder: &Path) {
         anchor(folder, [&mut self.process.key_file, &mut self.process.data]);
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use tallow_engine::{Engine, Node, Output, Refusal, Reply, Request, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
 use tallow_wire::Time;
@@ -47,8 +47,7 @@ pub fn run_node<E: Engine>(
 ) -> anyhow::Result<()> {
     let NodeConfig { process: config, api, feed, node } = NodeConfig::read(path)?;
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
-    let engine =
-        wrap(Node::new(key.clone(), node).map_err(|cause| anyhow!("in {}: {cause}", path.display()))?)?;
+    let engine = wrap(Node::new(key.clone(), node).map_err(anyhow::Error::msg)?)?;
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let listener =
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;

@@ -1,0 +1,67 @@
+//! Points at the line of a value that is well formed, but wrong.
+
+use tallow_engine::Change;
+use toml::de::DeTable;
+
+pub struct Fault {
+    /// The keys that lead to the value.
+    place: Vec<String>,
+    cause: String,
+}
+
+impl Fault {
+    pub fn new(place: &[&str], cause: impl ToString) -> Self {
+        Self { place: place.iter().map(ToString::to_string).collect(), cause: cause.to_string() }
+    }
+
+    pub fn in_settings((change, cause): (Change, String)) -> Self {
+        let place: &[&str] = match &change {
+            Change::Fee(_) => &["node", "fee_ppm"],
+            Change::Hub(name, _) => &["node", "hubs", name.as_str()],
+            Change::Peer(name, _) => &["node", "peers", name.as_str()],
+            Change::Lane(name, method, _) => &["node", "peers", name.as_str(), "lanes", method.as_str()],
+            Change::Account(name, _) => &["node", "accounts", name.as_str()],
+            Change::Route(prefix, _) => &["node", "routes", prefix],
+            Change::Maker(_) => &["node", "maker"],
+            Change::Subscribe(_) => &["node", "subscribe"],
+        };
+        Self::new(place, cause)
+    }
+
+    pub fn describe(&self, text: &str) -> String {
+        let document = DeTable::parse(text).ok();
+        let (mut table, mut offset) = (document.as_ref().map(|document| document.get_ref()), 0);
+        for key in &self.place {
+            let Some(value) = table.and_then(|table| table.get(key.as_str())) else { break };
+            (table, offset) = (value.get_ref().as_table(), value.span().start);
+        }
+        let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        format!("line {line}: {}", self.cause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallow_wire::PublicKey;
+
+    use crate::config::{Config, NodeConfig};
+
+    #[test]
+    fn a_lane_on_an_unknown_hub_is_reported_with_its_line() {
+        let text = format!(
+            r#"process = {{ key_file = "key", data = "data", listen = "127.0.0.1:1" }}
+            api = {{ listen = "127.0.0.1:2", admin_token = "0123456789abcdef" }}
+            [node.peers.bob]
+            key = "{}"
+            lanes."KES@nairobi" = {{ hold = "10", cap = "5", largest_packet = "1" }}"#,
+            PublicKey([1; 32])
+        );
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let error = format!("{:#}", NodeConfig::read(file.path()).unwrap_err());
+        assert!(
+            error.contains("line 5: lane KES@nairobi with peer bob: there is no hub named nairobi"),
+            "{error}"
+        );
+    }
+}
