@@ -27,6 +27,9 @@ impl Port for Sink {
     fn route_to(&mut self, _: NodeId) -> Option<Vec<NodeId>> {
         None
     }
+    fn nearest_makers(&mut self, _: usize) -> Vec<Vec<NodeId>> {
+        Vec::new()
+    }
     fn fundable(&self, _: Method) -> Total {
         Total::MAX
     }

@@ -60,7 +60,7 @@ impl Node {
         for event in port.events {
             match event {
                 PriceEvent::Arrived { maker } => self.on_fetched(cx, maker, true),
-                PriceEvent::Failed { maker, .. } => self.on_fetched(cx, maker, false),
+                PriceEvent::Failed { maker } => self.on_fetched(cx, maker, false),
                 PriceEvent::Stale => self.events.push(Event::StalePrice),
                 PriceEvent::LossLimit => self.events.push(Event::LossLimit),
             }
@@ -91,6 +91,10 @@ impl Port for PricesPort<'_, '_> {
         let mut wants = pairs.map(|(from, to_method)| Want { from, to: maker, to_method, avoid: &[] });
         let path = wants.find_map(|want| self.routes.find(now, &want, &mut |_| true).ok())?;
         Some(path.steps.iter().map(|step| step.node).collect())
+    }
+
+    fn nearest_makers(&mut self, count: usize) -> Vec<Vec<NodeId>> {
+        self.routes.nearest_makers(self.cx.now, count)
     }
 
     fn fundable(&self, method: Method) -> Total {

@@ -17,6 +17,8 @@ use crate::prices::{MOST_SUBSCRIPTIONS, MakerSettings};
 pub struct Settings {
     /// Taken from each packet that is forwarded from one peer to another.
     pub fee_ppm: Ppm,
+    /// A quote is not used if most other makers find it further than this from their own.
+    pub quote_band_ppm: Ppm,
     pub hubs: BTreeMap<Name, Endpoint>,
     pub peers: BTreeMap<Name, Peer>,
     pub accounts: BTreeMap<Name, Account>,
@@ -108,6 +110,7 @@ pub enum Gateway {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     Fee(Ppm),
+    QuoteBand(Ppm),
     Hub(Name, Option<Endpoint>),
     /// Adds or updates the lanes that it lists, and leaves the peer's other lanes as they are.
     Peer(Name, Option<Peer>),
@@ -136,6 +139,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             fee_ppm: Ppm(100),
+            quote_band_ppm: Ppm(20_000),
             hubs: BTreeMap::new(),
             peers: BTreeMap::new(),
             accounts: BTreeMap::new(),
@@ -258,6 +262,9 @@ impl Settings {
         changes.extend(accounts_gone.map(|name| Change::Account(name, None)));
         changes.extend(peers_gone.map(|name| Change::Peer(name, None)));
         changes.extend((self.fee_ppm != old.fee_ppm).then_some(Change::Fee(self.fee_ppm)));
+        changes.extend(
+            (self.quote_band_ppm != old.quote_band_ppm).then_some(Change::QuoteBand(self.quote_band_ppm)),
+        );
         changes.extend(hubs.map(|(name, hub)| Change::Hub(name, Some(hub))));
         for (name, peer) in peers {
             let blank = peer.without_lanes();
@@ -354,6 +361,7 @@ impl Settings {
     pub(crate) fn apply(&mut self, change: Change) {
         match change {
             Change::Fee(fee) => self.fee_ppm = fee,
+            Change::QuoteBand(band) => self.quote_band_ppm = band,
             Change::Hub(name, hub) => set(&mut self.hubs, name, hub),
             Change::Peer(name, mut peer) => {
                 if let (Some(peer), Some(mut known)) = (&mut peer, self.peers.remove(&name)) {

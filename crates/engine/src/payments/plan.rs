@@ -9,7 +9,7 @@ use crate::books::{Books, Load};
 use crate::frame::{MOST_PARTS, Rejection};
 use crate::link::Links;
 use crate::node::Node;
-use crate::prices::{self, Prices, QuoteError};
+use crate::prices::{self, Prices, QuoteError, Quoted};
 use crate::record::Party;
 use crate::routes::{NoRoute, Path, Routes, Want};
 use crate::switch::{Switch, no_lane};
@@ -63,6 +63,7 @@ struct Surveyor<'a, 'b> {
     cx: &'a Context<'b>,
     home: NodeId,
     prices: &'a mut Prices,
+    quote_band: Ppm,
     links: &'a Links,
     books: &'a mut Books,
     switch: &'a Switch,
@@ -114,8 +115,11 @@ impl Node {
     }
 
     fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
-        let Self { id, prices, links, books, switch, routes, .. } = self;
-        (Surveyor { cx, home: *id, prices, links, books, switch }, routes)
+        let Self { id, prices, links, books, switch, routes, settings, .. } = self;
+        (
+            Surveyor { cx, home: *id, prices, quote_band: settings.quote_band_ppm, links, books, switch },
+            routes,
+        )
     }
 }
 
@@ -156,7 +160,7 @@ impl Surveyor<'_, '_> {
             let message = "the payment is too large to be in flight at once: send it streamed";
             Unfit::Size(Stuck::ForGood(Rejection::new(Code::F08_AMOUNT_TOO_LARGE, message)))
         };
-        let (amounts, delivered) = self.price(path, &shipment.want, value)?;
+        let (amounts, delivered) = self.price(path, shipment, value)?;
         let mut parts = value.0.div_ceil(shipment.packet.0).max(1);
         for (step, amount) in path.steps.iter().zip(&amounts) {
             if *amount > step.largest_bundle {
@@ -173,18 +177,26 @@ impl Surveyor<'_, '_> {
     }
 
     /// Does what each node on the path will do: takes its fee if it relays, then converts.
-    fn price(&mut self, path: &Path, want: &Want<'_>, value: Amount) -> Result<(Vec<Amount>, Amount), Unfit> {
+    fn price(
+        &mut self,
+        path: &Path,
+        shipment: &Shipment<'_>,
+        value: Amount,
+    ) -> Result<(Vec<Amount>, Amount), Unfit> {
         let mut amounts = Vec::with_capacity(path.steps.len() + 1);
         let mut amount = value;
-        for (index, (node, from, to)) in stops(self.home, path, want).enumerate() {
+        for (index, (maker, from, to)) in stops(self.home, path, &shipment.want).enumerate() {
             if (1..path.steps.len()).contains(&index) {
                 amount = path.steps[index - 1].fee.take_from(amount);
             }
             if from != to {
-                amount = self
-                    .prices
-                    .quote(self.cx.now, node, from, to, amount)
-                    .map_err(|error| unfit(node, error))?;
+                let (now, taken, unfit) = (self.cx.now, amount, |error| unfit(maker, error));
+                amount = self.prices.quote(now, maker, from, to, taken).map_err(unfit)?;
+                // Without a minimum, this quote is about to become one.
+                if shipment.minimum.is_none() {
+                    let quoted = Quoted { maker, from, to, taken, given: amount };
+                    self.prices.vet(now, &quoted, self.quote_band).map_err(unfit)?;
+                }
             }
             amounts.push(amount);
         }
@@ -265,12 +277,14 @@ impl From<Stuck> for Rejection {
 impl From<prices::Refusal> for Rejection {
     /// Only a T code makes ILP clients try again.
     fn from(refusal: prices::Refusal) -> Self {
-        use prices::Refusal::{LossLimit, NoDepth, Nothing, Overflow, PositionLimit, Stale, UnknownPair};
+        use prices::Refusal::{
+            LossLimit, NoDepth, Nothing, OffMarket, Overflow, PositionLimit, Stale, UnknownPair,
+        };
         let code = match refusal {
             Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
             Overflow => Code::F08_AMOUNT_TOO_LARGE,
             NoDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
-            Stale | LossLimit | UnknownPair => Code::T99_APPLICATION_ERROR,
+            Stale | LossLimit | OffMarket | UnknownPair => Code::T99_APPLICATION_ERROR,
         };
         Self::new(code, refusal.to_string())
     }

@@ -12,6 +12,8 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) enum Waiter {
     /// This node.
     Own,
+    /// This node, for a second opinion.
+    Panel,
     /// A peer, with the id of its own ask.
     Peer(NodeId, u64),
 }

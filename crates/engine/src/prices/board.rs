@@ -49,7 +49,7 @@ pub struct Sides {
     pub ask: Amount,
 }
 
-/// Why a maker does not convert. The first four pass with time.
+/// Why a swap is not made. The first five pass with time.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error, ToSchema,
 )]
@@ -64,6 +64,8 @@ pub enum Refusal {
     PositionLimit,
     #[error("the maker has used up its loss budget")]
     LossLimit,
+    #[error("the maker's price is far from other makers': state a minimum, or widen quote_band_ppm")]
+    OffMarket,
     #[error("the maker does not convert between these methods")]
     UnknownPair,
     #[error("the amount converts to nothing")]

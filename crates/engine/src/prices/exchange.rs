@@ -11,6 +11,7 @@ use tallow_wire::{Budget, NodeId, Now, Time, earliest, encode};
 
 use super::asks::{Ask, Asks, Waiter};
 use super::cache::{Cache, Offer, Rejection};
+use super::panel::{PANEL_SEATS, Panel};
 use super::refresh::{ASK_GAP, Refresh};
 use super::snapshot::{Held, Message, Parcel, millis};
 use super::{Counters, Port, PriceEvent, Record};
@@ -40,6 +41,7 @@ enum Effect {
 pub(super) struct Exchange {
     pub cache: Cache,
     pub refresh: Refresh,
+    pub panel: Panel,
     pub counters: Counters,
     /// A link's budgets outlive its connection, or reconnecting would refill them.
     links: BTreeMap<NodeId, Link>,
@@ -135,7 +137,8 @@ impl Exchange {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let at_once = (!self.effects.is_empty() || !self.lost.is_empty()).then_some(Time(0));
+        let at_once =
+            (!self.effects.is_empty() || !self.lost.is_empty() || self.panel.is_due()).then_some(Time(0));
         earliest([at_once, self.asks.deadline(), self.refresh.deadline(), self.repeat_at])
     }
 
@@ -152,6 +155,9 @@ impl Exchange {
         }
         while let Some(maker) = self.refresh.due(now) {
             self.renew(now, maker, port);
+        }
+        if self.panel.is_due() {
+            self.consult(now, port.nearest_makers(PANEL_SEATS));
         }
         for effect in self.effects.drain(..) {
             match effect {
@@ -174,6 +180,21 @@ impl Exchange {
             None if is_subscribed => self.refresh.keep_up(now, maker, None),
             None => {}
         }
+    }
+
+    fn consult(&mut self, now: Time, routes: Vec<Vec<NodeId>>) {
+        let members: Vec<NodeId> = routes.iter().filter_map(|via| via.last().copied()).collect();
+        self.panel.convene(members.clone());
+        // With no members it has already said all that it will.
+        self.hear_panel(now);
+        for (via, member) in routes.iter().zip(members) {
+            self.ask(now, via, self.better_than_held(now, member), Waiter::Panel);
+        }
+    }
+
+    fn hear_panel(&mut self, now: Time) {
+        let waited = self.panel.conclude(now, &self.cache);
+        self.effects.extend(waited.into_iter().map(|maker| Effect::Event(PriceEvent::Arrived { maker })));
     }
 
     fn better_than_held(&self, now: Time, maker: NodeId) -> Duration {
@@ -243,17 +264,20 @@ impl Exchange {
     /// Gives every waiter the best that this node now has.
     fn finish(&mut self, now: Time, ask: Ask) {
         let maker = ask.maker();
-        let held = self.cache.live(now, maker);
-        for waiter in &ask.waiters {
-            self.effects.push(match (*waiter, held) {
-                (Waiter::Peer(peer, id), _) => Effect::Send(
-                    peer,
-                    encode(&Message::Answer { id, parcel: held.map(|held| held.parcel(now)) }),
-                ),
-                (Waiter::Own, Some(_)) => Effect::Event(PriceEvent::Arrived { maker }),
-                (Waiter::Own, None) => Effect::Event(PriceEvent::Failed { maker, via: ask.via.clone() }),
-            });
+        if ask.waiters.contains(&Waiter::Panel) {
+            self.panel.note_answer();
+            self.hear_panel(now);
         }
+        let held = self.cache.live(now, maker);
+        self.effects.extend(ask.waiters.iter().filter_map(|waiter| match (*waiter, held) {
+            (Waiter::Peer(peer, id), _) => {
+                let parcel = held.map(|held| held.parcel(now));
+                Some(Effect::Send(peer, encode(&Message::Answer { id, parcel })))
+            }
+            (Waiter::Own, Some(_)) => Some(Effect::Event(PriceEvent::Arrived { maker })),
+            (Waiter::Own, None) => Some(Effect::Event(PriceEvent::Failed { maker })),
+            (Waiter::Panel, _) => None,
+        }));
         if ask.waiters.contains(&Waiter::Own) {
             let worked = held.is_some() && self.cache.makers[&maker].arrived >= ask.sent;
             self.refresh.note_answer(now, maker, worked.then_some(ask.via), now.since(ask.sent));

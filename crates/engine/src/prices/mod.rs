@@ -11,6 +11,7 @@ mod board;
 mod cache;
 mod exchange;
 mod maker;
+mod panel;
 mod price;
 mod refresh;
 mod risk;
@@ -24,13 +25,14 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Position, Urgency};
-use tallow_money::{Amount, Method, Total};
+use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, decode, earliest};
 
 pub use board::{Board, Ladder, MOST_PRICES, Refusal, Shape, Sides};
 pub use cache::{MOST_SUBSCRIPTIONS, Rejection};
 use exchange::Exchange;
 use maker::Maker;
+pub use panel::Quoted;
 pub use price::{Price, PriceError, Reading};
 pub use risk::{Adjustment, Fill, Positions};
 pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};
@@ -44,6 +46,8 @@ pub trait Port {
     fn committed(&self) -> Position;
     /// From a peer of this node to the maker, over any lanes.
     fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>>;
+    /// Routes to up to `count` other makers that no one peer could have invented, if there are such.
+    fn nearest_makers(&mut self, count: usize) -> Vec<Vec<NodeId>>;
     /// How much of a method the node could pay out: its hub balance and the unused credit of its lanes.
     fn fundable(&self, method: Method) -> Total;
     /// All that was ever deposited to and withdrawn from the node's hub account from outside.
@@ -65,10 +69,10 @@ pub enum Record {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PriceEvent {
-    /// A fetch has ended and the maker's snapshot is live.
+    /// A fetch has ended and the maker's snapshot is live, or its quotes can now be vetted.
     Arrived { maker: NodeId },
     /// A fetch has ended without one. The maker has no price, or a node on the way withheld it.
-    Failed { maker: NodeId, via: Vec<NodeId> },
+    Failed { maker: NodeId },
     /// This node's own price has expired, and it has stopped converting.
     Stale,
     /// This node has used up its loss budget, and has stopped converting.
@@ -189,6 +193,15 @@ impl Prices {
         let held = self.exchange.cache.live(now.time, maker).ok_or(QuoteError::Missing)?;
         self.exchange.refresh.note_use(now.time, maker, held);
         Ok(held.snapshot.board.quote(from, to, amount)?)
+    }
+
+    /// Refuses a quote that most other makers find more than `band` away from their own. After
+    /// [`QuoteError::Missing`] they are being asked, and [`PriceEvent::Arrived`] follows for the quote's maker.
+    pub fn vet(&mut self, now: Now, quoted: &Quoted, band: Ppm) -> Result<(), QuoteError> {
+        if quoted.maker == self.id || quoted.taken == Amount::ZERO {
+            return Ok(());
+        }
+        self.exchange.panel.vet(now.time, quoted, band)
     }
 
     /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about

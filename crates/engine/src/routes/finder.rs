@@ -12,7 +12,7 @@ use super::search::Search;
 use super::table::Table;
 use super::tree::add;
 use super::view::View;
-use super::{NoRoute, Outcome, Path, Want};
+use super::{NoRoute, Outcome, Path, Want, makers};
 
 /// The most paths that one call offers to its caller.
 const MOST_OFFERS: usize = 8;
@@ -91,6 +91,12 @@ impl Finder {
             refused.push(hops);
         }
         Err(NoRoute::Refused)
+    }
+
+    pub fn nearest_makers(&mut self, now: Time, table: &Table, count: usize) -> Vec<Vec<NodeId>> {
+        self.refresh(now, table);
+        let Some(home) = self.view.graph.node_index(self.home) else { return Vec::new() };
+        makers::nearest(&self.view.graph, home, |peer| self.linked.contains(&peer), count)
     }
 
     /// Returns whether the graph is up to date.

@@ -246,7 +246,7 @@ impl Graph {
     }
 
     /// The far end of each of a node's lanes.
-    fn peers(&self, node: NodeIndex) -> impl Iterator<Item = NodeIndex> {
+    pub fn peers(&self, node: NodeIndex) -> impl Iterator<Item = NodeIndex> {
         let edges = self.node(node).vertices.clone().flat_map(|vertex| self.edges(vertex));
         edges.map(|edge| self.owner(edge.to)).filter(move |peer| *peer != node)
     }

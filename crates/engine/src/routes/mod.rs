@@ -11,6 +11,7 @@ mod finder;
 mod forest;
 mod gossip;
 mod graph;
+mod makers;
 mod message;
 mod neighbour;
 mod path;
@@ -129,6 +130,11 @@ impl Routes {
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
         self.finder.find(now.time, &self.table, want, usable)
+    }
+
+    /// Ways to up to `count` makers, each from a peer to the maker, and through as many peers as possible.
+    pub fn nearest_makers(&mut self, now: Now, count: usize) -> Vec<Vec<NodeId>> {
+        self.finder.nearest_makers(now.time, &self.table, count)
     }
 
     /// Report every try, deliveries too: they are what clears a node that only passed a failure on.

@@ -5,3 +5,4 @@ mod following;
 mod mesh;
 mod snapshots;
 mod travelling;
+mod vetting;

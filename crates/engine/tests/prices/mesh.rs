@@ -78,6 +78,10 @@ impl Port for Wiring {
         self.routes.get(&maker).cloned()
     }
 
+    fn nearest_makers(&mut self, _: usize) -> Vec<Vec<NodeId>> {
+        self.routes.values().cloned().collect()
+    }
+
     fn fundable(&self, method: Method) -> Total {
         self.fundable.get(&method).copied().unwrap_or(Total::MAX)
     }

@@ -16,8 +16,8 @@ fn chain() -> Mesh {
     mesh
 }
 
-fn failed(via: &[usize]) -> PriceEvent {
-    PriceEvent::Failed { maker: id(0), via: via.iter().copied().map(id).collect() }
+fn failed() -> PriceEvent {
+    PriceEvent::Failed { maker: id(0) }
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn a_route_that_swallows_an_ask_fails_in_a_second_and_holds_up_no_other() {
     mesh.nodes[5].is_puppet = true;
     mesh.fetch(3, &[2, 5, 0]);
     mesh.run(1010);
-    assert_eq!(mesh.nodes[3].wiring.events, [failed(&[2, 5, 0])]);
+    assert_eq!(mesh.nodes[3].wiring.events, [failed()]);
 
     mesh.fetch(3, &[2, 5, 0]);
     mesh.fetch(4, &[2, 1, 0]);
@@ -67,7 +67,7 @@ fn a_forged_answer_stops_at_the_first_honest_node() {
     mesh.answer(5, 2, &mesh.snapshot(0, u64::MAX).seal(&key(5)));
     assert_eq!(mesh.view(2).counters.rejected, [(Rejection::Forged, 1)].into());
     assert_eq!(mesh.view(3).counters.rejected, [].into());
-    assert_eq!(mesh.nodes[3].wiring.events, [failed(&[2, 5, 0])]);
+    assert_eq!(mesh.nodes[3].wiring.events, [failed()]);
 }
 
 #[test]
@@ -77,12 +77,12 @@ fn a_fetch_fails_at_once_when_the_link_is_lost_or_the_maker_has_no_price() {
     mesh.fetch(2, &[5, 0]);
     mesh.nodes[2].prices.link_down(id(5));
     mesh.settle_down();
-    assert_eq!(mesh.nodes[2].wiring.events, [failed(&[5, 0])]);
+    assert_eq!(mesh.nodes[2].wiring.events, [failed()]);
 
     mesh.nodes[0].feed = None;
     mesh.run(3000);
     mesh.fetch(3, &[2, 1, 0]);
-    assert_eq!(mesh.nodes[3].wiring.events, [failed(&[2, 1, 0])]);
+    assert_eq!(mesh.nodes[3].wiring.events, [failed()]);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_fetch_just_after_a_restart_waits_for_the_next_snapshot() {
     mesh.fetch(3, &[2, 1, 0]);
     mesh.run(1100);
     assert_eq!(mesh.quote(3, 0), QUOTED);
-    assert!(!mesh.nodes[3].wiring.events.contains(&failed(&[2, 1, 0])));
+    assert!(!mesh.nodes[3].wiring.events.contains(&failed()));
 }
 
 #[test]
