@@ -216,6 +216,7 @@ impl Links {
 
     pub fn ponged(&mut self, id: LinkId, now: Time) {
         self[id].session.iter_mut().for_each(|session| session.ponged(now));
+        self.schedule(id);
     }
 
     pub fn expect_answer(&mut self, id: LinkId, now: Time) {

@@ -23,6 +23,8 @@ pub(crate) struct Session {
     pinged: Option<Time>,
     last_ping: Time,
     round_trip: Duration,
+    /// The last Pong was so slow that the clock in it may be far behind.
+    held_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +42,7 @@ impl Session {
             pinged: None,
             last_ping: now,
             round_trip: Duration::ZERO,
+            held_up: false,
         }
     }
 
@@ -66,6 +69,7 @@ impl Session {
     }
 
     pub fn ponged(&mut self, now: Time) {
+        self.held_up = now.since(self.last_ping) > LONGEST_ROUND_TRIP * 2;
         let sample = now.since(self.last_ping).min(LONGEST_ROUND_TRIP);
         self.round_trip = if self.round_trip.is_zero() { sample } else { (self.round_trip * 3 + sample) / 4 };
     }
@@ -86,8 +90,17 @@ impl Session {
     pub fn next_duty(&self, waiting: bool) -> (Time, Duty) {
         match self.pinged {
             Some(pinged) => (pinged + DEAD, Duty::Close),
-            None => (self.quiet_since + if waiting { self.patience() } else { IDLE }, Duty::Ping),
+            None => {
+                let quiet_until = self.quiet_since + if waiting { self.patience() } else { IDLE };
+                (quiet_until.min(self.stale_at()), Duty::Ping)
+            }
         }
+    }
+
+    /// However busy the link, the peer's clock is read again: an old or delayed reading shortens every deadline.
+    fn stale_at(&self) -> Time {
+        let read_at = self.reading.map_or(Time(0), |(_, read_at)| read_at);
+        read_at.max(self.last_ping) + if self.held_up { PATIENCE } else { IDLE }
     }
 
     fn patience(&self) -> Duration {

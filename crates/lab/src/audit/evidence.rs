@@ -44,7 +44,7 @@ pub struct Evidence {
     pub settlement_lags_ms: Histogram,
     pub split: Split,
     pub swaps_below_minimum: u64,
-    /// Answers that contradict their orders, such as a whole payment that arrived in part.
+    /// Answers that contradict their orders or earlier answers, such as a whole payment that arrived in part.
     pub wrong_answers: u64,
 }
 
@@ -112,7 +112,10 @@ impl Evidence {
             Partial => sent < amount && told.order.mode == tallow_engine::Mode::Streamed,
             Failed | Pending | Abandoned => sent == 0 && delivered == 0,
         };
-        self.wrong_answers += u64::from(!fits);
+        if !fits {
+            tracing::warn!(?told, "a payment's amounts contradict its state");
+            self.wrong_answers += 1;
+        }
     }
 
     /// Takes a hub's whole ledger, as it stood at one moment.

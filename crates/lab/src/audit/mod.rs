@@ -95,7 +95,9 @@ fn check_answers(evidence: &Evidence, found: &mut Findings) {
         found.violations.push(format!("P3: {swaps_below_minimum} payments arrived under their minimum"));
     }
     if wrong_answers > 0 {
-        found.violations.push(format!("P7: {wrong_answers} payments' amounts contradict their state"));
+        found
+            .violations
+            .push(format!("P7: {wrong_answers} answers contradict their orders or earlier answers"));
     }
 }
 

@@ -147,9 +147,11 @@ impl<'a> Clients<'a> {
                 self.evidence.add_payment(self.plan, &payment, Some(&told));
                 self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
             }
-            (Ask::Repeat(_, before), reply) if !matches!(reply, Err(Refusal::Busy(_))) => {
-                let same = matches!(reply, Ok(Reply::Payment(told)) if told == before);
-                self.evidence.wrong_answers += u64::from(!same);
+            (Ask::Repeat(_, before), reply) => {
+                if !matches!(&reply, Ok(Reply::Payment(told)) if *told == before) {
+                    tracing::warn!(?before, ?reply, "a payment's answer has changed");
+                    self.evidence.wrong_answers += 1;
+                }
             }
             (Ask::Surplus, Ok(Reply::Account(view))) => {
                 let spare = surplus(self.plan, node, self.balance(node, &view), self.plan.float(node));

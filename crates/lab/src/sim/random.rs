@@ -14,8 +14,20 @@ use super::mesh::Hardware;
 use super::run::{Options, Outcome, run};
 use crate::plan::Plan;
 
-const ACTS: [&str; 7] =
-    ["capture-all", "never-fund", "overspend", "fulfil-late", "fulfil-twice", "bad-preimage", "stall"];
+/// The longest outlasts a node's first 15 s, in which it releases nothing and waits for re-sent bundles.
+const SECONDS: [f64; 8] = [1.0, 1.0, 2.0, 2.0, 2.0, 4.0, 4.0, 24.0];
+const ACTS: [&str; 10] = [
+    "capture-all",
+    "never-fund",
+    "overspend",
+    "fulfil-late",
+    "fulfil-twice",
+    "bad-preimage",
+    "stall",
+    "stale-prices",
+    "forged-prices",
+    "lying-prices",
+];
 
 /// A scenario file, and the machines that it runs on.
 pub struct Draw {
@@ -38,7 +50,7 @@ impl Dice {
 impl Draw {
     pub fn new(seed: u64) -> Self {
         let dice = &mut Dice(ChaCha8Rng::seed_from_u64(seed));
-        let (seconds, mirrors) = (dice.one_of(&[1.0, 2.0, 4.0]), dice.one_of(&[0, 2, 2, 2, 2, 2, 3]));
+        let (seconds, mirrors) = (dice.one_of(&SECONDS), dice.one_of(&[0, 2, 2, 2, 2, 2, 3]));
         let mut scenario = format!("seed = {seed}\n{}", network(dice, seconds, mirrors));
         // A journal survives the loss of one of its copies at a time, and a lone one of none.
         let may_lose_disks = (mirrors > 0).then(|| dice.one_of(&["kill", "kill", "hub-kill", "mirror-kill"]));
@@ -79,7 +91,7 @@ fn network(dice: &mut Dice, seconds: f64, mirrors: usize) -> String {
     let (hold_s, floor) = dice.one_of(&[(20, 1000), (4, 200), (1, 50)]);
     let (rate, whole) = (dice.one_of(&[30, 100, 200]), dice.one_of(&[0.0, 0.8, 1.0]));
     let (packets, slippage) = (dice.one_of(&[[1, 1], [1, 5], [1, 20]]), dice.one_of(&[10_000, 10_000, 100]));
-    let rate = rate * (packets[1] + 4) / 8;
+    let rate = rate * (packets[1] + 4) / if seconds > 10.0 { 32 } else { 8 };
     format!(
         "\n[network]\nnodes = {nodes}\nhubs = {hubs}\nmethods = {methods}\ncountries = {countries}\n\
          peers = {peers:?}\nmaker_share = {makers:?}\nfunding = {funding:?}\nmirrors = {mirrors}\nwan_ms = {wan_ms:?}\n\
@@ -94,7 +106,7 @@ fn event(dice: &mut Dice, may_lose_disks: Option<&str>, mirror_lost: &mut bool) 
     let kind = dice.one_of(&[
         "kill", "kill", "kill", "kill", "hub-kill", "hub-kill", "mirror-kill", "mirror-kill", "pause", "hub-pause",
         "mirror-pause", "cut", "cut", "hub-cut", "disk-slow", "disk-full", "clock-skew", "feed-stall", "surge",
-        "price-jump", "hostile",
+        "price-jump", "short", "hostile", "hostile",
     ]);
     let mut count = dice.one_of(&[1, 1, 2, 8]);
     let extra = match kind {
@@ -114,6 +126,7 @@ fn event(dice: &mut Dice, may_lose_disks: Option<&str>, mirror_lost: &mut bool) 
             count = 1;
             format!("acts = {:?}", [dice.one_of(&ACTS), dice.one_of(&ACTS)])
         }
+        "short" => format!("funding = {:?}", dice.one_of(&[0.0, 0.3])),
         "surge" => "times = 3".into(),
         "price-jump" => format!("ppm = {}", dice.one_of(&[-20_000, 20_000])),
         _ => String::new(),

@@ -289,7 +289,8 @@ impl Bundles {
 
     pub fn in_flight(&self) -> impl Iterator<Item = (Method, Total)> {
         let mut values: Vec<_> = self.lanes.iter().map(|lane| (lane.method, lane.flying_out)).collect();
-        self.received.values().for_each(|received| values[received.lane].1 += received.value);
+        let ending_here = self.received.values().filter(|received| received.forward.is_none());
+        ending_here.for_each(|received| values[received.lane].1 += received.value);
         values.into_iter()
     }
 }

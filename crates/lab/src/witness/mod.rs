@@ -106,7 +106,7 @@ impl Witness {
         &self.bundles.record.lags_ms
     }
 
-    /// The value that each lane has in flight, both ways together.
+    /// The value that each lane has in flight. A forwarded bundle counts once, on the lane that it left by.
     pub fn in_flight(&self) -> impl Iterator<Item = (Method, Total)> {
         self.bundles.in_flight()
     }

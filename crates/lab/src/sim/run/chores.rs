@@ -96,11 +96,10 @@ impl Run<'_> {
                 let period = Duration::from_millis(self.plan.scenario.prices.reprice_ms.into());
                 self.chores.add(now + period, Chore::Feed);
             }
-            Chore::Treasury if self.open => {
+            Chore::Treasury => {
                 self.run_treasury();
                 self.chores.add(now + self.plan.treasury_period(), Chore::Treasury);
             }
-            Chore::Treasury => {}
             Chore::Check => self.check(),
             Chore::Change(process) => self.change(process),
             Chore::CopyDisk(process) => self.mesh.copy_disk(process),

@@ -42,10 +42,11 @@ pub struct Options {
 #[derive(Debug)]
 pub struct Outcome {
     pub report: Report,
+    pub evidence: Evidence,
     /// Two runs with the same one sent the same bytes at the same times.
     pub fingerprint: u32,
     pub rounds: u64,
-    /// What the nodes that were killed had in flight then, to and from their peers.
+    /// What the nodes that were killed had in flight then.
     pub in_flight_at_kills_usd: f64,
 }
 
@@ -65,8 +66,6 @@ struct Run<'a> {
     origin: Option<Time>,
     /// By node: whether its lanes are funded and its routes known.
     prepared: Vec<bool>,
-    /// The treasury works until the closing balances are read.
-    open: bool,
     violations: Vec<String>,
     in_flight_at_kills_usd: f64,
 }
@@ -90,7 +89,6 @@ pub fn run(plan: &Plan, options: Options) -> Result<Outcome, String> {
         rng: plan.rng("resets", 0),
         origin: None,
         prepared: vec![false; plan.nodes.len()],
-        open: true,
         violations: Vec::new(),
         in_flight_at_kills_usd: 0.0,
     };
@@ -152,7 +150,6 @@ impl Run<'_> {
     }
 
     fn settle(&mut self) {
-        self.open = false;
         for (hub, treasury) in self.plan.hubs.iter().zip(&mut self.treasuries) {
             self.mesh.order(hub.key, treasury.refills(self.plan, Duration::MAX));
             for (&node, &credited) in treasury.credited() {
@@ -196,7 +193,7 @@ impl Run<'_> {
         report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
         report.judge(&plan.scenario.expect);
         let (fingerprint, rounds) = (self.mesh.fingerprint(), self.mesh.rounds());
-        Outcome { report, fingerprint, rounds, in_flight_at_kills_usd: self.in_flight_at_kills_usd }
+        Outcome { report, evidence, fingerprint, rounds, in_flight_at_kills_usd: self.in_flight_at_kills_usd }
     }
 
     fn give_up(&mut self) {

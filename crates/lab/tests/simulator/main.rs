@@ -1,0 +1,5 @@
+//! The simulator and the audit, and the bugs that they have found.
+
+mod audit;
+mod found;
+mod seeds;

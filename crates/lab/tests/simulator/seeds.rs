@@ -1,0 +1,26 @@
+//! Random scenarios. `tallow sim --seed N` replays one, and `tallow sim --seeds N` runs more.
+
+use std::sync::Mutex;
+
+use tallow_lab::sim::{Draw, sweep};
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 1..=8 {
+        let [first, second] = [(); 2].map(|()| Draw::new(seed).run());
+        assert_eq!((first.fingerprint, first.report), (second.fingerprint, second.report), "seed {seed}");
+        assert_ne!(first.fingerprint, 0, "nothing was sent");
+    }
+}
+
+#[test]
+fn no_random_scenario_breaks_a_promise() {
+    let outcomes = Mutex::new(Vec::new());
+    sweep(1..301, |seed, outcome| outcomes.lock().unwrap().push((seed, outcome.report)));
+    let outcomes = outcomes.into_inner().unwrap();
+    for (seed, report) in &outcomes {
+        assert_eq!(report.audit.violations, [""; 0], "seed {seed}");
+    }
+    let busy = outcomes.iter().filter(|(_, report)| report.fulfilled > 0).count();
+    assert!(busy > 250, "idle runs prove nothing, and only {busy} carried a packet");
+}
