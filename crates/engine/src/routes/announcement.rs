@@ -33,7 +33,7 @@ struct Body<'a> {
 }
 
 /// Well formed, but perhaps forged.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Announcement {
     pub node: NodeId,
     pub hash: [u8; 16],

@@ -16,7 +16,10 @@ use super::{NoRoute, Outcome, Path, Want, makers};
 
 /// The most paths that one call offers to its caller.
 const MOST_OFFERS: usize = 8;
-/// A table that keeps changing is rebuilt into a graph at this many nodes a second.
+/// While paths are being found, a table that keeps changing is rebuilt into a graph only this often.
+const REBUILD_GAP_S: u32 = 4;
+const PROMPT_REBUILDS: u32 = 3;
+/// When an old graph has no path it is rebuilt sooner, at up to this many nodes a second.
 const REBUILT_PER_SECOND: u32 = 4_096;
 const REBUILT_AT_ONCE: u32 = 16_384;
 
@@ -24,7 +27,8 @@ pub(super) struct Finder {
     home: NodeId,
     linked: BTreeSet<NodeId>,
     view: View,
-    rebuilds: Budget,
+    routine_rebuilds: Budget,
+    urgent_rebuilds: Budget,
     forest: Forest,
     search: Search,
     effort: Effort,
@@ -34,8 +38,10 @@ pub(super) struct Finder {
 impl Finder {
     pub fn new(home: NodeId) -> Self {
         let (linked, view, forest, search, detour) = Default::default();
-        let rebuilds = Budget::new(REBUILT_PER_SECOND, REBUILT_AT_ONCE);
-        Self { home, linked, view, rebuilds, forest, search, effort: Effort::new(), detour }
+        let routine_rebuilds = Budget::new(1, PROMPT_REBUILDS * REBUILD_GAP_S);
+        let urgent_rebuilds = Budget::new(REBUILT_PER_SECOND, REBUILT_AT_ONCE);
+        let effort = Effort::new();
+        Self { home, linked, view, routine_rebuilds, urgent_rebuilds, forest, search, effort, detour }
     }
 
     pub fn set_link(&mut self, peer: NodeId, up: bool) {
@@ -66,16 +72,34 @@ impl Finder {
         if want.to == self.home && want.from == want.to_method {
             return Some(Path::default()).filter(|path| usable(path)).ok_or(NoRoute::Refused);
         }
-        let unknown = if self.refresh(now, table) { NoRoute::Unknown } else { NoRoute::Refused };
-        let source = self.view.graph.port(self.home, want.from).ok_or(unknown)?;
-        let target = self.view.graph.port(want.to, want.to_method).ok_or(unknown)?;
+        self.refresh(now, table);
+        let found = self.offer(now, want, usable);
+        if found.is_ok() || self.view.head == table.head() {
+            return found;
+        }
+        if !self.urgent_rebuilds.take(now, REBUILT_AT_ONCE.min(table.len() as u32)) {
+            return Err(NoRoute::Refused);
+        }
+        self.rebuild(table);
+        self.offer(now, want, usable)
+    }
+
+    /// Offers paths, each as far from those before as it can cheaply be, until one is taken.
+    fn offer(
+        &mut self,
+        now: Time,
+        want: &Want<'_>,
+        usable: &mut dyn FnMut(&Path) -> bool,
+    ) -> Result<Path, NoRoute> {
+        let source = self.view.graph.port(self.home, want.from).ok_or(NoRoute::Unknown)?;
+        let target = self.view.graph.port(want.to, want.to_method).ok_or(NoRoute::Unknown)?;
         let home = self.view.graph.owner(source);
 
         self.detour.reset(&self.view.graph, want.avoid);
         let mut refused = Vec::new();
         for _ in 0..MOST_OFFERS {
             let Some(hops) = self.cheapest(now, source, target)? else {
-                return Err(if refused.is_empty() { unknown } else { NoRoute::Refused });
+                return Err(if refused.is_empty() { NoRoute::Unknown } else { NoRoute::Refused });
             };
             if refused.contains(&hops) || hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
                 break;
@@ -99,14 +123,15 @@ impl Finder {
         makers::nearest(&self.view.graph, home, |peer| self.linked.contains(&peer), count)
     }
 
-    /// Returns whether the graph is up to date.
-    fn refresh(&mut self, now: Time, table: &Table) -> bool {
-        if self.view.head != table.head() && self.rebuilds.take(now, REBUILT_AT_ONCE.min(table.len() as u32))
-        {
-            self.forest = Forest::default();
-            self.view = std::mem::take(&mut self.view).rebuild(table, &self.linked);
+    fn refresh(&mut self, now: Time, table: &Table) {
+        if self.view.head != table.head() && self.routine_rebuilds.take(now, REBUILD_GAP_S) {
+            self.rebuild(table);
         }
-        self.view.head == table.head()
+    }
+
+    fn rebuild(&mut self, table: &Table) {
+        self.forest = Forest::default();
+        self.view = std::mem::take(&mut self.view).rebuild(table, &self.linked);
     }
 
     /// It is an error if there was no time to look.

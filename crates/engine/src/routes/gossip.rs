@@ -16,8 +16,9 @@ use super::table::{Position, Table};
 
 /// How long a pull runs alone before the next peer is asked as well.
 const PATIENCE: Duration = Duration::from_millis(150);
-const PULLS_PER_SECOND: u32 = 5;
-const PULLS_AT_ONCE: u32 = 16;
+/// A pull brings only the newest of each node's announcements, so this bounds what a restless node can cost.
+const PULLS_PER_SECOND: u32 = 2;
+const PULLS_AT_ONCE: u32 = 32;
 /// The gap between summaries doubles while the table keeps changing, from the first to the second.
 const SUMMARY_GAPS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 /// Once a round has served this many bytes, other requests wait for the next.

@@ -79,6 +79,13 @@ impl Routes {
         }
     }
 
+    /// Takes all that another table in this process holds, as gossip would but at once.
+    pub fn adopt(&mut self, now: Now, other: &Self) {
+        other.table.announcements().for_each(|held| _ = self.table.admit(Announcement::clone(held)));
+        self.table.prune();
+        self.gossip.wake(now.time);
+    }
+
     /// Paths begin only on links that are up.
     pub fn link_up(&mut self, now: Now, peer: NodeId) {
         self.gossip.link_up(now.time, peer);

@@ -80,10 +80,14 @@ impl Table {
         later.map(|(position, (fingerprint, _))| (*position, *fingerprint))
     }
 
+    /// All but the known forgeries.
+    pub fn announcements(&self) -> impl Iterator<Item = &Arc<Announcement>> {
+        self.log.values().map(|(_, held)| held).filter(|held| !held.is_known_forged())
+    }
+
     /// The graph, and the announcement behind each of its nodes.
     pub fn graph(&self) -> (Graph, Vec<Arc<Announcement>>) {
-        let held = self.log.values().map(|(_, held)| held);
-        let mut sources: Vec<_> = held.filter(|held| !held.is_known_forged()).cloned().collect();
+        let mut sources: Vec<_> = self.announcements().cloned().collect();
         sources.sort_unstable_by_key(|held| held.node);
         (Graph::new(sources.iter().map(|held| (held.node, held.terms())).collect()), sources)
     }
