@@ -1,7 +1,6 @@
 //! The nodes of a plan, as far as routes know them.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use tallow_engine::routes::{Path, Profile, Routes, Want};
@@ -41,18 +40,9 @@ impl<'a> World<'a> {
     pub fn library(&self) -> Member {
         let key = self.plan.treasury_key();
         let mut library = Member { id: key.public().node_id(), routes: Routes::new(&key) };
-        library.meet(&mut self.gather(0..self.profiles.len()));
+        (0..self.profiles.len())
+            .for_each(|node| library.routes.adopt(Now::default(), &self.start(node).routes));
         library
-    }
-
-    fn gather(&self, nodes: Range<usize>) -> Member {
-        if nodes.len() == 1 {
-            return self.start(nodes.start);
-        }
-        let middle = nodes.start.midpoint(nodes.end);
-        let (mut first, mut second) = (self.gather(nodes.start..middle), self.gather(middle..nodes.end));
-        first.meet(&mut second);
-        first
     }
 
     /// A node with the whole table and its links up, and the bytes that it was sent.

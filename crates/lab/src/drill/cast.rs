@@ -111,7 +111,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
             let cue = Arc::new(move |act| cues.condition().acts.contains(&act));
             let part =
                 hostile::Part { key: &read_key(&process.key_file)?, settings: &settings, brief: &brief, cue };
-            let node = hostile::wrap(node, &part).map_err(anyhow::Error::msg)?;
+            let node = hostile::wrap(node, &part);
             let witness = Witness::new(&settings, |peer| brief.is_honest(peer));
             Ok(Layered::new(witness.kept_in(&witness_file(&folder))?, node))
         }),

@@ -7,6 +7,7 @@ mod noise;
 mod packets;
 mod peers;
 mod prices;
+mod routes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,12 +16,14 @@ use liar::Liar;
 use prices::PriceFlood;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Engine, Settings};
+use tallow_money::Method;
 use tallow_wire::{PublicKey, SecretKey};
 
 use self::ambush::{Ambush, Ambusher, ambushes};
 use self::holds::{CaptureAll, NeverFund};
 use self::noise::Noise;
 use self::packets::Meddler;
+use self::routes::FalseRoutes;
 use crate::layer::{Layer, Layered};
 use crate::plan::{Plan, Process, Target};
 use crate::scenario::{Act, Fault};
@@ -33,6 +36,8 @@ pub struct Brief {
     /// Every node that is ever hostile.
     pub hostile: BTreeSet<PublicKey>,
     pub ambushes: Vec<Ambush>,
+    /// Every method of the network.
+    pub methods: Vec<Method>,
 }
 
 /// Says whether an act is in force now.
@@ -57,7 +62,8 @@ impl Brief {
         let acts: BTreeSet<_> = acts.copied().collect();
         let colluding = acts.iter().filter(|act| matches!(act, Act::Jam | Act::Squeeze | Act::Dust));
         let ambushes = colluding.flat_map(|&act| ambushes(plan, node, act)).collect();
-        Self { acts, ambushes, hostile: hostile.map(|node| plan.nodes[node].key).collect() }
+        let methods = plan.methods.iter().map(|method| method.name).collect();
+        Self { acts, ambushes, methods, hostile: hostile.map(|node| plan.nodes[node].key).collect() }
     }
 
     pub fn is_honest(&self, node: PublicKey) -> bool {
@@ -66,23 +72,18 @@ impl Brief {
 }
 
 /// Puts a node inside the layers of its acts. An honest node has none.
-pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Result<Box<dyn Engine>, String> {
-    part.brief.acts.iter().try_fold(node, |node, &act| {
-        Ok(match act {
-            Act::CaptureAll => inside(CaptureAll::new(part), node),
-            Act::NeverFund => inside(NeverFund::new(part), node),
-            Act::Overspend
-            | Act::FulfilLate
-            | Act::FulfilTwice
-            | Act::BadPreimage
-            | Act::Stall
-            | Act::Skim => inside(Meddler::new(act, part), node),
-            Act::Jam | Act::Squeeze | Act::Dust => inside(Ambusher::new(act, part), node),
-            Act::Replay | Act::Garbage | Act::ReconnectStorm => inside(Noise::new(act, part), node),
-            Act::StalePrices | Act::ForgedPrices => inside(PriceFlood::new(act, part), node),
-            Act::LyingPrices => inside(Liar::new(part), node),
-            _ => return Err(format!("the act {act:?} is not built")),
-        })
+pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
+    part.brief.acts.iter().fold(node, |node, &act| match act {
+        Act::CaptureAll => inside(CaptureAll::new(part), node),
+        Act::NeverFund => inside(NeverFund::new(part), node),
+        Act::Overspend | Act::FulfilLate | Act::FulfilTwice | Act::BadPreimage | Act::Stall | Act::Skim => {
+            inside(Meddler::new(act, part), node)
+        }
+        Act::Jam | Act::Squeeze | Act::Dust => inside(Ambusher::new(act, part), node),
+        Act::Replay | Act::Garbage | Act::ReconnectStorm => inside(Noise::new(act, part), node),
+        Act::StalePrices | Act::ForgedPrices => inside(PriceFlood::new(act, part), node),
+        Act::LyingPrices => inside(Liar::new(part), node),
+        Act::FalseRoutes => inside(FalseRoutes::new(part), node),
     })
 }
 

@@ -14,7 +14,7 @@ use crate::layer::Layered;
 use crate::witness::Witness;
 
 /// Puts a node inside layers, at each of its starts.
-pub type Wrap = Rc<dyn Fn(Box<dyn Engine>) -> Result<Box<dyn Engine>, String>>;
+pub type Wrap = Rc<dyn Fn(Box<dyn Engine>) -> Box<dyn Engine>>;
 
 pub struct Program {
     pub key: SecretKey,
@@ -44,7 +44,7 @@ impl Program {
         };
         Ok(match &self.role {
             Role::Node { settings, brief, wrap } => {
-                let node = wrap(Box::new(Node::new(self.key.clone(), Settings::clone(settings))?))?;
+                let node = wrap(Box::new(Node::new(self.key.clone(), Settings::clone(settings))?));
                 let witness = Witness::new(settings, |peer| brief.is_honest(peer));
                 Running::Node(journalled(journal(), Layered::new(witness, node)))
             }
