@@ -76,3 +76,32 @@ impl Market {
 fn normal(rng: &mut ChaCha8Rng) -> f64 {
     (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt() * (TAU * rng.random::<f64>()).cos()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::WARM_UP;
+    use crate::plan::tests::{MEDIUM, plan};
+
+    #[test]
+    fn prices_open_as_planned_walk_at_their_volatility_and_jump_on_cue() {
+        let calm = plan(MEDIUM, "", 1);
+        let market = Market::new(&calm);
+        let step =
+            |s| (market.usd(1, Duration::from_secs(s + 1)) / market.usd(1, Duration::from_secs(s))).ln();
+        let deviation_ppm = ((0..2000).map(|s| step(s).powi(2)).sum::<f64>() / 2000.0).sqrt() * 1e6;
+        assert!((90.0..110.0).contains(&deviation_ppm), "{deviation_ppm}");
+        assert_eq!(market.usd(1, Duration::ZERO), calm.methods[1].usd);
+
+        let jumpy = Market::new(&plan(
+            MEDIUM,
+            "[[event]]\nat_s = 1\nkind = 'price-jump'\nppm = -50000\ncount = 2",
+            1,
+        ));
+        let jumped = |at| {
+            Vec::from_iter((0..30).filter(|&method| jumpy.usd(method, at) == 0.95 * market.usd(method, at)))
+        };
+        assert!(jumped(WARM_UP).is_empty());
+        assert!(matches!(jumped(calm.end())[..], [first, _] if first != DOLLAR));
+    }
+}

@@ -169,3 +169,84 @@ impl Traffic {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::WARM_UP;
+    use crate::plan::tests::{MEDIUM, plan};
+
+    fn draw(plan: &Plan, senders: impl IntoIterator<Item = usize>) -> Vec<Payment> {
+        let mut traffic = Traffic::new(plan, senders);
+        std::iter::from_fn(|| traffic.pop(plan, Duration::MAX)).collect()
+    }
+
+    /// The share of all payments that each class has, largest first.
+    fn shares(payments: &[Payment], class: impl Fn(&Payment) -> usize) -> Vec<f64> {
+        let mut shares = vec![0.0_f64; payments.iter().map(&class).max().unwrap() + 1];
+        payments.iter().for_each(|payment| shares[class(payment)] += 1.0 / payments.len() as f64);
+        shares.sort_by(|a, b| b.total_cmp(a));
+        shares
+    }
+
+    #[track_caller]
+    fn assert_near(got: f64, wanted: f64, tolerance: f64) {
+        assert!((got / wanted - 1.0).abs() < tolerance, "{got} is not within {tolerance} of {wanted}");
+    }
+
+    #[test]
+    fn traffic_has_the_rate_and_the_skews_that_the_scenario_asks_for() {
+        let plan = plan(MEDIUM, "", 1);
+        let payments = draw(&plan, 0..300);
+        assert!(payments.is_sorted_by_key(|payment| payment.due));
+        assert!(payments.iter().all(|payment| payment.sender != payment.receiver));
+        assert_near(payments.iter().map(|payment| f64::from(payment.packets)).sum(), 22.0 * 20_000.0, 0.02);
+        assert_near(shares(&payments, |payment| payment.whole.into())[0], 0.8, 0.01);
+        let is_swap =
+            |payment: &Payment| plan.nodes[payment.sender].home != plan.nodes[payment.receiver].home;
+        assert_near(shares(&payments, |payment| is_swap(payment).into())[0], 0.8, 0.01);
+
+        let first: f64 = 1.0 / (1..=300).map(|rank| 1.0 / f64::from(rank)).sum::<f64>();
+        for shares in
+            [shares(&payments, |payment| payment.sender), shares(&payments, |payment| payment.receiver)]
+        {
+            assert_near(shares[0], first, 0.05);
+            assert_near(shares[9], first / 10.0, 0.1);
+        }
+    }
+
+    #[test]
+    fn a_steeper_corridor_skew_puts_more_traffic_in_the_first_corridors() {
+        let first_ten = |zipf: f64| {
+            let plan = plan(MEDIUM, &format!("corridor_zipf = {zipf}\nsender_zipf = 0"), 1);
+            let corridor = |payment: &Payment| {
+                12 * plan.nodes[payment.sender].country + plan.nodes[payment.receiver].country
+            };
+            shares(&draw(&plan, 0..300), corridor)[..10].iter().sum::<f64>()
+        };
+        let [flat, usual, steep] = [0.0, 1.0, 2.0].map(first_ten);
+        assert!(flat * 1.3 < usual && usual * 1.3 < steep, "{flat}, {usual}, {steep}");
+    }
+
+    #[test]
+    fn a_machine_draws_the_same_payments_for_its_senders_as_one_that_draws_all() {
+        let (alone, shared) = (plan(MEDIUM, "", 1), plan(MEDIUM, "", 7));
+        let senders = Vec::from_iter(shared.nodes_on(3));
+        let mut all = draw(&alone, 0..300);
+        all.retain(|payment| senders.contains(&payment.sender));
+        assert!(all.len() > 1000);
+        assert_eq!(draw(&shared, senders), all);
+    }
+
+    #[test]
+    fn a_surge_multiplies_the_rate_only_while_it_lasts() {
+        let plan = plan(MEDIUM, "[[event]]\nat_s = 5\nfor_s = 5\nkind = 'surge'\ntimes = 3", 1);
+        let payments = draw(&plan, 0..300);
+        let from = |s| {
+            let span = WARM_UP + Duration::from_secs(s)..WARM_UP + Duration::from_secs(s + 5);
+            payments.iter().filter(|payment| span.contains(&payment.due)).count() as f64
+        };
+        assert_near(from(5), 3.0 * from(0), 0.03);
+        assert_near(from(10), from(0), 0.03);
+    }
+}

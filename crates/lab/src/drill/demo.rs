@@ -17,7 +17,7 @@ nodes = 16
 hubs = 3
 methods = 8
 countries = 4
-peers = [3, 12]
+peers = [2, 9]
 maker_share = 0.25
 
 [traffic]

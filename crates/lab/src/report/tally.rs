@@ -174,3 +174,52 @@ impl Tally {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallow_money::Amount;
+
+    use super::*;
+
+    fn payment(sender: usize, due: Duration) -> Payment {
+        Payment { sender, receiver: 9, number: 0, due, packets: 4, packet: Amount(1), whole: false }
+    }
+
+    fn answer(after_ms: u64, fulfilled: u32) -> Answer<'static> {
+        Answer {
+            at: WARM_UP + Duration::from_millis(after_ms),
+            fulfilled,
+            code: "T04",
+            hops: 3,
+            cost_ppm: None,
+        }
+    }
+
+    #[test]
+    fn merged_tallies_count_each_packet_once_from_when_it_was_due() {
+        let (mut here, mut there) = (Tally::default(), Tally::default());
+        here.count(&payment(0, Duration::ZERO), Some(&answer(0, 4)));
+        here.count(&payment(0, WARM_UP), Some(&answer(8, 4)));
+        there.count(&payment(1, WARM_UP), Some(&answer(1500, 1)));
+        there.count(&payment(1, WARM_UP + Duration::from_secs(1)), None);
+        there.exclude(&payment(2, WARM_UP));
+        here.merge(&there);
+
+        let report = here.report(2.0);
+        assert_eq!([report.offered, report.fulfilled, report.unanswered, report.excluded], [12, 5, 4, 4]);
+        assert_eq!(report.rejected, [("T04".into(), 3)].into());
+        assert_eq!([report.payments.offered, report.payments.complete, report.payments.partial], [3, 1, 1]);
+        assert_eq!((report.senders_served_share, report.mean_hops), (Some(0.5), Some(3.0)));
+        assert_eq!(report.latency_ms.max, Some(1500.0));
+        assert_eq!(Vec::from_iter(report.timeline.iter().map(|second| second.offered)), [8, 4]);
+    }
+
+    #[test]
+    fn what_was_not_measured_is_null_and_misses_its_expectation() {
+        let mut report = Tally::default().report(1.0);
+        assert!(serde_json::to_value(&report).unwrap()["latency_ms"]["p99"].is_null());
+        let expect = "'latency_ms.p99' = { max = 250 }\noffered = { min = 1 }\n'rejected.T04' = { max = 0 }";
+        report.judge(&toml::from_str(expect).unwrap());
+        assert_eq!(report.missed, ["latency_ms.p99 was not measured", "offered is 0, under 1"]);
+    }
+}

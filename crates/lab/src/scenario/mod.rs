@@ -240,3 +240,44 @@ fn ordered(
     within(key, low, range.clone())?;
     within(key, high, low..=*range.end())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEAST: &str = "[network]\nnodes = 9\nhubs = 1\nmethods = 2\ncountries = 2\n[traffic]\nseconds = 1\npackets_per_s = 5\n";
+
+    #[test]
+    fn a_mistake_in_a_file_is_named() {
+        for (added, named) in [
+            ("sendr_zipf = 1", "sendr_zipf"),
+            ("[limit]", "limit"),
+            ("swap_share = 1.5", "swap_share"),
+            ("swap_share = nan", "swap_share"),
+            ("packets_per_payment = [5, 2]", "packets_per_payment"),
+            ("[[event]]\nat_s = -1\nkind = 'kill'", "at_s"),
+            ("[[event]]\nat_s = 1\nkind = 'flood'", "flood"),
+            ("[[event]]\nat_s = 1\nkind = 'kill'\nfor = 1", "for"),
+            ("[[event]]\nat_s = 1\nkind = 'pause'\ndisk = 'old'", "`disk`"),
+            ("[[event]]\nat_s = 1\nkind = 'surge'", "`times`"),
+            ("[[event]]\nat_s = 1\nkind = 'hub-kill'\npick = 'widest'", "`pick`"),
+            ("[[event]]\nat_s = 1\nkind = 'hostile'\nacts = ['sulk']", "sulk"),
+            ("[expect]\n'latency_ms.p98' = { max = 1 }", "latency_ms.p98"),
+            ("[expect]\n'unanswered' = { most = 1 }", "most"),
+        ] {
+            let error = format!("{LEAST}{added}").parse::<Scenario>().unwrap_err().to_string();
+            assert!(error.contains(named), "{added}: {error}");
+        }
+    }
+
+    #[test]
+    fn an_edit_changes_one_key_and_is_checked_like_the_file() {
+        let edited =
+            |edit: &str| super::edit(LEAST, &[edit.into()]).map(|text| text.parse::<Scenario>().unwrap());
+        let mut wanted: Scenario = LEAST.parse().unwrap();
+        wanted.traffic.seconds = 2.5;
+        assert_eq!(edited("traffic.seconds=2.5").unwrap(), wanted);
+        assert!(edited("traffic.second=2").unwrap_err().to_string().contains("second"));
+        assert!(edited("seconds").unwrap_err().to_string().contains("KEY=VALUE"));
+    }
+}

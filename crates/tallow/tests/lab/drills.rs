@@ -1,0 +1,122 @@
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use tallow_lab::report::Report;
+use tempfile::TempDir;
+
+use crate::{Launcher, processes_in, refusal, run, turn, wait_for};
+
+const NETWORK: &str = "
+[network]
+nodes = 12
+hubs = 2
+methods = 3
+countries = 3
+peers = [3, 11]
+maker_share = 0.25
+wan_ms = [4, 10]
+
+[traffic]
+seconds = 8
+packets_per_s = 300
+";
+
+const FAULTS: &str = "event = [
+  { at_s = 0, for_s = 1, kind = 'mirror-pause' },
+  { at_s = 0, for_s = 2, kind = 'disk-slow', ms = 5, count = 2 },
+  { at_s = 0, kind = 'clock-skew', ms = -300 },
+  { at_s = 1, for_s = 1, kind = 'kill', pick = 'busiest', disk = 'unsynced-lost' },
+  { at_s = 1, for_s = 1, kind = 'hub-kill', pick = 'busiest', disk = 'empty' },
+  { at_s = 2, for_s = 1, kind = 'surge', times = 2 },
+  { at_s = 3, for_s = 1, kind = 'cut' },
+  { at_s = 3, for_s = 1, kind = 'pause' },
+  { at_s = 5, for_s = 1, kind = 'kill', disk = 'old' },
+  { at_s = 5, for_s = 1, kind = 'disk-full' },
+  { at_s = 7, for_s = 1, kind = 'kill', disk = 'corrupt' },
+]";
+
+fn folder_with(scenario: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
+    folder
+}
+
+fn report(dir: &Path) -> Report {
+    serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn the_demo_needs_nothing_and_ends_with_a_clean_audit() {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let story = run(folder.path(), "demo");
+    for line in ["Delivered", "Refused with F04", "is killed", "audit     clean"] {
+        assert!(story.contains(line), "{line:?} is not in: {story}");
+    }
+}
+
+#[test]
+fn nothing_confirmed_is_lost_through_faults_of_processes_disks_clocks_and_the_network() {
+    let (_turn, folder) = (turn(), folder_with(&[FAULTS, NETWORK].concat()));
+    let dir = folder.path();
+    run(dir, "drill scenario.toml --dir run --report report.json");
+    let report = report(dir);
+    assert!(report.excluded > 0 && report.fulfilled > report.offered / 2, "{report}");
+    assert_eq!((report.unanswered, report.audit.acknowledged_but_lost), (0, Some(0)));
+    assert!(report.latency_ms.p50 > Some(4.0), "distance was not added: {report}");
+    let starts = |node| {
+        fs::read_to_string(dir.join(format!("run/node{node}/log"))).unwrap().matches("starting key").count()
+    };
+    assert!((0..12).map(starts).sum::<usize>() >= 12 + 3);
+    assert_eq!(processes_in(dir), 0);
+}
+
+#[test]
+fn a_scenario_with_an_unknown_key_is_refused_before_anything_starts() {
+    let folder = folder_with(&format!("{NETWORK}packet_per_s = 1"));
+    assert!(refusal(folder.path(), "drill scenario.toml --dir run").contains("packet_per_s"));
+    assert!(!folder.path().join("run").exists());
+}
+
+/// Three machines on loopback. Each one's ports lie in a block that is claimed as a launcher claims its own.
+fn three_hosts() -> (String, Vec<TcpListener>) {
+    let claims =
+        (12_000..32_000).step_by(64).rev().filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+    let claims: Vec<_> = claims.take(3).collect();
+    (Vec::from_iter(claims.iter().map(|claim| claim.local_addr().unwrap().to_string())).join(","), claims)
+}
+
+#[test]
+fn a_machine_that_dies_rejoins_its_run_and_the_records_merge() {
+    let (_turn, folder, (hosts, _claims)) = (turn(), folder_with(NETWORK), three_hosts());
+    let dir = folder.path();
+    let machine = |index| {
+        Launcher::start(
+            dir,
+            &format!(
+                "drill scenario.toml --hosts {hosts} --index {index} --dir run{index} --record {index}.record"
+            ),
+        )
+    };
+    let [first, second, third] = [0, 1, 2].map(machine);
+    wait_for("the start", || dir.join("run1/drill/start").exists());
+    sleep(Duration::from_secs(4));
+    drop(second);
+    wait_for("the machine to die", || processes_in(&dir.join("run1")) == 0);
+    for launcher in [machine(1), first, third] {
+        launcher.finish();
+    }
+
+    run(dir, "merge 0.record 1.record 2.record --report report.json");
+    let whole = report(dir);
+    assert!(whole.excluded > 0 && whole.fulfilled > whole.offered / 2 && whole.missed.is_empty(), "{whole}");
+    assert_eq!(whole.unanswered, 0);
+
+    run(dir, "merge 0.record 2.record --report report.json");
+    let part = report(dir);
+    assert!(part.offered < whole.offered && part.missed[0].contains("[1] left no record"), "{part}");
+    assert!(refusal(dir, "merge 0.record 0.record").contains("from machine 0"));
+    assert!(refusal(dir, "merge scenario.toml").contains("not a drill record"));
+}
