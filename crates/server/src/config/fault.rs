@@ -24,6 +24,7 @@ impl Fault {
             Change::Route(prefix, _) => &["node", "routes", prefix],
             Change::Maker(_) => &["node", "maker"],
             Change::Subscribe(_) => &["node", "subscribe"],
+            Change::QuoteBand(_) => &["node", "quote_band_ppm"],
         };
         Self::new(place, cause)
     }
