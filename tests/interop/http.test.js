@@ -39,9 +39,14 @@ test("a receiver that is down, or refuses the node's token, gives a temporary er
   assert.equal(await carol.balance(), units("1"));
 });
 
-test("the settings do not show the token that the node sends", async () => {
-  const [{ token }] = await openHttpAccount(west, "erin", { method: USD });
-  const settings = await west.call("GET", "/v1/settings");
-  assert.ok(settings.accounts.erin.interledger.url);
-  assert.ok(!JSON.stringify(settings).includes(token));
+test("the settings hide the token that the node sends, and sending them back keeps it", async (t) => {
+  const [listener, erin] = await openHttpAccount(west, "erin", { method: USD });
+  const { interledger } = (await west.call("GET", "/v1/settings")).accounts.erin;
+  assert.ok(interledger.url && !JSON.stringify(interledger).includes(listener.token));
+
+  await west.call("PUT", "/v1/accounts/erin", { method: USD, interledger });
+  const plugin = await overHttp(t, listener, erin);
+  await statelessReceiver(plugin);
+  const { code } = await sendPrepare(plugin, { destination: `${erin.address}.unknown`, amount: "0" });
+  assert.equal(code, "F06", "the packet reached the receiver");
 });

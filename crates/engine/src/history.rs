@@ -38,6 +38,18 @@ pub struct Payment {
     pub hops: u8,
     /// Why the last attempt failed, unless the payment is complete.
     pub failure: Option<Failure>,
+    /// What an outside receiver counts in, by its own word.
+    pub outside_asset: Option<Name>,
+}
+
+impl Payment {
+    /// The method or asset of `minimum` and `delivered`, for people. Empty until an outside receiver has said.
+    pub fn delivered_in(&self) -> String {
+        match self.order.to.address() {
+            Some(address) => address.method.to_string(),
+            None => self.outside_asset.map(|asset| asset.to_string()).unwrap_or_default(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -68,7 +80,7 @@ pub struct Receipt {
     pub at: WallTime,
     /// Credited to the account so far.
     pub delivered: Amount,
-    /// How much of the sender's amount that stands for, in the sender's method.
+    /// How much of the sender's amount that stands for, in the sender's method. An outside sender does not say.
     pub taken: Amount,
     pub packets: u32,
     /// Nothing more will be taken.
@@ -129,7 +141,7 @@ impl Activity {
         let (owner, at) = match self {
             Self::Sent(payment) => (payment.order.account.as_str(), payment.at),
             // A payment that was closed before anything arrived is in nobody's history.
-            Self::Received(receipt) if receipt.taken == Amount::ZERO => ("", receipt.at),
+            Self::Received(receipt) if receipt.delivered == Amount::ZERO => ("", receipt.at),
             Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
             Self::Credit(credit) => (credit.account.as_str(), credit.at),
             Self::Payout(payout) => (payout.account.as_str(), payout.at),

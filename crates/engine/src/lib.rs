@@ -14,6 +14,7 @@ mod history;
 mod link;
 mod node;
 mod operator;
+mod payee;
 mod payments;
 mod ports;
 pub mod prices;
@@ -30,6 +31,8 @@ pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use event::Event;
 pub use history::{Activity, Credit, Failure, Payment, PaymentState, Payout, PayoutState, Receipt};
 pub use node::{Engine, Node};
+pub use payee::Payee;
+pub use payments::{Invitations, StreamDetails};
 pub use request::{
     LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, Quote, QuotedHop, Refusal, Reply, Request,
     Ticket,

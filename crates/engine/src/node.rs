@@ -196,7 +196,10 @@ impl Engine for Node {
         let later = |()| None;
         let reply = match request {
             Request::Quote { from, to, amount } => self.quote(cx, ticket, from, to, amount).map(later),
-            Request::Pay { order, wait } => self.pay(cx, ticket, order, wait).map(later),
+            Request::Pay { order, wait } => self.pay(cx, ticket, order, None, wait).map(later),
+            Request::PayOutside { order, details, wait } => {
+                self.pay(cx, ticket, order, Some(*details), wait).map(later)
+            }
             Request::Send { account, prepare } => {
                 self.on_client_prepare(cx, ticket, account, &prepare).map(later)
             }

@@ -17,6 +17,7 @@ use crate::routes::Profile;
 use crate::settings::Change;
 
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a record lives only while it is encoded or replayed")]
 pub(crate) enum Record<'a> {
     /// Rule 4: one record counts both sides of a bundle, and keeps the answer for a peer that asks again.
     Fulfilled(Transfer, #[serde(borrow)] Option<KeptFulfill<'a>>),

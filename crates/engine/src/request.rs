@@ -13,6 +13,8 @@ use crate::address::Address;
 use crate::event::Event;
 use crate::frame::BundleId;
 use crate::history::{Credit, Payment, Payout};
+use crate::payee::Payee;
+use crate::payments::StreamDetails;
 use crate::prices::{Adjustment, PricesView, Reading};
 use crate::settings::{Account, Change, Gateway, Settings};
 use crate::view::{AccountView, PeerView, Status};
@@ -32,7 +34,7 @@ pub struct Order {
     /// The same key with the same order names the same payment, for ever.
     pub key: String,
     pub from: Method,
-    pub to: Address,
+    pub to: Payee,
     /// What the account pays, fees included.
     pub amount: Amount,
     pub minimum: Minimum,
@@ -74,6 +76,12 @@ pub enum Request {
     /// Answers [`Reply::Payment`] when the payment ends, or after `wait` with the payment still pending.
     Pay {
         order: Order,
+        wait: Duration,
+    },
+    /// The same for a [`Payee::Outside`]. A repeat needs no details, and can be a [`Request::Pay`].
+    PayOutside {
+        order: Order,
+        details: Box<StreamDetails>,
         wait: Duration,
     },
     /// Answers [`Reply::Payment`] at once.
@@ -215,12 +223,18 @@ pub enum Output {
 
 impl Order {
     /// A whole payment that accepts 1% under its quote, and is tried for 30 s.
-    pub fn new(account: Name, key: impl Into<String>, from: Method, to: Address, amount: Amount) -> Self {
+    pub fn new(
+        account: Name,
+        key: impl Into<String>,
+        from: Method,
+        to: impl Into<Payee>,
+        amount: Amount,
+    ) -> Self {
         Self {
             account,
             key: key.into(),
             from,
-            to,
+            to: to.into(),
             amount,
             minimum: Minimum::Slippage(Ppm(10_000)),
             mode: Mode::Whole,
@@ -236,6 +250,13 @@ impl Order {
             "the amount and the packet size must be above zero".into()
         } else if matches!(self.minimum, Minimum::Slippage(slippage) if slippage > Ppm::WHOLE) {
             "the slippage is over 1,000,000 ppm".into()
+        } else if let Payee::Outside(name) = &self.to
+            && (name.len() > tallow_ilp::address::LONGEST
+                || self.mode != Mode::Streamed
+                || !self.memo.is_empty())
+        {
+            "a receiver outside Tallow takes no whole payment and no memo, and its name has at most 1,023 bytes: \
+             set the mode to streamed".into()
         } else if self.memo.len() > LONGEST_MEMO {
             format!("the memo is over {LONGEST_MEMO} bytes")
         } else if !(1..=LONGEST_TIMEOUT_S).contains(&self.timeout_s) {

@@ -78,7 +78,7 @@ pub struct Account {
     #[serde(default = "default_count")]
     pub count: u32,
     #[serde(default)]
-    pub interledger: Interledger,
+    pub interledger: Box<Interledger>,
 }
 
 /// What an account needs to work with other Interledger software, beyond sending packets and using BTP.
@@ -195,7 +195,7 @@ impl Account {
             ceiling: None,
             largest_packet: Self::default_largest_packet(),
             count: default_count(),
-            interledger: Interledger::default(),
+            interledger: Box::default(),
         }
     }
 

@@ -35,11 +35,6 @@ impl Code {
     pub fn is_temporary(self) -> bool {
         self.0[0] == b'T'
     }
-
-    /// A packet with more time or more money may succeed.
-    pub fn is_relative(self) -> bool {
-        self.0[0] == b'R'
-    }
 }
 
 impl fmt::Display for Code {

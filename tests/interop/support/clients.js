@@ -41,13 +41,13 @@ export async function sendPrepare(plugin, fields) {
   return Packet.deserializeIlpReply(await plugin.sendData(prepare));
 }
 
-/** An ilp-protocol-stream server that takes all that it is sent. */
-export async function streamServer(plugin) {
+/** An ilp-protocol-stream server that takes up to `receiveMax` on each stream. */
+export async function streamServer(plugin, receiveMax = Infinity) {
   const server = await Stream.createServer({ plugin });
   const receiver = { received: 0n, credentials: () => server.generateAddressAndSecret() };
   server.on("connection", (connection) => {
     connection.on("stream", (stream) => {
-      stream.setReceiveMax(Infinity);
+      stream.setReceiveMax(receiveMax);
       stream.on("money", (amount) => (receiver.received += BigInt(amount)));
     });
   });
@@ -55,14 +55,14 @@ export async function streamServer(plugin) {
 }
 
 /** An @interledger/stream-receiver that takes all that it is sent. */
-export async function statelessReceiver(plugin) {
+export async function statelessReceiver(plugin, asset) {
   const { clientAddress, assetCode, assetScale } = await configOf(plugin);
   const server = new StreamServer({ serverSecret: randomBytes(32), serverAddress: clientAddress });
   const receiver = {
     received: 0n,
     credentials() {
       const { ilpAddress, sharedSecret } = server.generateCredentials({
-        asset: { code: assetCode, scale: assetScale },
+        asset: asset ?? { code: assetCode, scale: assetScale },
       });
       return { destinationAccount: ilpAddress, sharedSecret };
     },

@@ -104,12 +104,15 @@ impl Secrets {
             }
             self.agreed.insert(*other, self.key.agree(other)?);
         }
-        let secret = hmac(&self.agreed[other], destination.as_bytes());
-        Some(Envelope { secret, keys: Keys::new(&secret) })
+        Some(Envelope::new(hmac(&self.agreed[other], destination.as_bytes())))
     }
 }
 
 impl Envelope {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self { secret, keys: Keys::new(&secret) }
+    }
+
     /// The same sequence is only ever sealed with the same contents, so it can serve as the IV.
     pub fn seal_part(&self, sequence: u64, least: Amount, terms: Option<&Terms>) -> Vec<u8> {
         let frames = std::iter::once(Frame::StreamMoney { stream: 1, shares: 1 })
@@ -127,14 +130,22 @@ impl Envelope {
         self.keys.preimage(sealed)
     }
 
-    /// One sequence may get different replies, so the IV is made from the reply itself.
-    pub fn seal_reply(&self, kind: Kind, sequence: u64, arrived: Amount, tally: &Tally) -> Vec<u8> {
-        let text = Packet { kind, sequence, amount: arrived.0, frames: vec![tallow_frame(tally)] }.encode();
+    /// One sequence may get different replies, so the IV is made from the packet itself.
+    pub fn seal(&self, packet: &Packet) -> Vec<u8> {
+        let text = packet.encode();
         self.keys.seal(*hmac(&self.secret, &text).first_chunk().expect("32 bytes hold 12"), &text)
     }
 
+    pub fn open(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<Packet> {
+        self.keys.open_packet(kind, sealed).filter(|packet| packet.sequence == sequence)
+    }
+
+    pub fn seal_reply(&self, kind: Kind, sequence: u64, arrived: Amount, tally: &Tally) -> Vec<u8> {
+        self.seal(&Packet { kind, sequence, amount: arrived.0, frames: vec![tallow_frame(tally)] })
+    }
+
     pub fn open_reply(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<Tally> {
-        contents(&self.keys.open_packet(kind, sealed).filter(|packet| packet.sequence == sequence)?)
+        contents(&self.open(kind, sequence, sealed)?)
     }
 }
 

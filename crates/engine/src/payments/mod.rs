@@ -10,6 +10,7 @@
 mod envelope;
 mod orders;
 mod outcome;
+mod outside;
 mod plan;
 mod progress;
 mod quotes;
@@ -25,6 +26,8 @@ use tallow_wire::{NodeId, SecretKey, Time, earliest};
 use self::envelope::Secrets;
 pub(crate) use self::envelope::is_for_receiver;
 pub(crate) use self::outcome::{Outcome, lesson};
+pub(crate) use self::outside::is_invited;
+pub use self::outside::{Invitations, StreamDetails};
 pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
 use self::sending::Sending;
@@ -42,6 +45,7 @@ pub(crate) struct Payments {
     unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
     enquiries: Vec<Enquiry>,
     secrets: Secrets,
+    invitations: Invitations,
 }
 
 impl Payments {
@@ -54,6 +58,7 @@ impl Payments {
             unpriced: BTreeMap::new(),
             enquiries: Vec::new(),
             secrets: Secrets::new(key),
+            invitations: Invitations::new(key),
         }
     }
 

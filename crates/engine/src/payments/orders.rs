@@ -5,8 +5,8 @@ use std::time::Duration;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::Name;
 
-use super::Progress;
 use super::sending::{Phase, Sending};
+use super::{Progress, StreamDetails};
 use crate::event::Event;
 use crate::history::{Activity, Payment, PaymentState, entry_key};
 use crate::node::Node;
@@ -25,6 +25,7 @@ impl Node {
         cx: &mut Context<'_>,
         ticket: Ticket,
         order: Order,
+        details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
         order.check()?;
@@ -43,7 +44,8 @@ impl Node {
         }
 
         self.check_new(cx, &order)?;
-        let mut sending = Box::new(Sending::new(Progress::new(order, cx.now.wall)));
+        let outside = self.outside_of(&order, details)?;
+        let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         sending.waiters.push((until, ticket));
         self.payments.waits.set(until, (key, ticket));
         self.take_on(cx, &mut sending);

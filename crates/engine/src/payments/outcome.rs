@@ -29,6 +29,9 @@ impl Node {
         else {
             unreachable!("only a bundle in flight has an outcome");
         };
+        if sending.progress.outside.is_some() {
+            return self.absorb_outside(cx, sending, (since, &envelope, plan), &attempt, &outcome);
+        }
         let now = cx.now.time;
         let (sent, delivered) = (sending.progress.payment.sent, sending.progress.payment.delivered);
         let open = |kind, data| envelope.open_reply(kind, attempt.first_sequence(), data);
@@ -88,7 +91,7 @@ impl Node {
     }
 
     /// Moves the payment's `sent` up to `until`, out of what it had reserved, and returns the step.
-    fn spend(&mut self, sending: &mut Sending, until: Amount) -> Amount {
+    pub(super) fn spend(&mut self, sending: &mut Sending, until: Amount) -> Amount {
         let payment = &mut sending.progress.payment;
         let step = until.saturating_sub(payment.sent);
         self.accounts.balance(payment.order.account, payment.order.from).reserved -= step;
@@ -111,7 +114,7 @@ impl Node {
     }
 
     /// A maker that refuses on price may have a newer snapshot than the one that was quoted from.
-    fn refetch_price(&mut self, cx: &Context<'_>, plan: Option<&Plan>, rejection: &Rejection) {
+    pub(super) fn refetch_price(&mut self, cx: &Context<'_>, plan: Option<&Plan>, rejection: &Rejection) {
         let Some(steps) = plan.map(|plan| &plan.path.steps) else { return };
         if let routes::Outcome::Refused { by: by @ 1.., kind: Refusal::Price } = lesson(rejection)
             && steps.get(by).is_some_and(|next| next.method != steps[by - 1].method)

@@ -1,13 +1,15 @@
 //! What is journalled of a payment that has not ended, and the bundles that follow from it.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Round};
-use tallow_wire::{ExchangeKey, WallTime};
+use tallow_money::{Amount, Method, Round};
+use tallow_wire::{ExchangeKey, NodeId, WallTime};
 
 use super::envelope::{Envelope, Terms};
+use super::outside::Outside;
 use super::plan::Plan;
 use crate::frame::{Hop, MOST_PARTS};
 use crate::history::{Payment, PaymentState};
+use crate::payee::Payee;
 use crate::request::{Minimum, Mode, Order};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +23,7 @@ pub(crate) struct Progress {
     pub(super) reached: Amount,
     /// How much of `payment.sent` the receiver has accounted for in `payment.delivered`.
     pub(super) told: Amount,
+    pub(super) outside: Option<Box<Outside>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,7 +37,7 @@ pub(super) struct Attempt {
 }
 
 impl Progress {
-    pub(super) fn new(order: Order, at: WallTime) -> Self {
+    pub(super) fn new(order: Order, outside: Option<Box<Outside>>, at: WallTime) -> Self {
         let minimum = match order.minimum {
             Minimum::Amount(minimum) => Some(minimum),
             Minimum::Slippage(_) => None,
@@ -50,8 +53,23 @@ impl Progress {
             attempts: 0,
             hops: 0,
             failure: None,
+            outside_asset: None,
         };
-        Self { payment, receiver: None, attempt: None, reached: Amount::ZERO, told: Amount::ZERO }
+        Self { payment, receiver: None, attempt: None, reached: Amount::ZERO, told: Amount::ZERO, outside }
+    }
+
+    /// The last node on the payment's routes, and the method in which that node passes it on.
+    pub(super) fn exit(&self) -> (NodeId, Method) {
+        match (&self.outside, &self.payment.order.to) {
+            (Some(outside), _) => outside.exit,
+            (None, Payee::Mesh(address)) => (address.node, address.method),
+            (None, Payee::Outside(_)) => unreachable!("an outside payment is accepted only with its details"),
+        }
+    }
+
+    /// Whether the receiver counts in the asset that this node's quotes end in.
+    pub(super) fn is_quoted(&self) -> bool {
+        self.outside.as_ref().is_none_or(|outside| self.payment.outside_asset == Some(outside.exit.1.asset()))
     }
 
     pub(super) fn remaining(&self) -> Amount {
@@ -59,13 +77,15 @@ impl Progress {
     }
 
     /// The share of the minimum that falls to this much of the amount.
-    fn least(&self, of: Amount, round: Round) -> Amount {
+    pub(super) fn least(&self, of: Amount, round: Round) -> Amount {
         self.payment.minimum.unwrap_or_default().share(of, self.payment.order.amount, round)
     }
 
     /// The first plan is the quote under which a slippage sets the minimum. `None` if that quote overflows.
     pub(super) fn next_attempt(&mut self, plan: &Plan) -> Option<Attempt> {
-        if let (None, Minimum::Slippage(slippage)) = (self.payment.minimum, self.payment.order.minimum) {
+        if let (None, Minimum::Slippage(slippage)) = (self.payment.minimum, self.payment.order.minimum)
+            && plan.value > Amount::ZERO
+        {
             self.payment.minimum =
                 Some(slippage.take_from(plan.scaled(plan.delivered, self.payment.order.amount)?));
         }
@@ -76,11 +96,16 @@ impl Progress {
             least: expected.share(least, plan.delivered, Round::Down),
         });
         let (number, offset) = (self.payment.attempts, self.payment.sent);
-        Some(Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect() })
+        let attempt =
+            Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect() };
+        Some(if self.outside.is_some() { attempt.into_packet() } else { attempt })
     }
 
     /// Each part's amount and data. The same attempt always gives the same bytes.
     pub(super) fn seal(&self, envelope: &Envelope, attempt: &Attempt) -> Vec<(Amount, Vec<u8>)> {
+        if let Some(outside) = &self.outside {
+            return vec![(attempt.value, outside.seal(self, envelope, attempt))];
+        }
         let order = &self.payment.order;
         let terms = Terms {
             offset: attempt.offset,

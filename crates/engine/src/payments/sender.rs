@@ -9,14 +9,15 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{NodeId, Time, sha256};
 
+use super::envelope::Envelope;
 use super::plan::{Plan, Stuck};
-use super::progress::Attempt;
+use super::progress::{Attempt, Progress};
 use super::sending::{PROMPT_RETRIES, Phase, Sending};
 use crate::frame::{Bundle, Part, Rejection};
 use crate::node::{Held, Node};
 use crate::prices;
 use crate::routes::{Outcome, Refusal};
-use crate::switch::{MARGIN, Upstream};
+use crate::switch::{LONGEST_EXPIRY, MARGIN, Upstream};
 
 /// What the last hop gets. A node on the route that crashes has this long to come back.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
@@ -36,8 +37,7 @@ impl Node {
         while let Some((key, outcome)) = self.payments.outcomes.pop_front() {
             let mut sending = self.payments.sending.remove(&key).expect("a payment outlives its bundle");
             self.absorb(cx, &mut sending, outcome);
-            if sending.progress.payment.order.to.node == self.id && sending.final_state(cx.now.time).is_none()
-            {
+            if sending.progress.exit().0 == self.id && sending.final_state(cx.now.time).is_none() {
                 // This node's own receiver answers at once, so the next bundle waits for the next round.
                 let retry_at = cx.now.time + sending.pause(cx.now.time, &key);
                 self.park(key, sending, Some(retry_at));
@@ -124,7 +124,7 @@ impl Node {
     fn attempt(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: &mut Sending) -> Result<(), Stuck> {
         let plan = self.plan(cx, &sending.shipment(cx.now.time))?;
         let progress = &mut sending.progress;
-        let to = progress.payment.order.to.node;
+        let (to, _) = progress.exit();
         progress.receiver = progress.receiver.or_else(|| {
             (to == self.id)
                 .then_some(self.payments.secrets.own)
@@ -133,6 +133,16 @@ impl Node {
         let attempt =
             progress.next_attempt(&plan).ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         self.send(cx, key, sending, attempt, Some(plan)).map_err(Stuck::ForNow)
+    }
+
+    /// The payment's ILP address and its keys.
+    fn envelope_of(&mut self, progress: &Progress, key: &EntryKey) -> Option<(String, Envelope)> {
+        if let Some(outside) = &progress.outside {
+            return Some((outside.details.destination.clone(), Envelope::new(outside.details.secret)));
+        }
+        let destination = self.payments.secrets.destination(progress.payment.order.to.address()?, key);
+        let envelope = self.payments.secrets.envelope(&progress.receiver?, &destination)?;
+        Some((destination, envelope))
     }
 
     /// Seals the attempt and hands it to the switch, which holds it until the payment's record is durable.
@@ -146,10 +156,7 @@ impl Node {
     ) -> Result<(), Rejection> {
         let progress = &mut sending.progress;
         let order = &progress.payment.order;
-        let destination = self.payments.secrets.destination(&order.to, &key);
-        let envelope =
-            progress.receiver.and_then(|receiver| self.payments.secrets.envelope(&receiver, &destination));
-        let envelope = envelope.ok_or_else(|| {
+        let (destination, envelope) = self.envelope_of(progress, &key).ok_or_else(|| {
             Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
         })?;
 
@@ -160,9 +167,11 @@ impl Node {
             data,
         });
         let id = self.switch.outgoing_id(key, attempt.number.into());
+        // Each connector of another network takes about a second.
+        let last_hop = if progress.outside.is_some() { LONGEST_EXPIRY } else { LAST_HOP_EXPIRY };
         let bundle = Bundle {
             id,
-            deadline: cx.now.time + LAST_HOP_EXPIRY + MARGIN * attempt.route.len() as u32,
+            deadline: cx.now.time + last_hop + MARGIN * attempt.route.len() as u32,
             resent: plan.is_none(),
             method: order.from,
             route: attempt.route.clone(),

@@ -121,10 +121,12 @@ impl Sending {
 
     /// How the payment has ended, if its account is exact.
     pub fn final_state(&self, now: Time) -> Option<PaymentState> {
-        let Progress { payment, told, .. } = &self.progress;
+        let Progress { payment, told, outside, .. } = &self.progress;
+        // An outside receiver keeps no tally that it could be asked for.
+        let needs_closing = payment.attempts > 0 && outside.is_none();
         if self.progress.remaining() == Amount::ZERO && (*told == payment.sent || self.closed) {
             Some(PaymentState::Complete)
-        } else if self.closed || (payment.attempts == 0 && self.is_closing(now)) {
+        } else if self.closed || (!needs_closing && self.is_closing(now)) {
             Some(if payment.sent == Amount::ZERO { PaymentState::Failed } else { PaymentState::Partial })
         } else {
             None
@@ -146,23 +148,21 @@ impl Sending {
         let payment = &self.progress.payment;
         let order = &payment.order;
         let divisible = order.mode == Mode::Streamed;
+        let (to, to_method) = self.progress.exit();
         let value = match (self.is_closing(now), divisible) {
             (true, _) => Amount::ZERO,
+            _ if let Some(outside) = &self.progress.outside => outside.next_packet(self),
             (false, true) => self.progress.remaining().min(self.window),
             (false, false) => self.progress.remaining(),
         };
         Shipment {
-            want: Want {
-                from: order.from,
-                to: order.to.node,
-                to_method: order.to.method,
-                avoid: &self.avoid,
-            },
+            want: Want { from: order.from, to, to_method, avoid: &self.avoid },
             account: Some(order.account),
             value,
             divisible,
             packet: self.packet,
-            minimum: payment.minimum.and_then(|minimum| Rate::new(minimum.0, order.amount.0)),
+            minimum: (payment.minimum.filter(|_| self.progress.is_quoted()))
+                .and_then(|minimum| Rate::new(minimum.0, order.amount.0)),
         }
     }
 }

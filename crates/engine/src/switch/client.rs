@@ -3,7 +3,7 @@
 use tallow_ilp::{Answer, Code, Prepare, Reject};
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{Time, WallTime};
+use tallow_wire::{NodeId, Time, WallTime};
 
 use super::{Downstream, MARGIN, Upstream};
 use crate::address::Address;
@@ -11,7 +11,7 @@ use crate::books::{Full, Load};
 use crate::frame::{Bundle, BundleId, Hop, Part, Proof, Rejection};
 use crate::node::Node;
 use crate::request::{Output, Refusal, Ticket};
-use crate::routes::{Path, Want};
+use crate::routes::Want;
 use crate::settings::Gateway;
 
 impl Node {
@@ -57,7 +57,10 @@ impl Node {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left"));
         }
 
-        let path = self.client_path(cx, name, method, &prepare.destination, amount)?;
+        let unreachable = || Rejection::new(Code::F02_UNREACHABLE, "no route covers the destination");
+        let (to, to_method) = self.exit_for(name, &prepare.destination).ok_or_else(unreachable)?;
+        let path =
+            self.path_for_packet(cx, name, &Want { from: method, to, to_method, avoid: &[] }, amount)?;
         self.switch.client_packets += 1;
         let bundle = Bundle {
             id: self.switch.outgoing_id(self.switch.run.to_le_bytes(), self.switch.client_packets),
@@ -81,39 +84,22 @@ impl Node {
         Ok(())
     }
 
-    fn client_path(
-        &mut self,
-        cx: &mut Context<'_>,
-        name: Name,
-        from: Method,
-        destination: &str,
-        amount: Amount,
-    ) -> Result<Path, Rejection> {
-        let unreachable = || Rejection::new(Code::F02_UNREACHABLE, "no route covers the destination");
-        let (node, method) = match Address::split(destination) {
-            Some((address, _)) => (address.node, address.method),
-            None => match self.settings.gateway(destination).ok_or_else(unreachable)? {
-                Gateway::Node { id, method } => (id, method),
-                Gateway::Account(gateway) if gateway == name => return Err(unreachable()),
-                Gateway::Account(gateway) => {
-                    (self.id, self.settings.accounts.get(&gateway).ok_or_else(unreachable)?.method)
-                }
-            },
-        };
-        self.path_for_packet(cx, name, &Want { from, to: node, to_method: method, avoid: &[] }, amount)
+    /// The node at which a packet for `destination` leaves the mesh or ends, and its method from there on.
+    pub(crate) fn exit_for(&self, sender: Name, destination: &str) -> Option<(NodeId, Method)> {
+        if let Some((address, _)) = Address::split(destination) {
+            return Some((address.node, address.method));
+        }
+        match self.settings.gateway(destination)? {
+            Gateway::Node { id, method } => Some((id, method)),
+            Gateway::Account(gateway) if gateway == sender => None,
+            Gateway::Account(gateway) => Some((self.id, self.settings.accounts.get(&gateway)?.method)),
+        }
     }
 
-    pub(super) fn deliver(
-        &mut self,
-        cx: &Context<'_>,
-        name: Name,
-        bundle: &Bundle<'_>,
-        load: Load,
-        deadline: Time,
-    ) -> Result<(), Rejection> {
-        let [Part { amount, condition, data }] = bundle.parts[..] else {
+    pub(super) fn check_client_room(&mut self, name: Name, load: Load) -> Result<(), Rejection> {
+        if load.count > 1 {
             return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
-        };
+        }
         let account = &self.settings.accounts[&name];
         let balance = self.accounts.balance(name, account.method);
         let after =
@@ -124,14 +110,6 @@ impl Node {
         if balance.flying_out.count >= account.count {
             return Err(Full::Count.into());
         }
-        let prepare = Prepare {
-            amount: amount.0,
-            expires_at_ms: (cx.now.wall + deadline.since(cx.now.time)).0,
-            condition,
-            destination: bundle.destination.into(),
-            data: data.into(),
-        };
-        self.outputs.push(Output::Deliver { id: bundle.id, account: name, prepare });
         Ok(())
     }
 
@@ -149,4 +127,17 @@ impl Node {
             self.conclude(cx, id, answer);
         }
     }
+}
+
+/// `bundle` has one part.
+pub(super) fn delivery(cx: &Context<'_>, account: Name, bundle: &Bundle<'_>, deadline: Time) -> Output {
+    let Part { amount, condition, data } = bundle.parts[0];
+    let prepare = Prepare {
+        amount: amount.0,
+        expires_at_ms: (cx.now.wall + deadline.since(cx.now.time)).0,
+        condition,
+        destination: bundle.destination.into(),
+        data: data.into(),
+    };
+    Output::Deliver { id: bundle.id, account, prepare }
 }

@@ -6,6 +6,7 @@ use tallow_money::{Amount, Method, Round};
 use tallow_wire::{Time, decode, encode};
 
 use super::admit::no_lane;
+use super::client::delivery;
 use super::{Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Passage, Switch, Upstream};
 use crate::address::Address;
 use crate::books::{Books, Full, LaneId, Load};
@@ -21,6 +22,8 @@ enum Next {
     Away(Downstream),
     /// This node's own STREAM receiver.
     Receiver(Address),
+    /// The same, for a sender that is not a Tallow node.
+    Invited(Address),
 }
 
 impl Node {
@@ -48,6 +51,7 @@ impl Node {
             bundle.convert(method, taken, given);
             match next {
                 Next::Receiver(address) => self.receive(cx, passage, address, &bundle),
+                Next::Invited(address) => self.receive_invited(cx, passage, address, &bundle),
                 Next::Away(downstream) => self.launch(cx, passage, downstream, bundle, largest_in),
             }
         });
@@ -72,6 +76,9 @@ impl Node {
             }
             Some((address, rest)) if payments::is_for_receiver(rest) => {
                 return Ok((Next::Receiver(address), address.method, Amount::ZERO));
+            }
+            Some((address, rest)) if payments::is_invited(rest) => {
+                return Ok((Next::Invited(address), address.method, Amount::ZERO));
             }
             Some((address, _)) => (address.account, Some(address.method)),
             None => match self.settings.gateway(bundle.destination) {
@@ -137,7 +144,10 @@ impl Node {
                 frame
             }
             Downstream::Client { account, .. } => {
-                self.deliver(cx, account, &bundle, passage.load_out(), deadline)?;
+                self.check_client_room(account, passage.load_out())?;
+                if !held {
+                    self.outputs.push(delivery(cx, account, &bundle, deadline));
+                }
                 encode(&Frame::Prepare(bundle))
             }
         };
@@ -216,7 +226,9 @@ impl Node {
 
     fn send_prepare(&mut self, cx: &mut Context<'_>, id: BundleId, again: bool) {
         let flight = &self.switch.flights[&id];
-        if let Downstream::Peer { link, .. } = flight.downstream
+        if let Downstream::Client { account, .. } = flight.downstream {
+            self.outputs.push(delivery(cx, account, &flight.bundle(), flight.deadline));
+        } else if let Downstream::Peer { link, .. } = flight.downstream
             && let Some(deadline) = self.links[link].on_peer_clock(flight.deadline)
         {
             let bundle = flight.bundle();

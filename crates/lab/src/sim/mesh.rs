@@ -46,7 +46,6 @@ impl Default for Hardware {
 
 /// What a client or a supervisor would learn of a process.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every notice is an output")]
 pub enum Notice {
     Ready,
     Output(Output),

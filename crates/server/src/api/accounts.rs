@@ -14,6 +14,9 @@ use super::extract::{Json, KeyHeader, Path, Query};
 use super::{ApiError, Routes, Shared, ask};
 use crate::config::Token;
 
+/// Stands for `interledger.token` when settings are shown, and keeps that token when they are sent back.
+pub const HIDDEN: &str = "(hidden)";
+
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(accounts))
@@ -103,7 +106,10 @@ impl AccountTerms {
     }
 
     /// The account, and its token if that is new.
-    fn apply(self, known: Option<&Account>) -> (Account, Option<Token>) {
+    fn apply(mut self, known: Option<&Account>) -> (Account, Option<Token>) {
+        if self.interledger.token.as_deref() == Some(HIDDEN) {
+            self.interledger.token = known.and_then(|known| known.interledger.token.clone());
+        }
         let kept = known.filter(|_| self.token.is_none()).map(|known| known.token_sha256);
         let token = self.token.unwrap_or_else(Token::random);
         let usual = Account::new(self.method, token.as_str());
@@ -113,7 +119,7 @@ impl AccountTerms {
             ceiling: self.ceiling,
             largest_packet: self.largest_packet.unwrap_or(usual.largest_packet),
             count: self.count.unwrap_or(usual.count),
-            interledger: self.interledger,
+            interledger: self.interledger.into(),
             ..usual
         };
         (account, kept.is_none().then_some(token))
@@ -203,6 +209,7 @@ async fn payout(
     Json(new): Json<NewPayout>,
 ) -> Result<Json<Payout>, ApiError> {
     let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
-    let request = Request::Payout { account: customer.name, key, method, amount: new.amount, to: Some(new.to) };
+    let request =
+        Request::Payout { account: customer.name, key, method, amount: new.amount, to: Some(new.to) };
     Ok(Json(ask!(api, request => Payout)))
 }

@@ -147,8 +147,7 @@ impl Batch {
         match text.len() {
             0 => Ok(None),
             1..=LONGEST_LINE => {
-                let order = parse_json::<NewPayment>(text)?.into_order(&self.api, &self.sender)?;
-                Ok(Some(Request::Pay { order, wait: self.wait }))
+                parse_json::<NewPayment>(text)?.into_request(&self.api, &self.sender, self.wait).map(Some)
             }
             _ => Err(line_too_long()),
         }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::StatusCode;
-use tallow_engine::{Output, Request};
+use tallow_engine::{Invitations, Output, Request};
 use tallow_journal::JournalStatus;
 use tallow_wire::{NodeId, SecretKey};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -34,25 +34,27 @@ pub use client::{Client, ClientError};
 use directory::Directory;
 pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
-pub(crate) use extract::{Path, read_body};
+pub(crate) use extract::{Json, Path, read_body};
 pub use history::HistoryPage;
 pub use operator::{Fee, Freeze, WriteOff};
 pub use payments::{Destination, NewPayment};
 
 use crate::config::ApiConfig;
-use crate::interledger::{self, Links};
+use crate::interledger::{self, Links, Resolver};
 use crate::storage::HistoryReader;
 use crate::{Handle, NodeAccess, NodeHandle};
 
 /// What every route shares.
 pub(crate) struct Api {
-    config: ApiConfig,
+    pub config: ApiConfig,
     pub id: NodeId,
     pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
     history: HistoryReader,
     pub directory: Directory,
     pub links: Links,
+    pub invitations: Invitations,
+    pub resolver: Resolver,
 }
 
 pub(crate) type Shared = axum::extract::State<Arc<Api>>;
@@ -114,8 +116,9 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     let NodeAccess { node, journal, history, outputs } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
-    let (directory, links) = Default::default();
-    let api = Arc::new(Api { config, id: key.public().node_id(), node, journal, history, directory, links });
+    let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
+    let (directory, links, resolver) = Default::default();
+    let api = Arc::new(Api { config, id, node, journal, history, directory, links, invitations, resolver });
     let router = Router::from(routes())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {

@@ -11,6 +11,7 @@ use tallow_wire::Endpoint;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
+use super::accounts::HIDDEN;
 use super::auth::Operator;
 use super::extract::{Json, Path};
 use super::{ApiError, Routes, Shared, ask};
@@ -95,7 +96,7 @@ async fn settings(_: Operator, State(api): Shared) -> Result<Json<Settings>, Api
     let mut settings = *ask!(api, Request::Settings => Settings);
     // With a connector's token, the holder of the read token could spend the node's credit there.
     for token in settings.accounts.values_mut().filter_map(|account| account.interledger.token.as_mut()) {
-        *token = "(hidden)".into();
+        *token = HIDDEN.into();
     }
     Ok(Json(settings))
 }

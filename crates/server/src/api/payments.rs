@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Address, Minimum, Mode, Order, Payment, PaymentState, Quote, Request};
+use tallow_engine::{Address, Minimum, Mode, Order, Payee, Payment, PaymentState, Quote, Request};
 use tallow_money::{Amount, Method, Name, Ppm};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 use super::auth::{Customer, Operator};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{Api, ApiError, Routes, Shared, ask};
+use crate::interledger::{is_pointer, resolve, stream_details};
 
 const USUAL_WAIT_S: u32 = 40;
 const LONGEST_WAIT_S: u32 = 3660;
@@ -33,6 +34,8 @@ pub enum Destination {
     Address(Address),
     /// The sender's own account in this method: a swap.
     Own(Method),
+    /// Any other STREAM receiver: a payment pointer, or an ILP address.
+    Outside(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -44,9 +47,12 @@ pub struct NewPayment {
     /// Defaults to the account's home method.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from: Option<Method>,
-    /// A Tallow address, or a method such as `EUR@frankfurt` for a swap.
+    /// A Tallow address, a method such as `EUR@frankfurt` for a swap, a payment pointer, or any ILP address.
     #[schema(value_type = String)]
     pub to: Destination,
+    /// With an ILP address that is not a Tallow account's: the receiver's STREAM secret, in base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shared_secret: Option<String>,
     /// What the account pays, fees included.
     pub amount: Amount,
     /// The least that must arrive, in the receiver's method.
@@ -90,10 +96,17 @@ pub struct Enquiry {
 impl FromStr for Destination {
     type Err = String;
     fn from_str(text: &str) -> Result<Self, String> {
+        if is_pointer(text) {
+            return Ok(Self::Outside(text.into()));
+        }
         if text.contains('@') {
             return text.parse().map(Self::Own).map_err(|error| error.to_string());
         }
-        text.parse().map(Self::Address).map_err(|error| error.to_string())
+        match text.parse() {
+            Ok(address) => Ok(Self::Address(address)),
+            Err(_) if tallow_ilp::address::is_valid(text) => Ok(Self::Outside(text.into())),
+            Err(error) => Err(error.to_string()),
+        }
     }
 }
 
@@ -102,6 +115,7 @@ impl fmt::Display for Destination {
         match self {
             Self::Address(address) => address.fmt(f),
             Self::Own(method) => method.fmt(f),
+            Self::Outside(name) => name.fmt(f),
         }
     }
 }
@@ -120,10 +134,11 @@ impl From<Destination> for String {
 }
 
 impl Destination {
-    fn address(self, api: &Api, sender: Name) -> Address {
+    fn payee(self, api: &Api, sender: Name) -> Payee {
         match self {
-            Self::Address(address) => address,
-            Self::Own(method) => Address { node: api.id, method, account: sender },
+            Self::Address(address) => address.into(),
+            Self::Own(method) => Address { node: api.id, method, account: sender }.into(),
+            Self::Outside(name) => Payee::Outside(name),
         }
     }
 }
@@ -135,6 +150,7 @@ impl NewPayment {
             key: key.into(),
             from: None,
             to,
+            shared_secret: None,
             amount,
             minimum: None,
             slippage_ppm: None,
@@ -145,8 +161,36 @@ impl NewPayment {
         }
     }
 
-    pub(super) fn into_order(self, api: &Api, sender: &Customer) -> Result<Order, ApiError> {
-        let (from, to) = (self.from.unwrap_or(sender.account.method), self.to.address(api, sender.name));
+    /// For any receiver but a payment pointer, which has to be asked first.
+    pub(super) fn into_request(
+        mut self,
+        api: &Api,
+        sender: &Customer,
+        wait: Duration,
+    ) -> Result<Request, ApiError> {
+        let (secret, order) = (self.shared_secret.take(), self.into_order(api, sender)?);
+        match (&order.to, secret) {
+            (Payee::Mesh(_), None) => Ok(Request::Pay { order, wait }),
+            (Payee::Mesh(_), Some(_)) => Err(ApiError::invalid("a Tallow address takes no shared_secret")),
+            (Payee::Outside(name), _) if is_pointer(name) => Err(ApiError::invalid(
+                "a payment pointer takes no shared_secret, and cannot be paid in a batch",
+            )),
+            (Payee::Outside(name), None) => Err(ApiError::invalid(format!(
+                "{name} is not a Tallow account's address, so it needs a shared_secret"
+            ))),
+            (Payee::Outside(name), Some(secret)) => {
+                let details = stream_details(name.clone(), &secret).map_err(ApiError::invalid)?.into();
+                Ok(Request::PayOutside { order, details, wait })
+            }
+        }
+    }
+
+    fn is_to_pointer(&self) -> bool {
+        self.shared_secret.is_none() && matches!(&self.to, Destination::Outside(name) if is_pointer(name))
+    }
+
+    fn into_order(self, api: &Api, sender: &Customer) -> Result<Order, ApiError> {
+        let (from, to) = (self.from.unwrap_or(sender.account.method), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
         let minimum = match (self.minimum, self.slippage_ppm) {
             (Some(_), Some(_)) => return Err(ApiError::invalid("give minimum or slippage_ppm, not both")),
@@ -167,7 +211,11 @@ impl From<Order> for NewPayment {
         Self {
             key: order.key,
             from: Some(order.from),
-            to: Destination::Address(order.to),
+            to: match order.to {
+                Payee::Mesh(address) => Destination::Address(address),
+                Payee::Outside(name) => Destination::Outside(name),
+            },
+            shared_secret: None,
             amount: order.amount,
             minimum,
             slippage_ppm,
@@ -195,7 +243,10 @@ async fn quote(
     State(api): Shared,
     Query(ask): Query<Enquiry>,
 ) -> Result<Json<Quote>, ApiError> {
-    let (from, to) = (ask.from.unwrap_or(sender.account.method), ask.to.address(&api, sender.name));
+    let from = ask.from.unwrap_or(sender.account.method);
+    let Payee::Mesh(to) = ask.to.payee(&api, sender.name) else {
+        return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
+    };
     Ok(Json(ask!(api, Request::Quote { from, to, amount: ask.amount } => Quote)))
 }
 
@@ -217,10 +268,24 @@ async fn pay(
     key: KeyHeader,
     Json(new): Json<NewPayment>,
 ) -> Result<(StatusCode, Json<Payment>), ApiError> {
-    let order = NewPayment { key: key.or_field(new.key)?, ..new }.into_order(&api, &sender)?;
-    let payment = ask!(api, Request::Pay { order, wait: wait.duration()? } => Payment);
+    let (new, wait) = (NewPayment { key: key.or_field(new.key)?, ..new }, wait.duration()?);
+    let request = if new.is_to_pointer() {
+        request_to_pointer(&api, new.into_order(&api, &sender)?, wait).await?
+    } else {
+        new.into_request(&api, &sender, wait)?
+    };
+    let payment = ask!(api, request => Payment);
     let pending = payment.state == PaymentState::Pending;
     Ok((if pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(*payment)))
+}
+
+/// A repeat is answered from the books, even if the receiver's server has gone since.
+async fn request_to_pointer(api: &Api, order: Order, wait: Duration) -> Result<Request, ApiError> {
+    if api.node.ask(Request::Payment { account: order.account, key: order.key.clone() }).await?.is_ok() {
+        return Ok(Request::Pay { order, wait });
+    }
+    let details = resolve(api, &order.to.to_string()).await?.into();
+    Ok(Request::PayOutside { order, details, wait })
 }
 
 /// One payment, by its key

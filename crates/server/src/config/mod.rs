@@ -106,11 +106,23 @@ pub struct ApiConfig {
     /// Sees all that the admin token sees, and changes nothing.
     pub read_token: Option<Token>,
     pub tls: Option<TlsConfig>,
+    /// The account that the bare payment pointer `$host` names.
+    pub pointer_account: Option<Name>,
+    /// Lets customers' payment pointers use plain HTTP, and name hosts on private networks and on this machine.
+    #[serde(default)]
+    pub private_pointers: bool,
 }
 
 impl ApiConfig {
     pub fn new(listen: SocketAddr, admin_token: Token) -> Self {
-        Self { listen, admin_token, read_token: None, tls: None }
+        Self {
+            listen,
+            admin_token,
+            read_token: None,
+            tls: None,
+            pointer_account: None,
+            private_pointers: false,
+        }
     }
 }
 

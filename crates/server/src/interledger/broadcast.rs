@@ -154,7 +154,7 @@ impl Speaker {
                 Ok(Some(News::Start)) => {
                     let Some(account) = self.api.directory.get(self.name) else { continue };
                     (self.terms, self.heard, self.in_step) =
-                        (account.interledger.clone(), Table::default(), false);
+                        ((*account.interledger).clone(), Table::default(), false);
                     asked_back = false;
                     self.speak();
                 }

@@ -7,6 +7,7 @@ mod broadcast;
 mod btp;
 mod http;
 mod links;
+mod spsp;
 
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -17,12 +18,13 @@ use tallow_money::SCALE;
 
 pub(crate) use broadcast::follow_account;
 pub(crate) use links::{Links, send};
+pub(crate) use spsp::{Resolver, is_pointer, resolve, stream_details};
 
 use crate::Unavailable;
 use crate::api::{Api, Customer, Routes};
 
 pub(crate) fn routes() -> Routes {
-    Routes::new().merge(btp::routes()).merge(http::routes())
+    Routes::new().merge(btp::routes()).merge(http::routes()).merge(spsp::routes())
 }
 
 /// What becomes of a packet that a client sent.

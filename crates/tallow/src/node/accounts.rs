@@ -70,7 +70,7 @@ impl AccountAction {
                     largest_packet: Some(known.largest_packet),
                     count: Some(known.count),
                     method: known.method,
-                    interledger: known.interledger.clone(),
+                    interledger: (*known.interledger).clone(),
                 };
                 (name, terms)
             }

@@ -96,7 +96,7 @@ impl Outcome {
             return row![self.line, state, "-", "-", self.error.as_deref().unwrap_or_default()];
         };
         let sent = format!("{} {}", payment.sent, payment.order.from);
-        let delivered = format!("{} {}", payment.delivered, payment.order.to.method);
+        let delivered = format!("{} {}", payment.delivered, payment.delivered_in());
         row![self.line, format!("{:?}", payment.state), sent, delivered, failure(payment)]
     }
 }

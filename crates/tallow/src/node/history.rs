@@ -83,7 +83,7 @@ pub fn cells(activity: &Activity) -> [String; 10] {
                 order.from,
                 order.to,
                 sent.delivered,
-                order.to.method,
+                sent.delivered_in(),
                 order.key,
                 order.memo
             ]

@@ -31,9 +31,9 @@ pub struct Quote {
     override_usage = "tallow pay [OPTIONS] <TO> <AMOUNT> <ASSET>\n       tallow pay [OPTIONS] --file <CSV>"
 )]
 pub struct Pay {
-    /// The receiver's Tallow address
+    /// The receiver's Tallow address, or with --streamed a payment pointer such as '$wallet.example/amina'
     #[arg(required_unless_present = "file")]
-    to: Option<Address>,
+    to: Option<Destination>,
     /// What you pay, fees included, such as 12.50 USD. It is never rounded
     #[arg(required_unless_present = "file", num_args = 1..=2)]
     amount: Vec<String>,
@@ -146,23 +146,29 @@ impl Pay {
             return batch::pay(node, &file, &self.file_options, key.given(), terms).await;
         }
         let to = self.to.context("name a receiver")?;
-        self.single.pay(node, Destination::Address(to), to.method, self.amount.join(" ").parse()?).await
+        self.single.pay(node, to, self.amount.join(" ").parse()?).await
     }
 }
 
 impl Swap {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let into = node.method(self.into).await?;
-        self.single.pay(node, Destination::Own(into), into, self.sum.sum()?).await
+        self.single.pay(node, Destination::Own(into), self.sum.sum()?).await
     }
 }
 
 impl Single {
-    async fn pay(self, node: &Node, to: Destination, arrives: Method, sum: Sum) -> anyhow::Result<()> {
+    async fn pay(self, node: &Node, to: Destination, sum: Sum) -> anyhow::Result<()> {
+        let least = |text: String| match to {
+            Destination::Address(Address { method, .. }) | Destination::Own(method) => minimum(&text, method),
+            Destination::Outside(_) => {
+                text.parse().context("write an outside receiver's minimum without an asset")
+            }
+        };
         let key = self.key.or_new();
         let payment = NewPayment {
             from: Some(sum.currency.among(&node.account_methods().await?)?),
-            minimum: self.min.map(|text| minimum(&text, arrives)).transpose()?,
+            minimum: self.min.map(least).transpose()?,
             memo: self.memo.unwrap_or_default(),
             ..NewPayment::new(&key, to, sum.amount()?)
         };
@@ -178,7 +184,7 @@ impl Single {
 pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     node.format.show(payment, |payment| {
         let Payment { order, sent, delivered, state, .. } = payment;
-        let (key, to) = (printable(&order.key), order.to.method);
+        let (key, to) = (printable(&order.key), payment.delivered_in());
         format!("{state:?}: sent {sent} {}, delivered {delivered} {to} (key {key})", order.from)
     })?;
     match exit_for(payment.state) {

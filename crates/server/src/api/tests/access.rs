@@ -2,7 +2,7 @@ use serde_json::Value;
 
 use super::*;
 
-const PUBLIC: [&str; 3] = ["/health", "/ready", "/v1/openapi.json"];
+const PUBLIC: [&str; 5] = ["/health", "/ready", "/v1/openapi.json", "/pay/{account}", "/.well-known/pay"];
 /// The routes under an account that its own token does not open.
 const OPERATOR_ONLY: [&str; 4] =
     ["put /v1/accounts/amina", "delete /v1/accounts/amina", "post /v1/accounts/amina/credits", "/abandon"];

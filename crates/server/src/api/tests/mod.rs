@@ -121,6 +121,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         attempts: 1,
         hops: 1,
         failure: None,
+        outside_asset: None,
     };
     caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();
 }

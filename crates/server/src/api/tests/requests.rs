@@ -13,8 +13,9 @@ async fn a_payment_takes_its_key_from_the_header_and_the_rest_from_defaults() {
 
     let (order, caller) = rig.orders(1).await.remove(0);
     assert_eq!((order.key.as_str(), order.amount), ("rent", Amount(12_500_000_000)));
-    assert_eq!((order.from.as_str(), order.to.method.as_str()), ("KES@nairobi", "USD@york"));
-    assert_eq!((order.to.account, order.minimum), (name("amina"), Minimum::Slippage(Ppm(10_000))));
+    let to = order.to.address().unwrap();
+    assert_eq!((order.from.as_str(), to.method.as_str()), ("KES@nairobi", "USD@york"));
+    assert_eq!((to.account, order.minimum), (name("amina"), Minimum::Slippage(Ppm(10_000))));
     end((order, caller), PaymentState::Pending);
     assert_eq!(response.await.unwrap().unwrap().status(), StatusCode::ACCEPTED);
 }

@@ -1,0 +1,66 @@
+//! Whom a payment is for.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+use crate::address::Address;
+
+/// In JSON it is one string.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub enum Payee {
+    Mesh(Address),
+    /// Any other STREAM receiver, as the caller named it: by a payment pointer, or by an ILP address.
+    Outside(String),
+}
+
+impl Payee {
+    pub fn address(&self) -> Option<&Address> {
+        match self {
+            Self::Mesh(address) => Some(address),
+            Self::Outside(_) => None,
+        }
+    }
+}
+
+impl From<Address> for Payee {
+    fn from(address: Address) -> Self {
+        Self::Mesh(address)
+    }
+}
+
+impl fmt::Display for Payee {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Mesh(address) => address.fmt(f),
+            Self::Outside(name) => name.fmt(f),
+        }
+    }
+}
+
+impl Serialize for Payee {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { Self::serialize(self, to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Payee {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if !from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let text = String::deserialize(from)?;
+        Ok(text.parse().map_or(Self::Outside(text), Self::Mesh))
+    }
+}
+
+impl PartialSchema for Payee {
+    fn schema() -> RefOr<Schema> {
+        String::schema()
+    }
+}
+
+impl ToSchema for Payee {}
