@@ -40,7 +40,8 @@ impl Sim {
         if let Some(level) = self.log {
             tallow_server::start_logs(level, false);
         }
-        let Outcome { report, fingerprint, rounds, in_flight_at_kills_usd: in_flight, .. } = match &self.file {
+        let Outcome { report, fingerprint, rounds, in_flight_at_kills_usd: in_flight, .. } = match &self.file
+        {
             Some(file) => play(file, self.seed)?,
             None => {
                 let draw = Draw::new(self.seed.unwrap_or(1));
@@ -55,7 +56,9 @@ impl Sim {
         print(&report)?;
         if let Some(drift) = report.audit.drift_usd.filter(|_| in_flight > 0.0) {
             let share = 100.0 * drift / in_flight;
-            print(format_args!("kills     {in_flight:.2} USD was in flight, and the drift is {share:.3}% of that"))?;
+            print(format_args!(
+                "kills     {in_flight:.2} USD was in flight, and the drift is {share:.3}% of that"
+            ))?;
         }
         print(format_args!("replay    {rounds} rounds, fingerprint {fingerprint:08x}"))?;
         ensure!(report.audit.violations.is_empty(), "the audit found violations");

@@ -114,7 +114,7 @@ fn a_payment_to_nobody_fails_and_costs_nothing() {
     let mut rig = Rig::line(3).start(7);
     let no_account = Address { account: "nobody".parse().unwrap(), ..Rig::address(2) };
     for (to, expected) in [(no_account, "F07"), (Rig::address(9), "F02")] {
-        let order = Order { to, ..rig.order(2, units(1)) };
+        let order = Order { to: to.into(), ..rig.order(2, units(1)) };
         let payment = pay(&mut rig, 0, order);
         assert_eq!((payment.state, code(&payment)), (PaymentState::Failed, expected));
     }

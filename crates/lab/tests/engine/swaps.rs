@@ -42,7 +42,11 @@ fn price_the_euro(rig: &mut Rig, dollars: &str) {
 }
 
 fn in_euros(rig: &mut Rig, to: usize, amount: Amount) -> Order {
-    Order { to: Address { method: euros(), ..Rig::address(to) }, timeout_s: 2, ..rig.order(to, amount) }
+    Order {
+        to: Address { method: euros(), ..Rig::address(to) }.into(),
+        timeout_s: 2,
+        ..rig.order(to, amount)
+    }
 }
 
 #[test]
@@ -51,9 +55,10 @@ fn a_payment_delivers_what_was_quoted_wherever_the_maker_stands() {
     for (from, to) in [(0, 2), (0, 1), (1, 2), (1, 1), (0, 0)] {
         price_the_euro(&mut rig, "1.25");
         let order = in_euros(&mut rig, to, units(100));
-        let Ok(Reply::Quote(quote)) =
-            rig.ask(from, Request::Quote { from: order.from, to: order.to, amount: order.amount })
-        else {
+        let Ok(Reply::Quote(quote)) = rig.ask(
+            from,
+            Request::Quote { from: order.from, to: *order.to.address().unwrap(), amount: order.amount },
+        ) else {
             panic!("no quote from {from} to {to}")
         };
         assert!(units(79) < quote.delivered && quote.delivered < units(80), "{quote:?}");

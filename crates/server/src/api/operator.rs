@@ -1,5 +1,7 @@
 //! What the operator sees and changes while the node runs. A change is durable before it is answered.
 
+use std::collections::BTreeSet;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -7,7 +9,7 @@ use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
 use tallow_journal::JournalStatus;
 use tallow_money::{Method, Name, Ppm, Total};
-use tallow_wire::Endpoint;
+use tallow_wire::{Endpoint, NodeId};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -33,6 +35,8 @@ pub fn routes() -> Routes {
         .routes(routes!(set_hub, remove_hub))
         .routes(routes!(set_route, remove_route))
         .routes(routes!(set_fee))
+        .routes(routes!(set_quote_band))
+        .routes(routes!(subscribe))
         .routes(routes!(set_maker, stop_making))
         .routes(routes!(prices))
         .routes(routes!(adjust))
@@ -57,6 +61,18 @@ pub struct WriteOff {
 #[serde(deny_unknown_fields)]
 pub struct Fee {
     pub fee_ppm: Ppm,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct QuoteBand {
+    quote_band_ppm: Ppm,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Subscriptions {
+    makers: BTreeSet<NodeId>,
 }
 
 /// Whether the process is running
@@ -200,6 +216,18 @@ async fn remove_route(_: Operator, State(api): Shared, Path(prefix): Path<String
 #[utoipa::path(put, path = "/v1/fee", request_body = Fee, responses((status = NO_CONTENT)))]
 async fn set_fee(_: Operator, State(api): Shared, Json(Fee { fee_ppm }): Json<Fee>) -> Done {
     api.order(Request::Change(Change::Fee(fee_ppm))).await
+}
+
+/// Set how far a maker's quote may lie under other makers' prices
+#[utoipa::path(put, path = "/v1/quote-band", request_body = QuoteBand, responses((status = NO_CONTENT)))]
+async fn set_quote_band(_: Operator, State(api): Shared, Json(band): Json<QuoteBand>) -> Done {
+    api.order(Request::Change(Change::QuoteBand(band.quote_band_ppm))).await
+}
+
+/// Set the makers whose snapshots this node subscribes to
+#[utoipa::path(put, path = "/v1/subscriptions", request_body = Subscriptions, responses((status = NO_CONTENT)))]
+async fn subscribe(_: Operator, State(api): Shared, Json(wanted): Json<Subscriptions>) -> Done {
+    api.order(Request::Change(Change::Subscribe(wanted.makers))).await
 }
 
 /// Convert between methods, on these terms
