@@ -30,6 +30,8 @@ pub struct World {
     pub cuts: Vec<(usize, usize)>,
     /// The chance that a host extends its chain in a step.
     pub load: f64,
+    /// A mirror is expected to turn a client away.
+    pub unlisted: bool,
     pub padding: usize,
     pub ballast_bytes: usize,
     /// For each host, how much had been confirmed when it booted.
@@ -56,6 +58,7 @@ impl World {
             mirrors: Vec::new(),
             cuts: Vec::new(),
             load: 0.2,
+            unlisted: false,
             padding: 100,
             ballast_bytes: 0,
             owed: Vec::new(),
@@ -223,6 +226,7 @@ impl World {
             }
         }
         for mirror in &mut self.mirrors {
+            assert!(mirror.net.closed.is_empty() || self.unlisted, "a mirror refused what a client sent");
             closed.append(&mut mirror.net.closed);
             for (conn, frame) in mirror.net.sent.drain(..) {
                 if let Some(wire) = self.wires.iter().find(|wire| wire.conn == conn) {
