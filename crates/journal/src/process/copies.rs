@@ -99,10 +99,12 @@ impl Copies {
         ranked.sort_unstable();
         let (own, prefers_own) = (self.own_pace.health(now), self.eager == Eager::OwnDisk);
         let can_stand_in = self.mirrors.links.len() == 2;
-        let own_is_eager = match ranked.get(1) {
-            Some((second, _)) if can_stand_in => own < *second || (own == *second && prefers_own),
-            Some(_) => prefers_own,
-            None => true,
+        let own_is_eager = match ranked[..] {
+            [_, _, ..] if !can_stand_in => prefers_own,
+            [_, (second, _)] if prefers_own => own <= second,
+            // When both mirrors are late alike, this machine is overloaded, and more syncs would not help it.
+            [(first, _), (second, _)] => own < second && first < second,
+            _ => true,
         };
         let mirrors = if own_is_eager && can_stand_in { 1 } else { 2 };
         (own_is_eager, ranked.iter().take(mirrors).map(|(_, index)| *index).collect())

@@ -24,6 +24,7 @@ use crate::{Context, History, Io, Journal, JournalSettings, Machine, Service};
 use copies::Copies;
 use lobby::Lobby;
 use mirrors::Mirrors;
+use recovery::Hearing;
 use startup::{Stage, Startup};
 pub use status::{JournalStatus, MirrorStatus};
 use writer::Writer;
@@ -118,7 +119,10 @@ impl<M: Machine> Process<M> {
             }
             tracing::warn!("the journal is damaged: restoring it from the mirrors");
         }
-        Ok(Live { copies: Copies::new(key, store, mirrors, self.settings.eager), stage: Stage::Choosing })
+        Ok(Live {
+            copies: Copies::new(key, store, mirrors, self.settings.eager),
+            stage: Stage::Choosing(Hearing::default()),
+        })
     }
 
     fn round(&mut self, io: &mut Io<'_>, Live { mut copies, mut stage }: Live) -> Result<Live, Failure> {

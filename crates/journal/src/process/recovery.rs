@@ -3,11 +3,12 @@
 //! The own disk may be old and cannot know it. But every commit is on one of any two mirrors, and once they have
 //! promised the new epoch, no earlier run can commit again. So the furthest log holds all that was ever committed.
 
-use tallow_wire::WallTime;
+use std::time::Duration;
+
+use tallow_wire::{Now, Time, WallTime};
 
 use super::copies::Copies;
 use super::mirrors::Link;
-use crate::JournalSettings;
 use crate::failure::Failure;
 use crate::log::{Epoch, Log};
 use crate::protocol::{Reply, Request};
@@ -19,17 +20,44 @@ pub enum Choice {
     Adopt(Log),
 }
 
-/// None until the mirrors have said enough.
+/// How long a start that has heard from two of three mirrors waits for the last. One of the two may have an old disk.
+const GRACE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Hearing {
+    /// Set while the grace runs.
+    pub deadline: Option<Time>,
+    grace_is_over: bool,
+}
+
+impl Hearing {
+    /// Claims an epoch, and returns what the mirrors hold once enough have promised it.
+    pub fn hear(
+        &mut self,
+        copies: &mut Copies,
+        entropy: u64,
+        now: Now,
+    ) -> Result<Option<Vec<Summary>>, Failure> {
+        if copies.mirrors.epoch.is_none() {
+            copies.mirrors.epoch = choose_epoch(copies, entropy, now.wall);
+        }
+        copies.mirrors.claim()?;
+        self.grace_is_over |= self.deadline.take_if(|deadline| now.time >= *deadline).is_some();
+        let Some(heard) = quorum(&copies.mirrors.links, Link::granted) else { return Ok(None) };
+        if heard.len() == copies.mirrors.links.len() || self.grace_is_over {
+            return Ok(Some(heard));
+        }
+        self.deadline.get_or_insert(now.time + GRACE);
+        Ok(None)
+    }
+}
+
+/// None while the log is being fetched.
 pub fn choose_log(
     copies: &mut Copies,
-    settings: &JournalSettings,
-    wall: WallTime,
+    heard: &[Summary],
+    accept_loss: bool,
 ) -> Result<Option<Choice>, Failure> {
-    if copies.mirrors.epoch.is_none() {
-        copies.mirrors.epoch = choose_epoch(copies, settings.entropy, wall);
-    }
-    copies.mirrors.claim()?;
-    let Some(heard) = quorum(&copies.mirrors.links, Link::granted) else { return Ok(None) };
     let own = copies.own().summary().log;
     let Some(furthest) = heard.iter().map(|copy| copy.log).fold(own, Option::max) else {
         return Ok(Some(Choice::Blank));
@@ -38,7 +66,7 @@ pub fn choose_log(
     // A first start waits for every copy, so once a batch exists, a copy without a log has lost it.
     let survivors = heard.iter().filter(|copy| copy.log.is_some()).count() + usize::from(own.is_some());
     let had_three = copies.own().log().is_none_or(|log| log.mirrored);
-    if had_three && survivors == 1 && furthest.tip > 0 && !settings.accept_loss {
+    if had_three && survivors == 1 && furthest.tip > 0 && !accept_loss {
         return Err(Failure::TwoCopiesLost);
     }
     if own.is_some_and(|own| (own.epoch, own.tip) == (furthest.epoch, furthest.tip)) {

@@ -5,7 +5,7 @@ use tallow_wire::Time;
 use super::archive::{Archive, index_groups};
 use super::batch::{open_log, seal_checkpoint};
 use super::copies::Copies;
-use super::recovery::{Choice, choose_log};
+use super::recovery::{Choice, Hearing, choose_log};
 use super::repair::Repair;
 use super::running::Running;
 use crate::failure::Failure;
@@ -15,7 +15,7 @@ use crate::{History, Io, JournalSettings, Machine};
 
 pub enum Stage {
     /// Hearing from the mirrors, and fetching the furthest log.
-    Choosing,
+    Choosing(Hearing),
     /// The machine has replayed this log; the archive and the history catch up with it.
     Repairing(Running, Log, Repair),
     /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
@@ -33,14 +33,14 @@ pub struct Startup<'a, M> {
 impl Stage {
     pub fn running(&self) -> Option<&Running> {
         match self {
-            Self::Choosing => None,
+            Self::Choosing(_) => None,
             Self::Repairing(running, ..) | Self::Installing(running) | Self::Ready(running) => Some(running),
         }
     }
 
     pub fn waiting_for(&self) -> Option<&'static str> {
         match self {
-            Self::Choosing => Some("the mirrors to answer"),
+            Self::Choosing(_) => Some("the mirrors to answer"),
             Self::Repairing(..) => Some("the history to be restored"),
             Self::Installing(_) => Some("the journal to reach enough copies"),
             Self::Ready(_) => None,
@@ -49,6 +49,7 @@ impl Stage {
 
     pub fn startup_deadline(&self, copies: &Copies) -> Option<Time> {
         match self {
+            Self::Choosing(hearing) => hearing.deadline,
             Self::Repairing(.., repair) if repair.busy => Some(Time(0)),
             Self::Installing(_) => copies.deadline(true),
             _ => None,
@@ -60,10 +61,14 @@ impl<M: Machine> Startup<'_, M> {
     /// Goes as far as it can in this round.
     pub fn advance(&mut self, io: &mut Io<'_>, stage: Stage) -> Result<Stage, Failure> {
         match stage {
-            Stage::Choosing => match choose_log(self.copies, self.settings, io.now.wall)? {
-                Some(choice) => self.adopt(io.now.time, choice).and_then(|next| self.advance(io, next)),
-                None => Ok(Stage::Choosing),
-            },
+            Stage::Choosing(mut hearing) => {
+                if let Some(heard) = hearing.hear(self.copies, self.settings.entropy, io.now)?
+                    && let Some(choice) = choose_log(self.copies, &heard, self.settings.accept_loss)?
+                {
+                    return self.adopt(io.now.time, choice).and_then(|next| self.advance(io, next));
+                }
+                Ok(Stage::Choosing(hearing))
+            }
             Stage::Repairing(running, log, mut repair) => {
                 if !repair.step(
                     io.disk,

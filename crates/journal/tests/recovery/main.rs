@@ -56,6 +56,22 @@ fn a_start_waits_for_both_of_two_mirrors_or_two_of_three() {
 }
 
 #[test]
+fn a_start_gives_the_third_mirror_time_to_outdo_an_old_one() {
+    let mut world = busy(3, Eager::Mirrors);
+    let backup = world.mirrors[0].disk.files.clone();
+    world.cut(0, 2);
+    world.run(SECOND / 2);
+    world.kill(0);
+    world.kill_mirror(0);
+    world.mirrors[0].disk.files = backup;
+    world.boot_mirror(0);
+    world.cuts.clear();
+    world.mirrors[1].paused_until = world.now.time + SECOND / 4;
+    world.boot(0);
+    world.expect_progress();
+}
+
+#[test]
 fn one_stuck_copy_delays_commits_only_briefly() {
     let faults: [fn(&mut World); 4] = [
         |world| world.kill_mirror(0),
@@ -69,7 +85,7 @@ fn one_stuck_copy_delays_commits_only_briefly() {
         let (before, mut slow_steps) = (world.confirmed(), 0);
         for _ in 0..4_000 {
             world.step();
-            slow_steps += u32::from(world.status(0).lag > 45 * STEP / 2);
+            slow_steps += u32::from(world.status(0).lag > 22 * STEP);
             assert!(world.status(0).lag < 50 * STEP);
         }
         assert!(slow_steps < 25, "only the first commit waits for the stuck copy");
