@@ -46,6 +46,24 @@ fn a_file_of_payments_is_safe_to_run_twice_across_a_crash() {
 }
 
 #[test]
+fn a_node_stopped_in_the_middle_of_a_file_pays_each_row_once() {
+    let mut world = World::after_the_guide();
+    let rows = format!("{},0.25 KES\n", world.variable("BOB_ADDRESS")).repeat(2000);
+    fs::write(world.path("alice/many.csv"), format!("to,amount\n{rows}")).unwrap();
+    let pay = "tallow pay --file many.csv --key april";
+    world.start("alice", pay);
+    eventually("payments flow", || world.balance("bob") != "5027.50");
+    assert!(world.stop_node("alice", Signal::TERM).success());
+    world.kill("alice", pay);
+
+    world.start("alice", "tallow node");
+    world.run("alice", pay);
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["4472.50", "5527.50"]);
+    let counters = |operator| world.json(operator, "tallow peers")[0]["lanes"][0]["counters"].take();
+    assert_eq!(counters("alice")["owed"], counters("bob")["earned"]);
+}
+
+#[test]
 fn exit_codes_say_whether_money_moved() {
     let world = World::after_the_guide();
     world.fail("alice", "tallow pay $BOB_ADDRESS", 2);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Output};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -47,6 +47,11 @@ impl World {
                     None => world.run_and_note(&operator, line),
                 }
             }
+            if block.contains("tallow ledger deposit") {
+                eventually("the deposits show", || {
+                    ["alice", "bob"].map(|node| world.balance(node)) == ["5000.00"; 2]
+                });
+            }
         }
         world
     }
@@ -81,7 +86,8 @@ impl World {
     pub fn start(&mut self, operator: &str, line: &str) {
         let mut shell = self.shell(operator, line);
         let log = File::options().create(true).append(true).open(self.path(operator).join("log")).unwrap();
-        self.running.insert((operator.into(), line.into()), shell.stderr(log).spawn().unwrap());
+        self.running
+            .insert((operator.into(), line.into()), shell.stdout(Stdio::null()).stderr(log).spawn().unwrap());
     }
 
     pub fn signal_node(&self, operator: &str, signal: Signal) {
