@@ -24,7 +24,6 @@ pub struct Settings {
     pub accounts: BTreeMap<Name, Account>,
     /// Address prefixes of other Interledger networks. The longest match wins.
     pub routes: BTreeMap<String, Gateway>,
-    #[schema(value_type = Option<Object>)]
     pub maker: Option<MakerSettings>,
     /// Makers whose prices are kept fresh even when no payment uses them.
     pub subscribe: BTreeSet<NodeId>,

@@ -218,7 +218,7 @@ async fn set_fee(_: Operator, State(api): Shared, Json(Fee { fee_ppm }): Json<Fe
     api.order(Request::Change(Change::Fee(fee_ppm))).await
 }
 
-/// Set how far a maker's quote may lie under other makers' prices
+/// Set how far from other makers' prices a quote may lie and still be used
 #[utoipa::path(put, path = "/v1/quote-band", request_body = QuoteBand, responses((status = NO_CONTENT)))]
 async fn set_quote_band(_: Operator, State(api): Shared, Json(band): Json<QuoteBand>) -> Done {
     api.order(Request::Change(Change::QuoteBand(band.quote_band_ppm))).await
