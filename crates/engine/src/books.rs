@@ -59,6 +59,8 @@ pub struct Lane {
     pub frozen: bool,
     /// A packet was refused for want of credit since funding last looked. Funding clears it.
     pub starved: bool,
+    /// Fulfilled packets that this node has sent on it since the process started.
+    pub packets_sent: u64,
     pub flying_out: Load,
     pub flying_in: Load,
     counters: Counters,
@@ -178,6 +180,7 @@ impl Books {
                 weight: 1,
                 frozen: false,
                 starved: false,
+                packets_sent: 0,
                 flying_out: Load::default(),
                 flying_in: Load::default(),
                 counters: Counters::default(),

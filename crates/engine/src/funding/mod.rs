@@ -17,7 +17,6 @@ mod tests;
 mod watch;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Urgency};
@@ -32,9 +31,7 @@ use crate::event::Event;
 use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
 use crate::settings::Account;
-
-/// Longer than any packet lives, so that none that was admitted before a restart can come again after it.
-const NO_RELEASES_FOR: Duration = Duration::from_secs(15);
+use crate::switch::LONGEST_EXPIRY;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -84,7 +81,7 @@ impl Funding {
     }
 
     pub fn start(&mut self, cx: &mut Context<'_>, own: PublicKey) {
-        self.identity = Some(Identity { key: own, settled_in_at: cx.now.time + NO_RELEASES_FOR });
+        self.identity = Some(Identity { key: own, settled_in_at: cx.now.time + LONGEST_EXPIRY });
     }
 
     /// Payouts and counters outlive a hub's removal, and settle if it is added again.

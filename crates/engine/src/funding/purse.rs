@@ -15,7 +15,7 @@ use tallow_wire::{Time, earliest};
 use super::Parts;
 use super::allocator::{Allocator, Claim};
 use super::outbox::Outbox;
-use super::watch::{Watch, largest_packet, top_up};
+use super::watch::{PacketSizes, Watch, largest_packet, top_up};
 use crate::books::{Books, Lane, LaneId};
 use crate::event::Event;
 
@@ -48,6 +48,7 @@ pub struct Purse {
     pub decimals: u8,
     pub outbox: Outbox,
     watches: BTreeMap<LaneId, Watch>,
+    sizes: PacketSizes,
     allocator: Allocator<Claimant>,
     /// Captures and releases.
     to_collect: Agenda,
@@ -88,6 +89,7 @@ impl Purse {
             decimals,
             outbox: Outbox::default(),
             watches: BTreeMap::new(),
+            sizes: PacketSizes::default(),
             allocator: Allocator::default(),
             to_collect: Agenda::default(),
             to_fund: Agenda::default(),
@@ -129,7 +131,7 @@ impl Purse {
         let starved = mem::take(&mut parts.books[id].starved);
         let lane = &parts.books[id];
         let watch = self.watches.entry(id).or_insert_with(|| Watch::new(lane));
-        watch.observe(now, lane, starved);
+        watch.observe(now, lane, starved, &mut self.sizes);
         watch.warn(lane, parts.events);
 
         let counters = lane.counters();
@@ -252,7 +254,8 @@ impl Purse {
 
         let mut claims: Vec<_> = (waiting.iter().map(|id| (*id, &parts.books[*id])))
             .map(|(id, lane)| {
-                let claim = self.watches[&id].claim(now, Claimant::Lane(id), lane, self.decimals);
+                let claim =
+                    self.watches[&id].claim(now, Claimant::Lane(id), lane, self.decimals, &self.sizes);
                 if self.short { claim } else { Claim { want: top_up(lane, self.decimals), ..claim } }
             })
             .collect();

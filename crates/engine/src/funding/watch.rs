@@ -15,10 +15,28 @@ use crate::event::Event;
 const HALF_LIFE: Duration = Duration::from_secs(30);
 /// A lane that this node has not tried to send on for this long is idle.
 const IDLE: Duration = Duration::from_secs(10);
-/// A lane that has been without credit for its largest packet for this long goes first.
-const OVERDUE: Duration = Duration::from_secs(2);
+/// A lane that has been without credit for an ordinary packet for this long goes first.
+const OVERDUE: Duration = Duration::from_secs(1);
+
+/// What was sent on all the lanes of one method. One quiet lane's own packets are too few to judge by.
+#[derive(Default)]
+pub struct PacketSizes {
+    value: Total,
+    count: u64,
+}
+
+impl PacketSizes {
+    /// Twice the mean, which most packets are under. A run of tiny ones does not make grants tiny.
+    fn ordinary(&self, lane: &Lane) -> Total {
+        let largest = largest_packet(lane).0;
+        Total(
+            (2 * self.value.0).checked_div(self.count.into()).unwrap_or(largest).clamp(largest / 8, largest),
+        )
+    }
+}
 
 pub struct Watch {
+    packets_sent: u64,
     owed: Total,
     earned: Total,
     /// Value fulfilled either way, decayed up to the start of `period`.
@@ -40,6 +58,7 @@ pub struct Watch {
 impl Watch {
     pub fn new(lane: &Lane) -> Self {
         Self {
+            packets_sent: lane.packets_sent,
             owed: lane.counters().owed,
             earned: lane.counters().earned,
             traffic: Total::ZERO,
@@ -55,15 +74,17 @@ impl Watch {
         }
     }
 
-    pub fn observe(&mut self, now: Time, lane: &Lane, starved: bool) {
+    pub fn observe(&mut self, now: Time, lane: &Lane, starved: bool, sizes: &mut PacketSizes) {
         let (owed, earned) = (lane.counters().owed, lane.counters().earned);
         if starved || owed > self.owed {
             self.used_at = Some(now);
         }
+        sizes.value += owed - self.owed;
+        sizes.count += lane.packets_sent - std::mem::replace(&mut self.packets_sent, lane.packets_sent);
         self.traffic = self.traffic(now) + (owed - self.owed) + (earned - self.earned);
         (self.owed, self.earned, self.period) = (owed, earned, period(now));
         self.credit = lane.exposure();
-        self.dry_since = (self.credit < largest_packet(lane)).then(|| self.dry_since.unwrap_or(now));
+        self.dry_since = (self.credit < sizes.ordinary(lane)).then(|| self.dry_since.unwrap_or(now));
         // Once only: a peer that keeps its side open funds again after every release.
         self.releasing |= self.was_open && lane.limits.is_none();
         self.was_open = lane.limits.is_some();
@@ -90,16 +111,19 @@ impl Watch {
     }
 
     /// The lane's claim when money is short. An idle lane claims only enough to carry its next packet.
-    pub fn claim<K>(&self, now: Time, key: K, lane: &Lane, decimals: u8) -> Claim<K> {
+    pub fn claim<K>(&self, now: Time, key: K, lane: &Lane, decimals: u8, sizes: &PacketSizes) -> Claim<K> {
         let least = largest_packet(lane).round_to(decimals, Round::Up);
         let idle = self.is_idle(now);
         let want = match top_up(lane, decimals) {
-            _ if idle && self.dry_since.is_none() => Total::ZERO,
+            _ if idle && self.credit >= least => Total::ZERO,
             want if idle => want.min(least),
             want => want,
         };
         let overdue =
             self.dry_since.filter(|_| !idle).map_or(Duration::ZERO, |since| now.since(since + OVERDUE));
+        // In a thin account the money for a largest packet can take too long to come in.
+        let least =
+            if overdue.is_zero() { least } else { sizes.ordinary(lane).round_to(decimals, Round::Up) };
         Claim { key, want, least, weight: self.weight(now, lane), overdue }
     }
 

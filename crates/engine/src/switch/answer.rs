@@ -44,7 +44,8 @@ impl Node {
             _ if cx.now.time > flight.deadline => self.counted(expired()),
             Ok(proofs) if flight.bundle().is_fulfilled_by(&proofs) => {
                 let durable_at = self.fulfill(cx, flight.passage, flight.downstream.party(), proofs);
-                if let Downstream::Peer { link, .. } = flight.downstream {
+                if let Downstream::Peer { link, lane } = flight.downstream {
+                    self.books[lane].packets_sent += flight.passage.parts as u64;
                     self.gate.hold(durable_at, Held::Forget(link, id));
                 }
                 if let Some(path) = &flight.path {

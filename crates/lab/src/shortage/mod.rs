@@ -11,8 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use split::Meter;
 pub use split::Split;
+use split::{Meter, Packets};
 use tallow_engine::{Engine, Settings};
 use tallow_ledger::{Balance, Frame, FromHub, Movement, MovementKey, Order, Request, ToHub, Update};
 use tallow_money::{Method, Name, Total};
@@ -45,8 +45,7 @@ pub struct Terms {
 struct MethodTerms {
     /// In a second. It stands in if the node starts while it is short.
     expected_use: Total,
-    /// The largest packet that the scenario offers.
-    largest_packet: Total,
+    packets: Packets,
 }
 
 /// The simulator or drill that the layer runs in.
@@ -69,8 +68,10 @@ impl Terms {
             let flows = lanes.filter(|lane| lane.method == method).map(|lane| lane.flows[lane.side(node)]);
             let planned = &plan.methods[method];
             let expected_use = planned.worth(flows.map(|flows| flows.first.usd).sum());
-            let largest_packet = planned.worth(planned.packet_usd(&plan.scenario.traffic)[1]);
-            (planned.name, MethodTerms { expected_use, largest_packet })
+            let [least, most] = planned.packet_usd(&plan.scenario.traffic);
+            let mean = if most > least { (most - least) / (most / least).ln() } else { most };
+            let packets = Packets { mean: planned.worth(mean), largest: planned.worth(most) };
+            (planned.name, MethodTerms { expected_use, packets })
         };
         Some(Self {
             key: plan.nodes[node].key,
@@ -94,9 +95,7 @@ pub fn wrap(
         stage,
         hubs: settings.hubs.iter().map(|(name, hub)| (hub.key, *name)).collect(),
         accounts: terms.methods.iter().map(account).collect(),
-        meter: Meter::new(
-            terms.methods.iter().map(|(method, terms)| (*method, terms.largest_packet)).collect(),
-        ),
+        meter: Meter::new(terms.methods.iter().map(|(method, terms)| (*method, terms.packets)).collect()),
         funding: None,
         ticked: Time(0),
         has_looked: false,

@@ -24,8 +24,9 @@ pub struct Split {
     lanes: u32,
     sum: f64,
     sum_of_squares: f64,
-    /// The longest that a lane could not carry the scenario's largest packet. `None` if no node was short.
+    /// The longest that a lane could not carry a mean packet, and a largest one. `None` if no node was short.
     longest_starved: Option<Duration>,
+    longest_cramped: Option<Duration>,
 }
 
 impl Split {
@@ -34,6 +35,7 @@ impl Split {
         self.sum += other.sum;
         self.sum_of_squares += other.sum_of_squares;
         self.longest_starved = self.longest_starved.max(other.longest_starved);
+        self.longest_cramped = self.longest_cramped.max(other.longest_cramped);
     }
 
     pub fn report(&self) -> Funding {
@@ -41,12 +43,20 @@ impl Split {
             jain_index: (self.sum > 0.0)
                 .then(|| self.sum.powi(2) / (f64::from(self.lanes) * self.sum_of_squares)),
             longest_starved_ms: self.longest_starved.map(|span| span.as_secs_f64() * 1e3),
+            longest_without_largest_packet_ms: self.longest_cramped.map(|span| span.as_secs_f64() * 1e3),
         }
     }
 }
 
+/// What the scenario offers in one method.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Packets {
+    pub mean: Total,
+    pub largest: Total,
+}
+
 pub struct Meter {
-    largest_packets: BTreeMap<Method, Total>,
+    packets: BTreeMap<Method, Packets>,
     lanes: BTreeMap<(Method, LaneId), Samples>,
     /// Earlier shortages.
     finished: Split,
@@ -61,13 +71,28 @@ struct Samples {
     unmet: Total,
     weights: f64,
     used_at: Option<Time>,
-    starved_since: Option<Time>,
-    longest_starved: Duration,
+    starved: Wait,
+    cramped: Wait,
+}
+
+/// For enough credit to carry a packet of some size.
+#[derive(Default)]
+struct Wait {
+    since: Option<Time>,
+    longest: Duration,
+}
+
+impl Wait {
+    /// `peak` is the most credit since the last sample: a grant ends a wait even if it is spent at once.
+    fn look(&mut self, now: Time, packet: Total, peak: Total, credit: Total) {
+        self.longest = self.longest.max(now.since(self.since.unwrap_or(now)));
+        self.since = (credit < packet).then(|| self.since.filter(|_| peak < packet).unwrap_or(now));
+    }
 }
 
 impl Meter {
-    pub fn new(largest_packets: BTreeMap<Method, Total>) -> Self {
-        Self { largest_packets, lanes: BTreeMap::new(), finished: Split::default() }
+    pub fn new(packets: BTreeMap<Method, Packets>) -> Self {
+        Self { packets, lanes: BTreeMap::new(), finished: Split::default() }
     }
 
     pub fn look(&mut self, now: Time, node: &Node) {
@@ -77,17 +102,20 @@ impl Meter {
             let seen =
                 self.lanes.entry((lane.method, id)).or_insert(Samples { funded, owed, ..Samples::default() });
             let grant = funded - seen.funded;
-            let usable = self.largest_packets[&lane.method].min(limits.largest_packet.total());
-
-            seen.longest_starved = seen.longest_starved.max(now.since(seen.starved_since.unwrap_or(now)));
-            // A usable grant ends a wait, even if it is spent before the next sample.
-            let waiting = seen.starved_since.filter(|_| seen.credit + grant < usable);
-            seen.starved_since = (lane.exposure() < usable).then(|| waiting.unwrap_or(now));
+            let Packets { mean, largest } = self.packets[&lane.method];
+            for (wait, packet) in [(&mut seen.starved, mean), (&mut seen.cramped, largest)] {
+                wait.look(
+                    now,
+                    packet.min(limits.largest_packet.total()),
+                    seen.credit + grant,
+                    lane.exposure(),
+                );
+            }
             seen.used_at = if owed > seen.owed { Some(now) } else { seen.used_at };
 
             let room = limits.hold.saturating_sub(lane.exposure());
             let in_use =
-                seen.used_at.is_some_and(|at| now.since(at) < IN_USE) || seen.starved_since.is_some();
+                seen.used_at.is_some_and(|at| now.since(at) < IN_USE) || seen.cramped.since.is_some();
             seen.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
             seen.granted += grant;
             seen.weights += node.funding_weight(now, id) as f64;
@@ -97,16 +125,19 @@ impl Meter {
 
     pub fn so_far(&self) -> Split {
         let mut split = self.finished;
-        for method in self.largest_packets.keys() {
+        for method in self.packets.keys() {
             let lanes = self.lanes.iter().filter(|((of, _), _)| of == method).map(|(_, lane)| lane);
-            split.longest_starved =
-                split.longest_starved.max(lanes.clone().map(|lane| lane.longest_starved).max());
+            split.merge(Split {
+                longest_starved: lanes.clone().map(|lane| lane.starved.longest).max(),
+                longest_cramped: lanes.clone().map(|lane| lane.cramped.longest).max(),
+                ..Split::default()
+            });
             for ratio in ratios(lanes.filter(|lane| lane.granted + lane.unmet > Total::ZERO).collect()) {
                 split.merge(Split {
                     lanes: 1,
                     sum: ratio,
                     sum_of_squares: ratio * ratio,
-                    longest_starved: None,
+                    ..Split::default()
                 });
             }
         }
