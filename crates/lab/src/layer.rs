@@ -79,6 +79,14 @@ impl Wire<'_> {
         self.port.for_node.push_back(Input::Frame(conn, frame));
     }
 
+    /// Also returns how many frames and requests `act` made, and how many connections it closed.
+    pub fn counting<T>(&mut self, act: impl FnOnce(&mut Wire<'_>) -> T) -> (T, u64) {
+        let queued = self.port.for_node.len();
+        let mut net = Counting { net: self.net, deeds: 0 };
+        let result = act(&mut Wire { now: self.now, net: &mut net, port: self.port });
+        (result, net.deeds + (self.port.for_node.len() - queued) as u64)
+    }
+
     pub fn ask(&mut self, ticket: Ticket, request: Request) {
         self.port.for_node.push_back(Input::Request(ticket, Box::new(request)));
     }
@@ -209,5 +217,34 @@ impl<L: Layer> Network for Intercepted<'_, L> {
 
     fn unsent(&self, conn: Conn) -> usize {
         self.wire.net.unsent(conn)
+    }
+}
+
+struct Counting<'a> {
+    net: &'a mut dyn Network,
+    deeds: u64,
+}
+
+impl Network for Counting<'_> {
+    fn keep(&mut self, endpoint: &Endpoint) {
+        self.net.keep(endpoint);
+    }
+
+    fn forget(&mut self, key: PublicKey) {
+        self.net.forget(key);
+    }
+
+    fn send(&mut self, conn: Conn, frame: &[u8]) {
+        self.deeds += 1;
+        self.net.send(conn, frame);
+    }
+
+    fn close(&mut self, conn: Conn) {
+        self.deeds += 1;
+        self.net.close(conn);
+    }
+
+    fn unsent(&self, conn: Conn) -> usize {
+        self.net.unsent(conn)
     }
 }

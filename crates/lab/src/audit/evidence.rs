@@ -12,7 +12,8 @@ use tallow_wire::{PublicKey, WallTime};
 use super::prices::PriceRecord;
 use crate::market::Market;
 use crate::plan::Plan;
-use crate::report::{Histogram, Report};
+use crate::report::Histogram;
+use crate::scenario::Act;
 use crate::shortage::Split;
 use crate::traffic::Payment;
 use crate::witness::{LaneTally, Witness};
@@ -43,6 +44,8 @@ pub struct Evidence {
     pub prices: BTreeMap<usize, PriceRecord>,
     pub settlement_lags_ms: Histogram,
     pub split: Split,
+    /// By hostile node.
+    pub tries: BTreeMap<usize, BTreeMap<Act, u64>>,
     pub swaps_below_minimum: u64,
     /// Answers that contradict their orders or earlier answers, such as a whole payment that arrived in part.
     pub wrong_answers: u64,
@@ -172,6 +175,7 @@ impl Evidence {
         self.witnessed.insert(node);
         self.settlement_lags_ms.merge(witness.settlement_lags_ms());
         self.senders_heard.insert(node);
+        self.tries.extend(plan.schedule.is_hostile(node).then(|| (node, witness.tries().clone())));
         let ends = ends_of(plan, node);
         let busy = witness.tallies().filter(|(.., tally)| *tally != LaneTally::default());
         self.tallies.extend(busy.map(|(peer, method, tally)| (ends[&(peer, method)], tally)));
@@ -210,14 +214,10 @@ impl Evidence {
         }
     }
 
-    pub fn report_funding(&self, report: &mut Report) {
-        report.funding = self.split.report();
-        report.capital.settlement_lag_ms_p99 = self.settlement_lags_ms.quantile(0.99).map(|lag| lag as f64);
-    }
-
     pub fn merge(&mut self, other: Self) {
         self.settlement_lags_ms.merge(&other.settlement_lags_ms);
         self.split.merge(other.split);
+        self.tries.extend(other.tries);
         self.supplies.extend(other.supplies);
         self.holds.extend(other.holds);
         self.witnessed.extend(other.witnessed);

@@ -33,10 +33,7 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
     for flow in flows(plan, evidence) {
         if flow.payer.honest {
             flow.check_payer(found);
-            let (loss, bound) =
-                stakes.entry((flow.payer.node, flow.payee.node, flow.method.hub)).or_default();
-            *loss += flow.method.in_usd(flow.loss());
-            *bound += flow.method.in_usd(flow.hold_limit + flow.cap);
+            flow.add_stake(stakes.entry((flow.payer.node, flow.payee.node, flow.method.hub)).or_default());
         }
         if flow.payee.honest {
             flow.check_payee(moment, found);
@@ -54,6 +51,15 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
                 .push(format!("P1: {payer} lost {loss:.2} USD to {payee} on {hub}, over {bound:.2}"));
         }
     }
+}
+
+/// By hostile node: what it took from its honest peers' holds unearned, and the sum of their bounds for it.
+pub fn gains_usd(plan: &Plan, evidence: &Evidence) -> BTreeMap<usize, (f64, f64)> {
+    let mut gains = BTreeMap::<_, (f64, f64)>::new();
+    for flow in flows(plan, evidence).filter(|flow| flow.payer.honest && !flow.payee.honest) {
+        flow.add_stake(gains.entry(flow.payee.node).or_default());
+    }
+    gains
 }
 
 /// Those whose hubs' ledgers were read.
@@ -93,6 +99,11 @@ impl Flow<'_> {
 
     fn loss(&self) -> Total {
         self.served().map_or(Total::ZERO, |served| self.hold.captured.saturating_sub(served))
+    }
+
+    fn add_stake(&self, (loss_usd, bound_usd): &mut (f64, f64)) {
+        *loss_usd += self.method.in_usd(self.loss());
+        *bound_usd += self.method.in_usd(self.hold_limit + self.cap);
     }
 
     fn check_payer(&self, found: &mut Findings) {

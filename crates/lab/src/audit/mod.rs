@@ -7,11 +7,12 @@ mod lanes;
 mod prices;
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 pub use evidence::{Claim, Customer, Evidence, LaneEnd, Supply};
 
 use crate::plan::{Plan, Process};
-use crate::report::Audit;
+use crate::report::{Audit, Capital, Hostile, Report};
 
 /// One broken rule tends to show on every lane.
 const MOST_LISTED: usize = 50;
@@ -71,10 +72,24 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
     }
 }
 
-/// All that was ever captured, at the opening prices.
-pub fn settled_usd(plan: &Plan, evidence: &Evidence) -> f64 {
+/// Fills every field of the report that comes from the evidence of a settled run.
+pub fn conclude(plan: &Plan, evidence: &Evidence, report: &mut Report) {
     let in_usd = |lane: usize, amount| plan.methods[plan.lanes[lane].method].in_usd(amount);
-    evidence.holds.iter().map(|(&(lane, _), hold)| in_usd(lane, hold.captured)).sum()
+    let settled = evidence.holds.iter().map(|(&(lane, _), hold)| in_usd(lane, hold.captured));
+    report.capital = Capital {
+        hold_limits_usd: Some(plan.hold_limits_usd()),
+        settled_usd: Some(settled.sum()),
+        settlement_lag_ms_p99: evidence.settlement_lags_ms.quantile(0.99).map(|lag| lag as f64),
+    };
+    report.funding = evidence.split.report();
+    report.audit = audit(plan, evidence, Moment::Settled);
+
+    let gains = lanes::gains_usd(plan, evidence);
+    let hostile = |(&node, tried): (&usize, &BTreeMap<_, _>)| {
+        let (gained_usd, bound_usd) = gains.get(&node).copied().unwrap_or_default();
+        Hostile { node, tried: tried.clone(), gained_usd, bound_usd }
+    };
+    report.hostile = evidence.tries.iter().map(hostile).collect();
 }
 
 fn check_supplies(plan: &Plan, evidence: &Evidence, found: &mut Findings) {

@@ -109,10 +109,12 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
             let stage = Rc::new(ShortStage { cues: cues.clone(), file: split_file(&folder) });
             let node = shortage::wrap(Box::new(node), shortage.as_ref(), &settings, stage);
             let cue = Arc::new(move |act| cues.condition().acts.contains(&act));
-            let part =
-                hostile::Part { key: &read_key(&process.key_file)?, settings: &settings, brief: &brief, cue };
-            let node = hostile::wrap(node, &part);
-            let witness = Witness::new(&settings, |peer| brief.is_honest(peer));
+            let witness = Witness::new(&settings, &brief);
+            let (key, tries) = (read_key(&process.key_file)?, witness.new_tries.clone());
+            let node = hostile::wrap(
+                node,
+                &hostile::Part { key: &key, settings: &settings, brief: &brief, cue, tries },
+            );
             Ok(Layered::new(witness.kept_in(&witness_file(&folder))?, node))
         }),
     }

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::cast::{split_file, witness_file};
 use crate::audit::Evidence;
+use crate::hostile::Brief;
 use crate::mesh::{Mesh, wall_time};
 use crate::plan::{Process, customer};
 use crate::treasury::surplus;
@@ -126,8 +127,8 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) {
 pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()> {
     for node in mesh.nodes() {
         let folder = mesh.folder.of(Process::Node(node));
-        let witness =
-            Witness::new(&NodeConfig::read(&folder.config())?.node, |_| true).read(&witness_file(&folder));
+        let witness = Witness::new(&NodeConfig::read(&folder.config())?.node, &Brief::default())
+            .read(&witness_file(&folder));
         let witness = witness.with_context(|| format!("cannot read the witness of node{node}"))?;
         evidence.add_witness(&mesh.plan, node, &witness);
         if let Ok(split) = fs::read(split_file(&folder)) {

@@ -10,7 +10,7 @@ use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{WallTime, decode, encode};
 
-use crate::audit::{Evidence, Moment, audit, settled_usd};
+use crate::audit::{Evidence, conclude};
 use crate::plan::Plan;
 use crate::report::{Histogram, Memory, Report, Tally};
 
@@ -93,12 +93,9 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         start_up_s: start_up.map(|time| time.as_secs_f64()),
         cpu_us_per_hop: cpu_time.zip(hops).map(|(time, hops)| time.as_secs_f64() * 1e6 / hops as f64),
         node_rss_mib: Memory { p50: rss_mib(0.5), max: rss_mib(1.0) },
-        audit: audit(plan, &all.evidence, Moment::Settled),
         ..all.tally.report(plan.scenario.traffic.seconds)
     };
-    report.capital.hold_limits_usd = Some(plan.hold_limits_usd());
-    report.capital.settled_usd = Some(settled_usd(plan, &all.evidence));
-    all.evidence.report_funding(&mut report);
+    conclude(plan, &all.evidence, &mut report);
     report.audit.violations.extend(all.violations);
     report.judge(&plan.scenario.expect);
     if !absent.is_empty() {

@@ -8,6 +8,7 @@ mod packets;
 mod peers;
 mod prices;
 mod routes;
+mod tries;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use self::holds::{CaptureAll, NeverFund};
 use self::noise::Noise;
 use self::packets::Meddler;
 use self::routes::FalseRoutes;
+use self::tries::Counted;
+pub use self::tries::Tries;
 use crate::layer::{Layer, Layered};
 use crate::plan::{Plan, Process, Target};
 use crate::scenario::{Act, Fault};
@@ -49,6 +52,8 @@ pub struct Part<'a> {
     pub settings: &'a Settings,
     pub brief: &'a Brief,
     pub cue: Cue,
+    /// The node's witness keeps them.
+    pub tries: Tries,
 }
 
 impl Brief {
@@ -74,17 +79,23 @@ impl Brief {
 /// Puts a node inside the layers of its acts. An honest node has none.
 pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
     part.brief.acts.iter().fold(node, |node, &act| match act {
-        Act::CaptureAll => inside(CaptureAll::new(part), node),
-        Act::NeverFund => inside(NeverFund::new(part), node),
+        Act::CaptureAll => part.perform(act, CaptureAll::new(part), node),
+        Act::NeverFund => part.perform(act, NeverFund::new(part), node),
         Act::Overspend | Act::FulfilLate | Act::FulfilTwice | Act::BadPreimage | Act::Stall | Act::Skim => {
-            inside(Meddler::new(act, part), node)
+            part.perform(act, Meddler::new(act, part), node)
         }
-        Act::Jam | Act::Squeeze | Act::Dust => inside(Ambusher::new(act, part), node),
-        Act::Replay | Act::Garbage | Act::ReconnectStorm => inside(Noise::new(act, part), node),
-        Act::StalePrices | Act::ForgedPrices => inside(PriceFlood::new(act, part), node),
-        Act::LyingPrices => inside(Liar::new(part), node),
-        Act::FalseRoutes => inside(FalseRoutes::new(part), node),
+        Act::Jam | Act::Squeeze | Act::Dust => part.perform(act, Ambusher::new(act, part), node),
+        Act::Replay | Act::Garbage | Act::ReconnectStorm => part.perform(act, Noise::new(act, part), node),
+        Act::StalePrices | Act::ForgedPrices => part.perform(act, PriceFlood::new(act, part), node),
+        Act::LyingPrices => part.perform(act, Liar::new(part), node),
+        Act::FalseRoutes => part.perform(act, FalseRoutes::new(part), node),
     })
+}
+
+impl Part<'_> {
+    fn perform(&self, act: Act, layer: impl Layer + 'static, node: Box<dyn Engine>) -> Box<dyn Engine> {
+        inside(Counted { layer, act, tries: self.tries.clone() }, node)
+    }
 }
 
 pub fn inside(layer: impl Layer + 'static, node: Box<dyn Engine>) -> Box<dyn Engine> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 pub use tally::{Answer, Tally};
 
-use crate::scenario::Bounds;
+use crate::scenario::{Act, Bounds};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -35,6 +35,7 @@ pub struct Report {
     pub node_rss_mib: Memory,
     pub timeline: Vec<Second>,
     pub audit: Audit,
+    pub hostile: Vec<Hostile>,
     pub missed: Vec<String>,
 }
 
@@ -74,6 +75,17 @@ pub struct Funding {
 pub struct Memory {
     pub p50: Option<f64>,
     pub max: Option<f64>,
+}
+
+/// What one hostile peer tried, and what it took from its honest peers' holds without earning it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hostile {
+    pub node: usize,
+    /// Frames that each act dropped, changed or made up.
+    pub tried: BTreeMap<Act, u64>,
+    pub gained_usd: f64,
+    /// The most that those peers were prepared to lose to it.
+    pub bound_usd: f64,
 }
 
 /// The packets that were due in one second.
@@ -179,6 +191,12 @@ impl fmt::Display for Report {
                 [self.start_up_s, self.cpu_us_per_hop, self.node_rss_mib.p50].map(|value| figure(value, 1));
             write!(f, "cost      {processes} processes on {cores} cores, ready in {start} s; ")?;
             writeln!(f, "{cpu} µs of CPU a hop; median node {rss} MiB")?;
+        }
+        if !self.hostile.is_empty() {
+            let tries: u64 = self.hostile.iter().flat_map(|peer| peer.tried.values()).sum();
+            let gained: f64 = self.hostile.iter().map(|peer| peer.gained_usd).sum();
+            let bound: f64 = self.hostile.iter().map(|peer| peer.bound_usd).sum();
+            writeln!(f, "hostile   {tries} tries gained {gained:.2} USD, of bounds of {bound:.2}")?;
         }
         self.missed.iter().try_for_each(|miss| writeln!(f, "MISSED    {miss}"))?;
         write!(f, "{}", self.audit)

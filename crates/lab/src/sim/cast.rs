@@ -65,9 +65,12 @@ fn node_role(
     Role::Node {
         settings: settings.clone(),
         brief: brief.clone(),
-        wrap: Rc::new(move |node| {
+        wrap: Rc::new(move |node, tries| {
             let node = shortage::wrap(node, terms.as_ref(), &settings, short.clone());
-            hostile::wrap(node, &Part { key: &key, settings: &settings, brief: &brief, cue: cue.clone() })
+            hostile::wrap(
+                node,
+                &Part { key: &key, settings: &settings, brief: &brief, cue: cue.clone(), tries },
+            )
         }),
     }
 }

@@ -9,12 +9,12 @@ use tallow_ledger::Hub;
 use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
 use super::operator::Operator;
-use crate::hostile::Brief;
+use crate::hostile::{Brief, Tries};
 use crate::layer::Layered;
 use crate::witness::Witness;
 
 /// Puts a node inside layers, at each of its starts.
-pub type Wrap = Rc<dyn Fn(Box<dyn Engine>) -> Box<dyn Engine>>;
+pub type Wrap = Rc<dyn Fn(Box<dyn Engine>, Tries) -> Box<dyn Engine>>;
 
 pub struct Program {
     pub key: SecretKey,
@@ -44,8 +44,11 @@ impl Program {
         };
         Ok(match &self.role {
             Role::Node { settings, brief, wrap } => {
-                let node = wrap(Box::new(Node::new(self.key.clone(), Settings::clone(settings))?));
-                let witness = Witness::new(settings, |peer| brief.is_honest(peer));
+                let witness = Witness::new(settings, brief);
+                let node = wrap(
+                    Box::new(Node::new(self.key.clone(), Settings::clone(settings))?),
+                    witness.new_tries.clone(),
+                );
                 Running::Node(journalled(journal(), Layered::new(witness, node)))
             }
             Role::Hub(settings) => {

@@ -16,17 +16,17 @@ use crate::plan::Plan;
 
 /// The longest outlasts a node's first 15 s, in which it releases nothing and waits for re-sent bundles.
 const SECONDS: [f64; 8] = [1.0, 1.0, 2.0, 2.0, 2.0, 4.0, 4.0, 24.0];
-const ACTS: [&str; 10] = [
-    "capture-all",
-    "never-fund",
-    "overspend",
-    "fulfil-late",
-    "fulfil-twice",
-    "bad-preimage",
-    "stall",
-    "stale-prices",
-    "forged-prices",
-    "lying-prices",
+#[rustfmt::skip]
+const KINDS: [&str; 23] = [
+    "kill", "kill", "kill", "kill", "hub-kill", "hub-kill", "mirror-kill", "mirror-kill", "pause", "hub-pause",
+    "mirror-pause", "cut", "cut", "hub-cut", "disk-slow", "disk-full", "clock-skew", "feed-stall", "surge",
+    "price-jump", "short", "hostile", "hostile",
+];
+#[rustfmt::skip]
+const ACTS: [&str; 18] = [
+    "capture-all", "never-fund", "overspend", "fulfil-late", "fulfil-twice", "bad-preimage", "stall", "jam",
+    "squeeze", "skim", "dust", "replay", "reconnect-storm", "garbage", "stale-prices", "forged-prices",
+    "lying-prices", "false-routes",
 ];
 
 /// A scenario file, and the machines that it runs on.
@@ -52,9 +52,7 @@ impl Draw {
         let dice = &mut Dice(ChaCha8Rng::seed_from_u64(seed));
         let (seconds, mirrors) = (dice.one_of(&SECONDS), dice.one_of(&[0, 2, 2, 2, 2, 2, 3]));
         let mut scenario = format!("seed = {seed}\n{}", network(dice, seconds, mirrors));
-        // A journal survives the loss of one of its copies at a time, and a lone one of none.
-        let may_lose_disks = (mirrors > 0).then(|| dice.one_of(&["kill", "kill", "hub-kill", "mirror-kill"]));
-        let mut mirror_lost = false;
+        let mut losses = Losses::draw(dice, mirrors);
         // Faults that strike together find the most.
         let storm = dice.0.random_range(0.0..seconds);
         for _ in 0..dice.one_of(&[1, 2, 3, 5, 8]) {
@@ -64,7 +62,7 @@ impl Draw {
                 storm + dice.one_of(&[0.0, 0.002, 0.02, 0.3])
             };
             let for_s = dice.one_of(&[0.001, 0.01, 0.1, 0.4, 0.4, 1.0, 1.0, 2.0, 7.0, 20.0]);
-            let event = event(dice, may_lose_disks, &mut mirror_lost);
+            let event = event(dice, &mut losses);
             write!(scenario, "\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\n{event}\n")
                 .expect("a string grows");
         }
@@ -101,30 +99,46 @@ fn network(dice: &mut Dice, seconds: f64, mirrors: usize) -> String {
     )
 }
 
-fn event(dice: &mut Dice, may_lose_disks: Option<&str>, mirror_lost: &mut bool) -> String {
-    #[rustfmt::skip]
-    let kind = dice.one_of(&[
-        "kill", "kill", "kill", "kill", "hub-kill", "hub-kill", "mirror-kill", "mirror-kill", "pause", "hub-pause",
-        "mirror-pause", "cut", "cut", "hub-cut", "disk-slow", "disk-full", "clock-skew", "feed-stall", "surge",
-        "price-jump", "short", "hostile", "hostile",
-    ]);
-    let mut count = dice.one_of(&[1, 1, 2, 8]);
-    let extra = match kind {
-        "kill" | "hub-kill" | "mirror-kill" => {
-            let loses = may_lose_disks == Some(kind) && !*mirror_lost;
-            let disks = ["kept", "unsynced-lost", "unsynced-lost", "old", "empty", "corrupt"];
-            let disk = dice.one_of(if loses { &disks } else { &disks[..3] });
-            if kind == "mirror-kill" && disks[3..].contains(&disk) {
-                (*mirror_lost, count) = (true, 1);
-            }
-            format!("disk = {disk:?}")
+/// Who may come back with a bad disk. A journal survives one bad copy at a time, so it is one kind of process.
+struct Losses {
+    kind: &'static str,
+    disks: &'static [&'static str],
+}
+
+impl Losses {
+    fn draw(dice: &mut Dice, mirrors: usize) -> Self {
+        let kind = dice.one_of(&["kill", "kill", "hub-kill", "mirror-kill"]);
+        let disks: &[_] = match (mirrors, kind) {
+            (0, _) => &[],
+            // Such a journal starts with one mirror down, and then cannot tell that another is old.
+            (3, "mirror-kill") => &["empty", "corrupt"],
+            _ => &["old", "empty", "corrupt"],
+        };
+        Self { kind, disks }
+    }
+
+    fn disk(&mut self, dice: &mut Dice, kind: &str, count: &mut usize) -> &'static str {
+        if kind != self.kind || self.disks.is_empty() || dice.0.random() {
+            return dice.one_of(&["kept", "unsynced-lost", "unsynced-lost"]);
         }
+        let disk = dice.one_of(self.disks);
+        if kind == "mirror-kill" {
+            (*count, self.disks) = (1, &[]);
+        }
+        disk
+    }
+}
+
+fn event(dice: &mut Dice, losses: &mut Losses) -> String {
+    let (kind, mut count) = (dice.one_of(&KINDS), dice.one_of(&[1, 1, 2, 8]));
+    let extra = match kind {
+        "kill" | "hub-kill" | "mirror-kill" => format!("disk = {:?}", losses.disk(dice, kind, &mut count)),
         "cut" | "hub-cut" => format!("one_way = {}", dice.one_of(&[true, false])),
         "disk-slow" => format!("ms = {}", dice.one_of(&[20, 200, 2000])),
         "clock-skew" => format!("ms = {}", dice.one_of(&[-3_600_000, -2000, -200, 200, 2000, 3_600_000])),
         "hostile" => {
-            count = 1;
-            format!("acts = {:?}", [dice.one_of(&ACTS), dice.one_of(&ACTS)])
+            count = count.min(2);
+            format!("acts = {:?}", [(); 3].map(|()| dice.one_of(&ACTS)))
         }
         "short" => format!("funding = {:?}", dice.one_of(&[0.0, 0.3])),
         "surge" => "times = 3".into(),

@@ -75,7 +75,7 @@ impl Layout {
 
     /// Puts a node inside a new layer at each of its starts.
     pub fn layer<L: Layer + 'static>(mut self, node: usize, layer: impl Fn() -> L + 'static) -> Self {
-        self.wraps.insert(node, Rc::new(move |node| inside(layer(), node)));
+        self.wraps.insert(node, Rc::new(move |node, _| inside(layer(), node)));
         self
     }
 
@@ -112,7 +112,7 @@ impl Layout {
         let hostile = self.wraps.keys().map(|&node| Rig::endpoint(Process::Node(node)).key).collect();
         let brief = Brief { hostile, ..Brief::default() };
         for (node, settings) in self.settings.iter().cloned().map(Rc::new).enumerate() {
-            let wrap = self.wraps.get(&node).cloned().unwrap_or_else(|| Rc::new(|node| node));
+            let wrap = self.wraps.get(&node).cloned().unwrap_or_else(|| Rc::new(|node, _| node));
             roles.push((Process::Node(node), Role::Node { settings, brief: brief.clone(), wrap }));
         }
         let clients: Vec<_> = roles.iter().map(|(process, _)| Rig::endpoint(*process).key).collect();

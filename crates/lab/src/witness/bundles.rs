@@ -35,6 +35,8 @@ pub struct Bundles {
     pub lanes: Vec<Lane>,
     pub record: Record,
     pub prices: PriceWatch,
+    /// Honest peers pass on a hostile node's replays, so with one anywhere, no `Forget` can be believed.
+    expects_replays: bool,
     received: HashMap<Key, Received>,
     sent: HashMap<Key, Sent>,
     /// A forward does not wait, so it can only be of the bundle that came last.
@@ -120,11 +122,12 @@ impl Sent {
 }
 
 impl Bundles {
-    pub fn new(lanes: Vec<Lane>, prices: PriceWatch) -> Self {
+    pub fn new(lanes: Vec<Lane>, prices: PriceWatch, expects_replays: bool) -> Self {
         Self {
             record: Record::new(lanes.len()),
             lanes,
             prices,
+            expects_replays,
             received: HashMap::new(),
             sent: HashMap::new(),
             last_received: None,
@@ -136,7 +139,13 @@ impl Bundles {
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         let Ok(value) = bundle.value() else { return };
         let first = match self.record.mark(&key) {
-            Some(Mark::Fulfilled(_)) => return,
+            Some(Mark::Fulfilled) => {
+                // The node may have forgotten it, and then it is paid for it again.
+                if self.expects_replays {
+                    self.record.tally_mut(lane).unanswered += value;
+                }
+                return;
+            }
             Some(Mark::Received(first)) => Some(first),
             None => None,
         };
@@ -158,7 +167,6 @@ impl Bundles {
             }
             // A new bundle under an old id.
             self.end(key);
-            self.record.set_mark(key, None);
         }
         let cause = (self.last_received.take_if(|(_, received)| *received == conditions))
             .and_then(|(received, _)| self.received.get_mut(&received))
@@ -217,11 +225,8 @@ impl Bundles {
             self.last_round.time <= sent.expiry + GRACE && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
         if counts {
-            let before =
-                if let Some(Mark::Fulfilled(value)) = self.record.mark(&key) { value } else { Amount::ZERO };
-            self.record.set_mark(key, Some(Mark::Fulfilled(sent.value.max(before))));
-            self.record.tally_mut(sent.lane).heard += sent.value.saturating_sub(before);
-            if let Some((lane, taken)) = sent.conversion(&self.lanes).filter(|_| before == Amount::ZERO) {
+            self.record.tally_mut(sent.lane).heard += sent.value;
+            if let Some((lane, taken)) = sent.conversion(&self.lanes) {
                 self.record.swap(self.last_round.wall, lane, taken.0.into());
                 self.record.swap(self.last_round.wall, sent.lane, -i128::from(sent.value.0));
             }
@@ -233,7 +238,7 @@ impl Bundles {
             && let Some(Mark::Received(value)) = self.record.mark(&key)
             && Conditions::met_by(proofs) == received.conditions
         {
-            self.record.set_mark(key, Some(Mark::Fulfilled(value)));
+            self.record.set_mark(key, Some(Mark::Fulfilled));
             let tally = self.record.tally_mut(received.lane);
             tally.unanswered = tally.unanswered.saturating_sub(value.total());
             tally.answered += value;
@@ -265,8 +270,11 @@ impl Bundles {
     }
 
     pub fn forget(&mut self, key: Key) {
-        self.acknowledge(key);
-        self.record.set_mark(key, None);
+        match key.way {
+            Way::In if self.expects_replays => {}
+            Way::In => self.record.set_mark(key, None),
+            Way::Out => self.acknowledge(key),
+        }
     }
 
     fn end(&mut self, key: Key) {

@@ -22,13 +22,17 @@ use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime, decode};
 
+use crate::hostile::{Brief, Tries};
 use crate::layer::{Layer, Verdict, Wire};
 use crate::report::Histogram;
+use crate::scenario::Act;
 
 /// Two monotonic clocks drift apart by no more than one part in this many.
 const CLOCK_TOLERANCE: u32 = 2_000;
 
 pub struct Witness {
+    /// Where the node's hostile layers count what they try, until the round ends.
+    pub new_tries: Tries,
     peers: Vec<Peer>,
     parties: BTreeMap<PublicKey, Party>,
     conns: BTreeMap<Conn, Party>,
@@ -36,7 +40,6 @@ pub struct Witness {
 }
 
 struct Peer {
-    /// Whether it can be believed when it says that it will not send a bundle again.
     honest: bool,
     lanes: BTreeMap<Method, usize>,
     /// Its clock was at least the first time when the node's was the second.
@@ -51,7 +54,7 @@ enum Party {
 
 impl Witness {
     /// Watches the lanes in `settings`, with their limits.
-    pub fn new(settings: &Settings, is_honest: impl Fn(PublicKey) -> bool) -> Self {
+    pub fn new(settings: &Settings, brief: &Brief) -> Self {
         let mut parties: BTreeMap<_, _> =
             settings.hubs.iter().map(|(name, hub)| (hub.key, Party::Hub(*name))).collect();
         let (mut peers, mut lanes) = (Vec::new(), Vec::new());
@@ -59,13 +62,14 @@ impl Witness {
             parties.insert(peer.key, Party::Peer(peers.len()));
             let places = peer.lanes.keys().copied().zip(lanes.len()..).collect();
             lanes.extend(peer.lanes.iter().map(|(method, limits)| Lane::new(peer.key, *method, *limits)));
-            peers.push(Peer { honest: is_honest(peer.key), lanes: places, clocks: Default::default() });
+            peers.push(Peer { honest: brief.is_honest(peer.key), lanes: places, clocks: Default::default() });
         }
         Self {
+            new_tries: Tries::default(),
             peers,
             parties,
             conns: BTreeMap::new(),
-            bundles: Bundles::new(lanes, PriceWatch::new(settings.maker.as_ref())),
+            bundles: Bundles::new(lanes, PriceWatch::new(settings.maker.as_ref()), !brief.hostile.is_empty()),
         }
     }
 
@@ -88,6 +92,10 @@ impl Witness {
     pub fn tallies(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
         let Bundles { lanes, record, .. } = &self.bundles;
         lanes.iter().enumerate().map(|(place, lane)| (lane.peer, lane.method, *record.tally(place)))
+    }
+
+    pub fn tries(&self) -> &BTreeMap<Act, u64> {
+        &self.bundles.record.tries
     }
 
     pub fn price_tally(&self) -> PriceTally {
@@ -138,7 +146,7 @@ impl Witness {
             Ok(Frame::Prices(message)) if way == Way::In => {
                 self.bundles.prices.offer(message, !self.peers[peer].honest);
             }
-            Ok(Frame::Forget(ids)) if way == Way::Out || self.peers[peer].honest => {
+            Ok(Frame::Forget(ids)) => {
                 ids.into_iter().for_each(|id| self.bundles.forget(key(way, id)));
             }
             _ => {}
@@ -225,6 +233,7 @@ impl Layer for Witness {
 
     fn round_ended(&mut self, now: Now) {
         self.bundles.end_round(now);
+        self.new_tries.take().into_iter().for_each(|(act, tries)| self.bundles.record.add_tries(act, tries));
         self.bundles.record.write().expect("a witness that cannot write would falsify the audit");
     }
 }

@@ -15,6 +15,7 @@ use tallow_money::{Amount, Total};
 use tallow_wire::{NodeId, WallTime, decode, encode_into};
 
 use crate::report::Histogram;
+use crate::scenario::Act;
 
 const VERSION: u8 = 1;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
@@ -23,7 +24,8 @@ const SLACK_BYTES: usize = 256 * 1024;
 /// One lane, as the wire at one node showed it. Fulfills count once, and only if their preimages fit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneTally {
-    /// Fulfills that reached the node in time: the most that it can owe.
+    /// Fulfills that reached the node in time: the most that it can owe. One that it asks for and hears again
+    /// after a crash counts again.
     pub heard: Total,
     /// Those of them that it passed on or said it had stored: the least that it can owe.
     pub acknowledged: Total,
@@ -62,12 +64,12 @@ pub struct Key {
     pub id: BundleId,
 }
 
-/// How far a bundle got, and with what value. The value matters because a maker that crashed converts a
+/// How far a received bundle got. Its value matters because a maker that crashed converts a
 /// bundle again at its new price.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
     Received(Amount),
-    Fulfilled(Amount),
+    Fulfilled,
 }
 
 #[derive(Debug, Default)]
@@ -81,6 +83,7 @@ pub struct Record {
     /// What fulfilled conversions brought in, less what they paid out.
     pub swapped: BTreeMap<Slot, i128>,
     pub lags_ms: Histogram,
+    pub tries: BTreeMap<Act, u64>,
     log: Option<Log>,
 }
 
@@ -101,6 +104,7 @@ struct Changes {
     sequences: Vec<(NodeId, u64)>,
     swapped: Vec<(Slot, i128)>,
     lags_ms: Histogram,
+    tries: BTreeMap<Act, u64>,
 }
 
 impl Record {
@@ -125,6 +129,7 @@ impl Record {
             self.sequences.extend(changes.sequences);
             self.swapped.extend(changes.swapped);
             self.lags_ms.merge(&changes.lags_ms);
+            self.tries.extend(changes.tries);
             rest = after;
         }
         Ok(())
@@ -138,10 +143,8 @@ impl Record {
         let sequences = self.sequences.clone().into_iter().collect();
         let swapped = self.swapped.clone().into_iter().collect();
         let prices = Some(self.prices);
-        push_entry(
-            &mut buffer,
-            &Changes { tallies, marks, prices, sequences, swapped, lags_ms: self.lags_ms.clone() },
-        );
+        let (lags_ms, tries) = (self.lags_ms.clone(), self.tries.clone());
+        push_entry(&mut buffer, &Changes { tallies, marks, prices, sequences, swapped, lags_ms, tries });
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
         file.write_all(&buffer)?;
@@ -154,7 +157,7 @@ impl Record {
     pub fn write(&mut self) -> io::Result<()> {
         let Some(Log { path, file, room, unwritten, buffer }) = &mut self.log else { return Ok(()) };
         // Forgotten bundles can wait: remembering one for too long is harmless. So can sequence numbers.
-        if unwritten.tallies.is_empty() && unwritten.prices.is_none() {
+        if unwritten.tallies.is_empty() && unwritten.prices.is_none() && unwritten.tries.is_empty() {
             return Ok(());
         }
         unwritten.tallies.iter_mut().for_each(|(lane, tally)| *tally = self.tallies[*lane]);
@@ -165,6 +168,7 @@ impl Record {
         unwritten.prices = None;
         unwritten.sequences.clear();
         unwritten.swapped.clear();
+        unwritten.tries.clear();
         unwritten.lags_ms = Histogram::default();
         let Some(left) = room.checked_sub(buffer.len()) else {
             let path = path.clone();
@@ -222,6 +226,14 @@ impl Record {
         }
     }
 
+    pub fn add_tries(&mut self, act: Act, tries: u64) {
+        let total = self.tries.entry(act).or_default();
+        *total += tries;
+        if let Some(log) = &mut self.log {
+            log.unwritten.tries.insert(act, *total);
+        }
+    }
+
     pub fn mark(&self, key: &Key) -> Option<Mark> {
         self.marks.get(key).copied()
     }
@@ -269,7 +281,7 @@ mod tests {
         record.keep_in(path.clone()).unwrap();
         for id in 1..=50_000 {
             record.set_mark(key(id - 1), None);
-            record.set_mark(key(id), Some(Mark::Fulfilled(Amount(1))));
+            record.set_mark(key(id), Some(Mark::Fulfilled));
             record.tally_mut(1).answered += Total(1);
             record.write().unwrap();
         }
@@ -280,6 +292,6 @@ mod tests {
         let mut read = Record::new(2);
         read.load(&path).unwrap();
         assert_eq!(read.tally(1).answered, Total(50_000));
-        assert_eq!(read.marks, HashMap::from([(key(50_000), Mark::Fulfilled(Amount(1)))]));
+        assert_eq!(read.marks, HashMap::from([(key(50_000), Mark::Fulfilled)]));
     }
 }

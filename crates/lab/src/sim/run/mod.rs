@@ -15,7 +15,7 @@ use super::agenda::Agenda;
 use super::cast::{self, Acts, Short};
 use super::clients::Clients;
 use super::mesh::{Hardware, Mesh};
-use crate::audit::{Evidence, Moment, audit, settled_usd};
+use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
 use crate::plan::{HEALING, Plan, Process};
 use crate::report::Report;
@@ -184,11 +184,8 @@ impl Run<'_> {
         self.violations.extend(refused.map(|(order, refusal)| format!("a hub refused {order:?}: {refusal}")));
 
         let mut report = self.clients.tally.report(plan.scenario.traffic.seconds);
-        report.audit = audit(plan, &evidence, Moment::Settled);
+        conclude(plan, &evidence, &mut report);
         report.audit.violations.splice(..0, self.violations);
-        report.capital.hold_limits_usd = Some(plan.hold_limits_usd());
-        report.capital.settled_usd = Some(settled_usd(plan, &evidence));
-        evidence.report_funding(&mut report);
         report.processes = Some(plan.processes().count());
         report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
         report.judge(&plan.scenario.expect);

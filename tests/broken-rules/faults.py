@@ -1,0 +1,181 @@
+"""The ways in which run.py breaks the engine, and what the audit must then say."""
+
+from typing import NamedTuple
+
+
+class Fault(NamedTuple):
+    verdict: str
+    arguments: tuple[str, ...] = ("--seeds", "400")
+
+
+RESTARTS, RELEASES = ("quick-restarts.toml",), ("releases.toml",)
+
+FAULTS = {
+    "fund-over-the-limit": Fault("rule 1"),
+    "top-up-by-captured": Fault("rule 1"),
+    "send-without-credit": Fault("rule 2"),
+    "send-over-the-cap": Fault("P5"),
+    "admit-over-the-cap": Fault("P5"),
+    "trust-the-peer-on-credit": Fault("rule 3"),
+    "late-notice-undoes-a-release": Fault("rule 3", RELEASES),
+    "revive-packets-unchecked": Fault("P5"),
+    "count-a-wrong-preimage": Fault("rule 4"),
+    "count-late-fulfills": Fault("rule 4"),
+    "count-duplicate-fulfills": Fault("rule 4"),
+    "answer-before-durable": Fault("P2"),
+    "forget-duplicates-over-a-restart": Fault("MISSED", RESTARTS),
+    "new-id-for-a-resent-prepare": Fault("MISSED", RESTARTS),
+    "capture-unearned": Fault("rule 5"),
+    "release-what-is-in-use": Fault("rule 3", RELEASES),
+    "release-before-journalling": Fault("rule 3", RELEASES),
+    "ignore-the-minimum": Fault("P3"),
+    # Not a broken rule, but the simpler design that resumption is measured against.
+    "reject-on-disconnect": Fault("MISSED", RESTARTS),
+}
+
+PRELUDE = """
+pub(crate) fn broken(fault: &str) -> bool {
+    static CHOSEN: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TALLOW_BREAK").unwrap_or_default());
+    *CHOSEN == fault
+}
+
+thread_local! {
+    pub(crate) static ENDED: std::cell::RefCell<
+        std::collections::HashMap<(tallow_wire::NodeId, frame::BundleId), (books::LaneId, tallow_money::Amount)>,
+    > = Default::default();
+    pub(crate) static REVIVING: std::cell::Cell<bool> = Default::default();
+}
+"""
+
+# A file under crates/engine/src, text that occurs once in it, and its replacement, in which $0 is that text.
+PATCHES = [
+    # The engine's own assertion would stop it before the audit could speak.
+    ("books.rs", "assert!(*earned + *released <= hold_in.funded", "assert!(true || *earned + *released <= hold_in.funded"),
+    (
+        "books.rs",
+        "self.counters.owed + hold_limit + self.counters.hold_out.released",
+        """let mut base = self.counters.owed;
+        if crate::broken("fund-over-the-limit") { base += Total(hold_limit.0 / 10); }
+        if crate::broken("top-up-by-captured") { base = self.counters.hold_out.captured; }
+        base + hold_limit + self.counters.hold_out.released""",
+    ),
+    (
+        "books.rs",
+        "self.flying_out.fits(load, limits.cap, limits.count)?;",
+        """if crate::REVIVING.get() { return Ok(()); }
+        if !crate::broken("send-over-the-cap") { $0 }
+        if crate::broken("send-without-credit") { return Ok(()); }""",
+    ),
+    (
+        "switch/forward.rs",
+        "if !self.shares.allows(",
+        """if !crate::broken("send-over-the-cap") && !crate::REVIVING.get() && !self.shares.allows(""",
+    ),
+    (
+        "books.rs",
+        "self.flying_in.fits(load, limits.cap_in.unwrap_or(limits.cap), limits.count)?;",
+        """if crate::REVIVING.get() { return Ok(()); }
+        if !crate::broken("admit-over-the-cap") { $0 }
+        if crate::broken("trust-the-peer-on-credit") { return Ok(()); }""",
+    ),
+    (
+        "switch/admit.rs",
+        "let resent = bundle.resent;",
+        """$0 crate::REVIVING.set(resent && crate::broken("revive-packets-unchecked"));""",
+    ),
+    ("node.rs", "self.expire(cx);", "crate::REVIVING.set(false); $0"),
+    (
+        "books.rs",
+        "hold_in.funded.saturating_sub(released + earned + self.flying_in.value)",
+        """let undone = if crate::broken("late-notice-undoes-a-release") { hold_in.released } else { Total::ZERO };
+        (hold_in.funded + undone).saturating_sub(released + earned + self.flying_in.value)""",
+    ),
+    (
+        "switch/answer.rs",
+        "if flight.bundle().is_fulfilled_by(&proofs)",
+        """$0 || crate::broken("count-a-wrong-preimage")""",
+    ),
+    (
+        "switch/answer.rs",
+        "if self.switch.flights.get(&id).is_some_and(awaited) {",
+        """if let Some((lane, given)) = crate::ENDED.with_borrow_mut(|ended| ended.remove(&(self.id, id)))
+            && answer.is_ok()
+        {
+            self.books.count_owed(lane, given);
+        }
+        $0""",
+    ),
+    (
+        "switch/forward.rs",
+        "self.switch.expiries.cancel(flight.deadline, id);",
+        """$0
+        if let Downstream::Peer { lane, .. } = flight.downstream
+            && crate::broken(if now >= flight.deadline { "count-late-fulfills" } else { "count-duplicate-fulfills" })
+        {
+            crate::ENDED.with_borrow_mut(|ended| ended.insert((self.id, id), (lane, flight.passage.given)));
+        }""",
+    ),
+    (
+        "switch/answer.rs",
+        "self.links[link].kept.insert(id, frame, cx.now.time, durable_at);",
+        """if crate::broken("answer-before-durable") { self.links[link].send(cx, &frame); } $0""",
+    ),
+    (
+        "recovery.rs",
+        "self.links[link].kept.replay(kept);",
+        """if !crate::broken("forget-duplicates-over-a-restart") { $0 }""",
+    ),
+    (
+        "switch/mod.rs",
+        "BundleId(self.ids.hash(&text))",
+        """let run = if crate::broken("new-id-for-a-resent-prepare") { (self.run >> 64) as u64 } else { 0 };
+        BundleId(self.ids.hash(&text) ^ run)""",
+    ),
+    (
+        "funding/purse.rs",
+        "let earned = counters.earned.round_to(self.decimals, Round::Down);",
+        """$0 let earned = if crate::broken("capture-unearned") { counters.hold_in.credit() } else { earned };""",
+    ),
+    (
+        "books.rs",
+        "let amount = most.min(self[id].unused());",
+        """$0
+        let Counters { hold_in, released, .. } = self[id].counters;
+        let all = hold_in.funded.saturating_sub(released + hold_in.captured);
+        let amount = if crate::broken("release-what-is-in-use") { all } else { amount };""",
+    ),
+    # A release that never reaches the disk stands for a crash between the request and the record.
+    (
+        "books.rs",
+        "self[id].counters = counters;",
+        """$0 if crate::broken("release-before-journalling") { self[id].counters.released = Total::ZERO; }""",
+    ),
+    (
+        "payments/receiver.rs",
+        "if delivered < least || arrived == Amount::ZERO || !opened.parts_suffice {",
+        """if (delivered < least || !opened.parts_suffice) && !crate::broken("ignore-the-minimum")
+            || arrived == Amount::ZERO {""",
+    ),
+    (
+        "node.rs",
+        "NetEvent::Down(conn) => self.on_down(conn),",
+        """NetEvent::Down(conn) => {
+            let link = self.links.hear(conn, cx.now.time).filter(|_| crate::broken("reject-on-disconnect"));
+            self.on_down(conn);
+            link.into_iter().for_each(|link| self.reject_flights(cx, link));
+        }""",
+    ),
+    (
+        "switch/answer.rs",
+        "pub(crate) fn expire(",
+        """pub(crate) fn reject_flights(&mut self, cx: &mut Context<'_>, link: LinkId) {
+            let mut ids: Vec<_> = self.switch.flights.keys().copied().collect();
+            ids.sort();
+            for id in ids {
+                self.on_answer(cx, link, id, Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the link broke")));
+            }
+        }
+        $0""",
+    ),
+]

@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""Shows that the audit can fail: breaks one rule at a time, and expects the simulator to notice.
+
+The faults are patched into a copy of the tree under target/broken-rules, so no build of the product has them.
+All of them go into one build, and the variable TALLOW_BREAK chooses one. Name faults to run only those.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from faults import FAULTS, PATCHES, PRELUDE
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+COPY = ROOT / "target" / "broken-rules"
+ENGINE = "crates/engine/src/"
+
+
+def patched(name: str, text: str) -> str:
+    for file, old, new in PATCHES:
+        if ENGINE + file == name:
+            if text.count(old) != 1:
+                sys.exit(f"{name} has changed: update the patch of {old!r} in faults.py")
+            text = text.replace(old, new.replace("$0", old))
+    return text + PRELUDE if name == ENGINE + "lib.rs" else text
+
+
+def build() -> None:
+    listed = subprocess.run(["git", "ls-files"], cwd=ROOT, check=True, capture_output=True, text=True)
+    for name in listed.stdout.splitlines():
+        content, copy = (ROOT / name).read_bytes(), COPY / name
+        if name.startswith(ENGINE):
+            content = patched(name, content.decode()).encode()
+        # An unchanged file keeps its time, so that cargo does not build it again.
+        if not copy.exists() or copy.read_bytes() != content:
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            copy.write_bytes(content)
+    subprocess.run(["cargo", "build", "--quiet", "-p", "tallow", "--target-dir", "target"], cwd=COPY, check=True)
+
+
+def findings(fault: str, arguments: tuple[str, ...]) -> list[str]:
+    command = [COPY / "target" / "debug" / "tallow", "sim", *arguments]
+    environment = {**os.environ, "TALLOW_BREAK": fault}
+    run = subprocess.run(command, cwd=HERE, env=environment, check=False, capture_output=True, text=True)
+    # A panic is no finding: it is the audit that is on trial here.
+    if run.returncode not in (0, 1):
+        sys.exit(f"{fault or 'the unbroken build'} crashed:\n{run.stderr[:2000]}")
+    return [line for line in run.stdout.splitlines() if line.startswith(("seed ", "VIOLATION", "MISSED"))]
+
+
+def main() -> int:
+    names = sys.argv[1:] or list(FAULTS)
+    if unknown := [name for name in names if name not in FAULTS]:
+        sys.exit(f"there is no fault {unknown[0]!r}: choose from {', '.join(FAULTS)}")
+    build()
+    for arguments in {FAULTS[name].arguments for name in names}:
+        if false_alarms := findings("", arguments):
+            sys.exit(f"with nothing broken, tallow sim {' '.join(arguments)} says: {false_alarms[0]}")
+    missed = 0
+    for name in names:
+        found = [line for line in findings(name, FAULTS[name].arguments) if FAULTS[name].verdict in line]
+        print(f"caught {name} ({len(found)}): {found[0]}" if found else f"MISSED {name}", flush=True)
+        missed += not found
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
