@@ -116,6 +116,11 @@ impl<Q, R> Handle<Q, R> {
         self.post(letters, usize::MAX).ok();
     }
 
+    /// Ends the start, and with it the refusals.
+    pub(crate) fn open(&self) {
+        self.0.queue().closed.take_if(|why| *why == Unavailable::Starting);
+    }
+
     /// Whether the node is taking requests.
     pub fn ready(&self) -> Result<(), Unavailable> {
         self.0.queue().closed.map_or(Ok(()), Err)
@@ -141,7 +146,7 @@ impl<Q, R> Handle<Q, R> {
     }
 }
 
-/// The logic thread's end. It refuses requests until it is opened, and again once it is dropped.
+/// The logic thread's end. Requests are refused until a handle is opened, and again once this is dropped.
 pub struct Inbox<Q, R>(Arc<Shared<Q, R>>);
 
 impl<Q, R> Inbox<Q, R> {
@@ -152,10 +157,6 @@ impl<Q, R> Inbox<Q, R> {
 
     pub fn handle(&self) -> Handle<Q, R> {
         Handle(self.0.clone())
-    }
-
-    pub fn open(&self) {
-        self.0.queue().closed = None;
     }
 
     pub fn take(&self) -> Vec<Letter<Q, R>> {
@@ -178,7 +179,7 @@ mod tests {
         let inbox = Inbox::<(), ()>::new(Waker::noop().clone());
         let handle = inbox.handle();
         assert_eq!(handle.tell(()), Err(Unavailable::Starting));
-        inbox.open();
+        handle.open();
         handle.tell(()).unwrap();
         assert_eq!(handle.submit(vec![(); MOST_QUEUED]).err(), Some(Unavailable::Busy));
         assert_eq!(inbox.take().len(), 1);

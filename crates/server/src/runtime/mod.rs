@@ -3,6 +3,7 @@
 //! The calling thread runs the logic and its sockets, in rounds. Disk writes have threads of their own, and one
 //! side thread takes signals and serves HTTP.
 
+mod desk;
 mod driver;
 mod node;
 mod pace;
@@ -19,9 +20,10 @@ use tallow_wire::{Now, SecretKey};
 
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
+pub use desk::{NodeAccess, NodeHandle};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
-pub use node::{NodeAccess, NodeHandle, run_node};
+pub use node::run_node;
 use side::{Side, Signal};
 
 /// A mirror's delay adds to its clients', and its syncs batch its work already.

@@ -125,7 +125,7 @@ impl World {
     }
 
     pub fn balance(&self, operator: &str) -> Value {
-        self.json(operator, "tallow balance")["balances"][0]["balance"].take()
+        self.json(operator, "tallow balance")["balances"][0]["balance"].clone()
     }
 
     pub fn log(&self, operator: &str) -> String {

@@ -49,7 +49,7 @@ impl Rig {
         let rig = Self::starting(None);
         rig.set_account("amina", AMINA).await;
         rig.set_account("bruno", BRUNO).await;
-        rig.requests.open();
+        rig.requests.handle().open();
         rig
     }
 
