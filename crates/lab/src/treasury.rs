@@ -33,8 +33,21 @@ pub struct Treasury {
 struct Account {
     node: usize,
     method: usize,
-    /// What is available, and what is locked in the holds that it pays into.
+    /// What it is kept at, counting what is locked in the holds that it pays into.
     worth: Total,
+    /// The same after the traffic, when even a node that is short must be able to pay its customer out.
+    closing_worth: Total,
+}
+
+impl Account {
+    fn new(plan: &Plan, node: usize, method: usize) -> Self {
+        let float = if method == plan.nodes[node].home { plan.float(node) } else { Total::ZERO };
+        let opening = plan.opening_balance(node, method);
+        let closing_worth = opening.max(plan.holds_of(node, method)) + float;
+        // A node that is meant to be short does not get to fund holds from its customer's float.
+        let worth = if plan.scenario.network.funding < 1.0 { opening } else { closing_worth };
+        Self { node, method, worth, closing_worth }
+    }
 }
 
 impl Treasury {
@@ -43,10 +56,7 @@ impl Treasury {
         for (node, planned) in plan.nodes.iter().enumerate() {
             for method in plan.methods_of(node).into_iter().filter(|&method| plan.methods[method].hub == hub)
             {
-                // A node that is meant to be short does not get to fund holds from its customer's float.
-                let keeps_float = method == planned.home && plan.scenario.network.funding >= 1.0;
-                let float = if keeps_float { plan.float(node) } else { Total::ZERO };
-                let account = Account { node, method, worth: plan.opening_balance(node, method) + float };
+                let account = Account::new(plan, node, method);
                 accounts.insert((planned.key, plan.methods[method].name.asset()), account);
             }
         }
@@ -112,15 +122,16 @@ impl Treasury {
         }
         let movement = |(&(account, asset), opened): (&AccountId, &Account)| {
             let now = *worth.get(&(account, asset))?;
-            let gap = Total(now.0.abs_diff(opened.worth.0))
-                .round_to(plan.methods[opened.method].decimals, Round::Down);
+            let wanted = if at < plan.end() { opened.worth } else { opened.closing_worth };
+            let gap =
+                Total(now.0.abs_diff(wanted.0)).round_to(plan.methods[opened.method].decimals, Round::Down);
             let is_short = plan.schedule.condition(Process::Node(opened.node), at).short.is_some();
-            let movement = if now < opened.worth {
+            let movement = if now < wanted {
                 Movement::Deposit { account, asset, amount: gap }
             } else {
                 Movement::Sweep { account, asset, most: gap, leave: Total::ZERO }
             };
-            (gap.0 > opened.worth.0 / TOLERANCE && !is_short)
+            (gap.0 > wanted.0 / TOLERANCE && !is_short)
                 .then(|| order("restore", (at, opened.node, opened.method), movement))
         };
         self.accounts.iter().filter_map(movement).collect()
@@ -149,13 +160,47 @@ impl Treasury {
     }
 }
 
-/// What a node's customer pays out of this balance to be left with `keep`, if the hub can move any of it.
+/// The next payout that brings a customer's balance towards `keep`, if the hub can move any. It is at most half
+/// the float: the node's account is swept down to little more than that, and a larger one would wait for ever.
 pub fn surplus(plan: &Plan, node: usize, balance: Total, keep: Total) -> Option<Total> {
-    Some(balance.saturating_sub(keep).round_to(plan.home(node).decimals, Round::Down))
-        .filter(|&amount| amount > Total::ZERO)
+    let amount = balance.saturating_sub(keep).min(Total(plan.float(node).0 / 2));
+    Some(amount.round_to(plan.home(node).decimals, Round::Down)).filter(|&amount| amount > Total::ZERO)
 }
 
 fn order(purpose: &str, what: impl serde::Serialize, movement: Movement) -> Order {
     let key = *sha256(&encode(&(purpose, what))).first_chunk().expect("a hash is longer than a key");
     Order::Move { key, movement }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::tests::{MEDIUM, plan};
+
+    #[test]
+    fn payouts_keep_up_with_every_receiver_and_fit_in_what_its_node_is_left() {
+        let plan = plan(MEDIUM, "", 1);
+        let (mut traffic, mut received_usd) = (Traffic::new(&plan, 0..300), [0.0; 300]);
+        while let Some(payment) = traffic.pop(&plan, plan.treasury_period()) {
+            received_usd[payment.receiver] += plan.home(payment.sender).in_usd(payment.amount());
+        }
+        for (node, usd) in received_usd.into_iter().enumerate() {
+            let (home, largest) =
+                (plan.nodes[node].home, surplus(&plan, node, Total::MAX, Total::ZERO).unwrap());
+            assert!(plan.home(node).in_usd(largest) > usd, "node{node} falls behind");
+            assert!(largest + plan.holds_of(node, home) < Account::new(&plan, node, home).worth);
+        }
+    }
+
+    #[test]
+    fn a_treasury_that_starts_over_gives_the_same_orders() {
+        let plan = plan(MEDIUM, "", 1);
+        let (mut steady, mut restarted) = (Treasury::new(&plan, 1), Treasury::new(&plan, 1));
+        let mut orders: Vec<_> =
+            (0..20).flat_map(|s| steady.refills(&plan, Duration::from_secs(s))).collect();
+        orders.extend(steady.refills(&plan, Duration::MAX));
+        assert!(orders.len() > 100);
+        assert_eq!(restarted.refills(&plan, Duration::MAX), orders);
+        assert_eq!(restarted.credited(), steady.credited());
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
@@ -203,7 +204,8 @@ impl Drill {
             ensure!(folder.is_dir(), "cannot write {}: its folder does not exist", path.display());
         }
 
-        let (record, report) = drill::drill(&text, &site, self.dir.as_deref())?;
+        let say = |at: Duration, step: &str| eprintln!("{:>7.1} s  {step}", at.as_secs_f64());
+        let (record, report) = drill::drill(&text, &site, self.dir.as_deref(), say)?;
         self.record.map(|path| record.write(&path)).transpose()?;
         if is_alone {
             return publish(&report, self.report.as_deref());

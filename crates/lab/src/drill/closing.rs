@@ -16,7 +16,7 @@ use super::cast::{split_file, witness_file};
 use crate::audit::Evidence;
 use crate::hostile::Brief;
 use crate::mesh::{Mesh, wall_time};
-use crate::plan::{Process, customer};
+use crate::plan::{PlannedMethod, Process, customer};
 use crate::treasury::surplus;
 use crate::witness::Witness;
 
@@ -74,7 +74,15 @@ async fn on_every_node<T>(
     }
 }
 
+/// Nothing can settle at a hub whose machine never came back, and its ledger is not audited.
+fn is_lost(mesh: &Mesh, method: &PlannedMethod) -> bool {
+    mesh.roll.is_gone(mesh.plan.placement.machine_of(Process::Hub(method.hub)))
+}
+
 async fn is_paid_out(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+    if is_lost(mesh, mesh.plan.home(node)) {
+        return Ok(());
+    }
     ensure!(!pay_out(mesh, node, Total::ZERO).await?, "its customer still has money to pay out");
     let status: Status = mesh.ask(node, |api| api.get("/v1/status")).await?;
     ensure!(status.pending_payouts == 0, "{} payouts are still pending", status.pending_payouts);
@@ -96,15 +104,10 @@ async fn books(mesh: &Mesh, node: usize) -> anyhow::Result<Vec<PeerView>> {
 
 async fn has_captured(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     for lane in books(mesh, node).await?.iter().flat_map(|peer| &peer.lanes) {
-        let method = mesh
-            .plan
-            .methods
-            .iter()
-            .find(|method| method.name == lane.method)
-            .context("an unplanned lane")?;
-        ensure!(
-            lane.counters.hold_in.captured >= lane.counters.earned.round_to(method.decimals, Round::Down)
-        );
+        let method = mesh.plan.methods.iter().find(|method| method.name == lane.method);
+        let method = method.context("an unplanned lane")?;
+        let due = lane.counters.earned.round_to(method.decimals, Round::Down);
+        ensure!(lane.counters.hold_in.captured >= due || is_lost(mesh, method));
     }
     Ok(())
 }

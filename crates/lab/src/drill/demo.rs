@@ -37,24 +37,30 @@ const REMITTANCE_USD: f64 = 100.0;
 /// Tells its story on standard output, and returns the report.
 pub fn demo() -> anyhow::Result<Report> {
     println!("Starting a network of real processes, each with its own key, sockets and journal...");
-    let (_, report) = conduct(SCENARIO, &Site::default(), None, async |mesh, record| {
-        let plan = &mesh.plan;
-        println!(
-            "{} nodes, {} hubs and {} mirrors are ready.",
-            plan.nodes.len(),
-            plan.hubs.len(),
-            plan.placement.mirrors()
-        );
-        let sender = remit(mesh, record).await?;
-        refuse_swap(mesh, sender).await?;
-        let (killed_at, victim) = *plan.schedule.changes().first().expect("the scenario has a kill");
-        println!("\n3. Traffic of {} packets a second.", plan.scenario.traffic.packets_per_s);
-        println!(
-            "   After {:?} the busiest node, {victim}, is killed in the middle of a write, and then restarted.",
-            killed_at - WARM_UP
-        );
-        Ok(())
-    })?;
+    let (_, report) = conduct(
+        SCENARIO,
+        &Site::default(),
+        None,
+        |_, _| {},
+        async |mesh, record| {
+            let plan = &mesh.plan;
+            println!(
+                "{} nodes, {} hubs and {} mirrors are ready.",
+                plan.nodes.len(),
+                plan.hubs.len(),
+                plan.placement.mirrors()
+            );
+            let sender = remit(mesh, record).await?;
+            refuse_swap(mesh, sender).await?;
+            let (killed_at, victim) = *plan.schedule.changes().first().expect("the scenario has a kill");
+            println!("\n3. Traffic of {} packets a second.", plan.scenario.traffic.packets_per_s);
+            println!(
+                "   After {:?} the busiest node, {victim}, is killed in the middle of a write, and then restarted.",
+                killed_at - WARM_UP
+            );
+            Ok(())
+        },
+    )?;
 
     println!("\n   second  offered  fulfilled");
     for second in &report.timeline {

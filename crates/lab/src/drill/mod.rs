@@ -39,10 +39,13 @@ const POLL: Duration = Duration::from_millis(20);
 const LONGEST_REFILL: Duration = Duration::from_secs(30);
 const MOST_LISTED: usize = 20;
 
+/// Takes the time since the drill began, and what it does next.
+pub type Say = fn(Duration, &str);
+
 /// Runs this machine's share of a scenario, given as its text. Without `dir` it works in a folder that it
-/// deletes afterwards. The report covers only this machine.
-pub fn drill(scenario: &str, site: &Site, dir: Option<&Path>) -> anyhow::Result<(Record, Report)> {
-    conduct(scenario, site, dir, async |_, _| Ok(()))
+/// deletes afterwards. It tells `say` how far it has got. The report covers only this machine.
+pub fn drill(scenario: &str, site: &Site, dir: Option<&Path>, say: Say) -> anyhow::Result<(Record, Report)> {
+    conduct(scenario, site, dir, say, async |_, _| Ok(()))
 }
 
 /// `prelude` has the network to itself once that is ready, and adds its own payments to the record.
@@ -50,6 +53,7 @@ fn conduct(
     scenario: &str,
     site: &Site,
     dir: Option<&Path>,
+    say: Say,
     prelude: impl AsyncFnOnce(&Mesh, &mut Record) -> anyhow::Result<()>,
 ) -> anyhow::Result<(Record, Report)> {
     let began = Instant::now();
@@ -62,8 +66,9 @@ fn conduct(
     let run = record::Run { scenario: scenario.into(), machines: site.machines(), start: WallTime(0) };
     let cores = std::thread::available_parallelism()?.get();
     let record = Record { run, machine: site.index, cores, ..Record::default() };
-    let drill = Drill { mesh: mesh.clone(), notes: Notes::in_run(dir), tellers: Vec::new(), record };
-    let outcome = until_interrupted(&runtime()?, drill.run(began, prelude));
+    let drill =
+        Drill { mesh: mesh.clone(), notes: Notes::in_run(dir), tellers: Vec::new(), record, began, say };
+    let outcome = until_interrupted(&runtime()?, drill.run(prelude));
     mesh.children().kill_all();
     let record = outcome?.context("interrupted")??;
     Ok((record.clone(), record::report(&mesh.plan, vec![record])))
@@ -81,12 +86,13 @@ struct Drill {
     notes: Notes,
     tellers: Vec<Teller>,
     record: Record,
+    began: Instant,
+    say: Say,
 }
 
 impl Drill {
     async fn run(
         mut self,
-        began: Instant,
         prelude: impl AsyncFnOnce(&Mesh, &mut Record) -> anyhow::Result<()>,
     ) -> anyhow::Result<Record> {
         let (mesh, under_way) = (self.mesh.clone(), self.find_run().await);
@@ -101,7 +107,7 @@ impl Drill {
                 mesh.ready().await?;
                 prelude(&mesh, &mut self.record).await?;
                 self.set_start(mesh.agree_on_start().await?)?;
-                self.record.start_up = Some(began.elapsed());
+                self.record.start_up = Some(self.began.elapsed());
                 None
             }
         };
@@ -111,6 +117,7 @@ impl Drill {
             failed = faults.apply() => match failed? {},
             done = self.traffic_and_settlement(rejoined) => done?,
         }
+        self.say("collecting the evidence");
         self.record.violations.extend(faults.crashes);
         mesh.children().kill(&Vec::from_iter(mesh.nodes().map(Process::Node)));
         if rejoined.is_none() {
@@ -119,6 +126,10 @@ impl Drill {
             self.record.evidence.senders_heard.extend(mesh.nodes());
         }
         self.read_ledgers().await
+    }
+
+    fn say(&self, step: &str) {
+        (self.say)(self.began.elapsed(), step);
     }
 
     /// The start of the run that this machine was part of when it stopped, if that is still going on.
@@ -134,7 +145,7 @@ impl Drill {
     }
 
     async fn rejoin(&mut self, start: WallTime) -> anyhow::Result<Duration> {
-        eprintln!("rejoining the run, {:.1?} after its start", wall_time().since(start));
+        self.say(&format!("rejoining the run, {:.1?} after its start", wall_time().since(start)));
         self.set_start(start)?;
         closing::dismiss_witnesses(&self.mesh);
         self.launch().await?;
@@ -143,6 +154,7 @@ impl Drill {
 
     async fn launch(&mut self) -> anyhow::Result<()> {
         let mesh = &self.mesh;
+        self.say(&format!("starting {} processes", mesh.processes().count()));
         mesh.configure()?;
         for process in mesh.processes() {
             Script::new(&mesh.plan, process).write(&mesh.folder.of(process))?;
@@ -159,11 +171,13 @@ impl Drill {
 
     async fn traffic_and_settlement(&mut self, rejoined: Option<Duration>) -> anyhow::Result<()> {
         let mesh = self.mesh.clone();
+        self.say("offering traffic");
         let threads = load::offer(&mesh, rejoined)?;
         for node in mesh.nodes() {
             tokio::spawn(closing::keep_paying_out(mesh.clone(), node));
         }
         self.measure(rejoined.is_some()).await;
+        self.say("waiting for the last answers");
         for thread in threads {
             let progress = thread.await??;
             self.record.tally.merge(&progress.tally);
@@ -176,6 +190,7 @@ impl Drill {
             .await
             .ok();
         mesh.roll.meet(Stage::Drained).await;
+        self.say("paying out and settling");
         self.record.violations.extend(closing::pay_out_all(&mesh).await.into_iter().take(MOST_LISTED));
         closing::settle(&mesh, &mut self.record.evidence).await;
         Ok(())

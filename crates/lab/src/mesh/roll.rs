@@ -100,14 +100,17 @@ impl Roll {
         state.others().filter(|(_, machine)| is_behind(machine)).map(|(index, _)| index).collect()
     }
 
+    /// Whether a machine has been silent for too long to be waited for.
+    pub fn is_gone(&self, machine: usize) -> bool {
+        let state = self.lock();
+        let heard = state.machines[machine].last.map_or(state.began, |(heard, _)| heard);
+        machine != state.own.machine && heard.elapsed() >= GONE
+    }
+
     /// Reaches `stage`, and waits for every machine that is still heard to reach it too.
     pub async fn meet(&self, stage: Stage) {
         self.reach(stage);
-        let is_heard = |&index: &usize| {
-            let state = self.lock();
-            state.machines[index].last.map_or(state.began, |(heard, _)| heard).elapsed() < GONE
-        };
-        while self.behind(stage).iter().any(is_heard) {
+        while self.behind(stage).into_iter().any(|machine| !self.is_gone(machine)) {
             tokio::time::sleep(PERIOD / 4).await;
         }
     }

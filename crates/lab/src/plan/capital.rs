@@ -53,9 +53,11 @@ impl Plan {
         planned.worth(planned.in_usd(self.holds_of(node, method)) * self.scenario.network.funding)
     }
 
-    /// What a node's customer starts with, in its home method.
+    /// What a node's customer starts with, in its home method. It grows with what the customer receives too,
+    /// since payouts come out of the node's share of it.
     pub fn float(&self, node: usize) -> Total {
-        let flow_usd = offered(self, node).usd * self.highest_surge();
+        let turnover = 1.0 + self.demand.receives[node] / self.demand.sends[node];
+        let flow_usd = offered(self, node).usd * turnover * self.highest_surge();
         let usd = flow_usd * (FLOAT_S + 2.0 * self.unrestored_s())
             + FLOAT_PAYMENTS * self.largest_payment_usd(node);
         self.home(node).worth(usd)

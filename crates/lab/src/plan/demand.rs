@@ -23,7 +23,8 @@ const LEAST_WEIGHT: f64 = 1e-30;
 pub struct Demand {
     /// Each node's share of all payments sent.
     pub sends: Vec<f64>,
-    receives: Vec<f64>,
+    /// The share that each is meant to receive.
+    pub receives: Vec<f64>,
     group_of: Vec<usize>,
     groups: Vec<Group>,
     /// For each sending group, the draw of a receiving group.
