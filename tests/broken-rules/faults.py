@@ -135,7 +135,10 @@ PATCHES = [
     (
         "funding/purse.rs",
         "let earned = counters.earned.round_to(self.decimals, Round::Down);",
-        """$0 let earned = if crate::broken("capture-unearned") { counters.hold_in.credit() } else { earned };""",
+        """$0
+        let earned = if crate::broken("capture-unearned") { counters.hold_in.credit() } else { earned };
+        let first = crate::broken("release-what-is-in-use") && counters.released > counters.hold_in.released;
+        let earned = if first { Total::ZERO } else { earned };""",
     ),
     (
         "books.rs",

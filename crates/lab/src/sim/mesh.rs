@@ -345,10 +345,11 @@ impl Mesh {
         life.free_at = self.now + self.hardware.round;
 
         let _span = tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered();
-        let arrivals = self.net.read(id);
         let now = Now { time: Time(0) + self.now.since(life.born), wall };
+        self.net.read(id, |net, event| {
+            running.service().on_net(&mut Io { now, net, disk: &mut disk.memory }, event)
+        });
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
-        arrivals.iter().for_each(|arrival| arrival.events(|event| running.service().on_net(io, event)));
         if let Running::Node(process) = running {
             for (ticket, request) in life.requests.drain(..) {
                 process.call(io, |node, cx| node.request(cx, ticket, request));

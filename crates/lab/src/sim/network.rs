@@ -25,7 +25,7 @@ pub type HostId = usize;
 pub type Distance = Box<dyn Fn(HostId, HostId) -> Duration>;
 
 /// What a process finds when it next reads.
-pub enum Arrival {
+enum Arrival {
     Up(Conn, PublicKey),
     /// One round's frames, each after its length.
     Frames(Conn, Vec<u8>),
@@ -75,6 +75,8 @@ struct Dial {
 struct End {
     host: HostId,
     open: bool,
+    /// Its own process closed it, and so gets none of the frames that had already arrived.
+    hung_up: bool,
     writing: Vec<u8>,
     /// Oldest first. An empty segment says that this end has closed.
     travelling: VecDeque<(Time, Vec<u8>)>,
@@ -134,7 +136,17 @@ impl Net {
         self.woken.pop_front()
     }
 
-    pub fn read(&mut self, host: HostId) -> Vec<Arrival> {
+    /// Hands a process all that has arrived for it.
+    pub fn read(&mut self, host: HostId, mut each: impl FnMut(&mut Socket<'_>, NetEvent<'_>)) {
+        for arrival in self.take_inbox(host) {
+            arrival.events(|event| match event {
+                NetEvent::Frame(conn, _) if self.ends[conn.0 as usize].hung_up => {}
+                event => each(&mut self.socket(host), event),
+            });
+        }
+    }
+
+    fn take_inbox(&mut self, host: HostId) -> Vec<Arrival> {
         let inbox = std::mem::take(&mut self.hosts[host].inbox);
         for arrival in &inbox {
             if let Arrival::Frames(conn, bytes) = arrival {
@@ -176,7 +188,7 @@ impl Net {
                 self.launch(end, Vec::new());
             }
         }
-        self.read(host);
+        self.take_inbox(host);
     }
 
     /// Breaks one of this host's connections, and loses what was travelling on it.
@@ -245,6 +257,7 @@ impl Net {
 
     fn close(&mut self, end: usize) {
         if self.ends[end].open {
+            self.ends[end].hung_up = true;
             self.write(end);
             self.launch(end, Vec::new());
             self.shut(end);
@@ -296,7 +309,7 @@ impl Net {
 }
 
 impl Arrival {
-    pub fn events(&self, mut each: impl FnMut(NetEvent<'_>)) {
+    fn events(&self, mut each: impl FnMut(NetEvent<'_>)) {
         match self {
             Self::Up(conn, key) => each(NetEvent::Up(*conn, *key)),
             Self::Down(conn) => each(NetEvent::Down(*conn)),
@@ -387,15 +400,13 @@ mod tests {
         }
         [0, 1].map(|host| {
             let mut words = Vec::new();
-            for arrival in net.read(host) {
-                arrival.events(|event| {
-                    words.push(match event {
-                        NetEvent::Up(..) => "up".into(),
-                        NetEvent::Frame(_, frame) => String::from_utf8_lossy(frame).into(),
-                        NetEvent::Down(_) => "down".into(),
-                    })
-                });
-            }
+            net.read(host, |_, event| {
+                words.push(match event {
+                    NetEvent::Up(..) => "up".into(),
+                    NetEvent::Frame(_, frame) => String::from_utf8_lossy(frame).into(),
+                    NetEvent::Down(_) => "down".into(),
+                })
+            });
             words
         })
     }

@@ -40,12 +40,13 @@ pub struct Bundles {
     received: HashMap<Key, Received>,
     sent: HashMap<Key, Sent>,
     /// A forward does not wait, so it can only be of the bundle that came last.
-    last_received: Option<(Key, Conditions)>,
+    last_received: Option<(Key, Received)>,
     /// The node has fired every timer up to here.
     last_round: Now,
     next_sweep: Time,
 }
 
+#[derive(Clone, Copy)]
 struct Received {
     lane: usize,
     value: Amount,
@@ -152,9 +153,9 @@ impl Bundles {
         // If two with one id differ, the wire does not show which of them the node counts.
         self.record.tally_mut(lane).unanswered += value.saturating_sub(first.unwrap_or_default());
         self.record.set_mark(key, Some(Mark::Received(value.min(first.unwrap_or(value)))));
-        let conditions = Conditions::of(bundle);
-        self.received.entry(key).or_insert(Received { lane, value, conditions, at: now, forward: None });
-        self.last_received = Some((key, conditions));
+        let received = Received { lane, value, conditions: Conditions::of(bundle), at: now, forward: None };
+        self.received.entry(key).or_insert(received);
+        self.last_received = Some((key, received));
     }
 
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Time) {
@@ -168,13 +169,12 @@ impl Bundles {
             // A new bundle under an old id.
             self.end(key);
         }
-        let cause = (self.last_received.take_if(|(_, received)| *received == conditions))
-            .and_then(|(received, _)| self.received.get_mut(&received))
-            .map(|received| {
-                received.forward = Some(key);
-                self.lanes[received.lane].flying_in += received.value;
-                (received.lane, received.value)
-            });
+        let forwarded = self.last_received.take_if(|(_, received)| received.conditions == conditions);
+        let cause = forwarded.map(|(cause, received)| {
+            self.received.insert(cause, Received { forward: Some(key), ..received });
+            self.lanes[received.lane].flying_in += received.value;
+            (received.lane, received.value)
+        });
         self.lanes[lane].flying_out += value;
         let sent = Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying };
         if sent.conversion(&self.lanes).is_some() && self.prices.is_stale(now) {
@@ -234,6 +234,7 @@ impl Bundles {
     }
 
     fn answer(&mut self, key: Key, proofs: &[Proof<'_>]) {
+        self.last_received.take_if(|(last, _)| *last == key);
         if let Some(received) = self.received.remove(&key)
             && let Some(Mark::Received(value)) = self.record.mark(&key)
             && Conditions::met_by(proofs) == received.conditions
@@ -257,6 +258,7 @@ impl Bundles {
     }
 
     pub fn reject(&mut self, key: Key) {
+        self.last_received.take_if(|(last, _)| *last == key);
         if let Some(received) = self.received.remove(&key) {
             if let Some(Mark::Received(value)) = self.record.mark(&key) {
                 self.record.set_mark(key, None);
