@@ -54,3 +54,22 @@ On a free-running one-second timer a reading can be a second old when it is firs
 one missed reading then leaves no margin. So news may bring a repricing forward by half a period, which locks
 the timer to the feed. For the same reason a follower leaves out leaders that have under 1.5 periods left, as long
 as a majority remains: otherwise one stalling leader would take the follower's snapshot down with it.
+
+## Senders need a second opinion
+
+The design guards makers against liars and leaves senders to their minimum. But the default minimum is 1% under
+the quote, and the quote is the maker's own word. A lie in one direction shorts the sender by any amount, and no
+audit figure shows it, since the payment met its minimum. A lie in the other sets a minimum that no route can
+meet. That one did show, in the price flood scenario: payments failing with F04 until they timed out.
+
+Pricing a second route for every payment would double the route searches. A panel of five makers costs five
+asks a minute, because an old opinion is good enough to clear a quote and only a refusal needs fresh ones. Only
+the panel was built. Packets lost to F04 in the simulator, of about 700,000:
+
+| Seed | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Without a panel (6a98345) | 2,097 | 1,776 | 979 | 2,818 |
+| With it (fdd0431) | 48 | 186 | 193 | 664 |
+
+On seeds 1 and 4, most of the rest were due within a second or so of the 5% jump in the market, where the minimum
+is meant to refuse them. The others are not explained.

@@ -93,12 +93,14 @@ impl Plan {
         let largest_packet = home.worth(self.scenario.limits.hold_floor_usd / 10.0).max(home.unit());
         let account =
             Account { largest_packet: largest_packet.saturating_amount(), ..Account::new(home.name, token) };
+        let makers = self.nodes.iter().filter(|node| node.is_maker());
         Settings {
             fee_ppm: fee(&self.nodes[node]),
             hubs: self.hubs_of(node).into_iter().map(hub).collect(),
             peers,
             accounts: [(customer(), account)].into(),
             maker: self.maker_settings(node),
+            subscribe: makers.take(self.scenario.prices.subscriptions.into()).map(|maker| maker.id).collect(),
             ..Settings::default()
         }
     }

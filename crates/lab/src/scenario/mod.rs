@@ -87,11 +87,13 @@ pub struct Prices {
     pub reprice_ms: u32,
     pub valid_ms: u32,
     pub volatility_ppm: f64,
+    /// Every node subscribes to this many of the best-connected makers, whether it uses them or not.
+    pub subscriptions: u8,
 }
 
 impl Default for Prices {
     fn default() -> Self {
-        Self { reprice_ms: 1000, valid_ms: 3000, volatility_ppm: 100.0 }
+        Self { reprice_ms: 1000, valid_ms: 3000, volatility_ppm: 100.0, subscriptions: 0 }
     }
 }
 

@@ -74,3 +74,65 @@ impl PriceWatch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallow_engine::prices::{Board, Head, Parcel, Shape, Snapshot};
+    use tallow_money::{Amount, Ppm, Total};
+    use tallow_wire::{SecretKey, encode};
+
+    use super::*;
+
+    fn at(ms: u64) -> Now {
+        Now { time: Time(ms * 1000), wall: WallTime(ms) }
+    }
+
+    fn key(seed: u8) -> SecretKey {
+        SecretKey::from_seed([seed; 32])
+    }
+
+    fn maker() -> MakerSettings {
+        MakerSettings::new("USD".parse().unwrap(), [].into(), Amount::MAX, Total::MAX, [].into())
+    }
+
+    /// Plays a node that accepts anything, at 10 s.
+    fn accept(watch: &mut PriceWatch, record: &mut Record, [maker, signer]: [u8; 2], sequence: u64, ms: u64) {
+        let (issued, expires) = (WallTime(ms), WallTime(ms + 3000));
+        let shape = Shape { spread: Ppm(0), step: Ppm(0), rung: Amount::MAX };
+        let snapshot = Snapshot {
+            head: Head { maker: key(maker).public(), sequence, issued, read_at: issued, expires },
+            board: Board { unit: "USD".parse().unwrap(), shape, ladders: Vec::new(), others: Vec::new() },
+        };
+        watch
+            .offer(&encode(&Message::Push(Parcel { left_ms: 0, bytes: &snapshot.seal(&key(signer)) })), true);
+        watch.judge(at(10_000), watch.accepted + 1, record);
+    }
+
+    #[test]
+    fn a_node_that_accepts_a_bad_snapshot_is_caught() {
+        let (mut watch, mut record) = (PriceWatch::new(None), Record::new(0));
+        accept(&mut watch, &mut record, [1, 1], 5, 10_000);
+        assert_eq!(record.prices.bad_snapshots, 0);
+        for (keys, sequence, ms) in
+            [([1, 1], 5, 10_000), ([1, 2], 6, 10_000), ([1, 1], 7, 7000), ([1, 1], 8, 11_000)]
+        {
+            accept(&mut watch, &mut record, keys, sequence, ms);
+        }
+        assert_eq!(record.prices.bad_snapshots, 4);
+    }
+
+    #[test]
+    fn a_price_is_stale_once_the_feed_or_most_leaders_are() {
+        let mut fed = PriceWatch::new(Some(&maker()));
+        fed.feed(at(10_000), &Reading { prices: [].into(), read_at: WallTime(9000) });
+        assert_eq!([12_000, 12_002].map(|ms| fed.is_stale(at(ms).time)), [false, true]);
+
+        let follow = [1, 2, 3].map(|leader| key(leader).public().node_id()).into();
+        let (mut follower, mut record) =
+            (PriceWatch::new(Some(&MakerSettings { follow, ..maker() })), Record::new(0));
+        for (leader, ms) in [(1, 8000), (2, 9000), (3, 10_000)] {
+            accept(&mut follower, &mut record, [leader; 2], 1, ms);
+        }
+        assert_eq!([12_000, 12_002].map(|ms| follower.is_stale(at(ms).time)), [false, true]);
+    }
+}

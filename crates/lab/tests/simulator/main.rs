@@ -2,4 +2,5 @@
 
 mod audit;
 mod found;
+mod prices;
 mod seeds;
