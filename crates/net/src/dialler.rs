@@ -1,16 +1,15 @@
 //! Which endpoints to dial, and when.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::mpsc;
-use std::task::Waker;
-use std::thread;
+use std::io;
+use std::net::SocketAddr;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use tallow_wire::{Conn, Endpoint, PublicKey, Time};
 
 use crate::Fault;
+use crate::resolver::Resolver;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 /// The pause grows to this at once, and past it only for an endpoint that has been gone for minutes.
@@ -35,19 +34,16 @@ struct Target {
     fault: Option<String>,
 }
 
-type Resolved = (PublicKey, io::Result<SocketAddr>);
-
 pub struct Dialler {
     targets: BTreeMap<PublicKey, Target>,
     /// May hold entries that no longer match their target's state.
     schedule: BTreeSet<(Time, PublicKey)>,
-    resolved: (mpsc::Sender<Resolved>, mpsc::Receiver<Resolved>),
-    waker: Waker,
+    resolver: Resolver,
 }
 
 impl Dialler {
     pub fn new(waker: Waker) -> Self {
-        Self { targets: BTreeMap::new(), schedule: BTreeSet::new(), resolved: mpsc::channel(), waker }
+        Self { targets: BTreeMap::new(), schedule: BTreeSet::new(), resolver: Resolver::new(waker) }
     }
 
     pub fn keep(&mut self, now: Time, endpoint: &Endpoint, is_up: bool) {
@@ -83,27 +79,27 @@ impl Dialler {
     }
 
     /// The next endpoint to dial. The caller reports back with `dialling` or `lost`.
-    pub fn next_due(&mut self, now: Time) -> Option<Resolved> {
-        while self.deadline().is_some_and(|at| at <= now) {
-            let (at, key) = self.schedule.pop_first()?;
-            let Some(target) = self.targets.get_mut(&key) else { continue };
-            if target.state != State::Waiting(at) {
-                continue;
-            }
-            target.state = State::Resolving;
-            if let Ok(address) = target.address.parse() {
-                return Some((key, Ok(address)));
-            }
-            // The system's resolver blocks, so each name gets a thread for as long as it takes.
-            let (name, results, waker) =
-                (target.address.clone(), self.resolved.0.clone(), self.waker.clone());
-            let lookup = move || results.send((key, resolve(&name))).map(|()| waker.wake());
-            if let Err(error) = thread::Builder::new().name("resolve".into()).spawn(lookup) {
-                return Some((key, Err(error)));
+    pub fn next_due(&mut self, now: Time) -> Option<(PublicKey, io::Result<SocketAddr>)> {
+        if self.resolver.collect(now) {
+            for (key, target) in
+                self.targets.iter_mut().filter(|(_, target)| target.state == State::Resolving)
+            {
+                target.state = State::Waiting(now);
+                self.schedule.insert((now, *key));
             }
         }
-        let is_awaited = |key| self.targets.get(&key).is_some_and(|target| target.state == State::Resolving);
-        self.resolved.1.try_iter().find(|(key, _)| is_awaited(*key))
+        while self.deadline().is_some_and(|at| at <= now) {
+            let (at, key) = self.schedule.pop_first()?;
+            if let Some(target) =
+                self.targets.get_mut(&key).filter(|target| target.state == State::Waiting(at))
+            {
+                match self.resolver.resolve(now, &target.address) {
+                    Poll::Ready(address) => return Some((key, address)),
+                    Poll::Pending => target.state = State::Resolving,
+                }
+            }
+        }
+        None
     }
 
     pub fn dialling(&mut self, key: PublicKey, conn: Conn) {
@@ -133,12 +129,6 @@ impl Dialler {
 
 fn pause(gone_for: Duration) -> Duration {
     (gone_for / 2).clamp(SHORTEST_PAUSE, USUAL_PAUSE).max(gone_for / 120).min(LONGEST_PAUSE)
-}
-
-/// Picks at random, so that a dead address among several does not block the rest.
-fn resolve(name: &str) -> io::Result<SocketAddr> {
-    let addresses: Vec<_> = name.to_socket_addrs()?.collect();
-    fastrand::choice(addresses).ok_or_else(|| io::Error::new(ErrorKind::NotFound, "the name has no address"))
 }
 
 #[cfg(test)]

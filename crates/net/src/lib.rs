@@ -9,6 +9,7 @@ mod connection;
 mod dialler;
 mod greeting;
 mod listener;
+mod resolver;
 mod sockets;
 mod tls;
 
