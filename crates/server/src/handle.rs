@@ -1,11 +1,12 @@
 //! How other threads put requests to the thread that runs the logic.
 
 use std::mem;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use tokio::sync::oneshot;
+use tokio::task::coop::unconstrained;
 
 /// Requests that may wait for the next round. More are refused.
 pub const MOST_QUEUED: usize = 32_768;
@@ -73,7 +74,9 @@ impl<L: Copy + Unpin, R> Future for Labelled<L, R> {
     type Output = (L, Result<R, Unavailable>);
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.1).poll(cx).map(|reply| (self.0, reply))
+        // Thousands of these share one task. Once its budget for a turn was spent, every ready one would be polled
+        // in vain and woken again, on every turn.
+        pin!(unconstrained(&mut self.1)).poll(cx).map(|reply| (self.0, reply))
     }
 }
 

@@ -15,5 +15,5 @@ pub use handle::{Handle, Inbox, Labelled, MOST_QUEUED, Pending, Unavailable};
 pub use hub_client::{HubClient, HubError};
 pub use logs::start_logs;
 pub use runtime::{
-    Direct, Harness, NodeAccess, NodeHandle, raise_open_file_limit, run_hub, run_mirror, run_node,
+    Direct, Harness, NodeAccess, NodeHandle, Round, raise_open_file_limit, run_hub, run_mirror, run_node,
 };

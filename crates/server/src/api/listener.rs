@@ -9,29 +9,42 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::config::TlsConfig;
 
-/// More are closed as they arrive.
 const MOST_CONNECTIONS: usize = 4096;
+const CONNECTIONS_ON_OWN_THREAD: usize = 64;
+const MOST_WORKERS: usize = 4;
 const SLOWEST_HANDSHAKE: Duration = Duration::from_secs(10);
 /// A connection that sends no whole request head for this long is closed.
 const LONGEST_IDLE: Duration = Duration::from_secs(60);
+const LONGEST_UNREAD_MS: u32 = 30_000;
 const LARGEST_BUFFER: usize = 128 * 1024;
 /// An accept fails when the process is out of files, and would fail again at once.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
+/// For HTTP, and as many again for BTP. Strangers must not be able to use up the files that links and the
+/// history need.
+pub fn most_connections() -> usize {
+    let files = getrlimit(Resource::Nofile).current.and_then(|files| usize::try_from(files).ok());
+    files.map_or(MOST_CONNECTIONS, |files| (files / 4).min(MOST_CONNECTIONS))
+}
+
 pub struct Listener {
     socket: TcpListener,
     tls: Option<TlsAcceptor>,
+    workers: Option<Handle>,
 }
 
 impl Listener {
@@ -41,16 +54,22 @@ impl Listener {
         if tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
         }
-        Ok(Self { socket: TcpListener::from_std(socket)?, tls: tls.map(acceptor).transpose()? })
+        Ok(Self {
+            socket: TcpListener::from_std(socket)?,
+            tls: tls.map(acceptor).transpose()?,
+            workers: None,
+        })
     }
 
-    pub async fn serve(self, router: Router) -> Infallible {
-        let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    pub async fn serve(mut self, router: Router) -> Infallible {
+        let most = most_connections();
+        let places = Arc::new(Semaphore::new(most));
         loop {
-            match (self.socket.accept().await, places.clone().try_acquire_owned()) {
-                (Ok((stream, _)), Ok(place)) => {
+            let accepted = self.socket.accept().await.and_then(|(stream, _)| stream.into_std());
+            match (accepted, places.clone().try_acquire_owned()) {
+                (Ok(stream), Ok(place)) => {
                     let connection = connect(stream, self.tls.clone(), router.clone());
-                    tokio::spawn(async move {
+                    self.runtime_for(most - places.available_permits()).spawn(async move {
                         if let Err(error) = connection.await {
                             tracing::debug!(%error, "an API connection ended");
                         }
@@ -58,13 +77,33 @@ impl Listener {
                     });
                 }
                 (Ok(_), Err(_)) => {
-                    tracing::debug!("the API has {MOST_CONNECTIONS} connections, and closed a new one")
+                    tracing::debug!("the API has {most} connections, and closed a new one")
                 }
                 (Err(error), _) => {
                     tracing::warn!(%error, "the API cannot accept a connection");
                     sleep(PAUSE_AFTER_FAILURE).await;
                 }
             }
+        }
+    }
+
+    /// A node with few clients has no thread for them but this one, which is also the cheapest way to serve them.
+    fn runtime_for(&mut self, connections: usize) -> Handle {
+        if connections <= CONNECTIONS_ON_OWN_THREAD {
+            return Handle::current();
+        }
+        self.workers.get_or_insert_with(start_workers).clone()
+    }
+}
+
+fn start_workers() -> Handle {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_WORKERS);
+    match Builder::new_multi_thread().worker_threads(threads).thread_name("api").enable_all().build() {
+        // They last as long as the process.
+        Ok(workers) => Box::leak(Box::new(workers)).handle().clone(),
+        Err(error) => {
+            tracing::warn!(%error, "the API cannot start more threads");
+            Handle::current()
         }
     }
 }
@@ -82,8 +121,17 @@ fn acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcc
     Ok(Arc::new(config.context("the API's certificate and key do not fit together")?).into())
 }
 
-async fn connect(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> anyhow::Result<()> {
+async fn connect(
+    stream: std::net::TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+) -> anyhow::Result<()> {
+    let stream = TcpStream::from_std(stream)?;
     stream.set_nodelay(true)?;
+    // A batch may stay open for days, so only the kernel can tell that its client has gone or stopped reading.
+    sockopt::set_socket_keepalive(&stream, true)?;
+    #[cfg(target_os = "linux")]
+    sockopt::set_tcp_user_timeout(&stream, LONGEST_UNREAD_MS)?;
     match tls {
         Some(tls) => speak_http(timeout(SLOWEST_HANDSHAKE, tls.accept(stream)).await??, router).await,
         None => speak_http(stream, router).await,

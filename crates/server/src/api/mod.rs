@@ -36,13 +36,14 @@ pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
 pub(crate) use extract::{Json, Path, read_body};
 pub use history::HistoryPage;
+pub(crate) use listener::most_connections;
 pub use operator::{Fee, Freeze, WriteOff};
 pub use payments::{Destination, NewPayment};
 
 use crate::config::ApiConfig;
 use crate::interledger::{self, Links, Resolver};
 use crate::storage::HistoryReader;
-use crate::{Handle, NodeAccess, NodeHandle};
+use crate::{Handle, NodeAccess, NodeHandle, Round};
 
 /// What every route shares.
 pub(crate) struct Api {
@@ -78,9 +79,10 @@ impl Api {
         Ok(StatusCode::NO_CONTENT)
     }
 
-    async fn follow(self: &Arc<Self>, mut outputs: UnboundedReceiver<Vec<Output>>) {
-        while let Some(round) = outputs.recv().await {
-            for output in round {
+    async fn follow(self: &Arc<Self>, mut rounds: UnboundedReceiver<Round>) {
+        while let Some(Round { outputs, replies }) = rounds.recv().await {
+            // These go first, so that a new account's token works by the time its owner is told of it.
+            for output in outputs {
                 match output {
                     Output::Account(name, account) => {
                         interledger::follow_account(self, name, account.as_ref());
@@ -91,6 +93,9 @@ impl Api {
                     }
                     Output::Reply(..) | Output::Event(_) => {}
                 }
+            }
+            for (caller, reply) in replies {
+                caller.send(reply).ok();
             }
         }
     }
@@ -114,7 +119,7 @@ pub async fn serve(
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, history, outputs } = access;
+    let NodeAccess { node, journal, history, rounds } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
     let (directory, links, resolver) = Default::default();
@@ -125,6 +130,6 @@ pub async fn serve(
             ApiError::new(Cause::WrongMethod, "this route takes another method")
         })
         .with_state(api.clone());
-    let (never, ()) = tokio::join!(listener.serve(router), api.follow(outputs));
+    let (never, ()) = tokio::join!(listener.serve(router), api.follow(rounds));
     match never {}
 }

@@ -18,15 +18,15 @@ use tallow_ilp::btp::{Call, Packet};
 use tallow_ilp::{Answer, Code, Prepare, decode_answer, encode_answer, timestamp};
 use tallow_money::Name;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, interval_at, timeout};
 use utoipa_axum::routes;
 
 use super::links::{Unsent, conclude};
 use super::{Intake, answer_of, broadcast, reject, take_in, wall_ms};
-use crate::api::{Api, ApiError, Cause, Customer, Path, Routes, Shared};
+use crate::api::{Api, ApiError, Cause, Customer, Path, Routes, Shared, most_connections};
 use crate::{Labelled, Unavailable};
 
-const MOST_CONNECTIONS: usize = 4096;
 const LARGEST_MESSAGE: usize = 64 * 1024;
 const READ_BUFFER: usize = 16 * 1024;
 /// Beyond this the client's packets wait to be read, and packets for it get T02.
@@ -45,7 +45,7 @@ pub struct Places(Arc<Semaphore>);
 
 impl Default for Places {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MOST_CONNECTIONS)))
+        Self(Arc::new(Semaphore::new(most_connections())))
     }
 }
 
@@ -59,7 +59,7 @@ async fn btp(
     api.node.ready()?;
     let upgrade =
         upgrade.map_err(|_| ApiError::new(Cause::Unauthorized, "this route takes a BTP WebSocket"))?;
-    let full = |_| ApiError::new(Cause::Busy, format!("the node has {MOST_CONNECTIONS} BTP connections"));
+    let full = |_| ApiError::new(Cause::Busy, "the node has too many BTP connections");
     let place = api.links.btp.0.clone().try_acquire_owned().map_err(full)?;
     let upgrade = upgrade.read_buffer_size(READ_BUFFER).max_message_size(LARGEST_MESSAGE);
     Ok(upgrade.max_frame_size(LARGEST_MESSAGE).on_upgrade(async move |socket| {
@@ -262,6 +262,7 @@ impl Reader<'_> {
 
     async fn respond(&self, request: u32, answer: &Answer) -> anyhow::Result<()> {
         let response = message(&Packet::ilp(request, Call::Response, &encode_answer(answer)));
-        Ok(self.session.outbox.send(response).await?)
+        // Yielding here would split one round's answers over many writes.
+        Ok(unconstrained(self.session.outbox.send(response)).await?)
     }
 }

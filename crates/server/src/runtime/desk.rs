@@ -20,21 +20,32 @@ pub struct NodeAccess {
     /// Answers while the node is still catching up, too.
     pub journal: Handle<(), JournalStatus>,
     pub history: HistoryReader,
-    /// Every output but replies, in one batch for each round.
-    pub outputs: mpsc::UnboundedReceiver<Vec<Output>>,
+    pub rounds: mpsc::UnboundedReceiver<Round>,
+}
+
+/// What one round gives the API. Passing it whole costs the logic one wake-up rather than one for each reply,
+/// and lets the API make one write of all that a connection gets.
+#[derive(Default)]
+pub struct Round {
+    /// All but the replies.
+    pub outputs: Vec<Output>,
+    pub replies: Vec<(oneshot::Sender<Answer>, Answer)>,
 }
 
 enum Waiter {
     Caller(oneshot::Sender<Answer>),
     /// The operator, who reads how a reload went in the log.
     Log,
-    Nobody,
+    /// The loop itself, which nothing would wake if its reply went by way of the API.
+    Loop(oneshot::Sender<Answer>),
 }
 
 pub struct Desk {
     requests: Inbox<Request, Answer>,
     journal: Inbox<(), JournalStatus>,
-    outputs: mpsc::UnboundedSender<Vec<Output>>,
+    rounds: mpsc::UnboundedSender<Round>,
+    /// Empty between rounds, and kept for its room.
+    outputs: Vec<Output>,
     /// The process's own requests, which wait for the node to be ready.
     own: Vec<(Request, Waiter)>,
     waiting: HashMap<Ticket, Waiter>,
@@ -45,18 +56,22 @@ impl Desk {
     pub fn new(driver: &Driver<'_>, history: HistoryReader) -> (Self, NodeAccess) {
         let (requests, journal) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
         journal.handle().open();
-        let (sender, outputs) = mpsc::unbounded_channel();
-        let access = NodeAccess { node: requests.handle(), journal: journal.handle(), history, outputs };
-        let waiting = HashMap::new();
-        (
-            Self { requests, journal, outputs: sender, own: Vec::new(), waiting, last_ticket: Ticket(0) },
-            access,
-        )
+        let (sender, rounds) = mpsc::unbounded_channel();
+        let access = NodeAccess { node: requests.handle(), journal: journal.handle(), history, rounds };
+        let (outputs, own, waiting) = Default::default();
+        (Self { requests, journal, rounds: sender, outputs, own, waiting, last_ticket: Ticket(0) }, access)
     }
 
-    pub fn ask(&mut self, request: Request) -> oneshot::Receiver<Answer> {
+    /// Answers once the node is ready and the API has had all that came out before.
+    pub fn started(&mut self) -> oneshot::Receiver<Answer> {
         let (caller, answer) = oneshot::channel();
-        self.own.push((request, Waiter::Caller(caller)));
+        self.own.push((Request::Status, Waiter::Caller(caller)));
+        answer
+    }
+
+    pub fn drain(&mut self) -> oneshot::Receiver<Answer> {
+        let (caller, answer) = oneshot::channel();
+        self.own.push((Request::Drain, Waiter::Loop(caller)));
         answer
     }
 
@@ -73,35 +88,40 @@ impl Desk {
             caller.send(process.status(driver.now().time)).ok();
         }
         process.call(&mut driver.io(), |engine, cx| {
-            let letters = self.requests.take().into_iter();
-            let asked =
-                letters.map(|(request, caller)| (request, caller.map_or(Waiter::Nobody, Waiter::Caller)));
-            for (request, waiter) in self.own.drain(..).chain(asked) {
+            let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
+            let asked = self
+                .requests
+                .take()
+                .into_iter()
+                .map(|(request, caller)| (request, caller.map(Waiter::Caller)));
+            for (request, waiter) in own.chain(asked) {
                 self.last_ticket.0 += 1;
-                self.waiting.insert(self.last_ticket, waiter);
+                self.waiting.extend(waiter.map(|waiter| (self.last_ticket, waiter)));
                 engine.request(cx, self.last_ticket, request);
             }
         });
     }
 
     pub fn hand_out(&mut self, process: &mut Process<impl Engine>) {
-        let mut outputs = Vec::new();
-        process.machine_mut().take_outputs(&mut outputs);
-        let replies: Vec<_> = outputs.extract_if(.., |output| matches!(output, Output::Reply(..))).collect();
-        // These go first, so that a new account's token works by the time its owner is told of it.
-        if !outputs.is_empty() {
-            self.outputs.send(outputs).ok();
-        }
-        for reply in replies {
-            let Output::Reply(ticket, answer) = reply else { continue };
+        let mut round = Round::default();
+        process.machine_mut().take_outputs(&mut self.outputs);
+        for output in self.outputs.drain(..) {
+            let Output::Reply(ticket, answer) = output else {
+                round.outputs.push(output);
+                continue;
+            };
             match (self.waiting.remove(&ticket), answer) {
-                (Some(Waiter::Caller(caller)), answer) => drop(caller.send(answer)),
+                (Some(Waiter::Caller(caller)), answer) => round.replies.push((caller, answer)),
+                (Some(Waiter::Loop(caller)), answer) => drop(caller.send(answer)),
                 (Some(Waiter::Log), Ok(_)) => tracing::info!("the edited settings are in force"),
                 (Some(Waiter::Log), Err(refusal)) => {
                     tracing::error!(%refusal, "the edited settings were refused")
                 }
-                (Some(Waiter::Nobody) | None, _) => {}
+                (None, _) => {}
             }
+        }
+        if !round.outputs.is_empty() || !round.replies.is_empty() {
+            self.rounds.send(round).ok();
         }
     }
 }

@@ -20,7 +20,7 @@ use tallow_wire::{Now, SecretKey};
 
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
-pub use desk::{NodeAccess, NodeHandle};
+pub use desk::{NodeAccess, NodeHandle, Round};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
 pub use node::run_node;

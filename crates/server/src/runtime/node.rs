@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use tallow_engine::{Engine, Node, Request};
+use tallow_engine::{Engine, Node};
 use tallow_journal::Service;
 use tallow_wire::Time;
 use tokio::sync::oneshot;
@@ -39,11 +39,11 @@ pub fn run_node<E: Engine>(
     let history = data.history()?;
     let (mut desk, access) = Desk::new(&driver, history.reader());
     let mut process = journalled(engine, key.clone(), &config, history);
-    let first_answer = desk.ask(Request::Status);
+    let first_answer = desk.started();
     let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
         let feed = crate::feed::poll(feed, access.node.clone());
         let open = open_after(first_answer, access.node.clone());
-        tokio::try_join!(biased; open, feed, crate::api::serve(listener, api, key, access)).map(drop)
+        tokio::try_join!(open, feed, crate::api::serve(listener, api, key, access)).map(drop)
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
@@ -61,7 +61,7 @@ pub fn run_node<E: Engine>(
             Some(Signal::Stop) if drain.is_some() || !process.is_ready() => break,
             Some(Signal::Stop) => {
                 tracing::info!("draining");
-                drain = Some((driver.now().time + LONGEST_DRAIN, desk.ask(Request::Drain)));
+                drain = Some((driver.now().time + LONGEST_DRAIN, desk.drain()));
             }
             Some(Signal::Reload(config)) => {
                 set_mirrors(&mut process, &mut driver, config.process);
@@ -78,8 +78,8 @@ pub fn run_node<E: Engine>(
     Ok(())
 }
 
-/// Outputs come in order, so the accounts that a node starts with come before its first answer. The API, polled
-/// right after this, therefore knows every account before it serves a request.
+/// Outputs come in order, so the accounts that a node starts with come before its first answer. The API passes
+/// that answer on, and therefore knows every account before it serves a request.
 async fn open_after(first_answer: oneshot::Receiver<Answer>, node: NodeHandle) -> anyhow::Result<()> {
     if first_answer.await.is_ok() {
         node.open();

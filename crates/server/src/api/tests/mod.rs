@@ -17,7 +17,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use super::{ApiError, Cause, Client, NewPayment, serve};
 use crate::config::{ApiConfig, TlsConfig};
 use crate::storage::HistoryIndex;
-use crate::{Inbox, NodeAccess};
+use crate::{Inbox, NodeAccess, Round};
 
 const ADMIN: &str = "token-of-the-admin";
 const READER: &str = "token-of-the-reader";
@@ -40,7 +40,7 @@ struct Rig {
     http: reqwest::Client,
     bell: Arc<Bell>,
     requests: Inbox<Request, Answer>,
-    outputs: mpsc::UnboundedSender<Vec<Output>>,
+    rounds: mpsc::UnboundedSender<Round>,
     _folder: tempfile::TempDir,
 }
 
@@ -59,22 +59,23 @@ impl Rig {
         let token = |text: &str| text.to_string().try_into().unwrap();
         let config =
             ApiConfig { read_token: Some(token(READER)), tls, ..ApiConfig::new(listen, token(ADMIN)) };
-        let (bell, (outputs, received)) = (Arc::new(Bell::default()), mpsc::unbounded_channel());
+        let (bell, (rounds, received)) = (Arc::new(Bell::default()), mpsc::unbounded_channel());
         let requests = Inbox::new(bell.clone().into());
         let access = NodeAccess {
             node: requests.handle(),
             journal: Inbox::new(Waker::noop().clone()).handle(),
             history: HistoryIndex::open(folder.path()).unwrap().reader(),
-            outputs: received,
+            rounds: received,
         };
         tokio::spawn(serve(listener, config, SecretKey::from_seed([1; 32]), access));
         let http = crate::fetch::client_builder().tls_certs_only([]).build().unwrap();
-        Self { url: format!("http://{listen}"), http, bell, requests, outputs, _folder: folder }
+        Self { url: format!("http://{listen}"), http, bell, requests, rounds, _folder: folder }
     }
 
     async fn set_account(&self, account: &str, token: &str) {
         let terms = Account::new("KES@nairobi".parse().unwrap(), token);
-        self.outputs.send(vec![Output::Account(name(account), Some(terms))]).unwrap();
+        let outputs = vec![Output::Account(name(account), Some(terms))];
+        self.rounds.send(Round { outputs, replies: Vec::new() }).unwrap();
         tokio::task::yield_now().await;
     }
 
