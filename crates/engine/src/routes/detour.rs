@@ -6,6 +6,8 @@ use super::tree::{Cost, HOP_PRICE};
 
 /// A path goes this far out of its way to keep off one node or lane that was tried.
 const DETOUR: Cost = 3 * HOP_PRICE;
+/// How many times further it goes when every path that is near has been refused.
+const WIDE: Cost = 16;
 /// Only a payment's latest paths count.
 const MOST_AVOIDED: usize = 16;
 
@@ -16,6 +18,7 @@ pub(super) struct Detour {
     visited: Vec<NodeIndex>,
     /// Where each path's first lane led. The other lanes leave a node that is counted in `visits`.
     first_lanes: Vec<VertexIndex>,
+    is_wide: bool,
 }
 
 impl Detour {
@@ -23,6 +26,7 @@ impl Detour {
         self.visited.drain(..).for_each(|node| self.visits[node as usize] = 0);
         self.visits.resize(graph.nodes().len(), 0);
         self.first_lanes.clear();
+        self.is_wide = false;
         tried.iter().rev().take(MOST_AVOIDED).for_each(|path| self.avoid(graph, path));
     }
 
@@ -35,11 +39,16 @@ impl Detour {
         }
     }
 
+    /// False if it was wide already.
+    pub fn widen(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_wide, true)
+    }
+
     pub fn toll(&self, graph: &Graph, home: NodeIndex, hop: Hop) -> Cost {
         let times = match graph.owner(hop.from) {
             node if node == home => self.first_lanes.iter().filter(|port| **port == hop.to).count() as Cost,
             node => self.visits[node as usize].into(),
         };
-        times * DETOUR
+        times * DETOUR * if self.is_wide { WIDE } else { 1 }
     }
 }

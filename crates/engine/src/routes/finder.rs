@@ -101,7 +101,13 @@ impl Finder {
             let Some(hops) = self.cheapest(now, source, target)? else {
                 return Err(if refused.is_empty() { NoRoute::Unknown } else { NoRoute::Refused });
             };
-            if refused.contains(&hops) || hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
+            if hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
+                break;
+            }
+            if refused.contains(&hops) {
+                if self.detour.widen() {
+                    continue;
+                }
                 break;
             }
             if !self.view.verify(&hops) {

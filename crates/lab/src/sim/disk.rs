@@ -66,17 +66,28 @@ impl Disk {
             Damage::Kept | Damage::UnsyncedLost => {}
             Damage::Old => (self.memory.files, self.tail) = (self.copy.clone(), None),
             Damage::Empty => (self.memory.files, self.tail) = (BTreeMap::new(), None),
-            Damage::Corrupt => self.flip_bit(rng),
+            Damage::Corrupt => self.corrupt(rng),
         }
     }
 
-    fn flip_bit(&mut self, rng: &mut ChaCha8Rng) {
-        if let Some((file, tail @ 1..)) = self.tail
-            && let Some(bytes) = self.memory.files.get_mut(&file)
+    /// Damages the log before its tail, and half the time an archive too.
+    fn corrupt(&mut self, rng: &mut ChaCha8Rng) {
+        let files = &mut self.memory.files;
+        if let Some((file, tail)) = self.tail
+            && let Some(log) = files.get_mut(&file)
         {
-            // Zeros are mostly padding, which nothing reads.
-            let written = bytes[..tail as usize].iter_mut().filter(|byte| **byte != 0);
-            written.choose(rng).into_iter().for_each(|byte| *byte ^= 1 << rng.random_range(0..8));
+            flip_bit(&mut log[..tail as usize], rng);
         }
+        let archives = files.iter_mut().filter(|(file, _)| matches!(file, FileId::Archive(_)));
+        if let Some((_, archive)) = archives.choose(rng).filter(|_| rng.random()) {
+            flip_bit(archive, rng);
+        }
+    }
+}
+
+/// Zeros are mostly padding, which nothing reads.
+fn flip_bit(bytes: &mut [u8], rng: &mut ChaCha8Rng) {
+    if let Some(byte) = bytes.iter_mut().filter(|byte| **byte != 0).choose(rng) {
+        *byte ^= 1 << rng.random_range(0..8);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Engine, Output, Request, Ticket};
-use tallow_journal::{FileId, Io, Sizes};
+use tallow_journal::{Eager, FileId, Io, Sizes};
 use tallow_ledger::{Ledger, Order};
 use tallow_wire::{Endpoint, Now, PublicKey, SecretKey, Time, WallTime, earliest};
 
@@ -35,12 +35,19 @@ pub struct Hardware {
     /// The least time from one of a process's rounds to the next.
     pub round: Duration,
     pub sizes: Sizes,
+    pub eager: Eager,
 }
 
 impl Default for Hardware {
     fn default() -> Self {
         let micros = Duration::from_micros;
-        Self { delay: micros(200), sync: micros(500), round: micros(1000), sizes: Sizes::SMALL }
+        Self {
+            delay: micros(200),
+            sync: micros(500),
+            round: micros(1000),
+            sizes: Sizes::SMALL,
+            eager: Eager::default(),
+        }
     }
 }
 
@@ -136,7 +143,7 @@ impl Mesh {
             rounds: 0,
         };
         for program in programs {
-            let running = program.load(hardware.sizes, mesh.rng.random())?;
+            let running = program.load(hardware, mesh.rng.random())?;
             let (condition, disk) = Default::default();
             mesh.hosts.push(Host { program, condition, disk, running, deaths: 0, life: None });
             mesh.start(mesh.hosts.len() - 1);
@@ -259,7 +266,7 @@ impl Mesh {
         let host = &mut self.hosts[id];
         match task {
             Task::Start => {
-                let loaded = host.program.load(self.hardware.sizes, self.rng.random());
+                let loaded = host.program.load(self.hardware, self.rng.random());
                 let mut earlier = std::mem::replace(&mut host.running, loaded.expect("it loaded before"));
                 host.running.succeed(&mut earlier);
                 self.start(id);

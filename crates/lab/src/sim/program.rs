@@ -4,10 +4,11 @@ use std::rc::Rc;
 
 use tallow_engine::{Engine, Node, Settings};
 use tallow_journal::memory::MemoryHistory;
-use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service, Sizes};
+use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service};
 use tallow_ledger::Hub;
 use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
+use super::mesh::Hardware;
 use super::operator::Operator;
 use crate::hostile::{Brief, Tries};
 use crate::layer::Layered;
@@ -37,9 +38,10 @@ pub enum Running {
 }
 
 impl Program {
-    pub fn load(&self, sizes: Sizes, entropy: u64) -> Result<Running, String> {
+    pub fn load(&self, Hardware { sizes, eager, .. }: Hardware, entropy: u64) -> Result<Running, String> {
         let journal = || JournalSettings {
             sizes,
+            eager,
             ..JournalSettings::new(self.key.clone(), self.mirrors.clone(), entropy)
         };
         Ok(match &self.role {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tallow_journal::{Eager, Sizes};
 
 use super::mesh::Hardware;
 use super::run::{Options, Outcome, run};
@@ -70,7 +71,8 @@ impl Draw {
             delay: dice.micros(&[50, 200, 2_000, 10_000]),
             sync: dice.micros(&[100, 500, 5_000, 20_000]),
             round: dice.micros(&[100, 1_000, 5_000]),
-            ..Hardware::default()
+            sizes: Sizes { log_bytes: dice.one_of(&[1 << 10, 8 << 10, 64 << 10]), ..Sizes::SMALL },
+            eager: dice.one_of(&[Eager::Mirrors, Eager::Mirrors, Eager::OwnDisk]),
         };
         Self { scenario, options: Options { hardware, resets_per_s: dice.one_of(&[0.0, 0.0, 2.0, 20.0]) } }
     }

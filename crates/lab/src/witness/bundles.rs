@@ -138,6 +138,7 @@ impl Bundles {
     }
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
+        self.last_received = None;
         let Ok(value) = bundle.value() else { return };
         let first = match self.record.mark(&key) {
             Some(Mark::Fulfilled) => {
@@ -286,7 +287,7 @@ impl Bundles {
     }
 
     pub fn end_round(&mut self, round: Now) {
-        self.last_round = round;
+        (self.last_round, self.last_received) = (round, None);
         let now = round.time;
         if now >= self.next_sweep {
             self.next_sweep = now + PATIENCE;

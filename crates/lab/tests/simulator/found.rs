@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tallow_engine::PaymentState;
+use tallow_engine::prices::{MakerSettings, Reading};
+use tallow_engine::{Address, Limits, Order, PaymentState, Request};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::Rig;
-use tallow_money::Amount;
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::{Amount, Method, Total};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -35,4 +36,28 @@ fn a_link_that_is_never_idle_still_works_after_three_hours() {
         assert_eq!(rig.pay(0, 1, Amount::whole(1)).attempts, 1, "payment {payment}");
         rig.run(SECOND * 10);
     }
+}
+
+#[test]
+fn a_maker_with_no_price_pays_through_another_maker_however_far_away() {
+    let euros: Method = "EUR@hub".parse().unwrap();
+    let mut layout = Layout::new(&[(0, 1), (0, 2), (2, 3), (3, 4), (4, 5), (5, 6), (6, 1)]);
+    for (node, peer) in [(0, 1), (1, 0), (6, 1), (1, 6)] {
+        let peer = layout.settings[node].peers.get_mut(&Process::Node(peer).name()).unwrap();
+        peer.lanes = [(euros, Limits::for_hold(Rig::HOLD))].into();
+    }
+    let (methods, limit) = ([Rig::method(), euros], Total::whole(1_000));
+    let positions = methods.map(|method| (method.asset(), limit)).into();
+    let maker =
+        MakerSettings::new(Rig::method().asset(), methods.into(), Amount::whole(1_000), limit, positions);
+    (layout.settings[0].maker, layout.settings[6].maker) = (Some(maker.clone()), Some(maker));
+    let mut rig = layout.start(1);
+
+    let prices = [(euros.asset(), "1.25".parse().unwrap())].into();
+    rig.ask(6, Request::Feed(Reading { prices, read_at: rig.mesh.wall(Process::Node(6)) })).unwrap();
+    let to = Address { method: euros, ..Rig::address(1) }.into();
+    let order = Order { to, timeout_s: 2, ..rig.order(1, Amount::whole(5)) };
+    let ticket = rig.begin(0, order);
+    let payment = rig.payment(ticket);
+    assert_eq!((payment.state, payment.hops), (PaymentState::Complete, 6), "{:?}", payment.failure);
 }
