@@ -119,8 +119,7 @@ impl Watch {
             want if idle => want.min(least),
             want => want,
         };
-        let overdue =
-            self.dry_since.filter(|_| !idle).map_or(Duration::ZERO, |since| now.since(since + OVERDUE));
+        let overdue = self.dry_since.map_or(Duration::ZERO, |since| now.since(since + OVERDUE));
         // In a thin account the money for a largest packet can take too long to come in.
         let least =
             if overdue.is_zero() { least } else { sizes.ordinary(lane).round_to(decimals, Round::Up) };

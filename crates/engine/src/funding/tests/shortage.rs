@@ -76,3 +76,17 @@ fn the_operator_hears_of_a_short_account_and_a_low_hold_before_a_packet_fails() 
     let low = Event::HoldLow { peer: key(0), method: method(), sendable: usd("20") };
     assert_eq!(world.node.machine.events, [short, low]);
 }
+
+#[test]
+fn f1_an_idle_lane_that_has_released_everything_does_not_wait_behind_heavy_ones() {
+    let mut world = World::new(3, "300");
+    (0..2).for_each(|core| world.change(core, |books, id| books[id].weight = 1000));
+    press(&mut world, 2, "0", 2);
+    for (released, funded) in [("100", "110"), ("110", "120")] {
+        world
+            .order(2, Order::Release { payer: key(NODE), asset: method().asset(), total: usd(released) })
+            .unwrap();
+        press(&mut world, 2, "5", 2);
+        assert_eq!(world.hold(NODE, 2).funded, usd(funded));
+    }
+}
