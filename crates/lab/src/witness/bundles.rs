@@ -1,7 +1,8 @@
 //! Follows each bundle from its Prepare to its answer.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
+use std::collections::{BinaryHeap, HashMap};
 use std::time::Duration;
 
 use tallow_engine::Limits;
@@ -39,6 +40,8 @@ pub struct Bundles {
     expects_replays: bool,
     received: HashMap<Key, Received>,
     sent: HashMap<Key, Sent>,
+    /// Every expiry that a sent bundle has had. An overspender breaches with each one, so no scan will do.
+    expiries: BinaryHeap<Reverse<(Time, Key)>>,
     /// A forward does not wait, so it can only be of the bundle that came last.
     last_received: Option<(Key, Received)>,
     /// The node has fired every timer up to here.
@@ -131,6 +134,7 @@ impl Bundles {
             expects_replays,
             received: HashMap::new(),
             sent: HashMap::new(),
+            expiries: BinaryHeap::new(),
             last_received: None,
             last_round: Now::default(),
             next_sweep: Time(0),
@@ -162,6 +166,8 @@ impl Bundles {
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Time) {
         let Ok(value) = bundle.value() else { return };
         let conditions = Conditions::of(bundle);
+        self.doubt(now - GRACE);
+        self.expiries.push(Reverse((expiry, key)));
         if let Some(first) = self.sent.get_mut(&key) {
             if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
                 first.expiry = expiry;
@@ -190,15 +196,24 @@ impl Bundles {
         if self.breaches(out, cause) == [false; 3] {
             return;
         }
-        for sent in self.sent.values_mut().filter(|sent| sent.stage == Stage::Flying) {
-            if sent.expiry <= now + GRACE {
-                sent.leave_flight(&mut self.lanes, Stage::Doubtful);
-            }
-        }
+        self.doubt(now + GRACE);
         let [over_credit, over_cap, over_cap_in] = self.breaches(out, cause);
         self.record.tally_mut(out).over_credit += u32::from(over_credit);
         self.record.tally_mut(out).over_cap += u32::from(over_cap);
         self.record.tally_mut(cause.unwrap_or(out)).over_cap += u32::from(over_cap_in);
+    }
+
+    /// Takes out of flight whatever expires by `until`.
+    fn doubt(&mut self, until: Time) {
+        while let Some(&Reverse((expiry, key))) = self.expiries.peek()
+            && expiry <= until
+        {
+            self.expiries.pop();
+            let is_due = |sent: &&mut Sent| sent.stage == Stage::Flying && sent.expiry <= until;
+            if let Some(sent) = self.sent.get_mut(&key).filter(is_due) {
+                sent.leave_flight(&mut self.lanes, Stage::Doubtful);
+            }
+        }
     }
 
     fn breaches(&self, out: usize, cause: Option<usize>) -> [bool; 3] {

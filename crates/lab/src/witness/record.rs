@@ -50,14 +50,14 @@ pub struct PriceTally {
 /// A whole second on the node's wall clock, and a lane.
 type Slot = (WallTime, usize);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Way {
     In,
     Out,
 }
 
 /// Names a bundle at one node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
     pub peer: usize,
     pub way: Way,
