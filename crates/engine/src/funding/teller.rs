@@ -179,6 +179,8 @@ impl Teller {
                 self.on_subscribed(own, decimals, sequence, parts);
             }
             (Request::Batch { orders, .. }, Reply::Batch(outcomes)) if orders.len() == outcomes.len() => {
+                // With a slow hub the next batch is due already, and statements would never get a turn.
+                self.next_batch = self.next_batch.max(cx.now.time + Duration::from_millis(1));
                 (orders.into_iter().zip(outcomes))
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }

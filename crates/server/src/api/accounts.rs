@@ -23,6 +23,7 @@ pub fn routes() -> Routes {
         .routes(routes!(account, set_account, remove_account))
         .routes(routes!(credit))
         .routes(routes!(payout))
+        .routes(routes!(withdraw))
 }
 
 /// A field that is left out takes its default, except for the token.
@@ -211,5 +212,27 @@ async fn payout(
     let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
     let request =
         Request::Payout { account: customer.name, key, method, amount: new.amount, to: Some(new.to) };
+    Ok(Json(ask!(api, request => Payout)))
+}
+
+/// Take a balance out of the hub altogether, once for each key
+///
+/// It is a payout with no payee, and shares the payouts' keys. The hub's operator hands the money over outside.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/withdrawals",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    request_body = NewCredit,
+    responses((status = OK, body = Payout)),
+)]
+async fn withdraw(
+    _: Operator,
+    customer: Customer,
+    State(api): Shared,
+    key: KeyHeader,
+    Json(new): Json<NewCredit>,
+) -> Result<Json<Payout>, ApiError> {
+    let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
+    let request = Request::Payout { account: customer.name, key, method, amount: new.amount, to: None };
     Ok(Json(ask!(api, request => Payout)))
 }

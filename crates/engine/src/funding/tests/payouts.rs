@@ -84,3 +84,19 @@ fn transfers_made_while_the_node_was_away_are_credited_to_the_customer_that_they
     world.run(1.0);
     assert_eq!((world.customer_balance(), world.available(NODE)), (usd("200"), usd("600")));
 }
+
+#[test]
+fn deposits_are_credited_even_while_batches_go_back_to_back() {
+    let mut world = World::new(1, "10000");
+    world.node_disk_works = false;
+    for step in 0..5 {
+        world.send(0, "30");
+        world.run(0.3); // Each batch takes longer than the time between two.
+        if step == 1 {
+            let (to, asset, memo) = (key(NODE), method().asset(), Some(customer()));
+            world.make(WALLET, Movement::Transfer { to, asset, amount: usd("1"), memo });
+        }
+        world.node.settle();
+    }
+    assert_eq!(world.customer_balance(), usd("1"));
+}
