@@ -101,3 +101,19 @@ test("a connection needs its own account's token, and ends when that is replaced
   const answered = configOf(plugin).then(() => "answered");
   assert.equal(await Promise.race([answered, once(plugin, "disconnect").then(() => "closed")]), "closed");
 });
+
+test("unreadable frames are ignored, and one that is too large closes only its own connection", async (t) => {
+  const heidi = await west.openAccount("heidi", { method: USD });
+  const [plugin, other] = [await overBtp(t, heidi.btp), await overBtp(t, heidi.btp)];
+  const write = (bytes) => plugin._ws.send(bytes, () => {});
+
+  const unaskedResponse = "01000000ff020100";
+  for (const hex of ["", "06", "060000000188ffffffffffffffff", "630000000100", unaskedResponse]) {
+    write(Buffer.from(hex, "hex"));
+  }
+  assert.equal((await configOf(plugin)).clientAddress, heidi.address);
+
+  write(Buffer.alloc(70_000));
+  await once(plugin, "disconnect");
+  assert.equal((await configOf(other)).clientAddress, heidi.address);
+});
