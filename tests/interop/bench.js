@@ -69,21 +69,21 @@ async function packets(mesh) {
       ...tallow,
       label: "BTP, Tallow",
       options: { ...own, url: withoutToken(sender.btp) },
-      inFlight: [1, 256, 4096],
+      inFlight: [1, 256, 8192],
     },
     {
       label: "BTP, ilp-connector",
       kind: "btp",
       processes: [rival],
       options: { url, token: CHILD_SECRET, to: "g.rival.receiver", receiver: atReceiver },
-      inFlight: [1, 256, 4096],
+      inFlight: [1, 256, 1024],
     },
     {
       ...tallow,
       label: "ILP over HTTP",
       kind: "ilp-over-http",
       options: { ...own, url: sender.ilp },
-      inFlight: [1, 512],
+      inFlight: [1, 2048],
     },
   ]);
   await kill(rival);
@@ -96,7 +96,7 @@ async function api(mesh) {
   const options = { url: west.url, token: sender.token, account: sender.name, to: address };
   const common = { processes: west.children, options };
   await compare([
-    { ...common, label: "payments, singly", kind: "payments", inFlight: [1, 256] },
+    { ...common, label: "payments, singly", kind: "payments", inFlight: [1, 512] },
     { ...common, label: "payments, in a batch", kind: "batch", inFlight: [1, 2048] },
     { ...common, label: "quotes", kind: "quotes", inFlight: [1, 64] },
     { ...common, label: "pages of history", kind: "history", inFlight: [1] },

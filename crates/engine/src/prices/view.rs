@@ -23,6 +23,7 @@ pub struct PricesView {
 
 /// Since the process started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = PriceCounters)]
 pub struct Counters {
     pub published: u64,
     pub accepted: u64,

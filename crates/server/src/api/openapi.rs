@@ -1,8 +1,9 @@
 //! The OpenAPI document. It comes from the same declarations as the router, so the two cannot differ.
 
+use axum::http::StatusCode;
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Content, Info, OpenApi, Ref, Required, ResponseBuilder};
+use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, Required, ResponseBuilder};
 use utoipa::{PartialSchema, ToSchema};
 use utoipa_axum::routes;
 
@@ -43,8 +44,16 @@ fn document() -> OpenApi {
     document
 }
 
-/// Adds what all routes have in common: the error shape, and a parameter for each `{name}` in the path.
+/// Adds what all routes have in common: descriptions, the error shape, and a parameter for each `{name}`.
 fn complete(operation: &mut Operation, path: &str) {
+    for (status, response) in &mut operation.responses.responses {
+        if let RefOr::T(response) = response
+            && response.description.is_empty()
+        {
+            response.description =
+                status.parse::<StatusCode>().map(|status| status.to_string()).unwrap_or_default();
+        }
+    }
     let error = Content::new(Some(Ref::from_schema_name(ApiError::name())));
     let refused = ResponseBuilder::new().description("An error").content("application/json", error);
     operation.responses.responses.insert("default".into(), refused.into());
