@@ -144,20 +144,15 @@ impl Bundles {
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         self.last_received = None;
         let Ok(value) = bundle.value() else { return };
-        let first = match self.record.mark(&key) {
-            Some(Mark::Fulfilled) => {
-                // The node may have forgotten it, and then it is paid for it again.
-                if self.expects_replays {
-                    self.record.tally_mut(lane).unanswered += value;
-                }
-                return;
-            }
-            Some(Mark::Received(first)) => Some(first),
-            None => None,
+        // A node forgets old Fulfills, so it may be paid again for a bundle that it has had before.
+        self.record.tally_mut(lane).unanswered += value;
+        let least = match self.record.mark(&key) {
+            Some(Mark::Fulfilled) => return,
+            // If two with one id differ, the wire does not show which of them the node counts.
+            Some(Mark::Received(first)) => first.min(value),
+            None => value,
         };
-        // If two with one id differ, the wire does not show which of them the node counts.
-        self.record.tally_mut(lane).unanswered += value.saturating_sub(first.unwrap_or_default());
-        self.record.set_mark(key, Some(Mark::Received(value.min(first.unwrap_or(value)))));
+        self.record.set_mark(key, Some(Mark::Received(least)));
         let received = Received { lane, value, conditions: Conditions::of(bundle), at: now, forward: None };
         self.received.entry(key).or_insert(received);
         self.last_received = Some((key, received));

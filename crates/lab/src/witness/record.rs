@@ -31,7 +31,7 @@ pub struct LaneTally {
     pub acknowledged: Total,
     /// Fulfills that the node sent: the least that it has earned.
     pub answered: Total,
-    /// Prepares that it received and never answered, which it may have earned too.
+    /// Prepares that it never answered or had before, which it may have earned too.
     pub unanswered: Total,
     /// Bundles that it sent or forwarded over one of the lane's caps.
     pub over_cap: u32,
