@@ -43,7 +43,7 @@ struct Peer {
     honest: bool,
     lanes: BTreeMap<Method, usize>,
     /// Its clock was at least the first time when the node's was the second.
-    clocks: (Time, Time),
+    clocks: Option<(Time, Time)>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +62,7 @@ impl Witness {
             parties.insert(peer.key, Party::Peer(peers.len()));
             let places = peer.lanes.keys().copied().zip(lanes.len()..).collect();
             lanes.extend(peer.lanes.iter().map(|(method, limits)| Lane::new(peer.key, *method, *limits)));
-            peers.push(Peer { honest: brief.is_honest(peer.key), lanes: places, clocks: Default::default() });
+            peers.push(Peer { honest: brief.is_honest(peer.key), lanes: places, clocks: None });
         }
         Self {
             new_tries: Tries::default(),
@@ -119,12 +119,12 @@ impl Witness {
         self.bundles.in_flight()
     }
 
-    fn on_up(&mut self, now: Time, conn: Conn, key: PublicKey) {
+    fn on_up(&mut self, conn: Conn, key: PublicKey) {
         let Some(&party) = self.parties.get(&key) else { return };
         self.conns.insert(conn, party);
         if let Party::Peer(peer) = party {
             // It may have restarted, and its clock with it.
-            self.peers[peer].clocks = (Time(0), now);
+            self.peers[peer].clocks = None;
         }
     }
 
@@ -136,9 +136,10 @@ impl Witness {
         tracing::trace!(peer, ?way, ?frame);
         match frame {
             Ok(Frame::Ping(clock) | Frame::Pong(clock)) if way == Way::In => {
-                let (theirs, ours) = self.peers[peer].clocks;
-                let elapsed = now.since(ours);
-                self.peers[peer].clocks = (clock.max(theirs + (elapsed - elapsed / CLOCK_TOLERANCE)), now);
+                let aged = self.peers[peer].clocks.map_or(clock, |(theirs, ours)| {
+                    theirs + (now.since(ours) - now.since(ours) / CLOCK_TOLERANCE)
+                });
+                self.peers[peer].clocks = Some((clock.max(aged), now));
             }
             Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
             Ok(Frame::Fulfill(id, proofs)) => self.bundles.fulfil(key(back, id), &proofs),
@@ -154,11 +155,12 @@ impl Witness {
     }
 
     fn on_prepare(&mut self, now: Time, key: Key, bundle: &Bundle<'_>) {
-        let Peer { lanes, clocks: (theirs, ours), .. } = &self.peers[key.peer];
+        let Peer { lanes, clocks, .. } = &self.peers[key.peer];
+        let (theirs, ours) = clocks.unwrap_or_default();
         let Some(&lane) = lanes.get(&bundle.method) else { return };
         match key.way {
             Way::In => self.bundles.receive(now, key, lane, bundle),
-            Way::Out => self.bundles.send(now, key, lane, bundle, *ours + bundle.deadline.since(*theirs)),
+            Way::Out => self.bundles.send(now, key, lane, bundle, ours + bundle.deadline.since(theirs)),
         }
     }
 
@@ -201,7 +203,7 @@ impl Witness {
 impl Layer for Witness {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         match event {
-            NetEvent::Up(conn, key) => self.on_up(wire.now.time, conn, key),
+            NetEvent::Up(conn, key) => self.on_up(conn, key),
             NetEvent::Down(conn) => _ = self.conns.remove(&conn),
             NetEvent::Frame(conn, frame) => match self.conns.get(&conn) {
                 Some(&Party::Peer(peer)) => self.on_peer_frame(wire.now.time, peer, Way::In, frame),

@@ -132,9 +132,8 @@ impl Run<'_> {
 
     /// What got through once must get through again, unless something that never heals is in its way.
     fn demand_progress(&mut self) {
-        let hostile = (0..self.plan.nodes.len()).any(|node| self.plan.schedule.is_hostile(node));
         let dead_lanes = audit(self.plan, &self.evidence(), Moment::Settled).lanes_dead != Some(0);
-        if hostile || dead_lanes || self.plan.scenario.network.funding < 1.0 {
+        if !self.all_honest() || dead_lanes || self.plan.scenario.network.funding < 1.0 {
             return;
         }
         self.wait(LONGEST_PHASE, |run| {
@@ -193,14 +192,17 @@ impl Run<'_> {
         Outcome { report, evidence, fingerprint, rounds, in_flight_at_kills_usd: self.in_flight_at_kills_usd }
     }
 
+    /// A hostile node that stands on every route can keep a payment from ending.
     fn give_up(&mut self) {
-        let is_honest = |node| !self.plan.schedule.is_hostile(node);
-        for payment in self.clients.give_up() {
-            if is_honest(payment.sender) && is_honest(payment.receiver) {
-                let (sender, key) = (Process::Node(payment.sender), payment.key());
-                self.violations.push(format!("P7: payment {key} at {sender} never ended"));
-            }
+        let all_honest = self.all_honest();
+        for payment in self.clients.give_up().into_iter().filter(|_| all_honest) {
+            let (sender, key) = (Process::Node(payment.sender), payment.key());
+            self.violations.push(format!("P7: payment {key} at {sender} never ended"));
         }
+    }
+
+    fn all_honest(&self) -> bool {
+        !(0..self.plan.nodes.len()).any(|node| self.plan.schedule.is_hostile(node))
     }
 
     /// The run's clock.
