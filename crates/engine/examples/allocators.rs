@@ -15,11 +15,13 @@ const ROUND_MS: usize = 200;
 const ROUNDS: usize = 1500;
 /// Holds start full, so the first rounds are not measured.
 const WARM_UP: usize = 300;
-const OVERDUE: Duration = Duration::from_secs(2);
+const OVERDUE: Duration = Duration::from_secs(1);
 const OFFERED_PER_S: f64 = 20_000.0;
 const HOLD_S: f64 = 4.0;
 const HOLD_FLOOR: f64 = 200.0;
 const LARGEST_PACKET: f64 = 20.0;
+/// About twice the mean.
+const ORDINARY_PACKET: f64 = 6.6;
 /// A small peer that floods its lane, to see what that gains it.
 const GREEDY: usize = 100;
 
@@ -73,7 +75,7 @@ impl Lane {
         }
         let since = |state: Option<usize>, holds: bool| holds.then(|| state.unwrap_or(round));
         self.waiting_since = since(self.waiting_since, self.credit <= self.hold * 0.75);
-        self.dry_since = since(self.dry_since, self.credit < LARGEST_PACKET);
+        self.dry_since = since(self.dry_since, self.credit < ORDINARY_PACKET);
         self.longest_dry = self.longest_dry.max(round - self.dry_since.unwrap_or(round));
         if round.is_multiple_of(30_000 / ROUND_MS) {
             self.recent /= 2.0;
@@ -106,17 +108,12 @@ fn split(
         Policy::EqualSplit => each(&|_| money / waiting.len() as f64),
         Policy::ProportionalToRequest => each(&|lane| money * want(lane) / wanted),
         Policy::MaxMin | Policy::MaxMinWithoutOverdue => {
-            let claim = |&key: &usize| Claim {
-                key,
-                want: total(want(key)),
-                least: total(LARGEST_PACKET),
-                weight: lanes[key].weight(),
-                overdue: match (policy, lanes[key].dry_since) {
-                    (Policy::MaxMin, Some(since)) => {
-                        Duration::from_millis(((round - since) * ROUND_MS) as u64).saturating_sub(OVERDUE)
-                    }
-                    _ => Duration::ZERO,
-                },
+            let claim = |&key: &usize| {
+                let dry_since = lanes[key].dry_since.filter(|_| matches!(policy, Policy::MaxMin));
+                let dry_ms = (round - dry_since.unwrap_or(round)) * ROUND_MS;
+                let overdue = Duration::from_millis(dry_ms as u64).saturating_sub(OVERDUE);
+                let least = total(if overdue.is_zero() { LARGEST_PACKET } else { ORDINARY_PACKET });
+                Claim { key, want: total(want(key)), least, weight: lanes[key].weight(), overdue }
             };
             let grants = allocator.allocate(total(money), 2, &waiting.iter().map(claim).collect::<Vec<_>>());
             grants.into_iter().map(|(lane, grant)| (lane, grant.to_f64())).collect()
@@ -140,7 +137,7 @@ fn run(policy: Policy, funding: f64) -> Vec<Lane> {
         for (lane, grant) in split(policy, &mut allocator, &lanes, round, money) {
             money -= grant;
             lanes[lane].credit += grant;
-            if lanes[lane].credit >= LARGEST_PACKET {
+            if lanes[lane].credit >= ORDINARY_PACKET {
                 lanes[lane].dry_since = None;
             }
             if lanes[lane].credit > lanes[lane].hold * 0.75 {

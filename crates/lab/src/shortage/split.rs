@@ -1,5 +1,6 @@
 //! How fairly a short node split its money, from samples of its lanes' counters.
 //!
+//! Money that a lane gave back and was given again is neither a grant nor a demand.
 //! A lane's demand is what it was granted, plus what it still asks for at the end: the room in its hold, if
 //! that is at least a quarter of the limit and the lane is in use. Its fair share is the weighted max-min
 //! division of all that was granted in its method, by the weights that the node gave, averaged over time.
@@ -68,6 +69,9 @@ struct Samples {
     owed: Total,
     credit: Total,
     granted: Total,
+    released: Total,
+    /// What it has released and not been given again.
+    lent: Total,
     unmet: Total,
     weights: f64,
     used_at: Option<Time>,
@@ -99,8 +103,13 @@ impl Meter {
         for (id, lane) in node.books().iter() {
             let Some(limits) = lane.open_limits() else { continue };
             let (funded, owed) = (lane.counters().hold_out.funded, lane.counters().owed);
-            let seen =
-                self.lanes.entry((lane.method, id)).or_insert(Samples { funded, owed, ..Samples::default() });
+            let released = lane.counters().hold_out.released;
+            let seen = self.lanes.entry((lane.method, id)).or_insert(Samples {
+                released,
+                funded,
+                owed,
+                ..Samples::default()
+            });
             let grant = funded - seen.funded;
             let Packets { mean, largest } = self.packets[&lane.method];
             for (wait, packet) in [(&mut seen.starved, mean), (&mut seen.cramped, largest)] {
@@ -113,11 +122,15 @@ impl Meter {
             }
             seen.used_at = if owed > seen.owed { Some(now) } else { seen.used_at };
 
-            let room = limits.hold.saturating_sub(lane.exposure());
+            seen.lent += released - std::mem::replace(&mut seen.released, released);
+            let repaid = grant.min(seen.lent);
+            seen.lent -= repaid;
+
+            let room = limits.hold.saturating_sub(lane.exposure() + seen.lent);
             let in_use =
                 seen.used_at.is_some_and(|at| now.since(at) < IN_USE) || seen.cramped.since.is_some();
             seen.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
-            seen.granted += grant;
+            seen.granted += grant - repaid;
             seen.weights += node.funding_weight(now, id) as f64;
             (seen.funded, seen.owed, seen.credit) = (funded, owed, lane.exposure());
         }

@@ -4,3 +4,4 @@ mod audit;
 mod found;
 mod prices;
 mod seeds;
+mod shortage;

@@ -4,8 +4,13 @@ use super::*;
 
 const PUBLIC: [&str; 5] = ["/health", "/ready", "/v1/openapi.json", "/pay/{account}", "/.well-known/pay"];
 /// The routes under an account that its own token does not open.
-const OPERATOR_ONLY: [&str; 4] =
-    ["put /v1/accounts/amina", "delete /v1/accounts/amina", "post /v1/accounts/amina/credits", "/abandon"];
+const OPERATOR_ONLY: [&str; 5] = [
+    "put /v1/accounts/amina",
+    "delete /v1/accounts/amina",
+    "post /v1/accounts/amina/credits",
+    "/withdrawals",
+    "/abandon",
+];
 
 async fn document(rig: &Rig) -> Value {
     rig.client("").get("/v1/openapi.json").await.unwrap()
