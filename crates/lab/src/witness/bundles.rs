@@ -42,7 +42,7 @@ pub struct Bundles {
     sent: HashMap<Key, Sent>,
     /// Every expiry that a sent bundle has had. An overspender breaches with each one, so no scan will do.
     expiries: BinaryHeap<Reverse<(Time, Key)>>,
-    /// A forward does not wait, so it can only be of the bundle that came last.
+    /// A forward does not wait, so it can only be of the bundle that the node is dealing with.
     last_received: Option<(Key, Received)>,
     /// The node has fired every timer up to here.
     last_round: Now,
@@ -142,7 +142,6 @@ impl Bundles {
     }
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
-        self.last_received = None;
         let Ok(value) = bundle.value() else { return };
         // A node forgets old Fulfills, so it may be paid again for a bundle that it has had before.
         self.record.tally_mut(lane).unanswered += value;
@@ -245,7 +244,6 @@ impl Bundles {
     }
 
     fn answer(&mut self, key: Key, proofs: &[Proof<'_>]) {
-        self.last_received.take_if(|(last, _)| *last == key);
         if let Some(received) = self.received.remove(&key)
             && let Some(Mark::Received(value)) = self.record.mark(&key)
             && Conditions::met_by(proofs) == received.conditions
@@ -269,7 +267,6 @@ impl Bundles {
     }
 
     pub fn reject(&mut self, key: Key) {
-        self.last_received.take_if(|(last, _)| *last == key);
         if let Some(received) = self.received.remove(&key) {
             if let Some(Mark::Received(value)) = self.record.mark(&key) {
                 self.record.set_mark(key, None);
@@ -296,8 +293,13 @@ impl Bundles {
         }
     }
 
+    /// The node has dealt with the frame that it was given.
+    pub fn end_frame(&mut self) {
+        self.last_received = None;
+    }
+
     pub fn end_round(&mut self, round: Now) {
-        (self.last_round, self.last_received) = (round, None);
+        self.last_round = round;
         let now = round.time;
         if now >= self.next_sweep {
             self.next_sweep = now + PATIENCE;
