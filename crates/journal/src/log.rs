@@ -1,5 +1,7 @@
 //! A journal's log, as its copies hold it: sealed bytes that only the owner can read.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -11,17 +13,27 @@ pub struct Epoch {
     pub entropy: u64,
 }
 
-/// A checkpoint and the batches since. It only grows, or is replaced whole, so a tail never has to be cut off.
+/// Batches, numbered from `base + 1`. It grows at its end and shrinks at its start, or is replaced whole by a new
+/// epoch, so a tail never has to be cut off.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Log {
     /// The last run that adopted it.
     pub epoch: Epoch,
     /// Whether that run had mirrors.
     pub mirrored: bool,
-    /// How many batches the checkpoint stands for.
+    /// How many batches were dropped. The rest hold, among their records, a checkpoint that stands for those.
     pub base: u64,
-    pub checkpoint: ByteBuf,
     pub batches: Vec<ByteBuf>,
+}
+
+/// The end of a log: what brings a copy that has batch number `after` up to date.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Tail<'a> {
+    pub epoch: Epoch,
+    pub mirrored: bool,
+    pub base: u64,
+    pub after: u64,
+    pub batches: Cow<'a, [ByteBuf]>,
 }
 
 /// How far a log reaches. Of any two logs, the one with the greater mark holds all that the other committed.
@@ -38,10 +50,22 @@ impl Log {
         Mark { epoch: self.epoch, tip: self.base.saturating_add(self.batches.len() as u64), base: self.base }
     }
 
-    /// What a copy at `mark` lacks, unless it needs the whole log.
-    pub fn batches_after(&self, mark: Option<Mark>) -> Option<&[ByteBuf]> {
-        let mark = mark.filter(|mark| (mark.epoch, mark.base) == (self.epoch, self.base))?;
-        self.batches.get(mark.tip.checked_sub(self.base)? as usize..)
+    /// What a copy at `mark` lacks, which may be everything.
+    pub fn tail(&self, mark: Option<Mark>) -> Tail<'_> {
+        let Self { epoch, mirrored, base, .. } = *self;
+        let after = mark.filter(|mark| self.reaches(mark.epoch, mark.tip)).map_or(base, |mark| mark.tip);
+        Tail { epoch, mirrored, base, after, batches: self.batches[(after - base) as usize..].into() }
+    }
+
+    /// Whether what follows batch `number` of that epoch would leave no gap.
+    pub fn reaches(&self, epoch: Epoch, number: u64) -> bool {
+        epoch == self.epoch && (self.base..=self.mark().tip).contains(&number)
+    }
+}
+
+impl Tail<'_> {
+    pub fn is_whole(&self) -> bool {
+        self.after == self.base
     }
 }
 

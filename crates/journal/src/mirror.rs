@@ -3,12 +3,11 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde_bytes::ByteBuf;
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, Time};
 
 use crate::channel::{Channel, LARGEST_MESSAGE_BYTES};
 use crate::failure::Failure;
-use crate::log::{Epoch, total_bytes};
+use crate::log::{Epoch, Tail, total_bytes};
 use crate::protocol::{ARCHIVE_PIECE_BYTES, Reply, Report, Request};
 use crate::store::{Replica, Store, read_archive};
 use crate::{Io, Service, Sizes};
@@ -113,13 +112,7 @@ impl Client {
             }
             // The report tells a fenced process so.
             _ if self.epoch != Some(promised) => self.report_due = true,
-            Request::Install(log) if log.epoch == promised => {
-                store.change(self.key).install(log.into_owned())
-            }
-            Request::Install(_) => return refuse("a log of another epoch"),
-            Request::Append { first, batches } => {
-                append(store.change(self.key), first, batches.into_owned())?
-            }
+            Request::Extend(tail) => extend(store.change(self.key), tail)?,
             Request::WriteArchive { offset, bytes } => {
                 if offset > store.durable(self.key).archived {
                     return refuse("a gap in the archive");
@@ -159,16 +152,17 @@ impl Client {
     }
 }
 
-/// After a new connection, the first few batches may be here already.
-fn append(replica: &mut Replica, first: u64, batches: Vec<ByteBuf>) -> Result<(), Fault> {
-    let mark = replica.summary().log.filter(|mark| mark.epoch == replica.promised);
-    let Some(known) = mark.and_then(|mark| mark.tip.checked_add(1)?.checked_sub(first)) else {
+fn extend(replica: &mut Replica, tail: Tail<'_>) -> Result<(), Fault> {
+    if tail.epoch != replica.promised {
+        return refuse("a log of another epoch");
+    }
+    if !tail.is_whole() && !replica.log().is_some_and(|log| log.reaches(tail.epoch, tail.after)) {
         return refuse("a gap in the log");
-    };
-    if replica.log_bytes() + total_bytes(&batches) > LARGEST_MESSAGE_BYTES {
+    }
+    if !tail.is_whole() && replica.log_bytes() + total_bytes(&tail.batches) > LARGEST_MESSAGE_BYTES {
         return refuse("a log that is too long");
     }
-    batches.into_iter().skip(known as usize).for_each(|batch| replica.append(batch));
+    replica.extend(tail);
     Ok(())
 }
 

@@ -5,11 +5,11 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::log::{Epoch, Log};
+use crate::log::{Epoch, Log, Tail};
 use crate::store::Summary;
 
 /// An archive moves in pieces of at most this size, one at a time.
-pub const ARCHIVE_PIECE_BYTES: u64 = 1 << 20;
+pub const ARCHIVE_PIECE_BYTES: u64 = 512 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
@@ -19,11 +19,7 @@ pub enum Request<'a> {
     },
     /// Fences all earlier epochs. What follows on this connection counts only while it is the latest.
     Claim(Epoch),
-    Install(Cow<'a, Log>),
-    Append {
-        first: u64,
-        batches: Cow<'a, [ByteBuf]>,
-    },
+    Extend(Tail<'a>),
     WriteArchive {
         offset: u64,
         bytes: ByteBuf,

@@ -15,7 +15,6 @@ const TAG_BYTES: usize = 16;
 /// Where sealed bytes belong. They open nowhere else.
 #[derive(Clone, Copy, serde::Serialize)]
 pub enum Place {
-    Checkpoint { base: u64 },
     Batch { number: u64 },
     Archive { offset: u64 },
 }

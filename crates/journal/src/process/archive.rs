@@ -12,7 +12,6 @@ use crate::seal::{Place, Sealer};
 use crate::store::read_archive;
 use crate::{Disk, Entry, History};
 
-#[derive(Default)]
 pub struct Archive {
     /// All before this is in the own archive file, and is safe.
     pub settled: u64,
@@ -24,21 +23,20 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub fn settled_at(settled: u64) -> Self {
-        Self { settled, tail: Vec::new(), committed: settled, wanted: settled }
+    pub fn new(settled: u64, tail: Vec<u8>) -> Self {
+        Self { settled, tail, committed: settled, wanted: settled }
     }
 
     pub fn end(&self) -> u64 {
         self.settled + self.tail.len() as u64
     }
 
-    /// Returns the sealed group, which is empty if there are no entries.
-    pub fn push(&mut self, sealer: &mut Sealer, entries: &[Entry]) -> &[u8] {
-        let start = self.tail.len();
+    /// Adds a group, unless there are no entries, and returns the new end.
+    pub fn push(&mut self, sealer: &mut Sealer, entries: &[Entry]) -> u64 {
         if !entries.is_empty() {
             sealer.seal(Place::Archive { offset: self.end() }, &tallow_wire::encode(entries), &mut self.tail);
         }
-        &self.tail[start..]
+        self.end()
     }
 
     pub fn is_settled(&self) -> bool {

@@ -1,11 +1,14 @@
-//! What is inside a batch or a checkpoint: its sealed records, then sealed groups of the archive.
+//! What is inside a batch: sealed records, then a sealed group of the archive if there are entries.
+//!
+//! A checkpoint can be large, and a commit must not wait behind it. So it enters the log a piece at a time, as the
+//! last record of each batch, and the batches that it stands for are dropped once all of it is there.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tallow_wire::Malformed;
+use tallow_wire::{Malformed, decode, encode};
 
 use super::archive::Archive;
-use crate::Checkpoint;
+use crate::Machine;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::seal::{Place, Sealer};
@@ -14,11 +17,27 @@ use crate::seal::{Place, Sealer};
 #[derive(Default)]
 pub struct Records(Vec<u8>);
 
-/// The first record of a checkpoint.
+/// Part of the checkpoint that stands for the batches up to number `base`.
 #[derive(Serialize, Deserialize)]
-pub struct Head {
-    /// Where in the archive the groups that follow belong.
+pub struct Piece<'a> {
+    base: u64,
+    #[serde(with = "serde_bytes")]
+    bytes: &'a [u8],
+}
+
+/// The first record of a checkpoint: the end of the archive, which is not yet safe in its files.
+#[derive(Serialize, Deserialize)]
+struct Head<'a> {
     settled: u64,
+    #[serde(with = "serde_bytes")]
+    tail: &'a [u8],
+}
+
+/// A checkpoint on its way into the log.
+pub struct Draft {
+    pub base: u64,
+    records: Records,
+    taken: usize,
 }
 
 impl Records {
@@ -27,54 +46,84 @@ impl Records {
         self.0.extend_from_slice(record);
     }
 
-    pub fn seal(&self, sealer: &mut Sealer, place: Place, groups: &[u8]) -> ByteBuf {
-        let mut bytes = Vec::with_capacity(self.0.len() + groups.len() + 64);
-        sealer.seal(place, &self.0, &mut bytes);
-        bytes.extend_from_slice(groups);
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn seal(
+        mut self,
+        sealer: &mut Sealer,
+        number: u64,
+        piece: Option<Piece<'_>>,
+        group: &[u8],
+    ) -> ByteBuf {
+        self.push(&encode(&piece));
+        let mut bytes = Vec::with_capacity(self.0.len() + group.len() + 64);
+        sealer.seal(Place::Batch { number }, &self.0, &mut bytes);
+        bytes.extend_from_slice(group);
         bytes.into()
     }
 }
 
-pub fn seal_checkpoint(
-    sealer: &mut Sealer,
-    base: u64,
-    mirrored: bool,
-    archive: &Archive,
-    state: impl FnOnce(&mut Checkpoint<'_>),
-) -> Log {
-    let mut records = Records::default();
-    records.push(&tallow_wire::encode(&Head { settled: archive.settled }));
-    state(&mut |record| records.push(record));
-    let checkpoint = records.seal(sealer, Place::Checkpoint { base }, &archive.tail);
-    Log { epoch: sealer.epoch(), mirrored, base, checkpoint, batches: Vec::new() }
+impl Draft {
+    pub fn new(base: u64, archive: &Archive, machine: &impl Machine) -> Self {
+        let mut records = Records::default();
+        records.push(&encode(&Head { settled: archive.settled, tail: &archive.tail }));
+        machine.checkpoint(&mut |record| records.push(record));
+        Self { base, records, taken: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.records.bytes()
+    }
+
+    pub fn take_piece(&mut self, most_bytes: usize) -> Piece<'_> {
+        let start = self.taken;
+        self.taken = self.bytes().min(start + most_bytes);
+        Piece { base: self.base, bytes: &self.records.0[start..self.taken] }
+    }
+
+    pub fn is_all_taken(&self) -> bool {
+        self.taken == self.bytes()
+    }
 }
 
-/// Hands each of the machine's records to `replay`, and returns the archive as the log leaves it.
-pub fn open_log(
+/// Replays a log. Returns the archive as the log leaves it, and the size of its checkpoint.
+pub fn replay_log(
     sealer: &Sealer,
     log: &Log,
-    mut replay: impl FnMut(&[u8]) -> Result<(), Malformed>,
-) -> Result<Archive, Failure> {
-    let checkpoint = (Place::Checkpoint { base: log.base }, &log.checkpoint);
-    let numbers = (1..).map(|count| Place::Batch { number: log.base.saturating_add(count) });
-    let mut archive = None;
-    for (place, bytes) in [checkpoint].into_iter().chain(numbers.zip(&log.batches)) {
-        let (plain, groups) = sealer.open(place, bytes).ok_or(Failure::WrongKey)?;
-        let mut rest = &plain[..];
-        while let Some(record) = split_record(&mut rest) {
-            if archive.is_some() {
-                replay(record).map_err(Failure::Replay)?;
-            } else {
-                let head: Head = tallow_wire::decode(record).map_err(Failure::Replay)?;
-                archive = Some(Archive::settled_at(head.settled));
-            }
-        }
-        archive.get_or_insert_default().tail.extend_from_slice(groups);
-    }
-    Ok(archive.unwrap_or_default())
+    machine: &mut impl Machine,
+) -> Result<(Archive, usize), Failure> {
+    let numbers = (1..).map(|count| log.base.saturating_add(count));
+    let opened = numbers.zip(&log.batches).map(|(number, batch)| sealer.open(Place::Batch { number }, batch));
+    let batches: Vec<_> = opened.collect::<Option<_>>().ok_or(Failure::WrongKey)?;
+    replay_batches(log.base, &batches, machine).map_err(Failure::Replay)
 }
 
-fn split_record<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
-    bytes.split_off(..length as usize)
+fn replay_batches(
+    base: u64,
+    batches: &[(Vec<u8>, &[u8])],
+    machine: &mut impl Machine,
+) -> Result<(Archive, usize), Malformed> {
+    let (mut checkpoint, mut later) = (Vec::new(), Vec::new());
+    for (plain, _) in batches {
+        later.extend(split_records(plain));
+        let piece: Option<Piece<'_>> = decode(later.pop().unwrap_or_default())?;
+        // A piece of any other checkpoint is of one that was never finished.
+        checkpoint
+            .extend_from_slice(piece.filter(|piece| piece.base == base).map_or(&[], |piece| piece.bytes));
+    }
+    let mut records = split_records(&checkpoint);
+    let head =
+        if base == 0 { Head { settled: 0, tail: &[] } } else { decode(records.next().unwrap_or_default())? };
+    records.chain(later).try_for_each(|record| machine.replay(record))?;
+    let groups: Vec<_> = [head.tail].into_iter().chain(batches.iter().map(|(_, group)| *group)).collect();
+    Ok((Archive::new(head.settled, groups.concat()), checkpoint.len()))
+}
+
+fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
+        bytes.split_off(..length as usize)
+    })
 }

@@ -1,7 +1,5 @@
 //! The own disk and the mirrors together: what each is sent, and what they hold between them.
 
-use std::borrow::Cow;
-
 use serde_bytes::ByteBuf;
 use tallow_wire::{PublicKey, Time, earliest};
 
@@ -60,17 +58,18 @@ impl Copies {
             if committing { self.choose_eager(now) } else { Default::default() };
         let own = self.store.replica(self.key).expect("made in `new`");
         let Some(log) = own.log() else { return };
+        let is_replaced = |mark: Option<Mark>| mark.is_none_or(|mark| mark.epoch != log.epoch);
 
         for (index, link) in self.mirrors.links.iter_mut().enumerate() {
             let Some(session) = link.session.as_mut().filter(|session| is_writable(session)) else {
                 continue;
             };
-            let replaced = log.batches_after(session.log_sent).is_none();
+            let replaced = is_replaced(session.log_sent);
             if replaced || eager_mirrors.contains(&index) || session.pace.is_due(now) {
                 send_log(session, now, log);
             }
         }
-        let replaced = log.batches_after(own.durable.log).is_none() || own.archived != own.durable.archived;
+        let replaced = is_replaced(own.durable.log) || own.archived != own.durable.archived;
         let wanted = replaced || own_is_eager || self.own_pace.is_due(now);
         if wanted && !self.store.is_writing() && own.summary() != own.durable {
             self.store.flush(io.disk);
@@ -145,15 +144,10 @@ fn is_writable(session: &Session) -> bool {
 }
 
 fn send_log(session: &mut Session, now: Time, log: &Log) {
-    let mark = log.mark();
-    match log.batches_after(session.log_sent) {
-        Some([]) => return session.pace.caught_up(),
-        Some(batches) => {
-            let first = mark.tip + 1 - batches.len() as u64;
-            session.channel.queue(&Request::Append { first, batches: batches.into() });
-        }
-        None => session.channel.queue(&Request::Install(Cow::Borrowed(log))),
+    if session.log_sent == Some(log.mark()) {
+        return session.pace.caught_up();
     }
-    session.log_sent = Some(mark);
+    session.channel.queue(&Request::Extend(log.tail(session.log_sent)));
+    session.log_sent = Some(log.mark());
     session.pace.wrote(now);
 }

@@ -100,7 +100,7 @@ impl<M: Machine> Process<M> {
         JournalStatus {
             waiting_for: stage.waiting_for().map(String::from),
             epoch: epoch.map_or(0, |epoch| epoch.number),
-            commits: running.map_or(0, |running| running.commits),
+            commits: self.writer.commits as u64,
             lag: self.writer.lag(now),
             mirrors: mirrors.collect(),
         }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use tallow_wire::{Time, earliest};
 
 use super::archive::Archive;
-use super::batch::seal_checkpoint;
+use super::batch::Draft;
 use super::copies::Copies;
 use super::writer::Writer;
 use crate::failure::Failure;
-use crate::seal::{Place, Sealer};
+use crate::seal::Sealer;
 use crate::store::Summary;
 use crate::{Io, Machine, Sizes};
 
@@ -19,35 +19,44 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const LONG_LOG: usize = 32;
 /// At this many times, commits wait for the checkpoint, so that a stuck disk cannot exhaust memory.
 const LONGEST_LOG: usize = 256;
+/// A batch takes this share of [`Sizes::log_bytes`] from a checkpoint, or its own size if that is more.
+const PIECES_PER_LOG: usize = 4;
 
 pub struct Running {
     pub sealer: Sealer,
     pub archive: Archive,
-    pub commits: u64,
     sizes: Sizes,
+    checkpointing: Checkpointing,
     checkpointed_at: Time,
-    /// A checkpoint is due, and waits for the archive to settle.
-    checkpoint_due: bool,
+    checkpoint_bytes: usize,
+}
+
+enum Checkpointing {
+    Idle,
+    /// One is due. First the archive settles, so that the checkpoint need not carry it.
+    Settling,
+    Writing(Draft),
 }
 
 impl Running {
-    pub fn new(sealer: Sealer, archive: Archive, sizes: Sizes, now: Time) -> Self {
-        Self { sealer, archive, commits: 0, sizes, checkpointed_at: now, checkpoint_due: false }
+    pub fn new(sealer: Sealer, archive: Archive, checkpoint_bytes: usize, sizes: Sizes, now: Time) -> Self {
+        let checkpointing = Checkpointing::Idle;
+        Self { sealer, archive, sizes, checkpointing, checkpointed_at: now, checkpoint_bytes }
     }
 
-    /// Whether all of the log is safe, under this run's epoch.
-    pub fn is_committed(&self, copies: &Copies) -> bool {
-        let safe =
-            copies.safe(|copy| copy.log.filter(|log| log.epoch == self.sealer.epoch()).map(|log| log.tip));
-        safe.is_some_and(|safe| safe >= tip(copies))
+    /// The last batch that is safe under this run's epoch.
+    pub fn safe_tip(&self, copies: &Copies) -> Option<u64> {
+        copies.safe(|copy| copy.log.filter(|log| log.epoch == self.sealer.epoch()).map(|log| log.tip))
     }
 
     /// Takes in what the copies have made durable.
     pub fn before_machine(&mut self, copies: &Copies, writer: &mut Writer) -> Result<(), Failure> {
-        if writer.is_committing() && self.is_committed(copies) {
-            self.archive.committed = self.archive.end();
-            self.commits += 1;
-            writer.end_commit(self.archive.committed)?;
+        if writer.is_committing()
+            && let Some(safe) = self.safe_tip(copies)
+        {
+            while let Some(archive_end) = writer.end_commit(safe)? {
+                self.archive.committed = archive_end;
+            }
         }
         let holds_wanted = |copy: Summary| (copy.archived >= self.archive.wanted).then_some(());
         if !self.archive.is_settled()
@@ -68,36 +77,51 @@ impl Running {
     ) -> Result<(), Failure> {
         let now = io.now.time;
         if self.commit_at(copies, writer).is_some_and(|due| now >= due) {
-            let batch = writer.begin_commit();
-            let groups = self.archive.push(&mut self.sealer, &batch.entries);
-            let place = Place::Batch { number: tip(copies) + 1 };
-            copies.append(now, batch.records.seal(&mut self.sealer, place, groups));
+            self.begin_commit(now, copies, writer);
         }
-        if !self.checkpoint_due && self.wants_checkpoint(now, copies) {
-            (self.checkpoint_due, self.archive.wanted) = (true, self.archive.committed);
+        if matches!(self.checkpointing, Checkpointing::Idle) && self.wants_checkpoint(now, copies) {
+            (self.checkpointing, self.archive.wanted) = (Checkpointing::Settling, self.archive.committed);
         }
-        if self.checkpoint_due && self.archive.is_settled() && writer.is_all_sealed() {
-            let (base, mirrored) = (tip(copies), copies.mirrors.exist());
-            let log = seal_checkpoint(&mut self.sealer, base, mirrored, &self.archive, |out| {
-                machine.checkpoint(out)
-            });
-            copies.store.change(copies.key).install(log);
-            (self.checkpoint_due, self.checkpointed_at) = (false, now);
+        if matches!(self.checkpointing, Checkpointing::Settling)
+            && self.archive.is_settled()
+            && writer.is_all_sealed()
+        {
+            self.checkpointing = Checkpointing::Writing(Draft::new(tip(copies), &self.archive, machine));
         }
         copies.write_log(io, writer.is_committing());
         copies.write_archive(io, &self.archive)
     }
 
+    fn begin_commit(&mut self, now: Time, copies: &mut Copies, writer: &mut Writer) {
+        let (number, group_start) = (tip(copies) + 1, self.archive.tail.len());
+        let records = writer.begin_commit(number, |entries| self.archive.push(&mut self.sealer, entries));
+        let piece = match &mut self.checkpointing {
+            Checkpointing::Writing(draft) => {
+                Some(draft.take_piece(records.bytes().max(self.sizes.log_bytes / PIECES_PER_LOG)))
+            }
+            _ => None,
+        };
+        copies.append(now, records.seal(&mut self.sealer, number, piece, &self.archive.tail[group_start..]));
+        if let Checkpointing::Writing(draft) = &self.checkpointing
+            && draft.is_all_taken()
+        {
+            copies.store.change(copies.key).trim(draft.base);
+            (self.checkpoint_bytes, self.checkpointed_at) = (draft.bytes(), now);
+            self.checkpointing = Checkpointing::Idle;
+        }
+    }
+
     fn commit_at(&self, copies: &Copies, writer: &Writer) -> Option<Time> {
-        let too_long = copies.own().batch_bytes() >= LONGEST_LOG * self.sizes.log_bytes;
-        writer.due_at().filter(|_| !too_long || self.archive.is_settled())
+        let too_long = copies.own().log_bytes() >= self.checkpoint_bytes + LONGEST_LOG * self.sizes.log_bytes;
+        let for_piece = matches!(self.checkpointing, Checkpointing::Writing(_)) && !writer.is_committing();
+        earliest([for_piece.then_some(Time(0)), writer.due_at()])
+            .filter(|_| !too_long || self.archive.is_settled())
     }
 
     fn wants_checkpoint(&self, now: Time, copies: &Copies) -> bool {
-        let batch_bytes = copies.own().batch_bytes();
-        let checkpoint_bytes = copies.own().log_bytes() - batch_bytes;
         let rested = now >= self.checkpointed_at + CHECKPOINT_INTERVAL;
-        batch_bytes >= (self.sizes.log_bytes * if rested { 1 } else { LONG_LOG }).max(2 * checkpoint_bytes)
+        let least = (self.sizes.log_bytes * if rested { 1 } else { LONG_LOG }).max(2 * self.checkpoint_bytes);
+        copies.own().log_bytes() >= self.checkpoint_bytes + least
     }
 
     pub fn deadline(&self, copies: &Copies, writer: &Writer) -> Option<Time> {

@@ -2,8 +2,8 @@
 
 use tallow_wire::Time;
 
-use super::archive::{Archive, index_groups};
-use super::batch::{open_log, seal_checkpoint};
+use super::archive::index_groups;
+use super::batch::replay_log;
 use super::copies::Copies;
 use super::recovery::{Choice, Hearing, choose_log};
 use super::repair::Repair;
@@ -94,20 +94,23 @@ impl<M: Machine> Startup<'_, M> {
 
     fn adopt(&mut self, now: Time, choice: Choice) -> Result<Stage, Failure> {
         let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
-        let mut sealer = Sealer::new(&self.settings.key, epoch);
-        let mirrored = self.copies.mirrors.exist();
+        let (sealer, mirrored) = (Sealer::new(&self.settings.key, epoch), self.copies.mirrors.exist());
         let log = match choice {
-            Choice::Blank => seal_checkpoint(&mut sealer, 0, mirrored, &Archive::default(), |_| {}),
+            Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new() },
             Choice::Adopt(log) => Log { epoch, mirrored, ..log },
         };
-        let archive = open_log(&sealer, &log, |record| self.machine.replay(record))?;
+        let (archive, checkpoint_bytes) = replay_log(&sealer, &log, self.machine)?;
         let granted = self.copies.mirrors.links.iter().filter_map(|link| link.granted());
         let archived = granted.map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
         if archived.max(self.history.indexed()) > archive.end() {
             return Err(Failure::HistoryAhead);
         }
         self.copies.mirrors.committed_to_log = true;
-        Ok(Stage::Repairing(Running::new(sealer, archive, self.settings.sizes, now), log, Repair::default()))
+        Ok(Stage::Repairing(
+            Running::new(sealer, archive, checkpoint_bytes, self.settings.sizes, now),
+            log,
+            Repair::default(),
+        ))
     }
 
     /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it.
@@ -116,7 +119,8 @@ impl<M: Machine> Startup<'_, M> {
         let mut mirrors =
             self.copies.mirrors.links.iter().map(|link| link.granted().and_then(|copy| copy.log));
         let everywhere = self.copies.own().durable.log == mark && mirrors.all(|log| log.is_some());
-        running.is_committed(self.copies) && (everywhere || mark.is_some_and(|mark| mark.tip > 0))
+        let tip = mark.map_or(0, |mark| mark.tip);
+        running.safe_tip(self.copies) == Some(tip) && (everywhere || tip > 0)
     }
 
     /// The end of the archive came with the log, and only now is it known to be committed.

@@ -1,6 +1,6 @@
-//! The [`Journal`] that a machine writes to: one batch in flight, and the next gathering behind it.
+//! The [`Journal`] that a machine writes to: a few batches in flight, and the next gathering behind them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use tallow_wire::Time;
@@ -11,6 +11,8 @@ use crate::{Entry, EntryKey, History, Journal, Position, Urgency};
 
 /// How long an [`Urgency::Soon`] record waits for a commit to ride with.
 const SOON: Duration = Duration::from_secs(1);
+/// With only one, a record would first wait half a round trip to the mirrors, on average, for its turn.
+const MOST_IN_FLIGHT: usize = 8;
 
 pub struct Writer {
     pub now: Time,
@@ -18,29 +20,49 @@ pub struct Writer {
     /// A lookup failed, so what the machine did after it must never commit.
     pub failure: Option<Failure>,
     gathering: Batch,
-    in_flight: Option<Batch>,
+    in_flight: VecDeque<Commit>,
+    /// The newest entry under each key that is not committed: the batch's place in this run, and its own in that.
+    uncommitted: HashMap<EntryKey, (usize, usize)>,
+    /// Since the process started.
+    pub commits: usize,
     appended: Position,
     committed: Position,
 }
 
 #[derive(Default)]
-pub struct Batch {
-    pub records: Records,
-    pub entries: Vec<Entry>,
-    by_key: HashMap<EntryKey, usize>,
-    last: Position,
+struct Batch {
+    records: Records,
+    entries: Vec<Entry>,
     begun_at: Option<Time>,
+    urgent_since: Option<Time>,
+}
+
+struct Commit {
+    number: u64,
+    last: Position,
+    entries: Vec<Entry>,
+    archive_end: u64,
     urgent_since: Option<Time>,
 }
 
 impl Writer {
     pub fn new(history: Box<dyn History + Send>) -> Self {
-        let (gathering, appended, committed) = Default::default();
-        Self { now: Time(0), history, failure: None, gathering, in_flight: None, appended, committed }
+        let (gathering, in_flight, uncommitted, appended, committed) = Default::default();
+        Self {
+            now: Time(0),
+            history,
+            failure: None,
+            gathering,
+            in_flight,
+            uncommitted,
+            commits: 0,
+            appended,
+            committed,
+        }
     }
 
     pub fn is_committing(&self) -> bool {
-        self.in_flight.is_some()
+        !self.in_flight.is_empty()
     }
 
     /// Whether the log holds all that was appended.
@@ -51,33 +73,40 @@ impl Writer {
     /// When the next commit should begin.
     pub fn due_at(&self) -> Option<Time> {
         let next = &self.gathering;
-        next.urgent_since.or(next.begun_at.map(|begun| begun + SOON)).filter(|_| !self.is_committing())
+        next.urgent_since
+            .or(next.begun_at.map(|begun| begun + SOON))
+            .filter(|_| self.in_flight.len() < MOST_IN_FLIGHT)
     }
 
-    pub fn begin_commit(&mut self) -> &Batch {
-        self.in_flight.insert(std::mem::take(&mut self.gathering))
+    /// Returns the records of batch `number`. `archive` takes its entries, and returns the archive's new end.
+    pub fn begin_commit(&mut self, number: u64, archive: impl FnOnce(&[Entry]) -> u64) -> Records {
+        let Batch { records, entries, urgent_since, .. } = std::mem::take(&mut self.gathering);
+        let archive_end = archive(&entries);
+        self.in_flight.push_back(Commit { number, last: self.appended, entries, archive_end, urgent_since });
+        records
     }
 
-    /// The batch in flight is safe, and takes the archive to `archive_end`.
-    pub fn end_commit(&mut self, archive_end: u64) -> Result<(), Failure> {
-        let Some(batch) = self.in_flight.take() else { return Ok(()) };
-        self.committed = batch.last;
-        if batch.entries.is_empty() {
-            return Ok(());
+    /// Ends the oldest commit if its number is at most `safe`, and returns where it leaves the archive.
+    pub fn end_commit(&mut self, safe: u64) -> Result<Option<u64>, Failure> {
+        let Some(commit) = self.in_flight.pop_front_if(|commit| commit.number <= safe) else {
+            return Ok(None);
+        };
+        for entry in &commit.entries {
+            if self.uncommitted.get(&entry.key).is_some_and(|(batch, _)| *batch == self.commits) {
+                self.uncommitted.remove(&entry.key);
+            }
         }
-        self.history.add(batch.entries, archive_end).map_err(Failure::History)
+        (self.committed, self.commits) = (commit.last, self.commits + 1);
+        if !commit.entries.is_empty() {
+            self.history.add(commit.entries, commit.archive_end).map_err(Failure::History)?;
+        }
+        Ok(Some(commit.archive_end))
     }
 
     fn advance(&mut self, urgency: Urgency) -> Position {
         self.appended.0 += 1;
-        self.gathering.last = self.appended;
         self.gathering.begun_at.get_or_insert(self.now);
         if urgency == Urgency::Now { self.flush() } else { self.appended }
-    }
-
-    /// Newest first.
-    fn batches(&self) -> impl Iterator<Item = &Batch> {
-        [&self.gathering].into_iter().chain(&self.in_flight)
     }
 }
 
@@ -89,14 +118,18 @@ impl Journal for Writer {
 
     fn archive(&mut self, entry: Entry) -> Position {
         assert!(entry.value.len() <= Entry::LARGEST_VALUE_BYTES, "an entry of history is too large");
-        self.gathering.by_key.insert(entry.key, self.gathering.entries.len());
+        self.uncommitted
+            .insert(entry.key, (self.commits + self.in_flight.len(), self.gathering.entries.len()));
         self.gathering.entries.push(entry);
         self.advance(Urgency::Now)
     }
 
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>> {
-        if let Some(entry) = self.batches().find_map(|batch| Some(&batch.entries[*batch.by_key.get(key)?])) {
-            return Some(entry.value.clone());
+        if let Some((batch, index)) = self.uncommitted.get(key) {
+            let commit = self.in_flight.get(batch - self.commits);
+            return Some(
+                commit.map_or(&self.gathering.entries, |commit| &commit.entries)[*index].value.clone(),
+            );
         }
         self.history.find(key).unwrap_or_else(|error| {
             self.failure = Some(Failure::History(error));
@@ -105,9 +138,10 @@ impl Journal for Writer {
     }
 
     fn flush(&mut self) -> Position {
-        let newest = if self.is_all_sealed() { self.in_flight.as_mut() } else { Some(&mut self.gathering) };
-        if let Some(batch) = newest {
-            batch.urgent_since.get_or_insert(self.now);
+        if !self.is_all_sealed() {
+            self.gathering.urgent_since.get_or_insert(self.now);
+        } else if let Some(commit) = self.in_flight.back_mut() {
+            commit.urgent_since.get_or_insert(self.now);
         }
         self.appended
     }
@@ -117,9 +151,8 @@ impl Journal for Writer {
     }
 
     fn lag(&self, now: Time) -> Duration {
-        self.batches()
-            .filter_map(|batch| batch.urgent_since)
-            .min()
-            .map_or(Duration::ZERO, |since| now.since(since))
+        let oldest =
+            self.in_flight.iter().find_map(|commit| commit.urgent_since).or(self.gathering.urgent_since);
+        oldest.map_or(Duration::ZERO, |since| now.since(since))
     }
 }

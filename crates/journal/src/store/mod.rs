@@ -18,7 +18,7 @@ pub use replica::{Replica, Summary};
 use ring::Ring;
 
 /// A turn of the ring is this many times as long as all the logs, which bounds the cost of carrying them over.
-const TURN_OVER_LOGS: usize = 4;
+const TURN_OVER_LOGS: usize = 3;
 /// Logs are carried over a few at a time, so that no commit waits for all of them.
 const CARRIED_BYTES_PER_WRITE: usize = 256 << 10;
 
@@ -107,37 +107,42 @@ impl Store {
         if self.changed.is_empty() || self.is_writing() {
             return;
         }
-        self.recycle();
-        let (turn, mut floor, mut updates) = (self.ring.turn(), self.ring.turn(), Vec::new());
-        for (key, replica) in &mut self.replicas {
-            let whole = replica.anchor.is_none();
-            floor = floor.min(*replica.anchor.get_or_insert(turn));
-            if whole || self.changed.contains(key) {
-                self.writing.push((*key, replica.summary()));
-                updates.push((*key, Replica::update(replica, whole)));
-            }
+        let carried = self.recycle();
+        self.changed.extend(&carried);
+        let turn = self.ring.turn();
+        let mut block = self.ring.empty_block();
+        tallow_wire::encode_into(&self.changed.len(), &mut block);
+        for key in std::mem::take(&mut self.changed) {
+            let replica = self.replicas.entry(key).or_default();
+            tallow_wire::encode_into(&key, &mut block);
+            replica.write(turn, carried.contains(&key), &mut block);
+            self.writing.push((key, replica.summary()));
         }
-        self.changed.clear();
-        disk.write(self.ring.write(floor, |payload| tallow_wire::encode_into(&updates, payload)));
+        let needs_other_file = self.ring.needs_other_file() && self.stragglers().next().is_some();
+        disk.write(self.ring.write(block, needs_other_file));
     }
 
-    /// In the second half of a turn, rewrites the replicas that still need the other file. Then moves to that file.
-    fn recycle(&mut self) {
+    /// Once the turn is long enough, moves to the other file, or names some replicas that must first be written
+    /// again because they still rest on it. A busy one never is, since its checkpoints move it on.
+    fn recycle(&mut self) -> BTreeSet<PublicKey> {
         let log_bytes: usize = self.replicas.values().map(Replica::log_bytes).sum();
-        let turn_bytes = (TURN_OVER_LOGS * log_bytes).max(2 * self.sizes.log_bytes);
-        if self.ring.used_bytes() >= turn_bytes {
-            self.ring.change_file();
+        if self.ring.used_bytes() < (TURN_OVER_LOGS * log_bytes).max(2 * self.sizes.log_bytes) {
+            return BTreeSet::new();
         }
-        if self.ring.used_bytes() < turn_bytes / 2 {
-            return;
+        if !self.ring.needs_other_file() {
+            self.ring.change_file();
+            return BTreeSet::new();
         }
         let mut carried = 0;
-        for replica in self.replicas.values_mut() {
-            if carried < CARRIED_BYTES_PER_WRITE && replica.anchor != Some(self.ring.turn()) {
-                carried += replica.log_bytes();
-                replica.anchor = None;
-            }
-        }
+        let has_room = |(_, replica): &(&PublicKey, &Replica)| {
+            carried += replica.log_bytes();
+            carried - replica.log_bytes() < CARRIED_BYTES_PER_WRITE
+        };
+        self.stragglers().take_while(has_room).map(|(key, _)| *key).collect()
+    }
+
+    fn stragglers(&self) -> impl Iterator<Item = (&PublicKey, &Replica)> {
+        self.replicas.iter().filter(|(_, replica)| !replica.is_within(self.ring.turn()))
     }
 
     /// Takes the disk's completions, and returns the journals of which more is durable.

@@ -1,11 +1,9 @@
 //! One journal as one disk holds it.
 
-use std::borrow::Cow;
-
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::log::{Epoch, Log, Mark, total_bytes};
+use crate::log::{Epoch, Log, Mark, Tail, total_bytes};
 
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,13 +19,7 @@ pub struct Summary {
 pub struct Update<'a> {
     promised: Epoch,
     archived: u64,
-    log: LogUpdate<'a>,
-}
-
-#[derive(Serialize, Deserialize)]
-enum LogUpdate<'a> {
-    Whole(Option<Cow<'a, Log>>),
-    More(Cow<'a, [ByteBuf]>),
+    tail: Option<Tail<'a>>,
 }
 
 #[derive(Default)]
@@ -36,10 +28,10 @@ pub struct Replica {
     pub archived: u64,
     /// What would be found after a crash.
     pub durable: Summary,
-    /// The turn of the ring in which it was last written whole. None if it must be written whole next.
-    pub(super) anchor: Option<u64>,
     log: Option<Log>,
-    batch_bytes: usize,
+    log_bytes: usize,
+    /// The last turn of the ring in which it was written, and the batch after which that turn has them all.
+    written: Option<(u64, u64)>,
 }
 
 impl Replica {
@@ -51,44 +43,65 @@ impl Replica {
         Summary { promised: self.promised, log: self.log.as_ref().map(Log::mark), archived: self.archived }
     }
 
-    /// The size of all that follows the checkpoint.
-    pub fn batch_bytes(&self) -> usize {
-        self.batch_bytes
-    }
-
     pub fn log_bytes(&self) -> usize {
-        self.batch_bytes + self.log.as_ref().map_or(0, |log| log.checkpoint.len())
+        self.log_bytes
     }
 
     pub fn install(&mut self, log: Log) {
-        (self.batch_bytes, self.anchor) = (total_bytes(&log.batches), None);
+        self.log_bytes = total_bytes(&log.batches);
         self.log = Some(log);
     }
 
     pub fn append(&mut self, batch: ByteBuf) {
         if let Some(log) = &mut self.log {
-            self.batch_bytes += batch.len();
+            self.log_bytes += batch.len();
             log.batches.push(batch);
         }
     }
 
-    /// All that is not durable.
-    pub(super) fn update(&self, whole: bool) -> Update<'_> {
-        let log = match self.log.as_ref().and_then(|log| log.batches_after(self.durable.log)) {
-            Some(batches) if !whole => LogUpdate::More(batches.into()),
-            _ => LogUpdate::Whole(self.log.as_ref().map(Cow::Borrowed)),
-        };
-        Update { promised: self.promised, archived: self.archived, log }
-    }
-
-    pub(super) fn replay(&mut self, turn: u64, update: Update<'_>) {
-        (self.promised, self.archived) = (update.promised, update.archived);
-        match update.log {
-            LogUpdate::Whole(log) => {
-                log.into_iter().for_each(|log| self.install(log.into_owned()));
-                self.anchor = Some(turn);
-            }
-            LogUpdate::More(batches) => batches.into_owned().into_iter().for_each(|batch| self.append(batch)),
+    /// Drops the batches up to number `base`.
+    pub fn trim(&mut self, base: u64) {
+        if let Some(log) = &mut self.log {
+            let count = base.min(log.mark().tip).saturating_sub(log.base);
+            self.log_bytes -= log.batches.drain(..count as usize).map(|batch| batch.len()).sum::<usize>();
+            log.base += count;
         }
     }
+
+    /// Adds the batches that are new, or starts again from `tail` if it does not join the log.
+    pub fn extend(&mut self, tail: Tail<'_>) {
+        let Tail { epoch, mirrored, base, after, batches } = tail;
+        match self.log.as_ref().filter(|log| log.reaches(epoch, after)).map(|log| log.mark().tip - after) {
+            Some(known) => {
+                batches.into_owned().into_iter().skip(known as usize).for_each(|batch| self.append(batch));
+            }
+            None => self.install(Log { epoch, mirrored, base: after, batches: batches.into_owned() }),
+        }
+        self.trim(base);
+    }
+
+    /// Whether that turn of the ring holds all of it.
+    pub(super) fn is_within(&self, turn: u64) -> bool {
+        let base = self.log.as_ref().map_or(0, |log| log.base);
+        self.written.is_some_and(|(last, after)| last == turn && after <= base)
+    }
+
+    /// Appends to `payload` all that is not durable, or the whole replica.
+    pub(super) fn write(&mut self, turn: u64, whole: bool, payload: &mut Vec<u8>) {
+        let tail = self.log.as_ref().map(|log| log.tail(self.durable.log.filter(|_| !whole)));
+        self.written = written_after(self.written, turn, tail.as_ref());
+        tallow_wire::encode_into(&Update { promised: self.promised, archived: self.archived, tail }, payload);
+    }
+
+    /// The oldest turn that is kept may begin in the middle of a log. Later updates trim that part away.
+    pub(super) fn replay(&mut self, turn: u64, update: Update<'_>) {
+        (self.promised, self.archived) = (update.promised, update.archived);
+        self.written = written_after(self.written, turn, update.tail.as_ref());
+        update.tail.into_iter().for_each(|tail| self.extend(tail));
+    }
+}
+
+fn written_after(before: Option<(u64, u64)>, turn: u64, tail: Option<&Tail<'_>>) -> Option<(u64, u64)> {
+    let goes_on = |(last, _): &(u64, u64)| *last == turn && tail.is_some_and(|tail| !tail.is_whole());
+    before.filter(goes_on).or(Some((turn, tail.map_or(0, |tail| tail.after))))
 }

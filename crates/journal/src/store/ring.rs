@@ -69,18 +69,24 @@ impl Ring {
         self.offset
     }
 
-    /// Moves to the other file, unless it is still needed.
-    pub fn change_file(&mut self) {
-        if self.floor == self.turn {
-            (self.turn, self.offset) = (self.turn + 1, 0);
-        }
+    pub fn needs_other_file(&self) -> bool {
+        self.floor < self.turn
     }
 
-    /// The write of the next block, which needs nothing from before turn `floor`.
-    pub fn write(&mut self, floor: u64, payload: impl FnOnce(&mut Vec<u8>)) -> Write {
+    pub fn change_file(&mut self) {
+        assert!(!self.needs_other_file(), "the other file is still needed");
+        (self.turn, self.offset) = (self.turn + 1, 0);
+    }
+
+    /// Room for a header, to which the payload is to be appended.
+    pub fn empty_block(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.sizes.sector_bytes);
         bytes.resize(HEADER_BYTES, 0);
-        payload(&mut bytes);
+        bytes
+    }
+
+    pub fn write(&mut self, mut bytes: Vec<u8>, needs_other_file: bool) -> Write {
+        let floor = self.turn - u64::from(needs_other_file);
         let length = bytes.len() - HEADER_BYTES;
         let fields = [self.turn, self.next_number, floor, length as u64].map(u64::to_le_bytes);
         bytes[0] = VERSION;

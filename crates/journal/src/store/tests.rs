@@ -15,16 +15,16 @@ fn change(store: &mut Store, random: &mut ChaCha8Rng) {
     // The last journal is nearly idle, so the ring has to carry it over.
     let replica = store.change(KEYS[random.random_range(0..=200) / 100]);
     let bytes = vec![random.random(); random.random_range(1..300)].into();
-    match replica.summary().log {
-        Some(_) if random.random_bool(0.9) => replica.append(bytes),
-        mark => {
-            let base = mark.map_or(0, |mark| mark.tip + 1);
+    match (replica.summary().log, random.random_range(0..100)) {
+        (Some(_), 15..) => replica.append(bytes),
+        (Some(mark), 3..) => replica.trim(random.random_range(mark.base..=mark.tip)),
+        (mark, _) => {
+            let epoch = Epoch { number: mark.map_or(0, |mark| mark.epoch.number + 1), entropy: 0 };
             replica.install(Log {
-                epoch: Epoch::default(),
+                epoch,
                 mirrored: true,
-                base,
-                checkpoint: bytes,
-                batches: vec![],
+                base: random.random_range(0..9),
+                batches: vec![bytes],
             });
         }
     }

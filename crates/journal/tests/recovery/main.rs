@@ -107,7 +107,8 @@ fn nothing_is_confirmed_on_one_copy() {
 
 #[test]
 fn records_that_can_wait_cause_one_commit_a_second() {
-    let mut world = busy(2, Eager::Mirrors);
+    // A new journal, since a checkpoint makes a commit of its own.
+    let mut world = World::new(7, 1, 2, Eager::Mirrors);
     world.load = 0.0;
     world.run(SECOND);
     let before = world.status(0).commits;

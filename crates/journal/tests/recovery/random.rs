@@ -30,6 +30,8 @@ fn nothing_confirmed_is_lost_under_random_faults() {
 fn run(seed: u64) {
     let eager = if seed.is_multiple_of(2) { Eager::Mirrors } else { Eager::OwnDisk };
     let mut world = World::new(seed, 2, [2, 2, 2, 3, 0][seed as usize % 5], eager);
+    // Some checkpoints take many batches, so that crashes fall in the middle of them.
+    world.ballast_bytes = [0, 0, 20_000][seed as usize % 3];
     let mut backups = (world.hosts[0].disk.files.clone(), vec![Files::new(); world.mirrors.len()]);
     for _ in 0..8 {
         shake(&mut world);
