@@ -21,6 +21,8 @@ const COUNT_AT: usize = SLOTS * SLOT_BYTES;
 const CHECKSUM_AT: usize = BUCKET_BYTES - 4;
 const _: () = assert!(COUNT_AT < CHECKSUM_AT);
 const BUCKETS_PER_READ: u64 = 128;
+/// One sync at the end of a long merge would fill the disk's queue, which commits share.
+const BUCKETS_PER_SYNC: u64 = 4096;
 
 /// A name, and the offset of its row.
 pub type Slot = (Name, u64);
@@ -72,6 +74,9 @@ impl Run {
             while bucket.len() == SLOTS || shape.buckets < shape.home(slot.0) {
                 file.write_all(&encode(bucket.drain(..)))?;
                 shape.buckets += 1;
+                if shape.buckets.is_multiple_of(BUCKETS_PER_SYNC) {
+                    file.get_ref().sync_data()?;
+                }
             }
             bucket.push(slot);
             shape.names += 1;
