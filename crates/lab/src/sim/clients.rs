@@ -44,6 +44,7 @@ enum Ask {
     Pay(Payment),
     Probe(Payment),
     Repeat(Payment, Box<tallow_engine::Payment>),
+    Operate(Box<Request>),
     Surplus,
     Payout(Total),
     /// Whether payouts are pending, and if none is, the closing balance.
@@ -63,6 +64,11 @@ impl<'a> Clients<'a> {
         } else {
             self.tally.exclude(&payment);
         }
+    }
+
+    /// Makes a request as the node's operator, until the node has answered it.
+    pub fn operate(&mut self, mesh: &mut Mesh, node: usize, request: Box<Request>) {
+        self.ask(mesh, node, Ask::Operate(request));
     }
 
     pub fn pay_out_surplus(&mut self, mesh: &mut Mesh) {
@@ -153,6 +159,10 @@ impl<'a> Clients<'a> {
                     self.evidence.wrong_answers += 1;
                 }
             }
+            (Ask::Operate(request), Err(refusal)) => {
+                tracing::warn!(?request, %refusal, "a node refused its operator");
+                self.evidence.wrong_answers += 1;
+            }
             (Ask::Surplus, Ok(Reply::Account(view))) => {
                 let spare = surplus(self.plan, node, self.balance(node, &view), self.plan.float(node));
                 spare.into_iter().for_each(|amount| self.ask(mesh, node, Ask::Payout(amount)));
@@ -227,6 +237,7 @@ impl Ask {
                 amount,
                 to: Some(plan.wallet(node)),
             },
+            Self::Operate(ref request) => Request::clone(request),
             Self::Status => Request::Status,
             Self::Surplus | Self::Balance => Request::Account(customer()),
         }

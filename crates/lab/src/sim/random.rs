@@ -74,7 +74,9 @@ impl Draw {
             sizes: Sizes { log_bytes: dice.one_of(&[1 << 10, 8 << 10, 64 << 10]), ..Sizes::SMALL },
             eager: dice.one_of(&[Eager::Mirrors, Eager::Mirrors, Eager::OwnDisk]),
         };
-        Self { scenario, options: Options { hardware, resets_per_s: dice.one_of(&[0.0, 0.0, 2.0, 20.0]) } }
+        let (resets_per_s, changes_per_s) =
+            (dice.one_of(&[0.0, 0.0, 2.0, 20.0]), dice.one_of(&[0.0, 0.0, 2.0]));
+        Self { scenario, options: Options { hardware, resets_per_s, changes_per_s } }
     }
 
     pub fn run(&self) -> Outcome {

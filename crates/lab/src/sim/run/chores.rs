@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tallow_engine::{Output, Reply, Request};
+use tallow_engine::{Change, Output, Reply, Request};
 use tallow_money::{Method, Total};
 use tallow_wire::{Time, earliest};
 
@@ -23,6 +23,8 @@ pub(super) enum Chore {
     Change(Process),
     CopyDisk(Process),
     Reset,
+    Tinker,
+    Undo(usize, Box<Request>),
 }
 
 impl Run<'_> {
@@ -38,7 +40,8 @@ impl Run<'_> {
         }
         self.chores.add(origin + self.plan.treasury_period(), Chore::Treasury);
         self.chores.add(origin, Chore::Check);
-        self.schedule_reset();
+        self.repeat(Chore::Reset, self.options.resets_per_s);
+        self.repeat(Chore::Tinker, self.options.changes_per_s);
     }
 
     pub(super) fn advance(&mut self, limit: Time) {
@@ -106,9 +109,14 @@ impl Run<'_> {
             Chore::Reset if self.clock() < self.plan.end() => {
                 let process = self.plan.processes().choose(&mut self.rng).expect("a plan has nodes");
                 self.mesh.reset_a_connection(process);
-                self.schedule_reset();
+                self.repeat(Chore::Reset, self.options.resets_per_s);
             }
-            Chore::Reset => {}
+            Chore::Tinker if self.clock() < self.plan.end() => {
+                self.tinker();
+                self.repeat(Chore::Tinker, self.options.changes_per_s);
+            }
+            Chore::Reset | Chore::Tinker => {}
+            Chore::Undo(node, request) => self.clients.operate(&mut self.mesh, node, request),
         }
     }
 
@@ -122,10 +130,25 @@ impl Run<'_> {
         self.mesh.set_condition(process, condition);
     }
 
-    fn schedule_reset(&mut self) {
-        let gap_s = self.rng.random_range(0.0..2.0) / self.options.resets_per_s;
+    fn tinker(&mut self) {
+        let Some(lane) = self.plan.lanes.iter().choose(&mut self.rng) else { return };
+        let node = lane.ends[self.rng.random_range(0..2)];
+        let (peer, method) = (Process::Node(lane.peer_of(node)).name(), self.plan.methods[lane.method].name);
+        let [change, undo] = if self.rng.random() {
+            [true, false].map(|frozen| Request::Freeze { peer, frozen })
+        } else {
+            [None, Some(self.plan.limits(lane, node))]
+                .map(|limits| Request::Change(Change::Lane(peer, method, limits)))
+        };
+        self.clients.operate(&mut self.mesh, node, Box::new(change));
+        let lasts = Duration::from_millis(self.rng.random_range(0..2_000));
+        self.chores.add(self.mesh.now() + lasts, Chore::Undo(node, Box::new(undo)));
+    }
+
+    fn repeat(&mut self, chore: Chore, per_s: f64) {
+        let gap_s = self.rng.random_range(0.0..2.0) / per_s;
         if let Ok(gap) = Duration::try_from_secs_f64(gap_s) {
-            self.chores.add(self.mesh.now() + gap, Chore::Reset);
+            self.chores.add(self.mesh.now() + gap, chore);
         }
     }
 

@@ -37,6 +37,8 @@ pub struct Options {
     pub hardware: Hardware,
     /// Connections that break by themselves, over the whole network, until the traffic ends.
     pub resets_per_s: f64,
+    /// The same for operators who freeze a peer or close a lane, and undo it within two seconds.
+    pub changes_per_s: f64,
 }
 
 #[derive(Debug)]
