@@ -1,5 +1,6 @@
 //! Customers' payouts, and the end of a drill: all is paid out and settled, and the evidence is collected.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -54,22 +55,25 @@ async fn pay_out(mesh: &Mesh, node: usize, keep: Total) -> anyhow::Result<bool> 
     mesh.ask(node, |api| api.post::<Payout>(&path, &payout)).await.map(|_| true)
 }
 
-/// Tries `step` on every node of this machine until it succeeds. Gives each node's result, or last error.
-async fn on_every_node<T>(
-    mesh: &Mesh,
+/// Tries `step` on each node until it succeeds or patience runs out. Gives the results, and the last errors.
+async fn on_each<T>(
+    mut nodes: Vec<usize>,
     step: impl AsyncFn(usize) -> anyhow::Result<T>,
-) -> Vec<(usize, anyhow::Result<T>)> {
-    let (mut waiting, mut results, deadline) =
-        (Vec::from_iter(mesh.nodes()), Vec::new(), Instant::now() + PATIENCE);
+) -> (BTreeMap<usize, T>, BTreeMap<usize, anyhow::Error>) {
+    let (mut results, deadline) = (BTreeMap::new(), Instant::now() + PATIENCE);
     loop {
-        let tries = stream::iter(waiting).map(async |node| (node, step(node).await)).buffered(AT_ONCE);
-        let mut tried: Vec<_> = tries.collect().await;
-        let is_last = Instant::now() > deadline;
-        results.extend(tried.extract_if(.., |(_, result)| result.is_ok() || is_last));
-        if tried.is_empty() {
-            return results;
+        let mut tries = stream::iter(nodes).map(async |node| (node, step(node).await)).buffered(AT_ONCE);
+        let mut errors = BTreeMap::new();
+        while let Some((node, tried)) = tries.next().await {
+            match tried {
+                Ok(result) => drop(results.insert(node, result)),
+                Err(error) => drop(errors.insert(node, error)),
+            }
         }
-        waiting = tried.into_iter().map(|(node, _)| node).collect();
+        if errors.is_empty() || Instant::now() > deadline {
+            return (results, errors);
+        }
+        nodes = errors.into_keys().collect();
         sleep(PAUSE).await;
     }
 }
@@ -89,15 +93,6 @@ async fn is_paid_out(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Empties every customer's account into its wallet. Gives what went wrong at honest nodes.
-pub async fn pay_out_all(mesh: &Mesh) -> Vec<String> {
-    let results = on_every_node(mesh, async |node| is_paid_out(mesh, node).await).await.into_iter();
-    let honest = results.filter(|(node, _)| !mesh.plan.schedule.is_hostile(*node));
-    honest
-        .filter_map(|(node, result)| Some(format!("P6: node{node} did not pay out: {:#}", result.err()?)))
-        .collect()
-}
-
 async fn books(mesh: &Mesh, node: usize) -> anyhow::Result<Vec<PeerView>> {
     mesh.ask(node, |api| api.get("/v1/peers")).await
 }
@@ -112,18 +107,25 @@ async fn has_captured(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Waits for the nodes to capture what they have earned, and takes down their books and customers' balances.
-pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) {
-    on_every_node(mesh, async |node| has_captured(mesh, node).await).await;
-    let statements = on_every_node(mesh, async |node| {
+/// Empties every customer's account into its wallet, waits for the nodes to capture what they have earned,
+/// and takes down their books and balances. Gives the honest nodes that did not get that far, and why.
+pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
+    let (paid, mut failed) =
+        on_each(mesh.nodes().collect(), async |node| is_paid_out(mesh, node).await).await;
+    let nodes = Vec::from_iter(paid.into_keys());
+    on_each(nodes.clone(), async |node| has_captured(mesh, node).await).await;
+    let (statements, silent) = on_each(nodes, async |node| {
         is_paid_out(mesh, node).await?;
         Ok((books(mesh, node).await?, mesh.balance(node).await?))
-    });
-    for (node, statement) in statements.await {
-        let Ok((books, balance)) = statement else { continue };
+    })
+    .await;
+    for (node, (books, balance)) in statements {
         evidence.add_books(&mesh.plan, node, &books);
         evidence.customer(node).balance = Some(balance.unwrap_or_default());
     }
+    failed.extend(silent);
+    failed.retain(|&node, _| !mesh.plan.schedule.is_hostile(node));
+    failed.into_iter().map(|(node, error)| format!("P6: node{node} did not pay out: {error:#}")).collect()
 }
 
 /// The nodes must have stopped.

@@ -191,8 +191,8 @@ impl Drill {
             .ok();
         mesh.roll.meet(Stage::Drained).await;
         self.say("paying out and settling");
-        self.record.violations.extend(closing::pay_out_all(&mesh).await.into_iter().take(MOST_LISTED));
-        closing::settle(&mesh, &mut self.record.evidence).await;
+        let unsettled = closing::settle(&mesh, &mut self.record.evidence).await;
+        self.record.violations.extend(unsettled.into_iter().take(MOST_LISTED));
         Ok(())
     }
 

@@ -56,16 +56,20 @@ impl Plan {
     /// What a node's customer starts with, in its home method. It grows with what the customer receives too,
     /// since payouts come out of the node's share of it.
     pub fn float(&self, node: usize) -> Total {
-        let turnover = 1.0 + self.demand.receives[node] / self.demand.sends[node];
-        let flow_usd = offered(self, node).usd * turnover * self.highest_surge();
-        let usd = flow_usd * (FLOAT_S + 2.0 * self.unrestored_s())
-            + FLOAT_PAYMENTS * self.largest_payment_usd(node);
+        let traffic = &self.scenario.traffic;
+        let packets = traffic.packets_per_s * (self.demand.sends[node] + self.demand.receives[node]);
+        let packet_usd =
+            self.methods.iter().map(|method| method.mean_packet_usd(traffic)).fold(0.0, f64::max);
+        let flow_usd = packets * packet_usd * self.highest_surge();
+        let usd =
+            flow_usd * (FLOAT_S + 2.0 * self.unrestored_s()) + FLOAT_PAYMENTS * self.largest_payment_usd();
         self.home(node).worth(usd)
     }
 
-    pub(super) fn largest_payment_usd(&self, node: usize) -> f64 {
+    pub(super) fn largest_payment_usd(&self) -> f64 {
         let traffic = &self.scenario.traffic;
-        self.home(node).packet_usd(traffic)[1] * f64::from(traffic.packets_per_payment[1])
+        let packet_usd = self.methods.iter().map(|method| method.packet_usd(traffic)[1]).fold(0.0, f64::max);
+        packet_usd * f64::from(traffic.packets_per_payment[1])
     }
 
     /// The longest that traffic runs without the treasury.

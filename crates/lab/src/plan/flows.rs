@@ -71,10 +71,8 @@ pub fn estimate(plan: &mut Plan) {
 /// What one node offers as a sender.
 pub fn offered(plan: &Plan, sender: usize) -> Flow {
     let traffic = &plan.scenario.traffic;
-    let [least, most] = plan.methods[plan.nodes[sender].home].packet_usd(traffic);
-    let mean_usd = if most > least { (most - least) / (most / least).ln() } else { most };
     let packets = traffic.packets_per_s * plan.demand.sends[sender];
-    Flow { packets, usd: packets * mean_usd }
+    Flow { packets, usd: packets * plan.home(sender).mean_packet_usd(traffic) }
 }
 
 struct Survey<'a> {

@@ -135,7 +135,7 @@ impl Plan {
         let dollar = &self.methods[DOLLAR];
         let flow_usd =
             |method| maker.swaps.get(&method).map_or(0.0, |flows| flows.at_most().usd) * self.highest_surge();
-        let least_usd = DEPTH_PAYMENTS * self.largest_payment_usd(node);
+        let least_usd = DEPTH_PAYMENTS * self.largest_payment_usd();
         // Money that a peer has yet to capture shows as a position, so the holds count too.
         let position_usd = |method: usize| {
             let holds_usd = self.methods[method].in_usd(self.holds_of(node, method));

@@ -62,6 +62,11 @@ impl PlannedMethod {
         traffic.packet_usd.map(|usd| usd.max(self.in_usd(self.unit())))
     }
 
+    pub fn mean_packet_usd(&self, traffic: &Traffic) -> f64 {
+        let [least, most] = self.packet_usd(traffic);
+        if most > least { (most - least) / (most / least).ln() } else { most }
+    }
+
     pub fn unit(&self) -> Total {
         Total::unit(self.decimals)
     }
