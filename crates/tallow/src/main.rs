@@ -21,6 +21,10 @@ use tallow_server::{Direct, run_hub, run_mirror, run_node};
 use exit::Exit;
 use serve::Serve;
 
+/// The system allocator took a quarter of a busy node's logic thread.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(version, about, after_help = exit::HELP)]
 struct Cli {
