@@ -157,6 +157,11 @@ impl Bundles {
         self.last_received = Some((key, received));
     }
 
+    /// A bundle that was not forwarded at once was a duplicate, or ended here, and causes nothing that follows.
+    pub fn handled(&mut self) {
+        self.last_received = None;
+    }
+
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Time) {
         let Ok(value) = bundle.value() else { return };
         let conditions = Conditions::of(bundle);

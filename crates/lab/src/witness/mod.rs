@@ -224,6 +224,7 @@ impl Layer for Witness {
     }
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
+        self.bundles.handled();
         self.bundles.end_frame();
         self.bundles.prices.judge(now, node.node().prices().counters().accepted, &mut self.bundles.record);
     }
