@@ -90,8 +90,14 @@ impl Load {
     fn new(mesh: Arc<Mesh>, thread: usize, senders: Vec<usize>) -> Rc<Self> {
         let (notes, note_name) = (Notes::in_run(mesh.folder.path()), format!("progress-{thread}"));
         let senders = senders.into_iter().map(|node| (node, RefCell::default())).collect();
-        let progress = RefCell::new(notes.read(&note_name).unwrap_or_default());
-        Rc::new(Self { mesh, notes, note_name, progress, allowed: Cell::new(Duration::MAX), senders })
+        Rc::new(Self {
+            mesh,
+            notes,
+            note_name,
+            progress: RefCell::default(),
+            allowed: Cell::new(Duration::MAX),
+            senders,
+        })
     }
 
     async fn run(self: Rc<Self>, rejoined: Option<Duration>) -> anyhow::Result<Progress> {
@@ -121,10 +127,14 @@ impl Load {
     /// Asks again for all that may have been sent before the power went, and skips the rest of the outage.
     fn catch_up(&self, traffic: &mut Traffic, now: Duration) {
         let (plan, mut progress) = (&self.mesh.plan, self.progress.borrow_mut());
+        *progress = self.notes.read(&self.note_name).unwrap_or_default();
+        if progress.drawn.is_zero() {
+            progress.forgotten = now;
+        }
         let saved = progress.drawn;
         while let Some(payment) = traffic.pop(plan, now) {
             match payment.due {
-                due if due <= saved => {}
+                due if due <= saved.max(progress.forgotten) => {}
                 due if due <= saved + UNSAVED => progress.open(payment),
                 _ => progress.tally.exclude(&payment),
             }
@@ -165,9 +175,22 @@ impl Load {
             }
             progress.drawn = progress.drawn.max(until);
         }
+        self.ask_for_forgotten();
         while self.progress.borrow().still_open().next().is_some() && clock.now() < plan.end() + LONGEST_DRAIN
         {
             sleep(RETRY).await;
+        }
+    }
+
+    /// Under the same keys, so the nodes answer from the history that their mirrors gave back. One that they
+    /// had lost would be paid twice, which the audit sees. This waits for the end, not to disturb the traffic.
+    fn ask_for_forgotten(&self) {
+        let (plan, mut progress) = (&self.mesh.plan, self.progress.borrow_mut());
+        let until = std::mem::take(&mut progress.forgotten);
+        let mut traffic = Traffic::new(plan, self.senders.keys().copied());
+        while let Some(payment) = traffic.pop(plan, until) {
+            progress.open(payment);
+            self.ask(Ask { payment, has_waited: true });
         }
     }
 

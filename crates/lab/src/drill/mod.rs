@@ -96,8 +96,7 @@ impl Drill {
         prelude: impl AsyncFnOnce(&Mesh, &mut Record) -> anyhow::Result<()>,
     ) -> anyhow::Result<Record> {
         let (mesh, under_way) = (self.mesh.clone(), self.find_run().await);
-        let kept_notes = under_way.is_some() && under_way == self.notes.start_of(mesh.roll.run());
-        if !kept_notes {
+        if under_way.is_none() || under_way != self.notes.start_of(mesh.roll.run()) {
             mesh.folder.clear()?;
         }
         let rejoined = match under_way {
@@ -122,9 +121,8 @@ impl Drill {
         mesh.children().kill(&Vec::from_iter(mesh.nodes().map(Process::Node)));
         if rejoined.is_none() {
             closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
-        } else if kept_notes {
-            self.record.evidence.senders_heard.extend(mesh.nodes());
         }
+        self.record.evidence.senders_heard.extend(mesh.nodes());
         self.read_ledgers().await
     }
 
@@ -205,8 +203,9 @@ impl Drill {
         let children = mesh.children();
         self.record.cpu_time =
             children.cpu_time().zip(before).map(|(after, before)| after.saturating_sub(before));
-        for kib in mesh.nodes().filter_map(|node| children.resident_kib(Process::Node(node))) {
-            self.record.node_rss_kib.add(kib as i64, 1);
+        for (all, own) in mesh.nodes().filter_map(|node| children.resident_kib(Process::Node(node))) {
+            self.record.node_rss_kib.add(all as i64, 1);
+            self.record.node_own_kib.add(own as i64, 1);
         }
     }
 

@@ -19,6 +19,8 @@ pub struct Progress {
     pub evidence: Evidence,
     /// All that was due by this time has been opened.
     pub drawn: Duration,
+    /// The answers to all that was due by this time went with the machine's disk, and must be asked for again.
+    pub forgotten: Duration,
     /// When this machine was not running.
     pub outages: Vec<Range<Duration>>,
     /// By sender and number: the payments that have no final answer.

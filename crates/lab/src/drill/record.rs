@@ -31,6 +31,7 @@ pub struct Record {
     pub start_up: Option<Duration>,
     pub cpu_time: Option<Duration>,
     pub node_rss_kib: Histogram,
+    pub node_own_kib: Histogram,
 }
 
 /// The same in every record of one run.
@@ -83,16 +84,17 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         all.violations.extend(record.violations);
         all.cores += record.cores;
         all.node_rss_kib.merge(&record.node_rss_kib);
+        all.node_own_kib.merge(&record.node_own_kib);
     }
 
-    let rss_mib = |share| all.node_rss_kib.quantile(share).map(|kib| kib as f64 / 1024.0);
     let hops = Some(all.tally.hops()).filter(|&hops| hops > 0);
     let mut report = Report {
         processes: Some(plan.processes().count()),
         cores: Some(all.cores),
         start_up_s: start_up.map(|time| time.as_secs_f64()),
         cpu_us_per_hop: cpu_time.zip(hops).map(|(time, hops)| time.as_secs_f64() * 1e6 / hops as f64),
-        node_rss_mib: Memory { p50: rss_mib(0.5), max: rss_mib(1.0) },
+        node_rss_mib: memory(&all.node_rss_kib),
+        node_own_mib: memory(&all.node_own_kib),
         ..all.tally.report(plan.scenario.traffic.seconds)
     };
     conclude(plan, &all.evidence, &mut report);
@@ -104,4 +106,9 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         ));
     }
     report
+}
+
+fn memory(kib: &Histogram) -> Memory {
+    let mib = |share| kib.quantile(share).map(|kib| kib as f64 / 1024.0);
+    Memory { p50: mib(0.5), max: mib(1.0) }
 }

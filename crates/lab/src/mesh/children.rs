@@ -94,9 +94,13 @@ impl Children {
         ))
     }
 
-    pub fn resident_kib(&self, process: Process) -> Option<u64> {
+    /// All of a child's resident memory, and the part of it that is not shared with other processes.
+    pub fn resident_kib(&self, process: Process) -> Option<(u64, u64)> {
         let statm = fs::read_to_string(format!("/proc/{}/statm", self.id(process)?)).ok()?;
-        Some(statm.split_whitespace().nth(1)?.parse::<u64>().ok()? * page_size() as u64 / 1024)
+        let kib = |field| {
+            Some(statm.split_whitespace().nth(field)?.parse::<u64>().ok()? * page_size() as u64 / 1024)
+        };
+        Some((kib(1)?, kib(1)?.saturating_sub(kib(2)?)))
     }
 }
 

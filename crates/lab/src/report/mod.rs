@@ -33,6 +33,8 @@ pub struct Report {
     pub start_up_s: Option<f64>,
     pub cpu_us_per_hop: Option<f64>,
     pub node_rss_mib: Memory,
+    /// Without the program's code, which all processes share.
+    pub node_own_mib: Memory,
     pub timeline: Vec<Second>,
     pub audit: Audit,
     pub hostile: Vec<Hostile>,
@@ -187,10 +189,11 @@ impl fmt::Display for Report {
         let [p50, p99, p999, max] = [p50, p99, p999, max].map(|ms| figure(ms, 1));
         writeln!(f, "latency   p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")?;
         if let (Some(processes), Some(cores)) = (self.processes, self.cores) {
-            let [start, cpu, rss] =
-                [self.start_up_s, self.cpu_us_per_hop, self.node_rss_mib.p50].map(|value| figure(value, 1));
+            let [start, cpu, rss, own] =
+                [self.start_up_s, self.cpu_us_per_hop, self.node_rss_mib.p50, self.node_own_mib.p50]
+                    .map(|value| figure(value, 1));
             write!(f, "cost      {processes} processes on {cores} cores, ready in {start} s; ")?;
-            writeln!(f, "{cpu} µs of CPU a hop; median node {rss} MiB")?;
+            writeln!(f, "{cpu} µs of CPU a hop; median node {rss} MiB, {own} of them its own")?;
         }
         if !self.hostile.is_empty() {
             let tries: u64 = self.hostile.iter().flat_map(|peer| peer.tried.values()).sum();

@@ -68,8 +68,8 @@ impl Terms {
             let flows = lanes.filter(|lane| lane.method == method).map(|lane| lane.flows[lane.side(node)]);
             let planned = &plan.methods[method];
             let expected_use = planned.worth(flows.map(|flows| flows.first.usd).sum());
-            let [least, most] = planned.packet_usd(&plan.scenario.traffic);
-            let mean = if most > least { (most - least) / (most / least).ln() } else { most };
+            let traffic = &plan.scenario.traffic;
+            let (mean, [_, most]) = (planned.mean_packet_usd(traffic), planned.packet_usd(traffic));
             let packets = Packets { mean: planned.worth(mean), largest: planned.worth(most) };
             (planned.name, MethodTerms { expected_use, packets })
         };

@@ -90,6 +90,15 @@ fn three_hosts() -> (String, Vec<TcpListener>) {
 
 #[test]
 fn a_machine_that_dies_rejoins_its_run_and_the_records_merge() {
+    rejoin_after(|_| {});
+}
+
+#[test]
+fn a_machine_that_loses_its_disk_rejoins_with_nothing_lost() {
+    rejoin_after(|folder| fs::remove_dir_all(folder).unwrap());
+}
+
+fn rejoin_after(harm: fn(&Path)) {
     let (_turn, folder, (hosts, _claims)) = (turn(), folder_with(NETWORK), three_hosts());
     let dir = folder.path();
     let machine = |index| {
@@ -105,6 +114,7 @@ fn a_machine_that_dies_rejoins_its_run_and_the_records_merge() {
     sleep(Duration::from_secs(4));
     drop(second);
     wait_for("the machine to die", || processes_in(&dir.join("run1")) == 0);
+    harm(&dir.join("run1"));
     for launcher in [machine(1), first, third] {
         launcher.finish();
     }
