@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_ilp::{Fulfill, Prepare, Reject};
+use tallow_ilp::{Fulfill, Prepare, Reject, address};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{NodeId, PublicKey};
 use utoipa::ToSchema;
@@ -250,13 +250,12 @@ impl Order {
             "the amount and the packet size must be above zero".into()
         } else if matches!(self.minimum, Minimum::Slippage(slippage) if slippage > Ppm::WHOLE) {
             "the slippage is over 1,000,000 ppm".into()
-        } else if let Payee::Outside(name) = &self.to
-            && (name.len() > tallow_ilp::address::LONGEST
-                || self.mode != Mode::Streamed
-                || !self.memo.is_empty())
-        {
-            "a receiver outside Tallow takes no whole payment and no memo, and its name has at most 1,023 bytes: \
-             set the mode to streamed".into()
+        } else if matches!(&self.to, Payee::Outside(name) if name.len() > address::LONGEST) {
+            format!("the receiver's name is over {} bytes", address::LONGEST)
+        } else if self.to.address().is_none() && self.mode != Mode::Streamed {
+            "a receiver outside Tallow cannot take a payment whole: send it streamed".into()
+        } else if self.to.address().is_none() && !self.memo.is_empty() {
+            "a receiver outside Tallow takes no memo".into()
         } else if self.memo.len() > LONGEST_MEMO {
             format!("the memo is over {LONGEST_MEMO} bytes")
         } else if !(1..=LONGEST_TIMEOUT_S).contains(&self.timeout_s) {
