@@ -1,16 +1,18 @@
 //! How fairly a short node split its money, from samples of its lanes' counters.
 //!
-//! Money that a lane gave back and was given again is neither a grant nor a demand.
-//! A lane's demand is what it was granted, plus what it still asks for at the end: the room in its hold, if
-//! that is at least a quarter of the limit and the lane is in use. Its fair share is the weighted max-min
-//! division of all that was granted in its method, by the weights that the node gave, averaged over time.
+//! A lane's demand is what it was granted, plus what it still asks for: the room in its hold, if that is at
+//! least a quarter of the limit and the lane is in use. Money that it released and was given again is neither.
+//!
+//! Its fair share is what it would have had if each grant in its method had been split, as it was made, by
+//! weighted max-min among the lanes whose demand was then above their share. Its share in hindsight is the
+//! same split of all the grants at once, as if it were known from the start which lanes would come to want them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::Node;
-use tallow_engine::books::LaneId;
+use tallow_engine::books::{Lane, LaneId};
 use tallow_money::{Method, Total};
 use tallow_wire::Time;
 
@@ -19,12 +21,38 @@ use crate::report::Funding;
 /// A lane that has its credit and has carried nothing for this long asks for no more.
 const IN_USE: Duration = Duration::from_secs(10);
 
-/// Sums over the wanting lanes of short nodes, of each one's grant over its fair share.
+/// Sums over the wanting lanes of short nodes, of each one's grant over its share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Split {
-    lanes: u32,
+struct Ratios {
+    lanes: f64,
     sum: f64,
     sum_of_squares: f64,
+}
+
+impl Ratios {
+    fn add(&mut self, granted: Total, share: f64) {
+        // Less than a billionth is what the sums have rounded.
+        if share >= 1e-9 {
+            let ratio = granted.to_f64() / share;
+            self.merge(Self { lanes: 1.0, sum: ratio, sum_of_squares: ratio * ratio });
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.lanes += other.lanes;
+        self.sum += other.sum;
+        self.sum_of_squares += other.sum_of_squares;
+    }
+
+    fn jain_index(&self) -> Option<f64> {
+        (self.sum > 0.0).then(|| self.sum.powi(2) / (self.lanes * self.sum_of_squares))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Split {
+    as_granted: Ratios,
+    in_hindsight: Ratios,
     /// The longest that a lane could not carry a mean packet, and a largest one. `None` if no node was short.
     longest_starved: Option<Duration>,
     longest_cramped: Option<Duration>,
@@ -32,17 +60,16 @@ pub struct Split {
 
 impl Split {
     pub fn merge(&mut self, other: Self) {
-        self.lanes += other.lanes;
-        self.sum += other.sum;
-        self.sum_of_squares += other.sum_of_squares;
+        self.as_granted.merge(other.as_granted);
+        self.in_hindsight.merge(other.in_hindsight);
         self.longest_starved = self.longest_starved.max(other.longest_starved);
         self.longest_cramped = self.longest_cramped.max(other.longest_cramped);
     }
 
     pub fn report(&self) -> Funding {
         Funding {
-            jain_index: (self.sum > 0.0)
-                .then(|| self.sum.powi(2) / (f64::from(self.lanes) * self.sum_of_squares)),
+            jain_index: self.as_granted.jain_index(),
+            jain_index_in_hindsight: self.in_hindsight.jain_index(),
             longest_starved_ms: self.longest_starved.map(|span| span.as_secs_f64() * 1e3),
             longest_without_largest_packet_ms: self.longest_cramped.map(|span| span.as_secs_f64() * 1e3),
         }
@@ -58,7 +85,7 @@ pub struct Packets {
 
 pub struct Meter {
     packets: BTreeMap<Method, Packets>,
-    lanes: BTreeMap<(Method, LaneId), Samples>,
+    lanes: BTreeMap<Method, BTreeMap<LaneId, Samples>>,
     /// Earlier shortages.
     finished: Split,
 }
@@ -73,6 +100,9 @@ struct Samples {
     /// What it has released and not been given again.
     lent: Total,
     unmet: Total,
+    share: f64,
+    weight: f64,
+    /// Over all samples.
     weights: f64,
     used_at: Option<Time>,
     starved: Wait,
@@ -101,57 +131,28 @@ impl Meter {
 
     pub fn look(&mut self, now: Time, node: &Node) {
         for (id, lane) in node.books().iter() {
-            let Some(limits) = lane.open_limits() else { continue };
-            let (funded, owed) = (lane.counters().hold_out.funded, lane.counters().owed);
-            let released = lane.counters().hold_out.released;
-            let seen = self.lanes.entry((lane.method, id)).or_insert(Samples {
-                released,
-                funded,
-                owed,
-                ..Samples::default()
-            });
-            let grant = funded - seen.funded;
-            let Packets { mean, largest } = self.packets[&lane.method];
-            for (wait, packet) in [(&mut seen.starved, mean), (&mut seen.cramped, largest)] {
-                wait.look(
-                    now,
-                    packet.min(limits.largest_packet.total()),
-                    seen.credit + grant,
-                    lane.exposure(),
-                );
-            }
-            seen.used_at = if owed > seen.owed { Some(now) } else { seen.used_at };
-
-            seen.lent += released - std::mem::replace(&mut seen.released, released);
-            let repaid = grant.min(seen.lent);
-            seen.lent -= repaid;
-
-            let room = limits.hold.saturating_sub(lane.exposure() + seen.lent);
-            let in_use =
-                seen.used_at.is_some_and(|at| now.since(at) < IN_USE) || seen.cramped.since.is_some();
-            seen.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
-            seen.granted += grant - repaid;
-            seen.weights += node.funding_weight(now, id) as f64;
-            (seen.funded, seen.owed, seen.credit) = (funded, owed, lane.exposure());
+            let seen =
+                self.lanes.entry(lane.method).or_default().entry(id).or_insert_with(|| Samples::new(lane));
+            seen.look(now, lane, self.packets[&lane.method], node.funding_weight(now, id) as f64);
+        }
+        for lanes in self.lanes.values_mut() {
+            let unshared = lanes.values().map(|lane| lane.granted.to_f64() - lane.share).sum();
+            let claims: Vec<_> =
+                lanes.values().map(|lane| (lane.demand() - lane.share, lane.weight)).collect();
+            lanes.values_mut().zip(max_min(unshared, &claims)).for_each(|(lane, share)| lane.share += share);
         }
     }
 
     pub fn so_far(&self) -> Split {
         let mut split = self.finished;
-        for method in self.packets.keys() {
-            let lanes = self.lanes.iter().filter(|((of, _), _)| of == method).map(|(_, lane)| lane);
-            split.merge(Split {
-                longest_starved: lanes.clone().map(|lane| lane.starved.longest).max(),
-                longest_cramped: lanes.clone().map(|lane| lane.cramped.longest).max(),
-                ..Split::default()
-            });
-            for ratio in ratios(lanes.filter(|lane| lane.granted + lane.unmet > Total::ZERO).collect()) {
-                split.merge(Split {
-                    lanes: 1,
-                    sum: ratio,
-                    sum_of_squares: ratio * ratio,
-                    ..Split::default()
-                });
+        for lanes in self.lanes.values() {
+            let granted = lanes.values().map(|lane| lane.granted.to_f64()).sum();
+            let claims: Vec<_> = lanes.values().map(|lane| (lane.demand(), lane.weights)).collect();
+            for (lane, in_hindsight) in lanes.values().zip(max_min(granted, &claims)) {
+                split.as_granted.add(lane.granted, lane.share);
+                split.in_hindsight.add(lane.granted, in_hindsight);
+                split.longest_starved = split.longest_starved.max(Some(lane.starved.longest));
+                split.longest_cramped = split.longest_cramped.max(Some(lane.cramped.longest));
             }
         }
         split
@@ -165,18 +166,50 @@ impl Meter {
     }
 }
 
-/// Each lane's grant over its fair share. It does not use the allocator that it judges.
-fn ratios(mut lanes: Vec<&Samples>) -> Vec<f64> {
-    let demand = |lane: &Samples| (lane.granted + lane.unmet).to_f64();
-    lanes.sort_by(|a, b| (demand(a) / a.weights).total_cmp(&(demand(b) / b.weights)));
-    let mut money: f64 = lanes.iter().map(|lane| lane.granted.to_f64()).sum();
-    let mut weights: f64 = lanes.iter().map(|lane| lane.weights).sum();
-    let ratio = |lane: &Samples| {
-        let share = demand(lane).min(money * lane.weights / weights);
-        (money, weights) = (money - share, weights - lane.weights);
-        (share > 0.0).then(|| lane.granted.to_f64() / share)
-    };
-    lanes.into_iter().filter_map(ratio).collect()
+impl Samples {
+    fn new(lane: &Lane) -> Self {
+        let (hold, owed) = (lane.counters().hold_out, lane.counters().owed);
+        Self { funded: hold.funded, released: hold.released, owed, ..Self::default() }
+    }
+
+    fn look(&mut self, now: Time, lane: &Lane, packets: Packets, weight: f64) {
+        let Some(limits) = lane.open_limits() else { return };
+        let (hold, owed, credit) = (lane.counters().hold_out, lane.counters().owed, lane.exposure());
+        let grant = hold.funded - self.funded;
+        for (wait, packet) in [(&mut self.starved, packets.mean), (&mut self.cramped, packets.largest)] {
+            wait.look(now, packet.min(limits.largest_packet.total()), self.credit + grant, credit);
+        }
+        self.lent += hold.released - self.released;
+        let repaid = grant.min(self.lent);
+        self.lent -= repaid;
+        self.granted += grant - repaid;
+
+        self.used_at = if owed > self.owed { Some(now) } else { self.used_at };
+        let in_use = self.used_at.is_some_and(|at| now.since(at) < IN_USE) || self.cramped.since.is_some();
+        let room = limits.hold.saturating_sub(credit + self.lent);
+        self.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
+        (self.weight, self.weights) = (weight, self.weights + weight);
+        (self.funded, self.released, self.owed, self.credit) = (hold.funded, hold.released, owed, credit);
+    }
+
+    fn demand(&self) -> f64 {
+        (self.granted + self.unmet).to_f64()
+    }
+}
+
+/// Divides `money` among claims of a demand and a weight. It does not use the allocator that it judges.
+fn max_min(mut money: f64, claims: &[(f64, f64)]) -> Vec<f64> {
+    let mut order: Vec<_> =
+        (0..claims.len()).filter(|&at| claims[at].0 > 0.0 && claims[at].1 > 0.0).collect();
+    order.sort_by(|&a, &b| (claims[a].0 / claims[a].1).total_cmp(&(claims[b].0 / claims[b].1)));
+    let (mut shares, mut weights) =
+        (vec![0.0; claims.len()], order.iter().map(|&at| claims[at].1).sum::<f64>());
+    for at in order {
+        let (demand, weight) = claims[at];
+        shares[at] = demand.min(money * weight / weights).max(0.0);
+        (money, weights) = (money - shares[at], weights - weight);
+    }
+    shares
 }
 
 #[cfg(test)]
@@ -184,14 +217,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_unfair_split_shows_in_the_ratios() {
-        let lane = |granted, unmet, weights| Samples {
-            granted: Total::whole(granted),
-            unmet: Total::whole(unmet),
-            weights,
-            ..Samples::default()
-        };
-        assert_eq!(ratios(vec![&lane(10, 0, 1.0), &lane(60, 99, 2.0), &lane(30, 99, 1.0)]), [1.0; 3]);
-        assert_eq!(ratios(vec![&lane(0, 99, 1.0), &lane(100, 99, 1.0)]), [0.0, 2.0]);
+    fn a_split_that_gives_one_of_two_lanes_everything_scores_a_half() {
+        assert_eq!(max_min(100.0, &[(159.0, 2.0), (10.0, 1.0), (129.0, 1.0)]), [60.0, 10.0, 30.0]);
+        let mut ratios = Ratios::default();
+        [0, 100].into_iter().for_each(|granted| ratios.add(Total::whole(granted), 50.0));
+        assert_eq!(ratios.jain_index(), Some(0.5));
     }
 }
