@@ -116,6 +116,9 @@ impl Bundle<'_> {
     /// rounded: a bundle is fulfilled whole, so nobody can pick out the parts that gained a unit.
     pub fn convert(&mut self, method: Method, taken: Amount, given: Amount) {
         self.method = method;
+        if given == taken {
+            return;
+        }
         let (mut sum_in, mut sum_out) = (0, Amount::ZERO);
         for part in &mut self.parts {
             sum_in += part.amount.0;

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{PublicKey, encode};
+use tallow_wire::{PublicKey, with_encoded};
 
 use crate::books::{Counters, LaneId};
 use crate::frame::BundleId;
@@ -68,6 +68,6 @@ pub(crate) struct KeptFulfill<'a> {
 
 impl Record<'_> {
     pub(crate) fn append(&self, cx: &mut Context<'_>, urgency: Urgency) -> Position {
-        cx.journal.append(urgency, &encode(self))
+        with_encoded(self, |record| cx.journal.append(urgency, record))
     }
 }

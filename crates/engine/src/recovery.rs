@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use tallow_journal::Checkpoint;
-use tallow_wire::encode;
+use tallow_wire::with_encoded;
 
 use crate::node::Node;
 use crate::record::{Party, Record};
@@ -45,7 +45,7 @@ impl Node {
     }
 
     pub(crate) fn write_checkpoint(&self, out: &mut Checkpoint<'_>) {
-        let mut write = |record: Record<'_>| out(&encode(&record));
+        let mut write = |record: Record<'_>| with_encoded(&record, &mut *out);
         for (id, lane) in self.books.iter() {
             write(Record::Lane(lane.peer, lane.method));
             write(Record::Counters(id, *lane.counters()));

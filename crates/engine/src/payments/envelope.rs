@@ -119,7 +119,7 @@ impl Envelope {
             .chain(terms.map(tallow_frame))
             .collect();
         let iv = *u128::from(sequence).to_le_bytes().first_chunk().expect("16 bytes hold 12");
-        self.keys.seal(iv, &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames }.encode())
+        self.keys.seal_packet(iv, &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
 
     pub fn open_part(&self, sealed: &[u8]) -> Option<Packet> {

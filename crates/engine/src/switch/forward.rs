@@ -151,7 +151,8 @@ impl Node {
                 encode(&Frame::Prepare(bundle))
             }
         };
-        self.take_off(id, Flight { passage, downstream, since: now, deadline, held, frame, path: None });
+        let conn = if let Downstream::Peer { link, .. } = downstream { self.links[link].conn() } else { None };
+        self.take_off(id, Flight { passage, downstream, since: now, deadline, held, frame, conn, path: None });
         Ok(())
     }
 
@@ -231,6 +232,9 @@ impl Node {
         } else if let Downstream::Peer { link, .. } = flight.downstream
             && let Some(deadline) = self.links[link].on_peer_clock(flight.deadline)
         {
+            if !again && flight.conn == self.links[link].conn() {
+                return self.links[link].send(cx, &flight.frame);
+            }
             let bundle = flight.bundle();
             let frame = Frame::Prepare(Bundle { deadline, resent: again || bundle.resent, ..bundle });
             self.links[link].send(cx, &encode(&frame));

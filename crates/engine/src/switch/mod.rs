@@ -93,6 +93,8 @@ struct Flight {
     held: bool,
     /// The outgoing Prepare, to check preimages against and to send again.
     frame: Vec<u8>,
+    /// The connection by whose clock the frame's deadline is set.
+    conn: Option<Conn>,
     /// The route that this node picked for a client's packet, to learn from its answer.
     path: Option<Path>,
 }

@@ -30,7 +30,18 @@ impl Keys {
 
     /// Gives the IV, the tag and then the ciphertext. Neither end may use one IV for two plaintexts.
     pub fn seal(&self, iv: [u8; IV], plaintext: &[u8]) -> Vec<u8> {
-        let mut sealed = [&iv[..], &[0; TAG], plaintext].concat();
+        self.seal_with(iv, plaintext.len(), |sealed| sealed.extend_from_slice(plaintext))
+    }
+
+    pub fn seal_packet(&self, iv: [u8; IV], packet: &Packet) -> Vec<u8> {
+        self.seal_with(iv, super::USUAL_BYTES, |sealed| packet.encode_into(sealed))
+    }
+
+    fn seal_with(&self, iv: [u8; IV], room: usize, plaintext: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let mut sealed = Vec::with_capacity(IV + TAG + room);
+        sealed.extend(iv);
+        sealed.extend([0; TAG]);
+        plaintext(&mut sealed);
         let (header, text) = sealed.split_at_mut(IV + TAG);
         let tag =
             self.encryption.seal_in_place_separate_tag(Nonce::assume_unique_for_key(iv), Aad::empty(), text);

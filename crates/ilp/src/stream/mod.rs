@@ -10,6 +10,8 @@ pub use crate::Kind;
 use crate::oer::{self, Malformed, Reader, Write};
 
 const VERSION: u8 = 1;
+/// Room for a packet that carries only money.
+const USUAL_BYTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Packet {
@@ -24,12 +26,16 @@ pub struct Packet {
 
 impl Packet {
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(96);
+        let mut out = Vec::with_capacity(USUAL_BYTES);
+        self.encode_into(&mut out);
+        out
+    }
+
+    fn encode_into(&self, out: &mut Vec<u8>) {
         out.extend([VERSION, self.kind as u8]);
         out.put_uint(self.sequence);
         out.put_uint(self.amount);
         out.put_list(&self.frames, |out, frame| frame.encode(out));
-        out
     }
 
     pub fn decode(bytes: &[u8]) -> oer::Result<Self> {
