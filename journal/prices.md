@@ -73,3 +73,21 @@ the panel was built. Packets lost to F04 in the simulator, of about 700,000:
 
 On seeds 1 and 4, most of the rest were due within a second or so of the 5% jump in the market, where the minimum
 is meant to refuse them. The others are not explained.
+
+## The price flood on real processes
+
+300 nodes, 20,000 packets a second, 30 flooders and 2 liars, on one 32-core machine that other work shared.
+Every run had a clean audit, with no bad snapshot accepted and no stale swap. The scenario asks for 90% of
+packets and a median under 100 ms.
+
+| Seed | Load average after the run | Fulfilled | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 1 | 60 | 99.996% | 26 | 606 |
+| 2 | 144 | 71.5% | 246 | 18,874 |
+| 2, again | 48 | 99.98% | 23 | 336 |
+| 3 | 82 | 99.97% | 30 | 348 |
+| 4 | 121 | 90.7% | 303 | 3,473 |
+| 4, again | 64 | 98.6% | 45 | 1,130 |
+
+In the two runs that missed, nearly all the lost packets were refused as busy. The repeats ran a later commit
+(b4b2a82) as well as under less load.
