@@ -17,6 +17,7 @@ mod quotes;
 mod receiver;
 mod sender;
 mod sending;
+mod strain;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
@@ -31,6 +32,7 @@ pub use self::outside::{Invitations, StreamDetails};
 pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
 use self::sending::Sending;
+use self::strain::Strain;
 use crate::request::Ticket;
 use crate::timers::Timers;
 
@@ -45,6 +47,7 @@ pub(crate) struct Payments {
     unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
     enquiries: Vec<Enquiry>,
     secrets: Secrets,
+    strain: Strain,
     invitations: Invitations,
 }
 
@@ -58,6 +61,7 @@ impl Payments {
             unpriced: BTreeMap::new(),
             enquiries: Vec::new(),
             secrets: Secrets::new(key),
+            strain: Strain::new(),
             invitations: Invitations::new(key),
         }
     }

@@ -63,7 +63,14 @@ impl Node {
         if self.payments.pending() >= MOST_PENDING || own >= MOST_PENDING_PER_BALANCE {
             return Err(Refusal::Busy("too many payments are pending"));
         }
-        self.busy(cx).map_or(Ok(()), |cause| Err(Refusal::Busy(cause)))
+        if self.draining.is_some() {
+            return Err(Refusal::Busy("the node is shutting down"));
+        }
+        let (now, receiver) = (cx.now.time, order.to.node());
+        self.payments
+            .strain
+            .refusal(now, cx.journal.lag(now), receiver)
+            .map_or(Ok(()), |cause| Err(Refusal::Busy(cause)))
     }
 
     /// Sets aside what the payment may still spend, and starts its clock.
@@ -143,6 +150,7 @@ impl Node {
         state: PaymentState,
     ) {
         self.payments.retries.reset(&mut sending.retry_at, None, key);
+        self.payments.strain.count(sending.progress.payment.order.to.node(), &mut sending.busy_streak, false);
         let unspent = sending.progress.remaining();
         let mut payment = Box::new(sending.progress.payment);
         let balance = self.accounts.balance(payment.order.account, payment.order.from);

@@ -77,6 +77,8 @@ impl Node {
                 }
             }
         };
+        let busy = matches!(taught, routes::Outcome::Refused { kind: Refusal::Busy, .. });
+        self.payments.strain.count(sending.progress.payment.order.to.node(), &mut sending.busy_streak, busy);
         if let Some(plan) = &plan {
             self.routes.report(cx.now, &plan.path, taught);
         }

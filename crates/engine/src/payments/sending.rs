@@ -39,6 +39,8 @@ pub(super) struct Sending {
     pub closed: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
+    /// Those of them, in a row, that a busy hop refused.
+    pub busy_streak: u32,
     pub avoid: Vec<Path>,
     /// The largest bundle and the largest part that the routes have not refused.
     pub window: Amount,
@@ -73,6 +75,7 @@ impl Sending {
             give_up_at: Time(0),
             closed: false,
             setbacks: 0,
+            busy_streak: 0,
             avoid: Vec::new(),
             window: Amount::MAX,
         }

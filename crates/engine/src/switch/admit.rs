@@ -122,18 +122,14 @@ impl Node {
     }
 
     pub(super) fn check_pace(&self, cx: &Context<'_>) -> Result<(), Rejection> {
-        self.busy(cx).map_or(Ok(()), |cause| Err(Rejection::new(Code::T03_CONNECTOR_BUSY, cause)))
-    }
-
-    /// Why the node takes no new work just now.
-    pub(crate) fn busy(&self, cx: &Context<'_>) -> Option<&'static str> {
-        if self.draining.is_some() {
-            Some("the node is shutting down")
+        let cause = if self.draining.is_some() {
+            "the node is shutting down"
         } else if cx.journal.lag(cx.now.time) > MOST_LAG {
-            Some("the node's journal is behind")
+            "the node's journal is behind"
         } else {
-            None
-        }
+            return Ok(());
+        };
+        Err(Rejection::new(Code::T03_CONNECTOR_BUSY, cause))
     }
 
     pub(crate) fn retry_deferred(&mut self, cx: &mut Context<'_>) {

@@ -151,8 +151,12 @@ impl Node {
                 encode(&Frame::Prepare(bundle))
             }
         };
-        let conn = if let Downstream::Peer { link, .. } = downstream { self.links[link].conn() } else { None };
-        self.take_off(id, Flight { passage, downstream, since: now, deadline, held, frame, conn, path: None });
+        let conn =
+            if let Downstream::Peer { link, .. } = downstream { self.links[link].conn() } else { None };
+        self.take_off(
+            id,
+            Flight { passage, downstream, since: now, deadline, held, frame, conn, path: None },
+        );
         Ok(())
     }
 
