@@ -5,6 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::seal::sealed_length;
+
 /// One run of a process. A mirror that has promised an epoch refuses all earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Epoch {
@@ -55,6 +57,22 @@ impl Log {
         let Self { epoch, mirrored, base, .. } = *self;
         let after = mark.filter(|mark| self.reaches(mark.epoch, mark.tip)).map_or(base, |mark| mark.tip);
         Tail { epoch, mirrored, base, after, batches: self.batches[(after - base) as usize..].into() }
+    }
+
+    /// Each batch's part of the archive, which follows its records.
+    pub fn groups(&self) -> impl Iterator<Item = &[u8]> {
+        self.batches.iter().filter_map(|batch| batch.get(sealed_length(batch)?.try_into().ok()?..))
+    }
+
+    /// Up to `length` bytes of the groups, end to end, after the first `skip`.
+    pub fn read_groups(&self, mut skip: usize, length: usize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for group in self.groups() {
+            let rest = group.get(skip..).unwrap_or_default();
+            skip = skip.saturating_sub(group.len());
+            bytes.extend_from_slice(&rest[..rest.len().min(length - bytes.len())]);
+        }
+        bytes
     }
 
     /// Whether what follows batch `number` of that epoch would leave no gap.

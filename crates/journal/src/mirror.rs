@@ -8,7 +8,7 @@ use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, Time};
 use crate::channel::{Channel, LARGEST_MESSAGE_BYTES};
 use crate::failure::Failure;
 use crate::log::{Epoch, Tail, total_bytes};
-use crate::protocol::{ARCHIVE_PIECE_BYTES, Reply, Report, Request};
+use crate::protocol::{ARCHIVE_PIECE_BYTES, Reply, Report, Request, Source};
 use crate::store::{Replica, Store, read_archive};
 use crate::{Io, Service, Sizes};
 
@@ -113,12 +113,7 @@ impl Client {
             // The report tells a fenced process so.
             _ if self.epoch != Some(promised) => self.report_due = true,
             Request::Extend(tail) => extend(store.change(self.key), tail)?,
-            Request::WriteArchive { offset, bytes } => {
-                if offset > store.durable(self.key).archived {
-                    return refuse("a gap in the archive");
-                }
-                store.write_archive(io.disk, self.key, offset, bytes.into_vec());
-            }
+            Request::WriteArchive { offset, source } => self.write_archive(io, store, offset, source)?,
             Request::ReadLog | Request::ReadArchive { .. } if self.channel.backlog() > 0 => {
                 return refuse("a read before the last was answered");
             }
@@ -132,6 +127,27 @@ impl Client {
                 self.channel.queue(&Reply::Archive { offset, bytes: bytes.into() });
             }
         }
+        Ok(())
+    }
+
+    fn write_archive(
+        &self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        offset: u64,
+        source: Source,
+    ) -> Result<(), Fault> {
+        if offset > store.durable(self.key).archived {
+            return refuse("a gap in the archive");
+        }
+        let bytes = match (source, store.replica(self.key).and_then(Replica::log)) {
+            (Source::Bytes(bytes), _) => Some(bytes.into_vec()),
+            (Source::Groups { skip, length }, log) => {
+                log.map(|log| log.read_groups(skip, length)).filter(|bytes| bytes.len() == length)
+            }
+        };
+        let Some(bytes) = bytes else { return refuse("groups that are not in the log") };
+        store.write_archive(io.disk, self.key, offset, bytes);
         Ok(())
     }
 

@@ -8,8 +8,10 @@ use serde_bytes::ByteBuf;
 use crate::log::{Epoch, Log, Tail};
 use crate::store::Summary;
 
-/// An archive moves in pieces of at most this size, one at a time.
-pub const ARCHIVE_PIECE_BYTES: u64 = 512 << 10;
+/// An archive is sent in pieces of at most this size, one at a time, so that no commit queues behind it for long.
+pub const ARCHIVE_PIECE_BYTES: u64 = 256 << 10;
+/// The same for a piece that a mirror takes from its own log.
+pub const COPIED_PIECE_BYTES: u64 = 2 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
@@ -22,11 +24,21 @@ pub enum Request<'a> {
     Extend(Tail<'a>),
     WriteArchive {
         offset: u64,
-        bytes: ByteBuf,
+        source: Source,
     },
     ReadLog,
     ReadArchive {
         offset: u64,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Source {
+    Bytes(ByteBuf),
+    /// Bytes that the mirror has already: see [`Log::read_groups`].
+    Groups {
+        skip: usize,
+        length: usize,
     },
 }
 

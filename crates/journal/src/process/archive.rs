@@ -18,7 +18,7 @@ pub struct Archive {
     /// All that follows.
     pub tail: Vec<u8>,
     pub committed: u64,
-    /// How much the copies are to be given. It moves before each checkpoint, since each move costs them a sync.
+    /// How much the copies are to be given. It moves in large steps, since each costs them a sync.
     pub wanted: u64,
 }
 

@@ -8,7 +8,7 @@ use super::mirrors::{Mirrors, Session};
 use super::pace::{Health, Pace};
 use crate::failure::Failure;
 use crate::log::{Log, Mark};
-use crate::protocol::{ARCHIVE_PIECE_BYTES, Request};
+use crate::protocol::{ARCHIVE_PIECE_BYTES, COPIED_PIECE_BYTES, Request, Source};
 use crate::store::{Replica, Store, Summary};
 use crate::{Eager, Io};
 
@@ -111,22 +111,31 @@ impl Copies {
 
     /// Gives each copy that lacks some of the wanted archive its next piece.
     pub fn write_archive(&mut self, io: &mut Io<'_>, archive: &Archive) -> Result<(), Failure> {
-        let piece = |offset: u64| offset..archive.wanted.min(offset + ARCHIVE_PIECE_BYTES);
+        let piece = |offset: u64, most_bytes: u64| offset..archive.wanted.min(offset + most_bytes);
         let offset = self.own().archived;
         if offset < archive.wanted && !self.store.is_archiving(self.key) {
-            let bytes = archive.read(io.disk, self.key, piece(offset))?;
+            let bytes = archive.read(io.disk, self.key, piece(offset, COPIED_PIECE_BYTES))?;
             self.store.write_archive(io.disk, self.key, offset, bytes);
         }
         let Some(log) = self.store.replica(self.key).and_then(Replica::log) else { return Ok(()) };
         for session in self.mirrors.sessions().filter(|session| is_writable(session)) {
             let offset = session.granted().map_or(0, |durable| durable.archived);
-            if offset < archive.wanted && offset >= session.archive_sent {
-                // No copy's archive may run ahead of its log, in case it is the only one left.
-                send_log(session, io.now.time, log);
-                let bytes = archive.read(io.disk, self.key, piece(offset))?;
-                session.archive_sent = offset + bytes.len() as u64;
-                session.channel.queue(&Request::WriteArchive { offset, bytes: bytes.into() });
+            if offset >= archive.wanted || offset < session.archive_sent {
+                continue;
             }
+            // The groups may come from the log. Nor may an archive run ahead of its log, which may be the last.
+            send_log(session, io.now.time, log);
+            let in_log_from = archive.end() - log.groups().map(|group| group.len() as u64).sum::<u64>();
+            let (length, source) = if offset >= in_log_from {
+                let length = (piece(offset, COPIED_PIECE_BYTES).end - offset) as usize;
+                (length, Source::Groups { skip: (offset - in_log_from) as usize, length })
+            } else {
+                let missing = piece(offset, ARCHIVE_PIECE_BYTES.min(in_log_from - offset));
+                let bytes = archive.read(io.disk, self.key, missing)?;
+                (bytes.len(), Source::Bytes(bytes.into()))
+            };
+            session.archive_sent = offset + length as u64;
+            session.channel.queue(&Request::WriteArchive { offset, source });
         }
         Ok(())
     }

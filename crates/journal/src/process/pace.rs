@@ -8,7 +8,7 @@ use tallow_wire::{Time, earliest};
 const LATE: Duration = Duration::from_millis(50);
 /// A copy that no commit waits for is written to this often, or once this much has gathered.
 const LAZY: Duration = Duration::from_secs(1);
-const LAZY_BYTES: usize = 1 << 20;
+const LAZY_BYTES: usize = 256 << 10;
 /// How long a late copy stays last in line. It outlasts `LAZY`, so a slow copy stays there.
 const PENALTY: Duration = Duration::from_secs(3);
 

@@ -20,7 +20,7 @@ const LONG_LOG: usize = 32;
 /// At this many times, commits wait for the checkpoint, so that a stuck disk cannot exhaust memory.
 const LONGEST_LOG: usize = 256;
 /// A batch takes this share of [`Sizes::log_bytes`] from a checkpoint, or its own size if that is more.
-const PIECES_PER_LOG: usize = 4;
+const PIECES_PER_LOG: usize = 16;
 
 pub struct Running {
     pub sealer: Sealer,
@@ -79,17 +79,27 @@ impl Running {
         if self.commit_at(copies, writer).is_some_and(|due| now >= due) {
             self.begin_commit(now, copies, writer);
         }
+        self.plan_checkpoint(now, copies, writer, machine);
+        copies.write_log(io, writer.is_committing());
+        copies.write_archive(io, &self.archive)
+    }
+
+    /// Between checkpoints the archive moves on too, so that little is left to settle for the next.
+    fn plan_checkpoint(&mut self, now: Time, copies: &Copies, writer: &Writer, machine: &impl Machine) {
+        let gathered = (self.archive.committed - self.archive.wanted) as usize;
         if matches!(self.checkpointing, Checkpointing::Idle) && self.wants_checkpoint(now, copies) {
             (self.checkpointing, self.archive.wanted) = (Checkpointing::Settling, self.archive.committed);
         }
-        if matches!(self.checkpointing, Checkpointing::Settling)
-            && self.archive.is_settled()
-            && writer.is_all_sealed()
-        {
-            self.checkpointing = Checkpointing::Writing(Draft::new(tip(copies), &self.archive, machine));
+        match self.checkpointing {
+            _ if !self.archive.is_settled() => {}
+            Checkpointing::Settling if writer.is_all_sealed() => {
+                self.checkpointing = Checkpointing::Writing(Draft::new(tip(copies), &self.archive, machine));
+            }
+            Checkpointing::Idle if gathered >= self.sizes.log_bytes => {
+                self.archive.wanted = self.archive.committed
+            }
+            _ => {}
         }
-        copies.write_log(io, writer.is_committing());
-        copies.write_archive(io, &self.archive)
     }
 
     fn begin_commit(&mut self, now: Time, copies: &mut Copies, writer: &mut Writer) {
