@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Plan, Process, ranked};
+use super::{Lane, Plan, Process, ranked};
 
 /// About this many journals share a mirror.
 const JOURNALS_PER_MIRROR: usize = 80;
@@ -51,25 +51,52 @@ impl Placement {
         self.mirrors_of.get(&process).map_or(&[], Vec::as_slice)
     }
 
+    /// Fills the machines in turn, country by country and each node beside its main maker. So a machine stands
+    /// for a place, and much of a country's own traffic stays on it.
     fn spread(&mut self, plan: &Plan) {
         let mean = plan.nodes.iter().map(|node| node.load).sum::<f64>() / plan.nodes.len() as f64;
         let base = (mean * BASE_COST).max(1.0);
-        let hubs = (0..plan.hubs.len()).map(|hub| (Process::Hub(hub), 2.0 * base));
-        let nodes =
-            plan.nodes.iter().enumerate().map(|(index, node)| (Process::Node(index), base + node.load));
-        let (processes, costs): (Vec<_>, Vec<_>) = hubs.chain(nodes).unzip();
-        self.machine_of.extend(processes.into_iter().zip(deal(&costs, self.machines)));
-    }
+        let hubs = (plan.hubs.iter().enumerate())
+            .map(|(index, hub)| ((hub.country, 0), Process::Hub(index), 2.0 * base));
+        let nodes = (plan.nodes.iter().enumerate()).map(|(index, node)| {
+            ((node.country, main_maker(plan, index)), Process::Node(index), base + node.load)
+        });
+        let mut queue: Vec<_> = hubs.chain(nodes).collect();
+        queue.sort_by_key(|&(place, process, _)| (place, process));
 
-    /// Mirrors take turns. Neighbours in that order are on different machines.
-    fn assign_mirrors(&mut self, copies: usize) {
-        let machines = self.machines;
-        let mut turns = (0..self.mirrors).cycle();
-        for (&owner, &machine) in &self.machine_of {
-            let elsewhere = turns.by_ref().filter(|mirror| machines == 1 || mirror % machines != machine);
-            self.mirrors_of.insert(owner, elsewhere.take(copies).collect());
+        let mut left: f64 = queue.iter().map(|(.., cost)| cost).sum();
+        let (mut machine, mut filled) = (0, 0.0);
+        for (_, process, cost) in queue {
+            if filled > 0.0 && filled + cost / 2.0 > left / (self.machines - machine) as f64 {
+                (machine, left, filled) = ((machine + 1).min(self.machines - 1), left - filled, 0.0);
+            }
+            filled += cost;
+            self.machine_of.insert(process, machine);
         }
     }
+
+    /// A machine's journals go to the machines that follow it, whose mirrors take turns.
+    fn assign_mirrors(&mut self, copies: usize) {
+        let (machines, others) = (self.machines, (self.machines - 1).max(1));
+        let mut turns = vec![0; machines];
+        for (&owner, &home) in &self.machine_of {
+            let mirror = |copy| {
+                let machine = (home + 1 + copy % others) % machines;
+                turns[machine] += 1;
+                machine + turns[machine] % (self.mirrors / machines) * machines
+            };
+            self.mirrors_of.insert(owner, (0..copies).map(mirror).collect());
+        }
+    }
+}
+
+/// The maker that most of a node's packets pass to or from. A maker is its own.
+fn main_maker(plan: &Plan, node: usize) -> usize {
+    let packets = |lane: &&Lane| lane.flows[0].first.packets + lane.flows[1].first.packets;
+    let lanes = plan.nodes[node].lanes.iter().map(|&lane| &plan.lanes[lane]);
+    let to_makers =
+        lanes.filter(|lane| !plan.nodes[node].is_maker() && plan.nodes[lane.peer_of(node)].is_maker());
+    to_makers.max_by(|a, b| packets(a).total_cmp(&packets(b))).map_or(node, |lane| lane.peer_of(node))
 }
 
 /// Which worker gets each job. The costliest goes first, each to the worker that has least to do.
