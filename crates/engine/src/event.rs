@@ -1,16 +1,12 @@
-//! What a node tells its operator without being asked.
+//! What a node tells its operator without being asked. Payments are not here: the history lists them in order.
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
-use crate::history::Activity;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(tag = "type", content = "data", rename_all = "snake_case")]
 pub enum Event {
-    /// A payment ended or arrived, or a credit or payout was made.
-    Activity(Activity),
     PeerUp {
         peer: PublicKey,
     },

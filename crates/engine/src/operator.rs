@@ -7,7 +7,6 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
 use crate::books::LaneId;
-use crate::event::Event;
 use crate::history::{Activity, Credit, Payout, PayoutState, entry_key};
 use crate::node::Node;
 use crate::record::Record;
@@ -194,9 +193,7 @@ impl Node {
         }
         self.accounts.credit(cx, account, method, amount);
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
-        let activity = Activity::Credit(credit.clone());
-        activity.archive(cx, entry);
-        self.events.push(Event::Activity(activity));
+        Activity::Credit(credit.clone()).archive(cx, entry);
         Ok(Reply::Credit(credit))
     }
 

@@ -33,6 +33,19 @@ pub struct Status {
     pub bundles_in_flight: usize,
     pub commit_lag_us: u64,
     pub traffic: Traffic,
+    pub hub_accounts: Vec<HubAccountView>,
+}
+
+/// This node's own money in one method, as the hub last reported it. What it has put into holds is in the lanes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HubAccountView {
+    pub method: Method,
+    pub hub_up: bool,
+    pub available: Total,
+    /// Payouts that wait for money, or for the hub.
+    pub owed_in_payouts: Total,
+    /// It cannot give every lane its top-up.
+    pub short: bool,
 }
 
 /// Counts since the process started.
@@ -113,6 +126,7 @@ impl Node {
             bundles_in_flight: self.switch.in_flight(),
             commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
             traffic: self.traffic.clone(),
+            hub_accounts: self.funding.view(),
         }
     }
 

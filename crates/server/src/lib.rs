@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod config;
+mod events;
 mod feed;
 mod fetch;
 mod handle;
@@ -10,6 +11,7 @@ mod interledger;
 mod logs;
 mod runtime;
 pub mod storage;
+pub mod web;
 
 pub use handle::{Handle, Inbox, Labelled, MOST_QUEUED, Pending, Unavailable};
 pub use hub_client::{HubClient, HubError};

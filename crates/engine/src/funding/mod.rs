@@ -32,6 +32,7 @@ use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
 use crate::settings::Account;
 use crate::switch::LONGEST_EXPIRY;
+use crate::view::HubAccountView;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -186,6 +187,14 @@ impl Funding {
             _ => return Ok(()),
         };
         Err(Refusal::Invalid(cause))
+    }
+
+    pub fn view(&self) -> Vec<HubAccountView> {
+        let accounts = self
+            .tellers
+            .values()
+            .flat_map(|teller| teller.purses.values().map(|purse| purse.view(teller.conn().is_some())));
+        accounts.collect()
     }
 
     pub fn pending_payouts(&self) -> usize {

@@ -12,7 +12,6 @@ use tallow_money::Total;
 use tallow_wire::PublicKey;
 
 use super::{Parts, Record};
-use crate::event::Event;
 use crate::history::{Activity, Payout, PayoutState, entry_key};
 
 /// For one method. Past it a payout is refused as busy.
@@ -121,7 +120,6 @@ impl Outbox {
         };
         let payout = Payout { state, ..payout.clone() };
         self.write(cx, &payout);
-        parts.events.push(Event::Activity(Activity::Payout(payout)));
     }
 }
 

@@ -18,6 +18,7 @@ use super::outbox::Outbox;
 use super::watch::{PacketSizes, Watch, largest_packet, top_up};
 use crate::books::{Books, Lane, LaneId};
 use crate::event::Event;
+use crate::view::HubAccountView;
 
 /// How long earnings stay in a hold while the account has money enough.
 const CAPTURE_AFTER: Duration = Duration::from_secs(2);
@@ -111,6 +112,16 @@ impl Purse {
 
     pub fn lanes(&self) -> impl Iterator<Item = LaneId> {
         self.watches.keys().copied()
+    }
+
+    pub fn view(&self, hub_up: bool) -> HubAccountView {
+        HubAccountView {
+            method: self.method,
+            hub_up,
+            available: self.balance.available,
+            owed_in_payouts: self.outbox.total(),
+            short: self.short,
+        }
     }
 
     /// The balance and the lanes' unspent credit, less what customers are waiting for.

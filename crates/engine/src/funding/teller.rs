@@ -281,7 +281,6 @@ impl Teller {
             let credit =
                 Activity::Credit(Credit { account, key, method, amount: posting.amount, at: cx.now.wall });
             credit.archive(cx, entry);
-            parts.events.push(Event::Activity(credit));
         }
         self.progress.line += lines.len() as u64;
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);

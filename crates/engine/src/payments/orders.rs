@@ -7,7 +7,6 @@ use tallow_money::Name;
 
 use super::sending::{Phase, Sending};
 use super::{Progress, StreamDetails};
-use crate::event::Event;
 use crate::history::{Activity, Payment, PaymentState, entry_key};
 use crate::node::Node;
 use crate::record::Record;
@@ -164,10 +163,8 @@ impl Node {
         } else {
             self.traffic.payments_incomplete += 1;
         }
-        let activity = Activity::Sent(payment.clone());
         Record::PaymentEnded(key).append(cx, Urgency::Now);
-        activity.archive(cx, key);
-        self.events.push(Event::Activity(activity));
+        Activity::Sent(payment.clone()).archive(cx, key);
         for (until, ticket) in sending.waiters {
             self.payments.waits.cancel(until, (key, ticket));
             self.reply(cx, ticket, Ok(Reply::Payment(payment.clone())));

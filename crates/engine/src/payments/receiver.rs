@@ -8,7 +8,6 @@ use tallow_wire::sha256;
 
 use super::envelope::{Envelope, Tally, Terms, Verdict, contents, sender_of};
 use crate::address::Address;
-use crate::event::Event;
 use crate::frame::{Bundle, Proof, Rejection};
 use crate::history::{Activity, Receipt, entry_key};
 use crate::node::{Held, Node};
@@ -44,9 +43,7 @@ impl Node {
             take(&mut receipt, &opened, passage.given, self.settings.accounts.contains_key(&to.account));
         let Receipt { taken, delivered, packets, closed, .. } = receipt;
         if verdict == Verdict::Taken || closed != was_closed {
-            let activity = Activity::Received(receipt);
-            activity.archive(cx, key);
-            self.events.extend((verdict == Verdict::Taken).then_some(Event::Activity(activity)));
+            Activity::Received(receipt).archive(cx, key);
         }
 
         let tally = Tally { verdict, taken, delivered, packets, closed };

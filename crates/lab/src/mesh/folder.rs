@@ -92,6 +92,11 @@ impl Folder {
         self.token("customer", node)
     }
 
+    /// Opens the map, which links to every node's console.
+    pub fn map_token(&self) -> String {
+        self.token("map", 0)
+    }
+
     fn token(&self, role: &str, node: usize) -> String {
         HEXLOWER.encode(&hmac(self.secret.as_bytes(), format!("{role} {node}").as_bytes())[..20])
     }
@@ -116,7 +121,8 @@ impl Folder {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
                 let api = ApiConfig::new(layout.api(node), admin_token);
                 let node = plan.node_settings(node, &addresses, &self.customer_token(node));
-                NodeConfig { process: common, api, feed: None, node }.write(&folder.config())
+                NodeConfig { process: common, api, feed: None, webhooks: Default::default(), node }
+                    .write(&folder.config())
             }
         }
     }

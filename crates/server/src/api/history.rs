@@ -57,14 +57,15 @@ async fn history(
         return Err(ApiError::invalid(format!("limit must be from 1 to {LARGEST_PAGE}")));
     }
     let read = tokio::task::spawn_blocking(move || api.history.page(customer.name.as_str(), before, limit));
-    match read.await.map_err(io::Error::other).flatten().and_then(decode_page) {
-        Ok(page) => Ok(Json(page)),
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(ApiError::invalid(error)),
-        Err(error) => {
-            tracing::error!(%error, "the history cannot be read");
-            Err(ApiError::new(Cause::Unavailable, "the history cannot be read: see the node's log"))
-        }
+    read.await.map_err(io::Error::other).flatten().and_then(decode_page).map(Json).map_err(unreadable)
+}
+
+pub fn unreadable(error: io::Error) -> ApiError {
+    if error.kind() == io::ErrorKind::InvalidInput {
+        return ApiError::invalid(error);
     }
+    tracing::error!(%error, "the history cannot be read");
+    ApiError::new(Cause::Unavailable, "the history cannot be read: see the node's log")
 }
 
 fn decode_page(Page { entries, next }: Page) -> io::Result<HistoryPage> {

@@ -6,10 +6,12 @@ mod batch;
 mod client;
 mod directory;
 mod error;
+mod events;
 mod extract;
 mod history;
 mod lines;
 mod listener;
+mod metrics;
 mod openapi;
 mod operator;
 mod payments;
@@ -29,6 +31,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
 pub(crate) use auth::Customer;
+pub use auth::bearer;
 pub use batch::Outcome;
 pub use client::{Client, ClientError};
 use directory::Directory;
@@ -41,6 +44,7 @@ pub use operator::{Fee, Freeze, WriteOff};
 pub use payments::{Destination, NewPayment};
 
 use crate::config::ApiConfig;
+use crate::events::Events;
 use crate::interledger::{self, Links, Resolver};
 use crate::storage::HistoryReader;
 use crate::{Handle, NodeAccess, NodeHandle, Round};
@@ -52,6 +56,8 @@ pub(crate) struct Api {
     pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
     history: HistoryReader,
+    events: Events,
+    streams: events::Streams,
     pub directory: Directory,
     pub links: Links,
     pub invitations: Invitations,
@@ -107,6 +113,8 @@ fn routes() -> Routes {
         .merge(batch::routes())
         .merge(accounts::routes())
         .merge(history::routes())
+        .merge(events::routes())
+        .merge(metrics::routes())
         .merge(operator::routes())
         .merge(interledger::routes())
         .merge(openapi::routes())
@@ -119,12 +127,25 @@ pub async fn serve(
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, history, rounds } = access;
+    let NodeAccess { node, journal, events, history, rounds } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
-    let (directory, links, resolver) = Default::default();
-    let api = Arc::new(Api { config, id, node, journal, history, directory, links, invitations, resolver });
+    let (streams, directory, links, resolver) = Default::default();
+    let api = Arc::new(Api {
+        config,
+        id,
+        node,
+        journal,
+        history,
+        events,
+        streams,
+        directory,
+        links,
+        invitations,
+        resolver,
+    });
     let router = Router::from(routes())
+        .merge(crate::web::console())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {
             ApiError::new(Cause::WrongMethod, "this route takes another method")

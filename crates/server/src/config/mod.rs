@@ -6,6 +6,7 @@ mod fault;
 mod key_file;
 mod token;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -22,12 +23,16 @@ pub use fault::Fault;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
 pub use token::Token;
 
+use crate::events::Cursor;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub process: ProcessConfig,
     pub api: ApiConfig,
     pub feed: Option<FeedConfig>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub webhooks: BTreeMap<Name, WebhookConfig>,
     #[serde(default)]
     pub node: tallow_engine::Settings,
 }
@@ -143,6 +148,26 @@ pub struct FeedConfig {
     pub every_ms: u64,
 }
 
+/// Where events are posted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WebhookConfig {
+    pub url: String,
+    /// Signs each request.
+    pub secret: Token,
+    /// Only this account's events are sent, as its own stream would give them.
+    pub account: Option<Name>,
+    /// Where to begin if nothing has been delivered yet. Defaults to the start of the history.
+    #[serde(default)]
+    pub after: Cursor,
+}
+
+impl WebhookConfig {
+    fn has_http_url(&self) -> bool {
+        reqwest::Url::parse(&self.url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
+    }
+}
+
 pub trait Config: Serialize + DeserializeOwned {
     /// Makes relative paths count from `folder`.
     fn anchor(&mut self, folder: &Path);
@@ -171,6 +196,10 @@ pub trait Config: Serialize + DeserializeOwned {
 
 impl Config for NodeConfig {
     fn fault(&self) -> Option<Fault> {
+        if let Some((name, _)) = self.webhooks.iter().find(|(_, webhook)| !webhook.has_http_url()) {
+            let place = ["webhooks", name.as_str(), "url"];
+            return Some(Fault::new(&place, "a webhook's url starts with http:// or https://"));
+        }
         self.node.first_fault().map(Fault::in_settings)
     }
 

@@ -1,12 +1,14 @@
 //! Where requests reach a node's logic, and its replies find those who asked.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
+use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox};
 use crate::storage::HistoryReader;
 
@@ -19,6 +21,7 @@ pub struct NodeAccess {
     pub node: NodeHandle,
     /// Answers while the node is still catching up, too.
     pub journal: Handle<(), JournalStatus>,
+    pub events: Events,
     pub history: HistoryReader,
     pub rounds: mpsc::UnboundedReceiver<Round>,
 }
@@ -27,7 +30,7 @@ pub struct NodeAccess {
 /// and lets the API make one write of all that a connection gets.
 #[derive(Default)]
 pub struct Round {
-    /// All but the replies.
+    /// All but the replies and the events.
     pub outputs: Vec<Output>,
     pub replies: Vec<(oneshot::Sender<Answer>, Answer)>,
 }
@@ -44,6 +47,7 @@ pub struct Desk {
     requests: Inbox<Request, Answer>,
     journal: Inbox<(), JournalStatus>,
     rounds: mpsc::UnboundedSender<Round>,
+    notices: Arc<Notices>,
     /// Empty between rounds, and kept for its room.
     outputs: Vec<Output>,
     /// The process's own requests, which wait for the node to be ready.
@@ -57,9 +61,24 @@ impl Desk {
         let (requests, journal) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
         journal.handle().open();
         let (sender, rounds) = mpsc::unbounded_channel();
-        let access = NodeAccess { node: requests.handle(), journal: journal.handle(), history, rounds };
+        let events = Events::new(history.clone());
+        let notices = events.notices.clone();
+        let access =
+            NodeAccess { node: requests.handle(), journal: journal.handle(), events, history, rounds };
         let (outputs, own, waiting) = Default::default();
-        (Self { requests, journal, rounds: sender, outputs, own, waiting, last_ticket: Ticket(0) }, access)
+        (
+            Self {
+                requests,
+                journal,
+                rounds: sender,
+                notices,
+                outputs,
+                own,
+                waiting,
+                last_ticket: Ticket(0),
+            },
+            access,
+        )
     }
 
     /// Answers once the node is ready and the API has had all that came out before.
@@ -106,9 +125,16 @@ impl Desk {
         let mut round = Round::default();
         process.machine_mut().take_outputs(&mut self.outputs);
         for output in self.outputs.drain(..) {
-            let Output::Reply(ticket, answer) = output else {
-                round.outputs.push(output);
-                continue;
+            let (ticket, answer) = match output {
+                Output::Reply(ticket, answer) => (ticket, answer),
+                Output::Event(event) => {
+                    self.notices.add(event);
+                    continue;
+                }
+                other => {
+                    round.outputs.push(other);
+                    continue;
+                }
             };
             match (self.waiting.remove(&ticket), answer) {
                 (Some(Waiter::Caller(caller)), answer) => round.replies.push((caller, answer)),

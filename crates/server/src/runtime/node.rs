@@ -16,6 +16,7 @@ use super::driver::Driver;
 use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
 use crate::config::{Config, NodeConfig, read_key};
+use crate::events::Webhooks;
 use crate::storage::DataFolder;
 
 /// A node that is told to stop waits no longer than this for its packets. It resumes the rest when it is back.
@@ -30,7 +31,7 @@ pub fn run_node<E: Engine>(
     harness: &dyn Harness,
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
 ) -> anyhow::Result<()> {
-    let NodeConfig { process: config, api, feed, node } = NodeConfig::read(path)?;
+    let NodeConfig { process: config, api, feed, webhooks, node } = NodeConfig::read(path)?;
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let engine = wrap(Node::new(key.clone(), node).map_err(anyhow::Error::msg)?)?;
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
@@ -38,11 +39,12 @@ pub fn run_node<E: Engine>(
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
     let history = data.history()?;
     let (mut desk, access) = Desk::new(&driver, history.reader());
+    let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
     let first_answer = desk.started();
     let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
         let feed = crate::feed::poll(feed, access.node.clone());
-        let open = open_after(first_answer, access.node.clone());
+        let open = open_after(first_answer, access.node.clone(), webhooks);
         tokio::try_join!(open, feed, crate::api::serve(listener, api, key, access)).map(drop)
     })?;
 
@@ -80,9 +82,14 @@ pub fn run_node<E: Engine>(
 
 /// Outputs come in order, so the accounts that a node starts with come before its first answer. The API passes
 /// that answer on, and therefore knows every account before it serves a request.
-async fn open_after(first_answer: oneshot::Receiver<Answer>, node: NodeHandle) -> anyhow::Result<()> {
+async fn open_after(
+    first_answer: oneshot::Receiver<Answer>,
+    node: NodeHandle,
+    webhooks: Webhooks,
+) -> anyhow::Result<()> {
     if first_answer.await.is_ok() {
         node.open();
+        webhooks.start();
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
-pub use history::{HistoryIndex, HistoryReader, Page};
+pub use history::{HistoryIndex, HistoryReader, Page, Stretch};
 
 /// No other process can use the folder while this lives.
 #[derive(Debug)]
@@ -33,6 +33,11 @@ impl DataFolder {
         }
         files::sync_log(path).with_context(cannot)?;
         Ok(Self { path: path.into(), _lock: lock })
+    }
+
+    /// Where the webhooks note how far they have come.
+    pub fn webhooks(&self) -> PathBuf {
+        self.path.join("webhooks")
     }
 
     pub fn files(&self) -> Files {

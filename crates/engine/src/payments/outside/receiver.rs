@@ -10,7 +10,6 @@ use tallow_wire::{SecretKey, hmac, sha256};
 
 use super::StreamDetails;
 use crate::address::Address;
-use crate::event::Event;
 use crate::frame::{Bundle, Part, Proof, Rejection};
 use crate::history::{Activity, Receipt, entry_key};
 use crate::node::Node;
@@ -105,9 +104,7 @@ impl Node {
         let paid = total > before.delivered;
         if paid || (closed && total > Amount::ZERO) {
             let packets = before.packets.saturating_add(paid.into());
-            let activity = Activity::Received(Receipt { delivered: total, packets, closed, ..before });
-            activity.archive(cx, key);
-            self.events.push(Event::Activity(activity));
+            Activity::Received(Receipt { delivered: total, packets, closed, ..before }).archive(cx, key);
         }
     }
 }

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{ApiError, Cause, Client, NewPayment, serve};
 use crate::config::{ApiConfig, TlsConfig};
+use crate::events::Events;
 use crate::storage::HistoryIndex;
 use crate::{Inbox, NodeAccess, Round};
 
@@ -61,10 +62,12 @@ impl Rig {
             ApiConfig { read_token: Some(token(READER)), tls, ..ApiConfig::new(listen, token(ADMIN)) };
         let (bell, (rounds, received)) = (Arc::new(Bell::default()), mpsc::unbounded_channel());
         let requests = Inbox::new(bell.clone().into());
+        let history = HistoryIndex::open(folder.path()).unwrap().reader();
         let access = NodeAccess {
             node: requests.handle(),
             journal: Inbox::new(Waker::noop().clone()).handle(),
-            history: HistoryIndex::open(folder.path()).unwrap().reader(),
+            events: Events::new(history.clone()),
+            history,
             rounds: received,
         };
         tokio::spawn(serve(listener, config, SecretKey::from_seed([1; 32]), access));

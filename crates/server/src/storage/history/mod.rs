@@ -3,6 +3,7 @@
 //! New rows gather in memory and are written on another thread, so a crash forgets the newest, and the process
 //! adds them again from its archive. An index that is found damaged is built again at the next start.
 
+mod follow;
 mod recent;
 mod row;
 mod run;
@@ -16,7 +17,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use tallow_journal::{Entry, EntryKey, History};
+use tokio::sync::Notify;
 
+pub use follow::Stretch;
 use recent::Recent;
 use row::{Name, Row, Salt};
 use stored::Stored;
@@ -38,6 +41,7 @@ pub struct HistoryIndex {
 pub struct HistoryReader {
     salt: Salt,
     layers: Arc<Mutex<Layers>>,
+    grown: Arc<Notify>,
 }
 
 /// Newest first.
@@ -60,7 +64,10 @@ impl HistoryIndex {
         let stored = Stored::open(folder)?;
         let (salt, recent) = (stored.salt(), stored.empty_successor());
         let layers = Layers { recent, flushing: None, stored: Arc::new(stored) };
-        Ok(Self { reader: HistoryReader { salt, layers: Arc::new(Mutex::new(layers)) }, flush: None })
+        Ok(Self {
+            reader: HistoryReader { salt, layers: Arc::new(Mutex::new(layers)), grown: Arc::default() },
+            flush: None,
+        })
     }
 
     pub fn reader(&self) -> HistoryReader {
@@ -112,6 +119,7 @@ impl History for HistoryIndex {
             recent.indexed = end;
             recent.rows.len()
         };
+        self.reader.grown.notify_waiters();
         if gathered >= LARGEST_BACKLOG_BYTES || self.flush.as_ref().is_some_and(JoinHandle::is_finished) {
             self.finish_flush()?;
         }

@@ -99,6 +99,12 @@ impl Stored {
         Ok(Row::decode(&bytes, self.salt()))
     }
 
+    /// At most `most` bytes of rows, from `offset` on.
+    pub fn rows_from(&self, offset: u64, most: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.manifest.rows_bytes.saturating_sub(offset).min(most as u64) as usize];
+        self.rows.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
     /// Has the next start build the index again.
     pub fn damaged(&self) -> io::Error {
         File::create(self.folder.join(DAMAGED)).err().unwrap_or_else(|| {

@@ -98,3 +98,32 @@ fn a_flipped_bit_never_gives_a_wrong_answer_and_a_restart_repairs_it() {
         assert!((0..COUNT).all(|number| rebuilt.find(&entry(number).key).unwrap().is_some()), "{victim}");
     }
 }
+
+fn followed(reader: &HistoryReader, mut place: u64, owner: Option<&str>) -> Vec<(Entry, u64)> {
+    let mut entries = Vec::new();
+    while place < reader.end() {
+        let stretch = reader.after(place, owner).unwrap();
+        entries.extend(stretch.entries);
+        place = stretch.next;
+    }
+    entries
+}
+
+#[test]
+fn a_follower_gets_each_entry_once_at_places_that_outlast_the_index() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [first, rebuilt] = [0, 1].map(|which| filled(folders[which].path()).reader());
+    let all = followed(&first, 0, None);
+    assert!(all.iter().map(|(entry, _)| entry.clone()).eq((0..COUNT).map(entry)));
+
+    for seen in [1, 20_000, all.len() - 10, all.len()] {
+        let (place, rest) = (all[seen - 1].1, &all[seen..]);
+        assert!(followed(&rebuilt, place, None) == rest);
+        assert!(
+            followed(&rebuilt, place, Some("bo")).iter().eq(rest.iter().filter(|(e, _)| e.owner == "bo"))
+        );
+    }
+    for place in [1, first.end() - 1, first.end() + 1, u64::MAX] {
+        assert_eq!(first.after(place, Some("bo")).unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+}

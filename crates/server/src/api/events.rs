@@ -1,0 +1,174 @@
+//! Events as a server-sent stream, which resumes from the `id` of the last one that was read.
+
+use std::collections::HashMap;
+use std::io::{self, Write};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use tallow_money::Name;
+use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::auth::{Customer, Operator};
+use super::extract::{Json, Query};
+use super::history::unreadable;
+use super::lines::write_line;
+use super::{Api, ApiError, Cause, Routes, Shared};
+use crate::events::{Cursor, Event, Follower};
+
+/// For each account, and for the operator.
+const MOST_STREAMS: usize = 8;
+/// A quiet stream repeats its cursor this often, so that proxies keep it open and a client that has gone is noticed.
+const HEARTBEAT: Duration = Duration::from_secs(15);
+const LATEST_NOTICES: usize = 100;
+const EVENT_STREAM: &str = "text/event-stream";
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(all_events)).routes(routes!(account_events)).routes(routes!(notices))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Resume {
+    /// `start`, or an `id` that a stream gave. A `Last-Event-ID` header overrides it. Defaults to now.
+    #[param(value_type = Option<String>)]
+    after: Option<Cursor>,
+}
+
+/// How many streams each account has open. The operator's are under `None`.
+#[derive(Default)]
+pub struct Streams(Mutex<HashMap<Option<Name>, usize>>);
+
+struct Listener {
+    api: Arc<Api>,
+    customer: Option<Customer>,
+    follower: Follower,
+}
+
+/// Every account's events, and the node's notices
+#[utoipa::path(
+    get,
+    path = "/v1/events",
+    params(Resume),
+    responses((status = OK, body = String, content_type = "text/event-stream")),
+)]
+async fn all_events(
+    _: Operator,
+    State(api): Shared,
+    Query(resume): Query<Resume>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    api.node.ready()?;
+    Listener::new(api, None, resume.cursor(&headers)?)?.respond().await
+}
+
+/// The account's finished and received payments, credits and payouts, as they happen
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{account}/events",
+    params(Resume),
+    responses((status = OK, body = String, content_type = "text/event-stream")),
+)]
+async fn account_events(
+    customer: Customer,
+    State(api): Shared,
+    Query(resume): Query<Resume>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    Listener::new(api, Some(customer), resume.cursor(&headers)?)?.respond().await
+}
+
+/// The latest 100 events that moved no money, newest first
+#[utoipa::path(get, path = "/v1/notices", responses((status = OK, body = Vec<Object>)))]
+async fn notices(_: Operator, State(api): Shared) -> Json<Vec<Event>> {
+    let latest = api.events.notices.after(0).into_iter().rev().take(LATEST_NOTICES);
+    Json(latest.map(|notice| Event::of_notice(notice, Cursor::default())).collect())
+}
+
+impl Resume {
+    fn cursor(self, headers: &HeaderMap) -> Result<Option<Cursor>, ApiError> {
+        let last = headers.get("last-event-id").map(|last| last.to_str().unwrap_or_default().parse());
+        Ok(last.transpose().map_err(ApiError::invalid)?.or(self.after))
+    }
+}
+
+impl Streams {
+    fn counts(&self) -> MutexGuard<'_, HashMap<Option<Name>, usize>> {
+        self.0.lock().expect("nothing panics while it holds the counts")
+    }
+
+    fn open(&self, account: Option<Name>) -> Result<(), ApiError> {
+        let mut counts = self.counts();
+        let count = counts.entry(account).or_default();
+        if *count == MOST_STREAMS {
+            return Err(ApiError::new(
+                Cause::Busy,
+                format!("{MOST_STREAMS} such streams are open: close one"),
+            ));
+        }
+        *count += 1;
+        Ok(())
+    }
+
+    fn close(&self, account: Option<Name>) {
+        let mut counts = self.counts();
+        if let Some(count @ 2..) = counts.remove(&account) {
+            counts.insert(account, count - 1);
+        }
+    }
+}
+
+impl Listener {
+    fn new(api: Arc<Api>, customer: Option<Customer>, after: Option<Cursor>) -> Result<Self, ApiError> {
+        let account = customer.as_ref().map(|customer| customer.name);
+        api.streams.open(account)?;
+        Ok(Self { follower: api.events.follow(account, after), api, customer })
+    }
+
+    /// The first read comes before the status, so that a bad cursor is refused like any other bad request.
+    async fn respond(mut self) -> Result<Response, ApiError> {
+        let first = self.follower.read().await.map_err(unreadable)?;
+        let first = stream::iter([self.write(&first)]);
+        let rest = stream::unfold(self, async |mut listener| Some((listener.next().await?, listener)));
+        let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")];
+        Ok((headers, Body::from_stream(first.chain(rest))).into_response())
+    }
+
+    /// The stream ends once the customer's token no longer opens it.
+    async fn next(&mut self) -> Option<io::Result<Vec<u8>>> {
+        let (heartbeat, mut events) = (Instant::now() + HEARTBEAT, Vec::new());
+        while events.is_empty() && timeout_at(heartbeat, self.follower.wait()).await.is_ok() {
+            events = self.follower.read().await.map_err(unreadable).ok()?;
+        }
+        self.customer.as_mut().map_or(Ok(()), |customer| customer.renew(&self.api)).ok()?;
+        Some(self.write(&events))
+    }
+
+    /// With no events it gives the cursor alone, which a client notes and does not dispatch.
+    fn write(&self, events: &[Event]) -> io::Result<Vec<u8>> {
+        let mut out = Vec::new();
+        for event in events {
+            write!(out, "id: {}\ndata: ", event.cursor)?;
+            write_line(&mut out, event);
+            out.push(b'\n');
+        }
+        if events.is_empty() {
+            write!(out, "id: {}\n\n", self.follower.cursor())?;
+        }
+        Ok(out)
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.api.streams.close(self.customer.as_ref().map(|customer| customer.name));
+    }
+}

@@ -1,0 +1,245 @@
+//! Prometheus metrics. They are made from the node's views when someone asks, so no packet pays for them.
+//!
+//! Every label's values come from the settings or from a fixed list. None comes from a peer or a customer.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+use tallow_engine::prices::PricesView;
+use tallow_engine::{LaneView, PeerView, Request, Status};
+use tallow_journal::JournalStatus;
+use tallow_money::Total;
+use utoipa_axum::routes;
+
+use super::auth::Operator;
+use super::{Api, ApiError, Routes, Shared, ask};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(metrics))
+}
+
+/// Metrics for Prometheus. A node that is catching up gives only the journal's
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses((status = OK, body = String, content_type = "application/openmetrics-text")),
+)]
+async fn metrics(_: Operator, State(api): Shared) -> Result<impl IntoResponse, ApiError> {
+    let journal = api.journal.ask(()).await?;
+    let node = if api.node.ready().is_ok() { Some(Views::of(&api).await?) } else { None };
+    let (mut registry, mut body) = (Registry::with_prefix("tallow"), String::new());
+    registry.register_collector(Box::new(Scrape { journal, node }));
+    text::encode(&mut body, &registry).expect("a string takes all that is written");
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], body))
+}
+
+#[derive(Debug)]
+struct Scrape {
+    journal: JournalStatus,
+    node: Option<Views>,
+}
+
+#[derive(Debug)]
+struct Views {
+    status: Box<Status>,
+    peers: Vec<PeerView>,
+    prices: Box<PricesView>,
+}
+
+impl Views {
+    async fn of(api: &Api) -> Result<Self, ApiError> {
+        let (status, peers, prices) = tokio::try_join!(
+            async { Ok::<_, ApiError>(ask!(api, Request::Status => Status)) },
+            async { Ok(ask!(api, Request::Peers => Peers)) },
+            async { Ok(ask!(api, Request::Prices => Prices)) },
+        )?;
+        Ok(Self { status, peers, prices })
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let out = &mut Out(encoder);
+        out.one(Gauge, "ready", "Whether the node takes requests", flag(self.node.is_some()))?;
+        journal(out, &self.journal)?;
+        let Some(Views { status, peers, prices: view }) = &self.node else { return Ok(()) };
+        traffic(out, status)?;
+        hub_accounts(out, status)?;
+        links(out, peers)?;
+        lanes(out, peers)?;
+        prices(out, status, view)?;
+        risk(out, view)
+    }
+}
+
+fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
+    out.one(Counter, "commits", "Commits of the journal", journal.commits as f64)?;
+    out.one(
+        Gauge,
+        "commit_lag_seconds",
+        "Age of the oldest write that is not committed",
+        journal.lag.as_secs_f64(),
+    )?;
+    let mirrors = (journal.mirrors.iter())
+        .map(|mirror| ([("mirror", mirror.key.to_string())], flag(mirror.connected && mirror.caught_up)));
+    out.each(Gauge, "mirror_up", "Whether the mirror is connected and has caught up", mirrors)
+}
+
+fn traffic(out: &mut Out, status: &Status) -> fmt::Result {
+    let Status { traffic, .. } = status;
+    let by = |label, counts: [(&str, u64); 2]| {
+        counts.map(|(value, count)| ([(label, value.to_owned())], count as f64))
+    };
+    let packets = by("direction", [("sent", traffic.packets_sent), ("received", traffic.packets_received)]);
+    out.each(Counter, "packets", "Fulfilled packets that left this node, or ended at it", packets)?;
+    let payments =
+        by("outcome", [("complete", traffic.payments_complete), ("incomplete", traffic.payments_incomplete)]);
+    out.each(Counter, "payments", "Customers' payments that have ended", payments)?;
+
+    let mut rejected = BTreeMap::<_, u64>::new();
+    for (code, count) in &traffic.rejected {
+        let is_usual = matches!(
+            code.as_bytes(),
+            [b'F' | b'T' | b'R', b'0', b'0'..=b'9'] | [b'F' | b'T' | b'R', b'9', b'9']
+        );
+        *rejected.entry(if is_usual { code.as_str() } else { "other" }).or_default() += count;
+    }
+    let rejected = rejected.into_iter().map(|(code, count)| ([("code", code.to_owned())], count as f64));
+    out.each(Counter, "rejects", "Bundles that this node refused or let expire", rejected)?;
+
+    out.one(Gauge, "bundles_in_flight", "Bundles that wait for an answer", status.bundles_in_flight as f64)?;
+    out.one(Gauge, "pending_payments", "Payments that have not ended", status.pending_payments as f64)?;
+    out.one(Gauge, "pending_payouts", "Payouts that the hub has not made", status.pending_payouts as f64)?;
+    out.one(Gauge, "known_nodes", "Nodes in the route table", status.known_nodes as f64)
+}
+
+fn hub_accounts(out: &mut Out, status: &Status) -> fmt::Result {
+    let all =
+        || status.hub_accounts.iter().map(|account| ([("method", account.method.to_string())], account));
+    let up = all().map(|(labels, account)| (labels, flag(account.hub_up)));
+    out.each(Gauge, "hub_up", "Whether the method's hub is connected", up)?;
+    let available = all().map(|(labels, account)| (labels, account.available.to_f64()));
+    out.each(Gauge, "hub_available", "The node's money at the hub that is in no hold", available)?;
+    let short = all().map(|(labels, account)| (labels, flag(account.short)));
+    out.each(Gauge, "hub_account_short", "Whether some lane goes without its top-up", short)
+}
+
+fn links(out: &mut Out, peers: &[PeerView]) -> fmt::Result {
+    let all = || peers.iter().filter_map(|peer| Some(([("peer", peer.name?.to_string())], peer)));
+    out.each(
+        Gauge,
+        "peer_up",
+        "Whether the link is up",
+        all().map(|(labels, peer)| (labels, flag(peer.up))),
+    )?;
+    let frozen = all().map(|(labels, peer)| (labels, flag(peer.frozen)));
+    out.each(Gauge, "peer_frozen", "Whether the operator has frozen the peer", frozen)
+}
+
+fn lanes(out: &mut Out, peers: &[PeerView]) -> fmt::Result {
+    let mut lanes = Vec::new();
+    for peer in peers {
+        let name = peer.name.map_or_else(|| peer.id.to_string(), |name| name.to_string());
+        lanes.extend(
+            peer.lanes
+                .iter()
+                .map(|lane| ([("peer", name.clone()), ("method", lane.method.to_string())], lane)),
+        );
+    }
+    let mut each = |kind, name, help, read: fn(&LaneView) -> Total| {
+        out.each(kind, name, help, lanes.iter().map(|(labels, lane)| (labels.clone(), read(lane).to_f64())))
+    };
+    each(Gauge, "lane_bound", "The most that the peer can cost", |lane| lane.bound)?;
+    each(Gauge, "lane_exposure", "What the peer could take beyond what it is owed", |lane| lane.exposure)?;
+    each(Gauge, "lane_loss", "What the peer has taken beyond what it is owed", |lane| lane.loss)?;
+    each(Gauge, "lane_hold_limit", "How far the hold is funded", |lane| {
+        lane.limits.map_or(Total::ZERO, |limits| limits.hold)
+    })?;
+    each(Gauge, "lane_sendable", "Credit that this node can spend", |lane| lane.sendable)?;
+    each(Gauge, "lane_receivable", "Credit that the peer can spend", |lane| lane.receivable)?;
+    each(Counter, "lane_owed", "All that was sent to the peer, or written off", |lane| lane.counters.owed)?;
+    each(Counter, "lane_earned", "All that was received from the peer", |lane| lane.counters.earned)
+}
+
+fn prices(out: &mut Out, status: &Status, prices: &PricesView) -> fmt::Result {
+    let own = prices.snapshots.first().filter(|snapshot| snapshot.maker == status.id);
+    let live = prices.risk.as_ref().map(|_| ([], flag(own.is_some_and(|own| own.left_ms > 0))));
+    out.each(Gauge, "price_live", "Whether this maker has a price that has not expired", live)?;
+    let age = own.map(|own| ([], f64::from(own.age_ms) / 1e3));
+    out.each(Gauge, "price_age_seconds", "Age of the feed reading behind this maker's price", age)?;
+    out.one(Gauge, "price_snapshots", "Makers' snapshots that are held", prices.snapshots.len() as f64)?;
+    out.each(
+        Counter,
+        "snapshots_rejected",
+        "Snapshots that were not taken",
+        by_reason(&prices.counters.rejected),
+    )?;
+    out.each(
+        Counter,
+        "swaps_refused",
+        "Conversions that were refused",
+        by_reason(&prices.counters.swaps_refused),
+    )
+}
+
+fn risk(out: &mut Out, PricesView { risk, .. }: &PricesView) -> fmt::Result {
+    let loss = risk.iter().map(|risk| ([], risk.loss.to_f64()));
+    out.each(Gauge, "maker_loss", "What wrong prices have cost, in the maker's unit", loss)?;
+    let budget = risk.iter().map(|risk| ([], risk.loss_budget.to_f64()));
+    out.each(Gauge, "maker_loss_budget", "The loss at which the maker stops", budget)?;
+    let held = || risk.iter().flat_map(|risk| &risk.positions);
+    let all = || held().map(|position| ([("asset", position.asset.to_string())], position));
+    let positions =
+        all().map(|(labels, position)| (labels, position.long.to_f64() - position.short.to_f64()));
+    out.each(Gauge, "maker_position", "The asset that is held, or below zero owed", positions)?;
+    let limits = all().map(|(labels, position)| (labels, position.limit.to_f64()));
+    out.each(Gauge, "maker_position_limit", "The largest position, either way", limits)
+}
+
+fn flag(holds: bool) -> f64 {
+    u8::from(holds).into()
+}
+
+type Sample<const N: usize> = ([(&'static str, String); N], f64);
+
+/// A reason has the name that it has in the API.
+fn by_reason(counts: &BTreeMap<impl Serialize, u64>) -> impl Iterator<Item = Sample<1>> {
+    counts.iter().filter_map(|(reason, count)| {
+        Some(([("reason", serde_json::to_value(reason).ok()?.as_str()?.to_owned())], *count as f64))
+    })
+}
+
+struct Out<'a>(DescriptorEncoder<'a>);
+
+impl Out<'_> {
+    fn one(&mut self, kind: MetricType, name: &str, help: &str, value: f64) -> fmt::Result {
+        self.each(kind, name, help, [([], value)])
+    }
+
+    fn each<const N: usize>(
+        &mut self,
+        kind: MetricType,
+        name: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = Sample<N>>,
+    ) -> fmt::Result {
+        let write = |value, encoder: MetricEncoder| match kind {
+            Counter => ConstCounter::<f64>::new(value).encode(encoder),
+            _ => ConstGauge::<f64>::new(value).encode(encoder),
+        };
+        let mut family = self.0.encode_descriptor(name, help, None, kind)?;
+        samples.into_iter().try_for_each(|(labels, value)| write(value, family.encode_family(&labels)?))
+    }
+}

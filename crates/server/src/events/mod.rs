@@ -1,0 +1,142 @@
+//! What has happened, in order, for streams and webhooks.
+//!
+//! Events that move money are read from the history, so they are durable and need no store of their own. The
+//! rest are [`Notices`]. A follower pulls at its own pace and holds one batch, so a slow one holds nothing up,
+//! and a node with no follower does no work for either.
+
+mod cursor;
+mod notices;
+mod webhooks;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use data_encoding::HEXLOWER;
+use serde::Serialize;
+use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
+use tallow_journal::Entry;
+use tallow_money::Name;
+use tallow_wire::{WallTime, decode};
+
+pub use cursor::Cursor;
+pub use notices::{Notice, Notices};
+pub use webhooks::Webhooks;
+
+use crate::storage::HistoryReader;
+
+/// A follower that has caught up rests this long, so that a busy node gives it batches and is seldom interrupted.
+const GATHER: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Serialize)]
+pub struct Event {
+    /// The same in every stream and every retry.
+    pub id: String,
+    /// When the payment began, or the notice was given.
+    pub at: WallTime,
+    /// The same in all events of one payment or payout.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub subject: Option<String>,
+    #[serde(flatten)]
+    pub body: Body,
+    /// Resumes after this event.
+    #[serde(skip)]
+    pub cursor: Cursor,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", content = "data", rename_all = "snake_case")]
+pub enum Body {
+    PaymentFinished(Box<Payment>),
+    PaymentReceived(Receipt),
+    Credit(Credit),
+    Payout(Payout),
+    #[serde(untagged)]
+    Notice(tallow_engine::Event),
+}
+
+#[derive(Clone)]
+pub struct Events {
+    history: HistoryReader,
+    pub notices: Arc<Notices>,
+}
+
+pub struct Follower {
+    events: Events,
+    /// Without one, it gets every account's events and the notices.
+    account: Option<Name>,
+    cursor: Cursor,
+    caught_up: bool,
+}
+
+impl Events {
+    pub fn new(history: HistoryReader) -> Self {
+        Self { history, notices: Arc::default() }
+    }
+
+    /// Starts from now, unless it is given a cursor.
+    pub fn follow(&self, account: Option<Name>, after: Option<Cursor>) -> Follower {
+        let notice = if account.is_none() { self.notices.last() } else { 0 };
+        let cursor = after.unwrap_or_else(|| Cursor { place: self.history.end(), notice });
+        Follower { events: self.clone(), account, cursor, caught_up: false }
+    }
+
+    /// It may read the disk.
+    fn read(&self, account: Option<Name>, mut cursor: Cursor) -> io::Result<(Vec<Event>, Cursor)> {
+        let mut events = Vec::new();
+        for notice in account.map_or_else(|| self.notices.after(cursor.notice), |_| Vec::new()) {
+            cursor.notice = notice.number;
+            events.push(Event::of_notice(notice, cursor));
+        }
+        let stretch = self.history.after(cursor.place, account.as_ref().map(Name::as_str))?;
+        for (entry, place) in stretch.entries.iter().filter(|(entry, _)| !entry.owner.is_empty()) {
+            events.push(Event::of_entry(entry, Cursor { place: *place, ..cursor })?);
+        }
+        Ok((events, Cursor { place: stretch.next, ..cursor }))
+    }
+}
+
+impl Follower {
+    /// Resumes after all that has been read.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// The next batch, which may be empty. A cursor that the history never gave is
+    /// [`io::ErrorKind::InvalidInput`]. Nothing is skipped if the call is dropped or fails.
+    pub async fn read(&mut self) -> io::Result<Vec<Event>> {
+        let (source, account, cursor) = (self.events.clone(), self.account, self.cursor);
+        let end = self.events.history.end();
+        let (events, cursor) = tokio::task::spawn_blocking(move || source.read(account, cursor)).await??;
+        (self.cursor, self.caught_up) = (cursor, cursor.place >= end);
+        Ok(events)
+    }
+
+    /// Returns when there may be more to read.
+    pub async fn wait(&self) {
+        if self.caught_up {
+            tokio::time::sleep(GATHER).await;
+        }
+        tokio::select! {
+            () = self.events.history.grown_past(self.cursor.place) => {}
+            () = self.events.notices.given_after(self.cursor.notice), if self.account.is_none() => {}
+        }
+    }
+}
+
+impl Event {
+    pub fn of_notice(Notice { number, at, event }: Notice, cursor: Cursor) -> Self {
+        Self { id: format!("n{number}"), at, subject: None, body: Body::Notice(event), cursor }
+    }
+
+    fn of_entry(entry: &Entry, cursor: Cursor) -> io::Result<Self> {
+        let body = match decode(&entry.value).map_err(io::Error::other)? {
+            Activity::Sent(payment) => Body::PaymentFinished(payment),
+            Activity::Received(receipt) => Body::PaymentReceived(receipt),
+            Activity::Credit(credit) => Body::Credit(credit),
+            Activity::Payout(payout) => Body::Payout(payout),
+        };
+        let subject = Some(HEXLOWER.encode(&entry.key));
+        Ok(Self { id: format!("h{}", cursor.place), at: entry.at, subject, body, cursor })
+    }
+}

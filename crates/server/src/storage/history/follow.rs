@@ -1,0 +1,89 @@
+//! Reads the history oldest first, as it grows.
+//!
+//! A place in the history is the offset of a row. A row's length follows from the archive alone, so a place
+//! stays good when the index is built again, on this disk or another.
+
+use std::io;
+
+use tallow_journal::Entry;
+
+use super::HistoryReader;
+use super::row::{Row, checked_length};
+
+/// How much one read looks at, unless a single row is longer.
+const STRETCH_BYTES: usize = 256 << 10;
+/// An owner with more new rows than this is served by reading everyone's.
+const LONGEST_WALK: usize = 256;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Stretch {
+    /// Oldest first, each with the place that follows it. An entry that was replaced later is listed too.
+    pub entries: Vec<(Entry, u64)>,
+    /// Where to go on from.
+    pub next: u64,
+}
+
+impl HistoryReader {
+    pub fn end(&self) -> u64 {
+        self.layers().recent.end()
+    }
+
+    /// Returns once there is something after `place`.
+    pub async fn grown_past(&self, place: u64) {
+        loop {
+            let grown = self.grown.notified();
+            if self.end() > place {
+                return;
+            }
+            grown.await;
+        }
+    }
+
+    /// Some of what follows `place`, of one owner or of all. It may be nothing, though `next` moves on.
+    /// A place where no row starts is [`io::ErrorKind::InvalidInput`].
+    pub fn after(&self, place: u64, owner: Option<&str>) -> io::Result<Stretch> {
+        let end = self.end();
+        if place == end {
+            return Ok(Stretch { entries: Vec::new(), next: end });
+        }
+        let foreign =
+            || io::Error::new(io::ErrorKind::InvalidInput, "this cursor is not from this node's history");
+        let most = STRETCH_BYTES.max(self.row(place)?.ok_or_else(foreign)?.encode(self.salt).len());
+        let Some(owner) = owner else { return self.scan(place, most) };
+        if let Some(stretch) = self.walk(owner, place, end)? {
+            return Ok(stretch);
+        }
+        let mut stretch = self.scan(place, most)?;
+        stretch.entries.retain(|(entry, _)| entry.owner == owner);
+        Ok(stretch)
+    }
+
+    fn scan(&self, place: u64, most: usize) -> io::Result<Stretch> {
+        let in_memory = self
+            .in_memory(|recent| recent.rows_from(place).map(|rows| rows[..rows.len().min(most)].to_vec()));
+        let bytes = in_memory.or_else(|stored| stored.rows_from(place, most))?;
+        let (mut stretch, mut rest) = (Stretch { entries: Vec::new(), next: place }, &bytes[..]);
+        while let Some((row, length)) = Row::decode(rest, self.salt).zip(checked_length(rest)) {
+            (stretch.next, rest) = (stretch.next + length as u64, &rest[length..]);
+            stretch.entries.push((row.entry, stretch.next));
+        }
+        Ok(stretch)
+    }
+
+    /// Goes back along the owner's own rows, so that a quiet customer of a busy node costs little.
+    fn walk(&self, owner: &str, place: u64, end: u64) -> io::Result<Option<Stretch>> {
+        let (mut entries, mut previous) = (Vec::new(), self.locate(self.salt.name_owner(owner))?);
+        while let Some(offset) = previous.filter(|offset| *offset >= place) {
+            if entries.len() == LONGEST_WALK {
+                return Ok(None);
+            }
+            let row = self.known_row(offset)?;
+            let next = offset + row.encode(self.salt).len() as u64;
+            previous = row.previous;
+            entries.push((row.entry, next));
+        }
+        let next = entries.first().map_or(end, |(_, next)| end.max(*next));
+        entries.reverse();
+        Ok(Some(Stretch { entries, next }))
+    }
+}

@@ -1,0 +1,88 @@
+// The parts of the API's answers that the console reads. /v1/openapi.json describes them in full.
+
+declare namespace Api {
+  /** An exact decimal, such as "12.50". */
+  type Amount = string;
+
+  interface Status {
+    id: string;
+    peers: number;
+    peers_up: number;
+    lanes: number;
+    lanes_funded: number;
+    known_nodes: number;
+    pending_payments: number;
+    bundles_in_flight: number;
+    commit_lag_us: number;
+    traffic: Traffic;
+    hub_accounts: HubAccount[];
+  }
+
+  interface Traffic {
+    packets_sent: number;
+    packets_received: number;
+    rejected: Record<string, number>;
+    payments_complete: number;
+    payments_incomplete: number;
+  }
+
+  type HubAccount = {
+    method: string;
+    hub_up: boolean;
+    available: Amount;
+    owed_in_payouts: Amount;
+    short: boolean;
+  };
+  type Journal = { mirrors: { connected: boolean; caught_up: boolean }[] };
+  type Notice = { at: number; type: string; data?: { peer?: string; hub?: string; method?: string } };
+  type Peer = { name: string | null; key: string; id: string; up: boolean; frozen: boolean; lanes: Lane[] };
+  type Load = { value: Amount; count: number };
+
+  interface Lane {
+    method: string;
+    limits: { hold: Amount } | null;
+    bound: Amount;
+    exposure: Amount;
+    loss: Amount;
+    sendable: Amount;
+    receivable: Amount;
+    flying_out: Load;
+    flying_in: Load;
+    counters: { owed: Amount; earned: Amount; hold_in: { captured: Amount } };
+  }
+
+  type Prices = { snapshots: Snapshot[]; risk: Risk | null };
+  type Snapshot = {
+    maker: string;
+    unit: string;
+    sequence: number;
+    age_ms: number;
+    left_ms: number;
+    ladders: Ladder[];
+  };
+  type Ladder = { method: string; mid: string | null; bids: Rung[]; asks: Rung[] };
+  type Rung = { price: string; value: Amount };
+  type Risk = { unit: string; loss: Amount; loss_budget: Amount; bound: Amount; positions: Position[] };
+  type Position = { asset: string; long: Amount; short: Amount; limit: Amount };
+
+  type Account = { name: string; address: string; balances: Balance[] };
+  type Balance = { method: string; balance: Amount; overdrawn: Amount; reserved: Amount };
+  type Quote = { from: string; to: string; amount: Amount; delivered: Amount; route: Hop[] };
+  type Hop = { node: string; method: string; amount: Amount };
+
+  interface Payment {
+    order: { from: string; to: string; memo: string };
+    at: number;
+    state: string;
+    sent: Amount;
+    delivered: Amount;
+    failure: { message: string } | null;
+  }
+
+  interface Activity {
+    sent?: Payment;
+    received?: { at: number; method: string; delivered: Amount; memo: string };
+    credit?: { at: number; method: string; amount: Amount; key: string };
+    payout?: { at: number; method: string; amount: Amount; key: string; state: string | object };
+  }
+}

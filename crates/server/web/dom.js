@@ -1,0 +1,112 @@
+// Builds the page from elements and text nodes. Nothing here parses markup, so no text can become any.
+
+/** @typedef {Node | string | number | null | undefined | false} Child */
+/** @typedef {Record<string, string | number | boolean | undefined>} Attributes */
+
+/**
+ * @template {HTMLElement | SVGElement} T
+ * @param {T} element @param {Attributes} attributes @param {(Child | Child[])[]} children
+ */
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value === undefined || value === false) continue;
+    // The content security policy forbids style attributes, and allows the object model.
+    if (name === "style") element.style.cssText = String(value);
+    else element.setAttribute(name, String(value));
+  }
+  element.append(...nodes(children));
+  return element;
+}
+
+/** @param {(Child | Child[])[]} children */
+function nodes(children) {
+  const present = children.flat().filter((child) => child || child === 0);
+  return present.map((child) => (child instanceof Node ? child : new Text(String(child))));
+}
+
+/** @param {string} tag With classes, such as `span.note`. @param {(Child | Child[])[]} children */
+export const el = (tag, ...children) => elWith(tag, {}, ...children);
+
+/** @param {string} tag @param {Attributes} attributes @param {(Child | Child[])[]} children */
+export function elWith(tag, attributes, ...children) {
+  const [name, ...classes] = tag.split(".");
+  return fill(
+    document.createElement(name),
+    { class: classes.join(" ") || undefined, ...attributes },
+    children,
+  );
+}
+
+/** @param {string} tag @param {Attributes} attributes @param {(Child | Child[])[]} children */
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+/** @param {string} id */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/**
+ * Changes only what differs, so that a selection, a tooltip or a scroll position outlasts a refresh.
+ * @param {Element} parent @param {(Child | Child[])[]} children
+ */
+export function show(parent, ...children) {
+  const [old, wanted] = [[...parent.childNodes], nodes(children)];
+  wanted.forEach((node, index) => (index < old.length ? patch(old[index], node) : parent.append(node)));
+  old.slice(wanted.length).forEach((node) => node.remove());
+}
+
+/** @param {ChildNode} old @param {Node} wanted */
+function patch(old, wanted) {
+  if (old.isEqualNode(wanted)) return;
+  const isElement = old instanceof HTMLElement || old instanceof SVGElement;
+  if (!isElement || !(wanted instanceof Element) || old.nodeName !== wanted.nodeName) {
+    return old.replaceWith(wanted);
+  }
+  for (const name of old.getAttributeNames()) {
+    if (!wanted.hasAttribute(name)) old.removeAttribute(name);
+  }
+  fill(old, Object.fromEntries([...wanted.attributes].map(({ name, value }) => [name, value])), []);
+  show(old, [...wanted.childNodes]);
+}
+
+/** @typedef {"good" | "warn" | "bad" | "plain"} Tone */
+
+/** @param {string} text @param {Tone} tone */
+export const badge = (text, tone) => el(`span.badge.${tone}`, text);
+
+/** @param {string} label @param {Child} value @param {Child} note @param {Tone} [tone] */
+export const tile = (label, value, note, tone = "plain") =>
+  el(`div.tile.${tone}`, el("div.label", label), el("div.value", value), el("div.note", note));
+
+/** @param {Child | Child[]} title @param {(Child | Child[])[]} children */
+export const card = (title, ...children) => el("section.card", el("h2", title), ...children);
+
+/** @param {[share: number, colour: string, title?: string][]} parts Shares of the whole width. */
+export function bar(...parts) {
+  const drawn = parts.map(([share, colour, title]) =>
+    elWith(`i.${colour}`, {
+      title,
+      style: `width: ${(100 * Math.min(1, Math.max(0, share || 0))).toFixed(1)}%;`,
+    }),
+  );
+  return el("div.bar", drawn);
+}
+
+/**
+ * @param {string[]} heads One that starts with `>` is set right, and one that starts with `~` takes spare room.
+ * @param {(Child | Child[])[][]} rows @param {string} whenEmpty
+ */
+export function table(heads, rows, whenEmpty) {
+  if (rows.length === 0) return el("p.empty", whenEmpty);
+  const classes = heads.map((head) => ({ ">": ".right", "~": ".wide" })[head[0]] ?? "");
+  const head = el(
+    "tr",
+    heads.map((text, column) => el(`th${classes[column]}`, text.replace(/^[>~]/, ""))),
+  );
+  const body = rows.map((cells) =>
+    el(
+      "tr",
+      cells.map((cell, column) => el(`td${classes[column]}`, cell)),
+    ),
+  );
+  return el("div.scroll", el("table", el("thead", head), el("tbody", body)));
+}

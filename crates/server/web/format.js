@@ -1,0 +1,78 @@
+// Numbers for people. Amounts arrive as exact decimal strings, and whatever is paid stays one.
+
+import { elWith } from "./dom.js";
+
+const SCALE = 9;
+
+/** @type {Record<string, string>} */
+export const REJECTS = {
+  F00: "Bad request",
+  F01: "Invalid packet",
+  F02: "No route",
+  F03: "Invalid amount",
+  F04: "Under the minimum",
+  F05: "Wrong condition",
+  F06: "Unexpected payment",
+  F07: "Cannot receive",
+  F08: "Packet too large",
+  F99: "Refused by the receiver",
+  T00: "Internal error",
+  T01: "Peer unreachable",
+  T02: "Peer busy",
+  T03: "Node busy",
+  T04: "Not enough credit",
+  T05: "Rate limited",
+  T99: "Try again",
+  R00: "Timed out",
+  R01: "Too little to forward",
+  R02: "Too little time",
+};
+
+/** @param {number | null | undefined} value @param {number} [decimals] */
+export const figure = (value, decimals = 0) =>
+  value?.toLocaleString("en", { minimumFractionDigits: decimals, maximumFractionDigits: decimals }) ?? "–";
+
+/** @param {number | null} share @param {number} [decimals] */
+export const percent = (share, decimals = 0) =>
+  share === null || !Number.isFinite(share) ? "–" : `${figure(100 * share, decimals)}%`;
+
+/** @param {number[]} values */
+export const sum = (values) => values.reduce((total, value) => total + value, 0);
+
+/** @param {string} amount */
+export const exact = (amount) => amount.replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"));
+
+/** @param {string} amount */
+export function toUnits(amount) {
+  const [whole, fraction = ""] = amount.split(".");
+  return BigInt(whole + fraction.padEnd(SCALE, "0"));
+}
+
+/** As the API writes it. Below zero counts as zero. @param {bigint} units */
+export function fromUnits(units) {
+  const digits = String(units < 0n ? 0n : units).padStart(SCALE + 1, "0");
+  return `${digits.slice(0, -SCALE)}.${digits.slice(-SCALE).replace(/0{1,7}$/, "")}`;
+}
+
+/** Cut to fit a column, with the exact amount as its tooltip. @param {string} amount */
+export function money(amount) {
+  const short = amount.replace(Number(amount) < 1 ? /(\.0*\d{3})\d+$/ : /(\.\d\d)\d+$/, "$1");
+  return elWith(Number(amount) === 0 ? "span.note" : "span", { title: exact(amount) }, exact(short));
+}
+
+/** @param {number} ms */
+export function duration(ms) {
+  if (ms < 1000) return `${figure(Math.max(0, ms))} ms`;
+  if (ms < 60_000) return `${figure(ms / 1000, 1)} s`;
+  return `${figure(ms / 60_000)} min`;
+}
+
+/** The date too, unless it is today's. @param {number} ms Since 1970. */
+export function when(ms) {
+  const [at, today] = [new Date(ms), new Date().toDateString()];
+  const time = at.toLocaleTimeString("en-GB");
+  return at.toDateString() === today ? time : `${at.toLocaleDateString("en-CA")} ${time}`;
+}
+
+/** The start of a key or a node's id. @param {string} id */
+export const shortId = (id) => elWith("code", { title: id }, id.slice(0, 8));

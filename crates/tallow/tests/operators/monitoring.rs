@@ -1,0 +1,214 @@
+//! Metrics, event streams and webhooks, from real nodes.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use data_encoding::BASE64;
+use rustix::process::Signal;
+use serde_json::Value;
+use tallow_server::config::{Config, NodeConfig};
+use tallow_wire::hmac;
+
+use crate::world::{World, eventually};
+
+const SECRET: &str = "what-only-the-shop-and-the-node-know";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// One request or response, with its head read.
+struct Message {
+    head: Vec<String>,
+    rest: BufReader<TcpStream>,
+}
+
+impl Message {
+    fn read(stream: TcpStream) -> Self {
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut rest = BufReader::new(stream);
+        let head = (&mut rest).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+        Self { head, rest }
+    }
+
+    fn status(&self) -> &str {
+        self.head[0].split(' ').nth(1).unwrap()
+    }
+
+    fn header(&self, name: &str) -> &str {
+        self.head.iter().find_map(|line| line.strip_prefix(name)?.strip_prefix(": ")).unwrap()
+    }
+
+    fn body(&mut self) -> String {
+        let mut body = vec![0; self.header("content-length").parse().unwrap()];
+        self.rest.read_exact(&mut body).unwrap();
+        String::from_utf8(body).unwrap()
+    }
+
+    /// The next event of a stream, with its cursor.
+    fn event(&mut self) -> Option<(String, Value)> {
+        let mut cursor = String::new();
+        for line in (&mut self.rest).lines().map(Result::unwrap) {
+            match line.split_once(": ") {
+                Some(("id", id)) => cursor = id.into(),
+                Some(("data", data)) => return Some((cursor, serde_json::from_str(data).unwrap())),
+                _ => {}
+            }
+        }
+        None
+    }
+
+    fn first_of(&mut self, kind: &str) -> (String, Value) {
+        std::iter::from_fn(|| self.event()).find(|(_, event)| event["type"] == kind).unwrap()
+    }
+}
+
+/// With Bob's read token, unless another is given. HTTP/1.0 has no chunks to undo.
+fn ask_bob(world: &World, path: &str, token: Option<&str>) -> Message {
+    let api = NodeConfig::read(&world.path("bob/tallow.toml")).unwrap().api;
+    let (mut stream, read_token) = (TcpStream::connect(api.listen).unwrap(), api.read_token.unwrap());
+    let token = token.unwrap_or(read_token.as_str());
+    write!(stream, "GET {path} HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n").unwrap();
+    Message::read(stream)
+}
+
+fn restart_bob(world: &mut World, signal: Signal) {
+    world.stop_node("bob", signal);
+    world.start("bob", "tallow node");
+    world.run("bob", "tallow balance");
+}
+
+fn pay_bob(world: &World, memo: &str) {
+    world.run("alice", &format!("tallow pay $BOB_ADDRESS 1 KES --memo {memo}"));
+}
+
+#[test]
+fn metrics_give_the_books_and_every_name_that_the_alert_rules_use() {
+    let world = World::after_the_guide();
+    world.run("bob", "tallow peer freeze alice");
+    let metrics = ask_bob(&world, "/metrics", None).body();
+    for line in [
+        r#"tallow_lane_bound{peer="alice",method="KES@nairobi"} 1500.0"#,
+        r#"tallow_lane_earned_total{peer="alice",method="KES@nairobi"} 40.0"#,
+        r#"tallow_payments_total{outcome="complete"} 1.0"#,
+        r#"tallow_peer_frozen{peer="alice"} 1.0"#,
+        r#"tallow_hub_up{method="KES@nairobi"} 1.0"#,
+    ] {
+        assert!(metrics.lines().any(|given| given == line), "{line} is not in\n{metrics}");
+    }
+    let rules = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml")).unwrap();
+    for name in
+        rules.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("tallow_"))
+    {
+        assert!(metrics.contains(&format!("# TYPE {} ", name.trim_end_matches("_total"))), "{name}");
+    }
+}
+
+#[test]
+fn a_stream_resumes_where_it_stopped_even_after_the_index_is_lost() {
+    let mut world = World::after_the_guide();
+    let mut stream = ask_bob(&world, "/v1/events", None);
+    pay_bob(&world, "seen");
+    let (cursor, event) = stream.first_of("payment_received");
+    assert_eq!([&event["data"]["memo"], &event["data"]["delivered"]], ["seen", "1.00"]);
+
+    pay_bob(&world, "missed");
+    world.stop_node("bob", Signal::KILL);
+    fs::remove_dir_all(world.path("bob/data/history")).unwrap();
+    world.start("bob", "tallow node");
+    world.run("bob", "tallow balance");
+    let mut stream = ask_bob(&world, &format!("/v1/events?after={cursor}"), None);
+    assert_eq!(stream.first_of("payment_received").1["data"]["memo"], "missed");
+
+    world.stop_node("alice", Signal::KILL);
+    for cursor in ["1-1-0", "1-99999999-0", "2-0-0", "soon"] {
+        assert_eq!(ask_bob(&world, &format!("/v1/events?after={cursor}"), None).status(), "400");
+    }
+}
+
+#[test]
+fn a_customer_sees_only_its_own_events_and_only_while_its_token_lasts() {
+    let mut world = World::after_the_guide();
+    let opened = world.json("bob", "tallow account add amina KES");
+    let [token, address] = ["token", "address"].map(|field| opened[field].as_str().unwrap());
+    let own = |world: &World| ask_bob(world, "/v1/accounts/amina/events?after=start", Some(token));
+    let (mut stream, mut all) = (own(&world), ask_bob(&world, "/v1/events", None));
+    let others: Vec<_> = (0..8).map(|_| own(&world)).collect();
+    assert_eq!(Vec::from_iter(others.iter().map(Message::status))[6..], ["200", "429"]);
+
+    pay_bob(&world, "private");
+    world.stop_node("alice", Signal::KILL);
+    all.first_of("peer_down");
+    let pay_amina = format!("tallow pay {address} 2 KES");
+    world.run("bob", &pay_amina);
+    let (_, event) = stream.event().unwrap();
+    assert_eq!([&event["type"], &event["data"]["account"]], ["payment_received", "amina"]);
+    assert_eq!(all.first_of("payment_received").1, event);
+
+    world.run("bob", "tallow account token amina");
+    world.run("bob", &pay_amina);
+    assert_eq!(stream.event(), None);
+}
+
+/// Takes one delivery, checks its signature, and gives its events.
+fn take_delivery(shop: &TcpListener, status: u16) -> Vec<Value> {
+    let mut caller = None;
+    eventually("the node calls", || {
+        caller = shop.accept().ok();
+        caller.is_some()
+    });
+    let mut request = Message::read(caller.unwrap().0);
+    let body = request.body();
+    let signed = [request.header("webhook-id"), request.header("webhook-timestamp"), &body].join(".");
+    let signature = BASE64.encode(&hmac(SECRET.as_bytes(), signed.as_bytes()));
+    assert_eq!(request.header("webhook-signature"), format!("v1,{signature}"));
+    write!(request.rest.get_mut(), "HTTP/1.1 {status} X\r\ncontent-length: 0\r\nconnection: close\r\n\r\n")
+        .unwrap();
+    serde_json::from_str::<Value>(&body).unwrap()["events"].as_array().unwrap().clone()
+}
+
+fn take_until(shop: &TcpListener, memo: &str) -> Vec<Value> {
+    let mut events = Vec::<Value>::new();
+    while events.iter().all(|event| event["data"]["memo"] != memo) {
+        events.extend(take_delivery(shop, 200));
+    }
+    events
+}
+
+#[test]
+fn a_webhook_is_signed_and_retried_across_restarts_until_it_is_taken() {
+    let mut world = World::after_the_guide();
+    let shop = TcpListener::bind("127.0.0.1:0").unwrap();
+    shop.set_nonblocking(true).unwrap();
+    let url = format!("http://{}/hook", shop.local_addr().unwrap());
+    world.edit("bob/tallow.toml", |text| {
+        format!("{text}\n[webhooks.shop]\nurl = '{url}'\nsecret = '{SECRET}'\n")
+    });
+    restart_bob(&mut world, Signal::TERM);
+
+    let refused = take_delivery(&shop, 500);
+    assert_eq!(take_delivery(&shop, 302), refused);
+    pay_bob(&world, "waiting");
+    world.stop_node("alice", Signal::KILL);
+    let notices = world.path("bob/data/webhooks/notices.json");
+    eventually("the notice is kept", || {
+        fs::read_to_string(&notices).is_ok_and(|text| text.contains("peer_down"))
+    });
+    world.stop_node("bob", Signal::KILL);
+    while shop.accept().is_ok() {}
+    world.start("bob", "tallow node");
+
+    let taken = take_until(&shop, "waiting");
+    assert!(refused.iter().all(|event| taken.contains(event)));
+    assert!(taken.iter().any(|event| event["type"] == "peer_down"));
+    let of_money = |events: &[Value]| events.iter().filter(|event| event["subject"].is_string()).count();
+    assert_eq!(of_money(&taken), 4, "a deposit, the guide's two payments, and this one");
+
+    eventually("the cursor is kept", || world.path("bob/data/webhooks/shop.cursor").exists());
+    world.stop_node("bob", Signal::KILL);
+    while shop.accept().is_ok() {}
+    for operator in ["alice", "bob"] {
+        world.start(operator, "tallow node");
+    }
+    pay_bob(&world, "later");
+    assert_eq!(of_money(&take_until(&shop, "later")), 1);
+}

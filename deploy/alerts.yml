@@ -1,0 +1,94 @@
+# Example alert rules for Prometheus. They expect the scrape job to be named `tallow`.
+groups:
+  - name: tallow-money
+    rules:
+      - alert: TallowPeerHasOverdrawn
+        expr: tallow_lane_loss > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.peer }} has captured {{ $value }} {{ $labels.method }} more than it is owed"
+      - alert: TallowLossNearBound
+        expr: tallow_lane_loss / tallow_lane_bound > 0.5
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.peer }} has taken over half its bound in {{ $labels.method }}: freeze it"
+      - alert: TallowHoldLow
+        expr: tallow_lane_sendable < 0.25 * tallow_lane_hold_limit and rate(tallow_lane_owed_total[30m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Little credit is left with {{ $labels.peer }} in {{ $labels.method }}"
+      - alert: TallowAccountShort
+        expr: tallow_hub_account_short == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The hub account cannot top up every {{ $labels.method }} lane: deposit more"
+      - alert: TallowPayoutsStuck
+        expr: tallow_pending_payouts > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Payouts have been waiting for 15 minutes"
+
+  - name: tallow-prices
+    rules:
+      - alert: TallowPriceStale
+        expr: tallow_price_live == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The maker has no live price, and converts nothing: check its feed"
+      - alert: TallowLossBudgetNearlySpent
+        expr: tallow_maker_loss / tallow_maker_loss_budget > 0.8
+        labels: { severity: critical }
+        annotations:
+          summary: "Wrong prices have cost over 80% of the loss budget"
+      - alert: TallowPositionNearLimit
+        expr: abs(tallow_maker_position) / tallow_maker_position_limit > 0.9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The position in {{ $labels.asset }} is near its limit"
+
+  - name: tallow-health
+    rules:
+      - alert: TallowNodeDown
+        expr: up{job="tallow"} == 0 or tallow_ready == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is down, or cannot catch up with its mirrors"
+      - alert: TallowMirrorDown
+        expr: tallow_mirror_up == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Mirror {{ $labels.mirror }} is down or behind, so the journal has one copy fewer"
+      - alert: TallowCommitsSlow
+        expr: tallow_commit_lag_seconds > 0.1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Commits take over 100 ms: check the disks and the mirrors"
+      - alert: TallowHubDown
+        expr: tallow_hub_up == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The hub of {{ $labels.method }} is unreachable, so its holds get no top-ups"
+      - alert: TallowPeerDown
+        expr: tallow_peer_up == 0 and tallow_peer_frozen == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The link to {{ $labels.peer }} is down"
+      - alert: TallowPaymentsFailing
+        expr: >
+          sum without (outcome) (rate(tallow_payments_total{outcome="incomplete"}[10m]))
+          / sum without (outcome) (rate(tallow_payments_total[10m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 5% of payments do not complete"
