@@ -50,9 +50,8 @@ pub enum LabCommand {
         /// One from each machine
         #[arg(required = true, value_name = "RECORD")]
         records: Vec<PathBuf>,
-        /// Write the report here, as JSON
-        #[arg(long, value_name = "FILE")]
-        report: Option<PathBuf>,
+        #[command(flatten)]
+        files: ReportFiles,
     },
     /// One process of a drill
     #[command(hide = true)]
@@ -89,12 +88,12 @@ pub struct Up {
 }
 
 #[derive(Args)]
+#[command(mut_arg("hosts", |hosts| hosts.conflicts_with_all(["report", "html"])))]
 pub struct Drill {
     /// A scenario file
     scenario: PathBuf,
-    /// Write the report here, as JSON
-    #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
-    report: Option<PathBuf>,
+    #[command(flatten)]
+    files: ReportFiles,
     /// Write this machine's record here, for `tallow merge`
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
@@ -111,6 +110,16 @@ pub struct Drill {
     edits: Edits,
     #[command(flatten)]
     machines: Machines,
+}
+
+#[derive(Args)]
+pub struct ReportFiles {
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Write the report here, as one page with plots
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -145,9 +154,9 @@ impl LabCommand {
             Self::Down { dir } if mesh::down(&dir)? => print("The network is down. Its books are kept."),
             Self::Down { dir } => print(format_args!("No network is running in {}.", dir.display())),
             Self::Drill(drill) => drill.run(),
-            Self::Merge { records, report } => {
+            Self::Merge { records, files } => {
                 let records = records.iter().map(|path| Record::read(path)).collect::<Result<_, _>>()?;
-                publish(&drill::merge(records)?, report.as_deref())
+                publish(&drill::merge(records)?, "Drill on several machines", &files)
             }
             Self::Drilled { folder, log } => {
                 tallow_server::start_logs(log, false);
@@ -175,11 +184,12 @@ impl Up {
     }
 }
 
-fn welcome(Listing { nodes, hubs, mirrors, .. }: &Listing, dir: &Path) -> String {
+fn welcome(Listing { nodes, hubs, mirrors, map, .. }: &Listing, dir: &Path) -> String {
     let (list, shown) = (Listing::path(dir), dir.display());
     let mut text =
         format!("Ready: {} nodes, {} hubs and {} mirrors.\n", nodes.len(), hubs.len(), mirrors.len());
     text += &format!("{} lists their endpoints and tokens.\n", list.display());
+    text += &format!("The live map leads to each node's console: {map}\n");
     if let [.., from, to] = &nodes[..] {
         let (config, asset) = (from.process.config.display(), from.account.method.asset());
         text += &format!("\n  tallow status -c {config}\n");
@@ -199,7 +209,7 @@ impl Drill {
             is_alone || (self.record.is_some() && self.dir.is_some()),
             "with --hosts, give --record and --dir"
         );
-        for path in self.record.iter().chain(&self.report) {
+        for path in self.record.iter().chain(&self.files.report).chain(&self.files.html) {
             let folder = std::path::absolute(path)?.with_file_name("");
             ensure!(folder.is_dir(), "cannot write {}: its folder does not exist", path.display());
         }
@@ -208,7 +218,7 @@ impl Drill {
         let (record, report) = drill::drill(&text, &site, self.dir.as_deref(), say)?;
         self.record.map(|path| record.write(&path)).transpose()?;
         if is_alone {
-            return publish(&report, self.report.as_deref());
+            return publish(&report, &format!("Drill of {}", self.scenario.display()), &self.files);
         }
         let Report { offered, fulfilled, .. } = report;
         print(format_args!(
@@ -236,12 +246,21 @@ pub fn read_scenario(path: &Path) -> anyhow::Result<String> {
     Ok(text)
 }
 
-/// Prints a report, writes it to `path`, and fails if the audit did.
-pub fn publish(report: &Report, path: Option<&Path>) -> anyhow::Result<()> {
-    if let Some(path) = path {
-        let json = serde_json::to_string_pretty(report)? + "\n";
-        fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+impl ReportFiles {
+    pub fn write(&self, report: &Report, title: &str) -> anyhow::Result<()> {
+        let write = |path: &Path, text| {
+            fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+        };
+        if let Some(path) = &self.report {
+            write(path, serde_json::to_string_pretty(report)? + "\n")?;
+        }
+        self.html.as_deref().map_or(Ok(()), |path| write(path, report.to_html(title)))
     }
+}
+
+/// Writes and prints a report, and fails if the audit did.
+fn publish(report: &Report, title: &str, files: &ReportFiles) -> anyhow::Result<()> {
+    files.write(report, title)?;
     print(report)?;
     verdict(report)
 }

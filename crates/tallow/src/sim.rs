@@ -12,6 +12,7 @@ use tallow_lab::scenario::Scenario;
 use tallow_lab::sim::{self, Draw, Options, Outcome};
 use tracing::Level;
 
+use crate::lab::ReportFiles;
 use crate::output::print;
 
 #[derive(Args)]
@@ -22,11 +23,10 @@ pub struct Sim {
     #[arg(long)]
     seed: Option<u64>,
     /// Run this many random scenarios, on all cores
-    #[arg(long, value_name = "COUNT", conflicts_with_all = ["file", "report", "log"])]
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["file", "report", "html", "log"])]
     seeds: Option<u64>,
-    /// Write the report here, as JSON
-    #[arg(long, value_name = "FILE")]
-    report: Option<PathBuf>,
+    #[command(flatten)]
+    files: ReportFiles,
     /// Log the simulated processes: `debug` adds faults and failed payments, `trace` every frame
     #[arg(long, value_name = "LEVEL")]
     log: Option<Level>,
@@ -49,10 +49,10 @@ impl Sim {
                 draw.run()
             }
         };
-        if let Some(path) = &self.report {
-            fs::write(path, serde_json::to_string_pretty(&report)?)
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
+        let subject = self
+            .file
+            .map_or_else(|| format!("seed {}", self.seed.unwrap_or(1)), |file| file.display().to_string());
+        self.files.write(&report, &format!("Simulation of {subject}"))?;
         print(&report)?;
         if let Some(drift) = report.audit.drift_usd.filter(|_| in_flight > 0.0) {
             let share = 100.0 * drift / in_flight;

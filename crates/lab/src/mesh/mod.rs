@@ -4,6 +4,7 @@ mod children;
 mod clock;
 mod folder;
 mod layout;
+mod map;
 mod ready;
 mod roll;
 mod up;

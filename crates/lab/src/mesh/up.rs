@@ -33,6 +33,8 @@ pub struct Listing {
     pub version: u32,
     /// May deposit, withdraw and read at every hub.
     pub operator_key_file: PathBuf,
+    /// A link to the live map, with its token.
+    pub map: String,
     pub methods: Vec<ListedMethod>,
     pub nodes: Vec<ListedNode>,
     pub hubs: Vec<ListedHub>,
@@ -93,7 +95,7 @@ impl Listing {
         dir.join("net.json")
     }
 
-    fn of(mesh: &Mesh) -> Self {
+    fn of(mesh: &Mesh, map: String) -> Self {
         let Mesh { plan, layout, folder, .. } = mesh;
         let listed = |process: Process| ListedProcess {
             name: process.name(),
@@ -122,6 +124,7 @@ impl Listing {
         Self {
             version: 1,
             operator_key_file: folder.operator_key(),
+            map,
             methods: plan
                 .methods
                 .iter()
@@ -205,7 +208,7 @@ async fn serve(mesh: &Arc<Mesh>, on_ready: impl FnOnce(&Listing)) -> anyhow::Res
     mesh.ready().await?;
     mesh.roll.set_start(mesh.agree_on_start().await?);
 
-    let listing = Listing::of(mesh);
+    let listing = Listing::of(mesh, super::map::serve(mesh.clone()).await?);
     write_private(&Listing::path(mesh.folder.path()), &serde_json::to_string_pretty(&listing)?)?;
     on_ready(&listing);
     loop {

@@ -1,6 +1,7 @@
 //! The report of a drill or a simulation. What was not measured is `None`, and `null` in JSON: never zero.
 
 mod histogram;
+mod page;
 mod tally;
 
 use std::collections::BTreeMap;

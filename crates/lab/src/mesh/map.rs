@@ -1,0 +1,121 @@
+//! A live map of the network, for a browser. The nodes are asked only while someone looks.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::get;
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use tallow_engine::{LaneView, PeerView, Status};
+use tallow_money::{Method, Name, Total};
+use tallow_server::api::bearer;
+use tallow_server::{asset, web};
+use tallow_wire::{NodeId, TokenHash};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+use super::Mesh;
+use crate::plan::Process;
+
+const ASKED_AT_ONCE: usize = 64;
+/// A paused node must not stop the whole map.
+const SLOWEST_NODE: Duration = Duration::from_secs(1);
+
+#[derive(Serialize)]
+struct MappedNode {
+    name: Name,
+    id: NodeId,
+    country: usize,
+    home: Method,
+    maker: bool,
+    /// A link that signs in. A node on another machine has none.
+    console: Option<String>,
+    /// `None` if it did not answer.
+    status: Option<Status>,
+    links: Vec<MappedLink>,
+}
+
+/// One end's view. Dollars are at the opening prices.
+#[derive(Serialize)]
+struct MappedLink {
+    /// Its place in the list of nodes.
+    peer: usize,
+    up: bool,
+    sent_usd: f64,
+    exposure_usd: f64,
+    bound_usd: f64,
+}
+
+/// Listens on a free port of loopback, and returns a link that signs in.
+pub async fn serve(mesh: Arc<Mesh>) -> anyhow::Result<String> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let link = format!("http://{}/map/#token={}", listener.local_addr()?, mesh.folder.map_token());
+    let assets = [
+        web::STYLE,
+        web::ICON,
+        web::DOM,
+        web::FORMAT,
+        web::SESSION,
+        asset!("index.html"),
+        asset!("map.js"),
+        asset!("map.css"),
+    ];
+    let router = web::pages("map", assets).route("/v1/map", get(map)).with_state(mesh);
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(link)
+}
+
+async fn map(State(mesh): State<Arc<Mesh>>, headers: HeaderMap) -> Result<Json<Vec<MappedNode>>, StatusCode> {
+    if TokenHash::of(bearer(&headers)) != TokenHash::of(&mesh.folder.map_token()) {
+        return Err(StatusCode::UNAUTHORIZED);
+    }
+    let nodes = stream::iter(0..mesh.plan.nodes.len()).map(|node| look_at(&mesh, node));
+    Ok(Json(nodes.buffered(ASKED_AT_ONCE).collect().await))
+}
+
+async fn look_at(mesh: &Mesh, node: usize) -> MappedNode {
+    let (plan, planned) = (&mesh.plan, &mesh.plan.nodes[node]);
+    let (status, peers) = views(mesh, node).await.unzip();
+    let peers: HashMap<_, _> = peers.into_iter().flatten().map(|peer| (peer.id, peer)).collect();
+    let link = |peer: usize| {
+        let view = peers.get(&plan.nodes[peer].id);
+        let usd = |amount: fn(&LaneView) -> Total| {
+            let lanes = view.into_iter().flat_map(|view| &view.lanes);
+            let price =
+                |lane: &LaneView| Some(plan.methods.iter().find(|method| method.name == lane.method)?.usd);
+            lanes.filter_map(|lane| Some(amount(lane).to_f64() * price(lane)?)).sum()
+        };
+        MappedLink {
+            peer,
+            up: view.is_some_and(|view| view.up),
+            sent_usd: usd(|lane| lane.counters.owed),
+            exposure_usd: usd(|lane| lane.exposure),
+            bound_usd: usd(|lane| lane.bound),
+        }
+    };
+    let console =
+        || format!("http://{}/console/#token={}", mesh.layout.api(node), mesh.folder.admin_token(node));
+    MappedNode {
+        name: Process::Node(node).name(),
+        id: planned.id,
+        country: planned.country,
+        home: plan.home(node).name,
+        maker: planned.is_maker(),
+        console: mesh.apis.contains_key(&node).then(console),
+        status,
+        links: planned.peers.iter().copied().map(link).collect(),
+    }
+}
+
+async fn views(mesh: &Mesh, node: usize) -> Option<(Status, Vec<PeerView>)> {
+    let api = mesh.apis.get(&node)?;
+    timeout(SLOWEST_NODE, async { tokio::try_join!(api.get("/v1/status"), api.get("/v1/peers")) })
+        .await
+        .ok()?
+        .ok()
+}
