@@ -1,0 +1,149 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { assertStaysText, HOSTILE, launch, open, screenshot, shown, TALLOW } from "./support.js";
+
+const mesh = new Mesh({ binary: TALLOW });
+const browser = await launch();
+after(() => Promise.all([browser.close(), mesh.stop()]));
+const { west, maker, east } = await mesh.corridor();
+const amina = await west.openAccount("amina", { method: USD }, "500");
+const bruno = await east.openAccount("bruno", { method: KES });
+
+const consoleOf = (t, node, token = node.token, options = {}) =>
+  open(t, browser, `${node.url}/console/#token=${token}`, options);
+const goTo = (page, name) => page.getByRole("link", { name }).click();
+
+async function quote(page, amount, memo = "") {
+  await goTo(page, "Pay");
+  for (const [name, value] of Object.entries({ account: "amina", to: bruno.address, amount, memo })) {
+    await page.locator(`[name=${name}]`).fill(value);
+  }
+  await page.getByRole("button", { name: "Get a quote" }).click();
+}
+
+test("only an operator's token opens the console, and it stays out of the address", async (t) => {
+  const page = await open(t, browser, west.url);
+  const signIn = async (token) => {
+    await page.getByLabel("Token").fill(token);
+    await page.getByRole("button", { name: "Sign in" }).click();
+  };
+  await signIn(amina.token);
+  await shown(page, "#complaint", "does not open");
+  assert.ok(await page.locator("#app").isHidden());
+  await screenshot(page, "sign-in");
+
+  await signIn(west.token);
+  await shown(page, ".tile", /Peers up1 of 1/);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await shown(page, "#sign-in");
+
+  const linked = await consoleOf(t, west);
+  await shown(linked, ".tile");
+  assert.equal(linked.url(), `${west.url}/console/`);
+});
+
+test("the policy lets no string become markup, even from the page's own script", async (t) => {
+  const page = await browser.newPage();
+  t.after(() => page.close());
+  await page.goto(`${west.url}/console/`);
+  await assert.rejects(
+    page.evaluate((text) => (document.body.innerHTML = text), HOSTILE),
+    /TrustedHTML/,
+  );
+});
+
+test("a quoted payment arrives, and a hostile memo stays text at both ends", async (t) => {
+  const [page, before] = [await consoleOf(t, west), await bruno.balance()];
+  await quote(page, "12.50", HOSTILE);
+  await shown(page, "#quote", /at least 1,5\d\d\.\d+ KES/);
+  assert.equal(await bruno.balance(), before);
+  await screenshot(page, "quote");
+  await page.getByRole("button", { name: "Pay 12.50 USD" }).click();
+  const [, arrived] = (await page.locator("#outcome .good").textContent()).match(/and ([\d,.]+) KES arrived/);
+  assert.equal((await bruno.balance()) - before, units(arrived.replace(",", "")));
+  await assertStaysText(page, "#statement");
+
+  const receiver = await consoleOf(t, east);
+  await goTo(receiver, "Pay");
+  await receiver.locator("[name=account]").fill("bruno");
+  await assertStaysText(receiver, "#statement");
+  await screenshot(receiver, "received");
+
+  await quote(page, HOSTILE);
+  await shown(page, "#outcome", "No quote");
+  await assertStaysText(page, "#statement");
+});
+
+test("pressing Pay again after a lost answer pays once", async (t) => {
+  const [page, before] = [await consoleOf(t, west), await amina.balance()];
+  await page.route("**/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await quote(page, "3");
+  await page.locator("#confirm").click();
+  await shown(page, "#outcome", "unknown");
+  await page.locator("#confirm").click();
+  await shown(page, "#outcome", "Paid 3.00 USD");
+  assert.equal(before - (await amina.balance()), units("3"));
+});
+
+test("an edit withdraws the quote, and the read token cannot pay", async (t) => {
+  const [page, before] = [await consoleOf(t, west, west.setting("read_token")), await amina.balance()];
+  await quote(page, "1");
+  await page.locator("#confirm").click();
+  await shown(page, "#outcome", "the read token changes nothing");
+  await page.locator("[name=amount]").fill("100");
+  assert.ok(await page.locator("#confirm").isHidden());
+  assert.equal(await amina.balance(), before);
+});
+
+test("it shows exposure against the bound, the holds and the ladders", async (t) => {
+  const page = await consoleOf(t, maker, maker.token, { colorScheme: "light" });
+  await goTo(page, "Peers");
+  await shown(page, "#lanes tr", /west.*USD@york.*6\d%[\d,.]+15,000\.00/);
+  await page.getByLabel("Filter").fill("kes");
+  assert.deepEqual(await page.locator("#lanes td:first-child").allTextContents(), ["east"]);
+
+  await goTo(page, "Funding");
+  await shown(page, ".card", /KES@nairobi.*hub up.*Free at the hub.*east100%.*1,250,000\.00/);
+  await goTo(page, "Prices");
+  await shown(page, ".card", /This node's ladders.* old.*KES@nairobi.*0\.00800000/);
+  await shown(page, ".card", /Risk.*Loss in USD.*10,000\.00/);
+  await screenshot(page, "prices-light");
+});
+
+test("it fits a telephone", async (t) => {
+  const page = await consoleOf(t, maker, maker.token, { viewport: { width: 390, height: 800 } });
+  for (const name of ["Overview", "Peers", "Funding", "Prices", "Pay"]) {
+    await goTo(page, name);
+    await shown(page, "nav [aria-current]", name);
+    assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 390, name);
+  }
+});
+
+test("it follows rejects and a peer's fall, and says when its own node has gone", async (t) => {
+  const page = await consoleOf(t, west);
+  await shown(page, "#traffic canvas");
+  await maker.stop();
+  await shown(page, "#notices tr", /Peer downmaker/);
+  await shown(page, ".tile", /Peers up0 of 1/);
+  const prepare = { method: "POST", headers: { authorization: `Bearer ${amina.token}` }, body: unroutable() };
+  await fetch(amina.ilp, prepare);
+  await shown(page, "#rejects tr", /F02 No route/);
+
+  await west.stop();
+  await shown(page, "#trouble", "Not live");
+  await west.start();
+  await page.locator("#trouble").waitFor({ state: "hidden" });
+});
+
+/** An ILP Prepare for an address that no route covers. */
+function unroutable() {
+  const expiry = new Date(Date.now() + 10_000).toISOString().replaceAll(/\D/g, "");
+  const body = Buffer.concat([
+    Buffer.of(0, 0, 0, 0, 0, 0, 0, 1),
+    Buffer.from(expiry),
+    Buffer.alloc(32),
+    Buffer.from("\x09g.nowhere\0"),
+  ]);
+  return Buffer.concat([Buffer.of(12, body.length), body]);
+}

@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { eventually, start } from "../interop/support/processes.js";
+import { HOSTILE, launch, open, screenshot, shown, TALLOW } from "./support.js";
+
+const folder = mkdtempSync(join(tmpdir(), "tallow-browser-"));
+const browser = await launch();
+after(async () => {
+  await browser.close();
+  rmSync(folder, { recursive: true });
+});
+const tallow = (...args) => execFileSync(TALLOW, args, { cwd: folder });
+
+test("the map shows a payment's path and a node's fall, and leads to each console", async (t) => {
+  start(TALLOW, ["up", "--dir", join(folder, "net")]);
+  t.after(() => tallow("down", "--dir", "net"));
+  const { map, nodes } = await eventually(() => JSON.parse(readFileSync(join(folder, "net/net.json"))));
+  assert.equal((await fetch(new URL("/v1/map", map))).status, 401);
+  const page = await open(t, browser, map);
+  await shown(page, ".tile", /Nodes up12 of 12/);
+  assert.equal(await page.locator("#map line").count(), nodes.flatMap(({ peers }) => peers).length / 2);
+  assert.equal(await page.locator("#map .busy").count(), 0);
+
+  const [from, to] = nodes.slice(-2);
+  tallow("pay", "-c", from.config, to.account.address, "100", from.account.method.split("@")[0]);
+  await page.locator("#map .busy").first().waitFor({ state: "attached" });
+  await screenshot(page, "map");
+
+  process.kill(to.pid, "SIGKILL");
+  await shown(page, "#map .silent", to.name);
+  await page.locator(`#map [href="#${from.name}"] circle`).last().click();
+  const opened = page.waitForEvent("popup");
+  await page.getByRole("link", { name: "Open its console" }).click();
+  await shown(await opened, "#identity", from.id.slice(0, 8));
+  await screenshot(page, "map-chosen");
+});
+
+test("a report is one file with plots, which fetches nothing and keeps a hostile title as text", async (t) => {
+  const scenario = `${HOSTILE.replaceAll("/", "")}<!--.toml`;
+  const network =
+    "[network]\nnodes = 8\nhubs = 2\nmethods = 3\ncountries = 3\npeers = [3, 200]\nmaker_share = 0.25";
+  writeFileSync(
+    join(folder, scenario),
+    `${network}\n[traffic]\nseconds = 5\npackets_per_s = 300\n[expect]\noffered = { max = 1 }\n`,
+  );
+  tallow("sim", scenario, "--html", "report.html", "--report", "report.json");
+  const report = JSON.parse(readFileSync(join(folder, "report.json")));
+
+  const page = await open(t, browser, pathToFileURL(join(folder, "report.html")).href, { offline: true });
+  await shown(page, "h1", scenario);
+  await shown(page, "header", /audit clean1 missed/);
+  await shown(
+    page,
+    ".tile",
+    `${report.fulfilled.toLocaleString("en")} of ${report.offered.toLocaleString("en")}`,
+  );
+  await shown(page, "tr", /^coresnot measured/);
+  assert.ok((await page.locator("canvas").count()) >= 2);
+  assert.equal(await page.evaluate("window.attacked"), undefined);
+});

@@ -1,0 +1,54 @@
+// A real browser, whose pages may reach loopback only.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+export const TALLOW =
+  process.env.TALLOW ?? fileURLToPath(new URL("../../target/debug/tallow", import.meta.url));
+
+/** Closes a script element, then runs code in two ways if anything takes it for markup. */
+export const HOSTILE = `</script><img src=x onerror="window.attacked=1"><script>window.attacked=1</script>`;
+
+export const launch = () =>
+  chromium.launch({
+    executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
+    args: ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+  });
+
+/** The test fails if the page throws, or breaks its content security policy. */
+export async function open(test, browser, url, options = {}) {
+  const context = await browser.newContext({
+    viewport: { width: 1280, height: 820 },
+    colorScheme: "dark",
+    ...options,
+  });
+  const [page, errors] = [await context.newPage(), []];
+  page.on("pageerror", (error) => errors.push(error.message));
+  page.on(
+    "console",
+    (message) => /Content.Security.Policy|Trusted/i.test(message.text()) && errors.push(message.text()),
+  );
+  test.after(async () => {
+    await context.close();
+    assert.deepEqual(errors, []);
+  });
+  await page.goto(url);
+  return page;
+}
+
+export const shown = (page, selector, hasText) =>
+  page.locator(selector, { hasText }).filter({ visible: true }).first().waitFor();
+
+export async function assertStaysText(page, selector) {
+  await shown(page, selector, HOSTILE);
+  assert.equal(await page.locator("main img, main script").count(), 0);
+  assert.equal(await page.evaluate("window.attacked"), undefined);
+}
+
+/** Kept only if SCREENSHOTS names a folder. */
+export async function screenshot(page, name) {
+  if (process.env.SCREENSHOTS)
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+}
