@@ -17,6 +17,10 @@ form was not built.
 Pushing sends each announcement over every link. Pulling moved 7,252 MiB when 3,000 nodes started together,
 against 6,176 MiB for one table each (2,108 KiB). The rest is mostly listings.
 
+The `false-routes` act announces twice a second. On paper that made every node pull five times a second and rebuild
+its graph as often as its budget let it, so pulls went down to two a second (with a larger burst) and routine rebuilds
+to one in 4 s. A cold start got no slower: 4.3 s against 5.3 s.
+
 ## What the tests found
 
 - petgraph found legal paths that the search missed. It gave each vertex one label and refused to extend it
@@ -79,6 +83,6 @@ the two models treat a node that has just restarted differently.
 
 `routing scale` on `full-size.toml`, and on a copy with `nodes = 30000`. One node is measured against the whole
 table; 30,000 tables do not fit on one machine. Finding a path hardly changes. Memory binds first: 43 MiB
-for routes alone against 3.7 MiB, past the 20 MiB that a node may take at about 14,000 nodes. Next is the
+for routes alone against 3.8 MiB, past the 20 MiB that a node may take at about 14,000 nodes. Next is the
 table's own bound, at about 33,000, and the 220 ms for which building the graph stops forwarding. Beyond that a
 node would have to keep only the makers and its own neighbourhood, and get the last hops from the receiver.

@@ -66,8 +66,8 @@ impl Neighbour {
             }
             Message::Fetched { tag, announcements, dealt_with } => {
                 let Some(pull) = self.answered(now, tag, bytes.len()) else { return Ok(false) };
-                if let Some(count) = dealt_with {
-                    pull.on_fetched(count.into());
+                if !pull.on_fetched(announcements.len(), dealt_with.map(usize::from)) {
+                    return Err(Malformed("more announcements came than were asked for".into()));
                 }
                 return self.admit(now, &announcements, table).inspect_err(|_| self.abandon_pull());
             }

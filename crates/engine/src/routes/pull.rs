@@ -16,6 +16,8 @@ pub(super) struct Pull {
     pub started: Time,
     /// A pull that runs beside another works from the far end, so that few announcements come twice.
     backwards: bool,
+    /// How many more announcements the open fetch may bring. It bounds the signatures checked in a round.
+    room: usize,
     stage: Stage,
 }
 
@@ -39,7 +41,10 @@ pub(super) enum Progress {
 impl Pull {
     /// Returns the pull and its first request.
     pub fn start(now: Time, tag: u32, after: Position, backwards: bool) -> (Self, Vec<u8>) {
-        (Self { tag, started: now, backwards, stage: Stage::Listing }, Message::List { tag, after }.encode())
+        (
+            Self { tag, started: now, backwards, room: 0, stage: Stage::Listing },
+            Message::List { tag, after }.encode(),
+        )
     }
 
     pub fn expires(&self) -> Time {
@@ -61,11 +66,15 @@ impl Pull {
         }
     }
 
-    pub fn on_fetched(&mut self, dealt_with: usize) {
-        if let Stage::Fetching { missing, asked, .. } = &mut self.stage {
+    /// Returns whether so many announcements were asked for.
+    pub fn on_fetched(&mut self, count: usize, dealt_with: Option<usize>) -> bool {
+        let Some(room) = self.room.checked_sub(count) else { return false };
+        self.room = room;
+        if let (Stage::Fetching { missing, asked, .. }, Some(dealt_with)) = (&mut self.stage, dealt_with) {
             // At least one, or a peer could keep a pull turning on the spot.
             missing.drain(..dealt_with.max(1).min(std::mem::take(asked)));
         }
+        true
     }
 
     pub fn advance(&mut self, table: &Table) -> Progress {
@@ -74,6 +83,7 @@ impl Pull {
         };
         missing.retain(|fingerprint| !table.holds(fingerprint));
         *asked = missing.len().min(MOST_FETCHED);
+        self.room = *asked;
         match &missing[..*asked] {
             [] => Progress::Done(*through),
             batch => {

@@ -163,32 +163,51 @@ fn announcements_that_were_not_asked_for_are_dropped() {
     assert_eq!(routes.known_nodes(), 1);
 }
 
+/// Reconnects as `peer`, lists `listed` new things, and answers the fetch with copies of one announcement.
+fn answer_with(
+    routes: &mut Routes,
+    peer: NodeId,
+    listed: usize,
+    announcement: &Announcement,
+    copies: usize,
+) -> Result<(), Malformed> {
+    let now = after(0);
+    routes.link_up(now, peer);
+    routes.receive(now, peer, &Message::Summary(Summary { head: 9, digest: 0, nodes: 9 }).encode())?;
+    let tag = pull_tag(routes, now).unwrap();
+    routes.receive(
+        now,
+        peer,
+        &Message::Listing { tag, through: 9, fingerprints: &vec![7; 8 * listed] }.encode(),
+    )?;
+    routes.poll(now, &mut |_, _| {});
+    let message = Message::Fetched {
+        tag,
+        announcements: vec![Bytes::new(announcement.bytes()); copies / 2],
+        dealt_with: None,
+    };
+    let received = (0..2).try_for_each(|_| routes.receive(now, peer, &message.encode()));
+    routes.link_down(peer);
+    received
+}
+
+#[test]
+fn an_answer_may_not_bring_more_than_was_asked_for() {
+    let map = Map::of_chains(&[&[1, 0, 2]]);
+    let refusal = answer_with(&mut map.informed(0), map.ids[1], 3, &forgery(&map, 2, 9), 4).unwrap_err();
+    assert!(refusal.0.contains("asked for"));
+}
+
 #[test]
 fn a_flood_of_forgeries_uses_up_only_its_own_links_budget() {
     let map = Map::of_chains(&[&[1, 0, 2]]);
-    let (mut routes, now) = (map.informed(0), after(0));
-    let offer = |routes: &mut Routes, peer: usize, tag, announcement: &Announcement, copies| {
-        let announcements = vec![Bytes::new(announcement.bytes()); copies];
-        let message = Message::Fetched { tag, announcements, dealt_with: None };
-        routes.receive(now, map.ids[peer], &message.encode()).unwrap();
-    };
-    let tempt = |routes: &mut Routes, peer: usize| {
-        routes.link_up(now, map.ids[peer]);
-        let summary = Message::Summary(Summary { head: 9, digest: 0, nodes: 9 });
-        routes.receive(now, map.ids[peer], &summary.encode()).unwrap();
-        pull_tag(routes, now).unwrap()
-    };
-
-    let tag = tempt(&mut routes, 1);
-    (0..50).for_each(|_| offer(&mut routes, 1, tag, &forgery(&map, 2, 0), 300));
-    let tag = tempt(&mut routes, 1);
-    offer(&mut routes, 1, tag, &map.announcement(2, 2), 300);
-    offer(&mut routes, 1, tag, &map.announcement(2, 3), 1);
+    let (mut routes, forged, real) = (map.informed(0), forgery(&map, 2, 0), map.announcement(2, 2));
+    (0..25).for_each(|_| answer_with(&mut routes, map.ids[1], 512, &forged, 512).unwrap());
+    answer_with(&mut routes, map.ids[1], 512, &real, 512).unwrap();
     assert_eq!(routes.node(map.ids[2]).unwrap().sequence, 1, "reconnecting did not refill the budget");
 
-    let tag = tempt(&mut routes, 2);
-    offer(&mut routes, 2, tag, &map.announcement(2, 3), 1);
-    assert_eq!(routes.node(map.ids[2]).unwrap().sequence, 3);
+    answer_with(&mut routes, map.ids[2], 512, &real, 512).unwrap();
+    assert_eq!(routes.node(map.ids[2]).unwrap().sequence, 2);
 }
 
 #[test]
