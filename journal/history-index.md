@@ -19,7 +19,7 @@ bytes, 1,000 owners, 10,000 entries to a SQLite transaction, WAL mode and its de
 | Peak memory | 9 MiB | 134 MiB | 392 MiB |
 
 **Choice.** Sorted runs. At 64,000 entries a second SQLite would write 270 MB/s to the disk that commits wait for, and the busiest
-node would need more than a core for it. The price is about 550 lines of our own, and no queries but by key and by owner.
+node would need more than a core for it. The price is about 500 lines of our own, and no queries but by key and by owner.
 
 The peak memory is the backlog behind a merge when entries come flat out, at 20 times the busiest node's rate. That backlog
 was bounded at 128 MiB for these runs, and is now bounded at 64 MiB.

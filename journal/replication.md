@@ -9,14 +9,17 @@ epoch. A copy that has fallen behind a checkpoint, lost its disk or been replace
 The cost is that each start sends the log to the mirrors, and that mirrors hold logs in memory.
 
 History is too large for that, so it goes to the archive files only after it has committed in the log. Archives then never
-disagree, and catching up is a copy from an offset. Entries cross the network twice. The alternative, in which a mirror splits
-entries out of the log itself, puts a sync of a growing file on the path of every client's commit at each checkpoint. It was not built.
+disagree, and catching up is a copy from an offset. No commit waits for an archive's sync: a checkpoint carries along whatever is not
+yet safe there.
 
 The own disk and a mirror use the same store, with one journal or many, so there is one format and one recovery.
 
 **A hole found on paper.** A mirror that loses its disk forgets its promise. A fenced twin could refill it, and commit with that
 mirror and its own disk. So a running process uses a mirror that has forgotten its epoch only after the other mirrors confirm that
 the epoch is still the latest.
+
+**A hole that the simulator found.** With three mirrors a start took the first two answers, which could be an old disk and a mirror
+that lagged, although the third was up. It now waits half a second for the third.
 
 **Do the tests notice?** 1,600 random seeds passed at the first attempt, which proved little, so five rules were broken on purpose.
 

@@ -223,3 +223,6 @@ impl Service for Mirror {
         self.halted.as_deref()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,58 @@
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallow_wire::Now;
+
+use super::*;
+use crate::memory::{MemoryDisk, RecordingNetwork};
+
+const CLIENT: PublicKey = PublicKey([1; 32]);
+
+/// A request that is well formed but senseless, now and then with a byte changed.
+fn senseless_frame(random: &mut ChaCha8Rng) -> Vec<u8> {
+    let [a, b] = [0; 2].map(|_| *[0, 0, 1, 2, 5, u64::MAX - 1, u64::MAX].choose(random).unwrap());
+    let (epoch, bytes) = (Epoch { number: 1, entropy: 0 }, vec![1; random.random_range(0..50)]);
+    let request = match random.random_range(0..8) {
+        0 => Request::Claim(epoch),
+        1 => Request::ReadLog,
+        2 => Request::ReadArchive { offset: a },
+        3 => Request::WriteArchive { offset: a, source: Source::Bytes(bytes.into()) },
+        4 => Request::WriteArchive {
+            offset: 0,
+            source: Source::Groups { skip: a as usize, length: b as usize },
+        },
+        _ => Request::Extend(Tail {
+            epoch,
+            mirrored: true,
+            base: a,
+            after: b,
+            batches: vec![bytes.into(); 2].into(),
+        }),
+    };
+    let mut frame = [&[1, 0], &tallow_wire::encode(&request)[..]].concat();
+    if random.random_bool(0.05) {
+        let at = random.random_range(0..frame.len());
+        frame[at] = random.random();
+    }
+    frame
+}
+
+#[test]
+fn nothing_that_a_client_sends_stops_a_mirror_or_spoils_its_disk() {
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..300 {
+        let (mut disk, mut net, now) = (MemoryDisk::default(), RecordingNetwork::default(), Now::default());
+        let mut mirror = Mirror::new([CLIENT], Sizes::SMALL);
+        mirror.start(&mut Io { now, net: &mut net, disk: &mut disk });
+        for conn in (0..60).map(Conn) {
+            let io = &mut Io { now, net: &mut net, disk: &mut disk };
+            mirror.on_net(io, NetEvent::Up(conn, CLIENT));
+            (0..10).for_each(|_| mirror.on_net(io, NetEvent::Frame(conn, &senseless_frame(random))));
+            mirror.end_round(io);
+            mirror.on_net(io, NetEvent::Down(conn));
+            while disk.finish_write() {}
+        }
+        assert_eq!(mirror.halted(), None);
+        assert!(!Store::open(&mut disk, Sizes::SMALL).unwrap().was_damaged);
+    }
+}
