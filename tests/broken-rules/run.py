@@ -29,7 +29,11 @@ def patched(name: str, text: str) -> str:
 
 def build() -> None:
     listed = subprocess.run(["git", "ls-files"], cwd=ROOT, check=True, capture_output=True, text=True)
-    for name in listed.stdout.splitlines():
+    names = set(listed.stdout.splitlines())
+    for copy in COPY.glob("crates/**/*.rs"):
+        if str(copy.relative_to(COPY)) not in names:
+            copy.unlink()
+    for name in names:
         content, copy = (ROOT / name).read_bytes(), COPY / name
         if name.startswith(ENGINE):
             content = patched(name, content.decode()).encode()

@@ -249,11 +249,12 @@ impl Bundles {
     }
 
     fn answer(&mut self, key: Key, proofs: &[Proof<'_>]) {
+        let mark = self.record.mark(&key);
+        self.record.set_mark(key, Some(Mark::Fulfilled));
         if let Some(received) = self.received.remove(&key)
-            && let Some(Mark::Received(value)) = self.record.mark(&key)
+            && let Some(Mark::Received(value)) = mark
             && Conditions::met_by(proofs) == received.conditions
         {
-            self.record.set_mark(key, Some(Mark::Fulfilled));
             let tally = self.record.tally_mut(received.lane);
             tally.unanswered = tally.unanswered.saturating_sub(value.total());
             tally.answered += value;
