@@ -153,11 +153,10 @@ impl<'a> Clients<'a> {
                 self.evidence.add_payment(self.plan, &payment, Some(&told));
                 self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
             }
+            (Ask::Repeat(_, before), Ok(Reply::Payment(told))) if told == before => {}
             (Ask::Repeat(_, before), reply) => {
-                if !matches!(&reply, Ok(Reply::Payment(told)) if *told == before) {
-                    tracing::warn!(?before, ?reply, "a payment's answer has changed");
-                    self.evidence.wrong_answers += 1;
-                }
+                tracing::warn!(?before, ?reply, "a payment's answer has changed");
+                self.evidence.wrong_answers += 1;
             }
             (Ask::Operate(request), Err(refusal)) => {
                 tracing::warn!(?request, %refusal, "a node refused its operator");
