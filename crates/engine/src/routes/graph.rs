@@ -4,7 +4,7 @@
 //! and a desk joins the ports that its maker converts. Every edge has its reverse. Nodes are in order of id,
 //! so the same announcements give the same graph wherever it is built.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use tallow_money::{Method, Ppm};
@@ -75,9 +75,36 @@ impl Adjacency {
         self.ends.push(self.edges.len() as u32);
     }
 
-    fn of(&self, vertex: VertexIndex) -> &[Edge] {
+    /// Drops the edges that have no reverse, and gives the others the lower of the two ends' hints.
+    fn keep_mutual(&mut self) {
+        let mut mutual = Vec::with_capacity(self.edges.len());
+        for vertex in 0..self.ends.len() as VertexIndex {
+            for place in self.places(vertex) {
+                let back = self.between(self.edges[place].to, vertex).copied();
+                mutual.push(back.is_some());
+                if let Some(back) = back {
+                    let edge = &mut self.edges[place];
+                    edge.largest_packet = edge.largest_packet.min(back.largest_packet);
+                    edge.largest_bundle = edge.largest_bundle.min(back.largest_bundle);
+                }
+            }
+        }
+        let (mut start, mut kept) = (0, 0);
+        for end in &mut self.ends {
+            kept += mutual[start..*end as usize].iter().filter(|mutual| **mutual).count() as u32;
+            start = std::mem::replace(end, kept) as usize;
+        }
+        let mut mutual = mutual.into_iter();
+        self.edges.retain(|_| mutual.next() == Some(true));
+    }
+
+    fn places(&self, vertex: VertexIndex) -> Range<usize> {
         let start = vertex.checked_sub(1).map_or(0, |before| self.ends[before as usize]);
-        &self.edges[start as usize..self.ends[vertex as usize] as usize]
+        start as usize..self.ends[vertex as usize] as usize
+    }
+
+    fn of(&self, vertex: VertexIndex) -> &[Edge] {
+        &self.edges[self.places(vertex)]
     }
 
     fn between(&self, from: VertexIndex, to: VertexIndex) -> Option<&Edge> {
@@ -87,33 +114,31 @@ impl Adjacency {
 }
 
 impl Graph {
-    /// `announced` is in rising order of id.
-    pub fn new(announced: Vec<(NodeId, Terms<'_>)>) -> Self {
-        let mut graph = Self::default();
-        graph.methods.extend(announced.iter().flat_map(|(_, terms)| &terms.methods).map(|held| held.method));
-        graph.methods.sort_unstable();
-        graph.methods.dedup();
-        graph.methods.shrink_to_fit();
-        graph.nodes.reserve(announced.len());
-        graph.index.reserve(announced.len());
-        announced.iter().for_each(|(id, terms)| graph.add_node(*id, terms));
+    /// `announced` is in rising order of id. It is read three times and never collected, because an
+    /// allocator tends to keep what a build has used, in each of thousands of processes.
+    pub fn new<'a>(announced: impl ExactSizeIterator<Item = (NodeId, Terms<'a>)> + Clone) -> Self {
+        let (mut methods, mut vertices, mut edges) = (BTreeSet::new(), 0, 0);
+        for (_, terms) in announced.clone() {
+            methods.extend(terms.methods.iter().map(|held| held.method));
+            let converted = terms.methods.iter().filter(|held| held.converted).count();
+            vertices += terms.methods.len() + usize::from(converted > 0);
+            edges += terms.lanes().len() + 2 * converted;
+        }
+        let mut graph = Self {
+            nodes: Vec::with_capacity(announced.len()),
+            index: HashMap::with_capacity(announced.len()),
+            methods: methods.into_iter().collect(),
+            vertices: Vec::with_capacity(vertices),
+            edges: Adjacency::default(),
+        };
+        announced.clone().for_each(|(id, terms)| graph.add_node(id, &terms));
 
-        let lanes = announced.iter().map(|(_, terms)| terms.lanes().len() + 2 * terms.methods.len()).sum();
-        let mut offered = Adjacency::with_capacity(graph.vertices.len(), lanes);
-        for (node, (_, terms)) in graph.nodes.iter().zip(&announced) {
-            graph.offer_edges(node, terms, &mut offered);
+        let mut offered = Adjacency::with_capacity(vertices, edges);
+        for (node, (_, terms)) in graph.nodes.iter().zip(announced) {
+            graph.offer_edges(node, &terms, &mut offered);
         }
-        graph.edges = Adjacency::with_capacity(graph.vertices.len(), offered.edges.len());
-        for vertex in 0..graph.vertices.len() as VertexIndex {
-            graph.edges.push_vertex(offered.of(vertex).iter().filter_map(|edge| {
-                offered.between(edge.to, vertex).map(|back| Edge {
-                    to: edge.to,
-                    largest_packet: edge.largest_packet.min(back.largest_packet),
-                    largest_bundle: edge.largest_bundle.min(back.largest_bundle),
-                })
-            }));
-        }
-        graph
+        offered.keep_mutual();
+        Self { edges: offered, ..graph }
     }
 
     fn add_node(&mut self, id: NodeId, terms: &Terms<'_>) {

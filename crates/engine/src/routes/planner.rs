@@ -25,11 +25,10 @@ pub struct Choices<'a> {
 
 impl Planner {
     pub fn new<'a>(profiles: impl IntoIterator<Item = (NodeId, &'a Profile)>) -> Self {
-        let mut announced: Vec<_> =
-            profiles.into_iter().map(|(id, profile)| (id, Terms::pack(profile))).collect();
+        let mut announced: Vec<_> = profiles.into_iter().collect();
         announced.sort_by_key(|(id, _)| *id);
         announced.dedup_by_key(|(id, _)| *id);
-        Self { graph: Graph::new(announced) }
+        Self { graph: Graph::new(announced.into_iter().map(|(id, profile)| (id, Terms::pack(profile)))) }
     }
 
     /// Searches the whole network once, so keep the result for all of this source's destinations.

@@ -89,7 +89,7 @@ impl Table {
     pub fn graph(&self) -> (Graph, Vec<Arc<Announcement>>) {
         let mut sources: Vec<_> = self.announcements().cloned().collect();
         sources.sort_unstable_by_key(|held| held.node);
-        (Graph::new(sources.iter().map(|held| (held.node, held.terms())).collect()), sources)
+        (Graph::new(sources.iter().map(|held| (held.node, held.terms()))), sources)
     }
 
     pub fn set_own(&mut self, own: Announcement) {
