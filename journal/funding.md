@@ -70,7 +70,7 @@ way and were redefined after a miss, so the report carries both forms of each.
 
 `tallow sim short-account.toml --seed N` and `tallow drill short-account.toml --seed N`, at the commit "Judge each grant
 against the lanes that wanted money when it was made". Seeds 21 to 23 were not used in tuning. The drills shared 32 cores
-with other work, at load averages of 60 to 110.
+with other work, at load averages of 60 to 130.
 
 | run | seed | fulfilled | Jain | in hindsight | starved, ms | without a largest packet, ms |
 |---|---|---|---|---|---|---|
@@ -84,7 +84,7 @@ with other work, at load averages of 60 to 110.
 | drill | 23 | 99.935% | 0.991 | 0.974 | 1239 | 10697 |
 
 The drill on seed 21 missed its 90%. All but four of its lost packets were refused as busy, at nearly every sender, which
-points at the shared machine. The same seed is clean in the simulator.
+points at the shared machine. A second drill missed nothing (99.969%, Jain 0.997, in hindsight 0.895, starved 1,287 ms).
 
 Fairness is coarse when a lane's whole share is less than one grant. On 16 nodes with holds of 100 and a shortage of 12 s,
 Jain's index is 0.79: the smallest lanes get two or three times their share, to keep them alive. The test on that network
