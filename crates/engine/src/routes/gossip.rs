@@ -150,7 +150,8 @@ impl Gossip {
         if let Some(started) = newest.filter(|started| now < *started + PATIENCE) {
             return Some(started + PATIENCE);
         }
-        if !self.pulls.take(now, 1) {
+        // The first pull from each peer is free, since it may be the only source of its own announcement.
+        if neighbour.last_pull != 0 && !self.pulls.take(now, 1) {
             return Some(now + Duration::from_secs(1) / PULLS_PER_SECOND);
         }
         self.pulls_started = self.pulls_started.wrapping_add(1);

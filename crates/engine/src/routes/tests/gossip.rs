@@ -29,6 +29,15 @@ fn nodes_that_start_together_agree_and_then_fall_silent() {
 }
 
 #[test]
+fn a_node_soon_learns_of_many_peers_that_have_no_other_link() {
+    let mut star = Map::new(201);
+    (1..=200).for_each(|leaf| star.chain(&[0, leaf], USD));
+    let mut mesh = Mesh::new(star);
+    mesh.run(SECOND * 5);
+    assert!(mesh.nodes.iter().all(|node| node.known_nodes() == 201));
+}
+
+#[test]
 fn a_reconnect_costs_one_summary_each_way() {
     let mut mesh = Mesh::converged(Map::random(30, 2, 2));
     mesh.connect(7);
