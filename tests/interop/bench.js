@@ -1,26 +1,38 @@
 // Times each of a node's interfaces, and BTP beside ilp-connector in the same run.
 //
 //   cargo build --release --bin tallow --example load
-//   node tests/interop/bench.js [btp] [api]
+//   node tests/interop/bench.js [btp] [api] [idle] [history]
 //
 // The nodes sync to disk and to two mirrors each. ilp-connector keeps its balances in memory.
 
+import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { randomUUID } from "node:crypto";
+import { readdirSync, readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { CHILD_SECRET, child, childUrl, connector } from "./support/clients.js";
 import { KES, Mesh, USD } from "./support/mesh.js";
-import { freePorts, kill } from "./support/processes.js";
+import { eventually, freePorts, kill } from "./support/processes.js";
 
 const built = (name) => fileURLToPath(new URL(`../../target/release/${name}`, import.meta.url));
 const SECONDS = Number(process.env.BENCH_SECONDS ?? 3);
 const RUNS = Number(process.env.BENCH_RUNS ?? 3);
 const MICROS_PER_TICK = 10_000;
+const REST_MS = 10_000;
+const LONE_PAYMENTS = 100;
+const LONG_HISTORY = 10_000_000;
 
 function cpuMicros({ pid }) {
   const [user, system] = readFileSync(`/proc/${pid}/stat`, "utf8").split(" ").slice(13, 15);
   return (Number(user) + Number(system)) * MICROS_PER_TICK;
+}
+
+/** Finer than ticks, but it leaves out threads that have ended. */
+function liveCpuMicros({ pid }) {
+  const nanos = (thread) => parseInt(readFileSync(`/proc/${pid}/task/${thread}/schedstat`, "utf8"));
+  return readdirSync(`/proc/${pid}/task`).reduce((sum, thread) => sum + nanos(thread), 0) / 1000;
 }
 
 const webSocket = (btpUrl) => btpUrl.replace("btp+", "");
@@ -103,9 +115,53 @@ async function api(mesh) {
   ]);
 }
 
-const chosen = process.argv.slice(2);
-for (const [name, part] of Object.entries({ btp: packets, api })) {
-  if (chosen.length > 0 && !chosen.includes(name)) continue;
+/** Five nodes in a line: what they cost at rest, and how long a lone payment takes from end to end. */
+async function idle(mesh) {
+  const [hub, line] = [await mesh.addHub(USD), []];
+  for (const name of "abcde") line.push(await mesh.addNode(name, [hub]));
+  for (const [at, node] of line.slice(1).entries()) {
+    await mesh.link(line[at], node, USD, { hold: "10000", cap: "5000", largest_packet: "100" });
+  }
+  const sender = await line[0].openAccount("sender", { method: USD }, "1000");
+  const { address } = await line[4].openAccount("receiver", { method: USD });
+  const pay = async () => {
+    const since = performance.now();
+    const payment = { key: randomUUID(), to: address, amount: "1" };
+    const { state, hops } = await sender.call("POST", "/payments", payment);
+    assert.deepEqual([state, hops], ["complete", 4]);
+    return performance.now() - since;
+  };
+  await eventually(pay);
+
+  for (let round = 0; round < RUNS; round++) {
+    const times = [];
+    while (times.length < LONE_PAYMENTS) times.push(await sleep(50).then(pay));
+    times.sort((a, b) => a - b);
+    const [p50, max] = [times[LONE_PAYMENTS / 2], times.at(-1)].map((ms) => ms.toFixed(2));
+    console.log(`lone payments over 4 hops: p50 ${p50} ms, max ${max} ms`);
+  }
+  const cpu = () => line[2].children.reduce((sum, each) => sum + liveCpuMicros(each), 0);
+  const before = cpu();
+  await sleep(REST_MS);
+  console.log(`a node and its mirrors at rest: ${((cpu() - before) / REST_MS / 10).toFixed(3)}% of a core`);
+}
+
+/** Makes ten million payments at one node, which takes minutes and some 20 GB, and then reads pages of them. */
+async function history(mesh) {
+  const node = await mesh.addNode("solo", [await mesh.addHub(USD)]);
+  const sender = await node.openAccount("sender", { method: USD }, "1000000");
+  const { address } = await node.openAccount("receiver", { method: USD });
+  const options = { url: node.url, token: sender.token, account: sender.name, to: address };
+  const [common, since] = [{ processes: node.children, options }, Date.now()];
+  let made = 0;
+  while (made < LONG_HISTORY) made += (await run({ ...common, kind: "batch" }, 4096)).done;
+  console.log(`${made} payments in ${(Date.now() - since) / 1000} s`);
+  await compare([{ ...common, label: "pages of a long history", kind: "history", inFlight: [1] }]);
+}
+
+const chosen = process.argv.length > 2 ? process.argv.slice(2) : ["btp", "api", "idle"];
+for (const [name, part] of Object.entries({ btp: packets, api, idle, history })) {
+  if (!chosen.includes(name)) continue;
   const mesh = new Mesh({ binary: built("tallow"), mirrors: true });
   await part(mesh).finally(() => mesh.stop());
 }
