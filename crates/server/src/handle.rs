@@ -4,12 +4,15 @@ use std::mem;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
 
 /// Requests that may wait for the next round. More are refused.
 pub const MOST_QUEUED: usize = 32_768;
+/// Once a request has waited this long, the logic is overloaded, and more are refused.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unavailable {
@@ -27,7 +30,27 @@ pub(crate) type Letter<Q, R> = (Q, Option<oneshot::Sender<R>>);
 
 struct Queue<Q, R> {
     letters: Vec<Letter<Q, R>>,
+    /// When the first of them came.
+    since: Instant,
     closed: Option<Unavailable>,
+}
+
+impl<Q, R> Queue<Q, R> {
+    fn closed(why: Unavailable) -> Self {
+        Self { letters: Vec::new(), since: Instant::now(), closed: Some(why) }
+    }
+
+    fn has_room(&self, more: usize) -> bool {
+        self.letters.len() + more <= MOST_QUEUED
+            && (self.letters.is_empty() || self.since.elapsed() < LONGEST_WAIT)
+    }
+}
+
+/// Whether a full queue refuses a request.
+#[derive(PartialEq)]
+enum Claim {
+    IfRoom,
+    Always,
 }
 
 struct Shared<Q, R> {
@@ -83,7 +106,7 @@ impl<L: Copy + Unpin, R> Future for Labelled<L, R> {
 impl<Q, R> Handle<Q, R> {
     pub async fn ask(&self, request: Q) -> Result<R, Unavailable> {
         let (sender, receiver) = oneshot::channel();
-        self.post([(request, Some(sender))], MOST_QUEUED)?;
+        self.post([(request, Some(sender))], Claim::IfRoom)?;
         Pending(receiver).await
     }
 
@@ -104,19 +127,19 @@ impl<Q, R> Handle<Q, R> {
                 ((request, Some(sender)), Pending(receiver))
             })
             .unzip();
-        self.post(letters, MOST_QUEUED).map(|()| pending)
+        self.post(letters, Claim::IfRoom).map(|()| pending)
     }
 
     /// Queues a request whose reply nobody needs.
     pub fn tell(&self, request: Q) -> Result<(), Unavailable> {
-        self.post([(request, None)], MOST_QUEUED)
+        self.post([(request, None)], Claim::IfRoom)
     }
 
     /// Queues requests that end work in flight, however long the queue is. That work bounds them.
     pub fn insist(&self, requests: impl IntoIterator<Item = Q>) {
         let letters: Vec<_> = requests.into_iter().map(|request| (request, None)).collect();
         // It fails only once the node has stopped, and its work with it.
-        self.post(letters, usize::MAX).ok();
+        self.post(letters, Claim::Always).ok();
     }
 
     /// Ends the start, and with it the refusals.
@@ -132,14 +155,17 @@ impl<Q, R> Handle<Q, R> {
     fn post(
         &self,
         letters: impl IntoIterator<Item = Letter<Q, R>, IntoIter: ExactSizeIterator>,
-        most_queued: usize,
+        claim: Claim,
     ) -> Result<(), Unavailable> {
         let (letters, mut queue) = (letters.into_iter(), self.0.queue());
         queue.closed.map_or(Ok(()), Err)?;
-        if queue.letters.len() + letters.len() > most_queued {
+        if claim == Claim::IfRoom && !queue.has_room(letters.len()) {
             return Err(Unavailable::Busy);
         }
         let first = queue.letters.is_empty() && letters.len() > 0;
+        if first {
+            queue.since = Instant::now();
+        }
         queue.letters.extend(letters);
         drop(queue);
         if first {
@@ -154,7 +180,7 @@ pub struct Inbox<Q, R>(Arc<Shared<Q, R>>);
 
 impl<Q, R> Inbox<Q, R> {
     pub fn new(waker: Waker) -> Self {
-        let queue = Queue { letters: Vec::new(), closed: Some(Unavailable::Starting) };
+        let queue = Queue::closed(Unavailable::Starting);
         Self(Arc::new(Shared { queue: Mutex::new(queue), waker }))
     }
 
@@ -169,7 +195,7 @@ impl<Q, R> Inbox<Q, R> {
 
 impl<Q, R> Drop for Inbox<Q, R> {
     fn drop(&mut self) {
-        *self.0.queue() = Queue { letters: Vec::new(), closed: Some(Unavailable::Stopping) };
+        *self.0.queue() = Queue::closed(Unavailable::Stopping);
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::vec;
 
 use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
@@ -9,8 +11,12 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
 use crate::events::{Events, Notices};
-use crate::handle::{Handle, Inbox};
+use crate::handle::{Handle, Inbox, Letter};
 use crate::storage::HistoryReader;
+
+/// A round takes in requests for no longer than this. A payment needs several rounds, so a backlog that made
+/// rounds long would delay it several times over.
+const LONGEST_INTAKE: Duration = Duration::from_millis(2);
 
 pub type Answer = Result<Reply, Refusal>;
 
@@ -45,6 +51,8 @@ enum Waiter {
 
 pub struct Desk {
     requests: Inbox<Request, Answer>,
+    /// Taken from `requests`, and left for the next round.
+    backlog: vec::IntoIter<Letter<Request, Answer>>,
     journal: Inbox<(), JournalStatus>,
     rounds: mpsc::UnboundedSender<Round>,
     notices: Arc<Notices>,
@@ -65,18 +73,10 @@ impl Desk {
         let notices = events.notices.clone();
         let access =
             NodeAccess { node: requests.handle(), journal: journal.handle(), events, history, rounds };
-        let (outputs, own, waiting) = Default::default();
+        let (backlog, outputs, own, waiting) = Default::default();
+        let last_ticket = Ticket(0);
         (
-            Self {
-                requests,
-                journal,
-                rounds: sender,
-                notices,
-                outputs,
-                own,
-                waiting,
-                last_ticket: Ticket(0),
-            },
+            Self { requests, backlog, journal, rounds: sender, notices, outputs, own, waiting, last_ticket },
             access,
         )
     }
@@ -99,7 +99,7 @@ impl Desk {
     }
 
     pub fn wants_round(&self, process: &Process<impl Engine>) -> bool {
-        !self.own.is_empty() && process.is_ready()
+        (!self.own.is_empty() || self.backlog.len() > 0) && process.is_ready()
     }
 
     pub fn take_in(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
@@ -108,11 +108,15 @@ impl Desk {
         }
         process.call(&mut driver.io(), |engine, cx| {
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
-            let asked = self
-                .requests
-                .take()
-                .into_iter()
-                .map(|(request, caller)| (request, caller.map(Waiter::Caller)));
+            let began = Instant::now();
+            let asked = std::iter::from_fn(|| {
+                // Filling up before the time is checked leaves no request in the inbox without a round to come.
+                if self.backlog.len() == 0 {
+                    self.backlog = self.requests.take().into_iter();
+                }
+                (began.elapsed() < LONGEST_INTAKE).then(|| self.backlog.next())?
+            });
+            let asked = asked.map(|(request, caller)| (request, caller.map(Waiter::Caller)));
             for (request, waiter) in own.chain(asked) {
                 self.last_ticket.0 += 1;
                 self.waiting.extend(waiter.map(|waiter| (self.last_ticket, waiter)));
