@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Entry, EntryKey, Position};
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{PublicKey, WallTime, decode, encode, sha256};
+use tallow_wire::{PublicKey, WallTime, decode, encode, sha256, with_encoded};
 use utoipa::ToSchema;
 
 use crate::address::Address;
@@ -121,7 +121,7 @@ pub enum PayoutState {
 
 /// Each kind of request has its own keys, and so has each account.
 pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
-    let hash = sha256([kind, account.as_str(), key].join("\0").as_bytes());
+    let hash = with_encoded(&(kind, account, key), sha256);
     *hash.first_chunk().expect("a hash is longer than a key")
 }
 

@@ -43,14 +43,18 @@ impl FromStr for Name {
 impl FromStr for Method {
     type Err = NameError;
     fn from_str(text: &str) -> Result<Self, NameError> {
-        let valid = text.split_once('@').is_some_and(|(asset, hub)| is_name(asset) && is_name(hub));
-        ArrayString::from(text).ok().filter(|_| valid).map(Self).ok_or_else(|| NameError::Method(text.into()))
+        let (asset, hub) = text.split_once('@').ok_or_else(|| NameError::Method(text.into()))?;
+        Self::new(asset, hub)
     }
 }
 
 impl Method {
     pub fn new(asset: &str, hub: &str) -> Result<Self, NameError> {
-        [asset, hub].join("@").parse()
+        let mut text = ArrayString::new();
+        let fits = [asset, "@", hub].iter().all(|part| text.try_push_str(part).is_ok());
+        (fits && is_name(asset) && is_name(hub))
+            .then_some(Self(text))
+            .ok_or_else(|| NameError::Method(format!("{asset}@{hub}")))
     }
 
     pub fn asset(&self) -> Name {

@@ -33,7 +33,7 @@ macro_rules! public_bytes {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&BASE32.encode(&self.0))
+                f.pad(BASE32.encode_mut_str(&self.0, &mut [0; ($size * 8usize).div_ceil(5)]))
             }
         }
 
@@ -46,9 +46,9 @@ macro_rules! public_bytes {
         impl FromStr for $name {
             type Err = KeyError;
             fn from_str(text: &str) -> Result<Self, KeyError> {
-                let bytes = BASE32.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
-                let length = BASE32.encode_len($size);
-                bytes.map(Self).ok_or_else(|| KeyError { text: text.into(), kind: $kind, length })
+                let (mut bytes, length) = ([0; $size], BASE32.encode_len($size));
+                let valid = text.len() == length && BASE32.decode_mut(text.as_bytes(), &mut bytes).is_ok();
+                valid.then_some(Self(bytes)).ok_or_else(|| KeyError { text: text.into(), kind: $kind, length })
             }
         }
 

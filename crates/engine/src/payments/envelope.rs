@@ -1,14 +1,17 @@
 //! What a sender and a receiver say to each other inside STREAM, where no hop can read or change it.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::fmt::Write;
 
 use data_encoding::BASE64URL_NOPAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher24;
 use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_journal::EntryKey;
 use tallow_money::Amount;
-use tallow_wire::{ExchangeKey, SecretKey, decode, encode, hmac};
+use tallow_wire::{ExchangeKey, NodeId, SecretKey, decode, encode, hmac};
 
 use crate::address::Address;
 
@@ -16,6 +19,7 @@ use crate::address::Address;
 const MARK: &str = "~1";
 /// A STREAM frame type that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
+const USUAL_DESTINATION: usize = 160;
 const MOST_SECRETS: usize = 8_192;
 
 /// What one bundle is. Its first part carries this.
@@ -62,9 +66,10 @@ pub(super) struct Envelope {
 #[derive(Debug)]
 pub(super) struct Secrets {
     key: SecretKey,
-    pub own: ExchangeKey,
-    blind: [u8; 32],
+    own: ExchangeKey,
+    blind: SipHasher24,
     agreed: HashMap<ExchangeKey, [u8; 32]>,
+    receivers: HashMap<NodeId, ExchangeKey>,
 }
 
 /// Whether the segments after an account's address name a Tallow payment.
@@ -82,15 +87,38 @@ impl Secrets {
         Self {
             key: key.clone(),
             own: key.exchange_key(),
-            blind: key.derive("payment ids"),
+            blind: SipHasher24::new_with_key(
+                key.derive("payment ids").first_chunk().expect("32 bytes hold 16"),
+            ),
             agreed: HashMap::new(),
+            receivers: HashMap::from([(key.public().node_id(), key.exchange_key())]),
         }
     }
 
     /// It tells the receiver whose key to agree with, and gives the payment a name that hides its key.
     pub fn destination(&self, to: &Address, key: &EntryKey) -> String {
-        let token = [&self.own.0[..], &hmac(&self.blind, key)[..16]].concat();
-        format!("{to}.{MARK}{}", BASE64URL_NOPAD.encode(&token))
+        let mut token = [0; 48];
+        token[..32].copy_from_slice(&self.own.0);
+        token[32..].copy_from_slice(&self.blind.hash(key).as_bytes());
+        let mut destination = String::with_capacity(USUAL_DESTINATION);
+        write!(destination, "{to}.{MARK}").expect("a string takes any text");
+        BASE64URL_NOPAD.encode_append(&token, &mut destination);
+        destination
+    }
+
+    /// A node's exchange key never changes, so `announced` is asked only once.
+    pub fn receiver(
+        &mut self,
+        node: NodeId,
+        announced: impl FnOnce() -> Option<ExchangeKey>,
+    ) -> Option<ExchangeKey> {
+        if self.receivers.len() > MOST_SECRETS {
+            self.receivers.retain(|_, key| *key == self.own);
+        }
+        match self.receivers.entry(node) {
+            Entry::Occupied(known) => Some(*known.get()),
+            Entry::Vacant(place) => Some(*place.insert(announced()?)),
+        }
     }
 
     pub fn knows(&self, other: &ExchangeKey) -> bool {

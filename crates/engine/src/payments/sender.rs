@@ -125,11 +125,8 @@ impl Node {
         let plan = self.plan(cx, &sending.shipment(cx.now.time))?;
         let progress = &mut sending.progress;
         let (to, _) = progress.exit();
-        progress.receiver = progress.receiver.or_else(|| {
-            (to == self.id)
-                .then_some(self.payments.secrets.own)
-                .or_else(|| Some(self.routes.node(to)?.exchange_key))
-        });
+        let announced = || Some(self.routes.node(to)?.exchange_key);
+        progress.receiver = progress.receiver.or_else(|| self.payments.secrets.receiver(to, announced));
         let attempt =
             progress.next_attempt(&plan).ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         self.send(cx, key, sending, attempt, Some(plan)).map_err(Stuck::ForNow)

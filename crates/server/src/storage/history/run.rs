@@ -10,6 +10,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::filter::Filter;
 use super::row::{Name, checksum};
 
 const BUCKET_BYTES: usize = 512;
@@ -48,6 +49,8 @@ impl Shape {
 pub struct Run {
     pub shape: Shape,
     file: File,
+    /// Only a run that this process wrote has one, so that a start reads nothing.
+    filter: Option<Filter>,
 }
 
 impl Run {
@@ -56,7 +59,7 @@ impl Run {
         if file.metadata()?.len() != shape.buckets * BUCKET_BYTES as u64 {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        Ok(Self { shape, file })
+        Ok(Self { shape, file, filter: None })
     }
 
     /// Writes and syncs at most `most` slots, which come in order.
@@ -68,7 +71,7 @@ impl Run {
     ) -> io::Result<Self> {
         let mut shape = Shape { id, names: 0, homes: most.div_ceil(MEAN_SLOTS), buckets: 0 };
         let mut file = BufWriter::with_capacity(1 << 16, File::create(folder.join(shape.file_name()))?);
-        let mut bucket = Vec::with_capacity(SLOTS);
+        let (mut bucket, mut filter) = (Vec::with_capacity(SLOTS), Filter::new(most));
         for slot in slots {
             let slot = slot?;
             while bucket.len() == SLOTS || shape.buckets < shape.home(slot.0) {
@@ -79,15 +82,19 @@ impl Run {
                 }
             }
             bucket.push(slot);
+            filter.iter_mut().for_each(|filter| filter.add(slot.0));
             shape.names += 1;
         }
         file.write_all(&encode(bucket.drain(..)))?;
         shape.buckets += 1;
         file.into_inner()?.sync_data()?;
-        Self::open(folder, shape)
+        Ok(Self { filter, ..Self::open(folder, shape)? })
     }
 
     pub fn locate(&self, name: Name) -> io::Result<Option<u64>> {
+        if self.filter.as_ref().is_some_and(|filter| filter.lacks(name)) {
+            return Ok(None);
+        }
         let mut bucket = [0; BUCKET_BYTES];
         for index in self.shape.home(name)..self.shape.buckets {
             self.file.read_exact_at(&mut bucket, index * BUCKET_BYTES as u64)?;
