@@ -1,0 +1,123 @@
+"""Checks of what customers were told. Each check yields one line for each broken promise."""
+
+from collections.abc import Iterator
+from decimal import Decimal
+
+from customers import is_final, is_unknown
+from evidence import Case, Evidence
+from orders import BILLIONTH, NO_ACCOUNT
+from record import Event
+from web import NO_ANSWER
+
+
+def every_order_ends(evidence: Evidence) -> Iterator[str]:
+    for case in evidence.cases.values():
+        if not any(is_final(event["answer"]) for event in case.answers):
+            yield f"{case.label} never got a final answer"
+
+
+def nothing_confirmed_is_lost(evidence: Evidence) -> Iterator[str]:
+    for case in evidence.cases_of("payment") + evidence.cases_of("payout"):
+        if case.accepted and not case.entries:
+            yield f"{case.label} was accepted, and is not in the history"
+
+
+def _asked_after(case: Case, earlier: list[Event]) -> list[Event]:
+    """The answers to requests that were sent after the first of `earlier` came back."""
+    return [e for e in case.answers if earlier and e["asked"] > earlier[0]["t"]]
+
+
+def a_key_has_one_result(evidence: Evidence) -> Iterator[str]:
+    for case in evidence.cases.values():
+        if len(case.entries) > 1:
+            yield f"{case.label} is in the history {len(case.entries)} times"
+        finals = [e for e in case.accepted if is_final(e["answer"])]
+        for other in [event["answer"] for event in finals] + case.entries:
+            if other != case.result:
+                yield f"{case.label} ended as {case.result}, and also as {other}"
+        for event in _asked_after(case, case.accepted):
+            code = event["answer"].get("error", {}).get("code")
+            if code not in (None, "busy", "unavailable"):
+                yield f"{case.label} was accepted, and later refused as {code}"
+        for event in _asked_after(case, finals):
+            if event["answer"].get("state") == "pending":
+                yield f"{case.label} ended, and was later pending again"
+    for event in evidence.of("reuse"):
+        hostile = evidence.nodes[event["node"]].hostile
+        if not hostile and event["status"] not in (409, 429, 503, NO_ANSWER):
+            yield f"another amount under the key {event['key']} got {event['status']}"
+
+
+def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
+    for case in evidence.cases.values():
+        unknown = any(is_unknown(event["answer"]) for event in case.answers)
+        if not (case.accepted or unknown) and (case.entries or case.receipts):
+            yield f"{case.label} was refused, and was made all the same"
+    for name in evidence.books:
+        for entry in evidence.history(name, "sent") + evidence.history(name, "payout"):
+            if entry.get("order", entry)["key"] not in evidence.cases:
+                yield f"{name} made {entry}, which nobody asked for"
+
+
+def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
+    for case, result in evidence.payments():
+        amount, sent = Decimal(case.body["amount"]), Decimal(result["sent"])
+        sound = {
+            "complete": sent == amount,
+            "partial": 0 < sent < amount and case.body.get("mode") == "streamed",
+            "failed": sent == 0 == Decimal(result["delivered"]),
+        }
+        explained = (result["state"] == "complete") == (result["failure"] is None)
+        if not (sound.get(result["state"]) and explained):
+            yield f"{case.label} of {amount} ended as {result}"
+
+
+def the_minimum_holds(evidence: Evidence) -> Iterator[str]:
+    """A payment that stopped partway is held to the same rate."""
+    for case, result in evidence.payments():
+        if sent := Decimal(result["sent"]):
+            minimum = Decimal(case.body.get("minimum", result["minimum"]))
+            if result["state"] != "complete":
+                minimum = minimum * sent / Decimal(case.body["amount"]) - BILLIONTH
+            if Decimal(result["delivered"]) < minimum:
+                yield f"{case.label} delivered {result['delivered']}, under {minimum}"
+
+
+def the_receiver_has_what_the_sender_was_told(evidence: Evidence) -> Iterator[str]:
+    for case in evidence.cases_of("payment"):
+        if evidence.nodes[case.order["receiver"]].hostile:
+            continue
+        result = case.result or {"state": "refused", "delivered": 0}
+        told = Decimal(result["delivered"])
+        paid = [r for r in case.receipts if Decimal(r["delivered"])]
+        found = [(r["node"], r["method"], Decimal(r["delivered"])) for r in paid]
+        expected = [(case.order["receiver"], case.order["into"], told)] if told else []
+        if found != expected:
+            yield f"{case.label} is {result['state']} with {told}, but receipts are {found}"
+
+
+def payouts_are_paid_or_returned(evidence: Evidence) -> Iterator[str]:
+    for case in evidence.cases_of("payout"):
+        payable = case.body["to"] != NO_ACCOUNT.public
+        if case.result and (case.result["state"] == "paid") != payable:
+            yield f"{case.label} ended as {case.result}"
+
+
+def the_network_recovers(evidence: Evidence) -> Iterator[str]:
+    for case in evidence.cases.values():
+        result = case.result or {}
+        if case.order.get("probe") and result.get("state") not in ("complete", "paid"):
+            yield f"after the faults, {case.label} got {case.answers[-1:]}"
+    for event in evidence.of("stuck"):
+        yield event["what"]
+
+
+def no_process_dies_of_itself(evidence: Evidence) -> Iterator[str]:
+    hostile = {node.name for node in evidence.plan.hostile}
+    for event in evidence.of("exit"):
+        if event["process"] not in hostile:
+            yield f"{event['process']} exited with {event['code']}: {event['log']}"
+
+
+def keys_and_tokens_open_only_their_own(evidence: Evidence) -> Iterator[str]:
+    return (event["what"] for event in evidence.of("trespass") if event["let_in"])

@@ -1,0 +1,143 @@
+"""Sends orders as careful and careless clients would, and records every answer."""
+
+import asyncio
+import json
+import time
+from decimal import Decimal
+
+from machine import Machine
+from orders import Orders
+from plan import ACCOUNT, CENT
+from record import Event
+from web import CUSTOMER, NO_ANSWER, RETRY_S, call, json_line
+
+TICK_S = 0.05
+REQUESTS = {
+    "payment": f"POST {CUSTOMER}/payments?wait_s=2",
+    "payout": f"POST {CUSTOMER}/payouts",
+}
+UNKNOWN = {"error": {"code": "unavailable"}}
+
+
+def is_unknown(answer: Event) -> bool:
+    """Whether the request may or may not have been taken."""
+    return bool(answer.get("error", {}).get("code") == "unavailable")
+
+
+def is_final(answer: Event) -> bool:
+    return not is_unknown(answer) and answer.get("state") != "pending"
+
+
+class Customers:
+    def __init__(self, machine: Machine, orders: Orders) -> None:
+        self._machine, self._orders = machine, orders
+        self._rng = machine.draws("habits")
+        self._nodes = {node.name: node for node in machine.nodes}
+        self._at_hostile: set[asyncio.Task[None]] = set()
+        self._at_honest: set[asyncio.Task[None]] = set()
+        self.ended: list[Event] = []
+
+    def resume(self) -> None:
+        """Takes up the orders that had no final answer when the machine lost power."""
+        record = self._machine.record
+        done = {e["key"] for e in record.earlier_of("answer") if is_final(e["answer"])}
+        for order in record.earlier_of("order"):
+            if order["body"]["key"] not in done:
+                self._note(order, order["t"], UNKNOWN)
+                self._begin([order])
+
+    async def offer(self, rate: float, until: float) -> None:
+        """Open-loop traffic: requests fall due whatever became of earlier ones."""
+        due = time.time()
+        while self._orders.share and due < until:
+            await asyncio.sleep(TICK_S)
+            requests = []
+            while due < min(time.time(), until):
+                requests.append(self._orders.draw())
+                due += self._rng.expovariate(rate * self._orders.share)
+            await self.place(requests)
+
+    async def place(self, requests: list[list[Event]]) -> None:
+        """An order is on disk before it is sent, so none can go unaccounted for."""
+        for orders in requests:
+            for order in orders:
+                self._machine.record.add("order", **order)
+        await self._machine.record.sync()
+        for orders in requests:
+            self._begin(orders)
+
+    async def finish(self) -> None:
+        """Waits for every answer that an honest node owes."""
+        for task in self._at_hostile:
+            task.cancel()
+        await asyncio.gather(*self._at_honest)
+
+    def _begin(self, orders: list[Event]) -> None:
+        hostile = self._nodes[orders[0]["node"]].hostile
+        tasks = self._at_hostile if hostile else self._at_honest
+        work = self._batch(orders) if len(orders) > 1 else self._single(orders[0])
+        task = asyncio.create_task(work)
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
+
+    async def _single(self, order: Event) -> None:
+        habit = self._rng.random()
+        if habit < 0.1:
+            await asyncio.gather(self.until_final(order), self.until_final(order))
+            return
+        if habit < 0.15 and order["type"] != "deposit":
+            await self._ask(order, patience=self._rng.uniform(0.001, 0.02))
+        answer = await self.until_final(order)
+        if "error" in answer:
+            return
+        self.ended.append(order)
+        if habit > 0.8:
+            await asyncio.sleep(self._rng.uniform(0, 3))
+            await self.until_final(order)
+        if habit > 0.95 and order["type"] != "deposit":
+            await self._reuse_key(order)
+
+    async def until_final(self, order: Event) -> Event:
+        while not is_final(answer := await self._ask(order)):
+            await asyncio.sleep(RETRY_S * 2)
+        return answer
+
+    async def _ask(self, order: Event, patience: float = 5) -> Event:
+        asked, node, body = time.time(), self._nodes[order["node"]], order["body"]
+        if order["type"] == "deposit":
+            await self._machine.ledger.deposit(
+                *(node.key.public, body["amount"], body["method"], body["key"]),
+                *("--customer", ACCOUNT),
+            )
+            return self._note(order, asked, {"state": "deposited"})
+        reply = await call(node, REQUESTS[order["type"]], body, ACCOUNT, patience)
+        answer = UNKNOWN if reply.status == NO_ANSWER else reply.json()
+        return self._note(order, asked, answer)
+
+    async def _batch(self, orders: list[Event]) -> None:
+        asked, node = time.time(), self._nodes[orders[0]["node"]]
+        lines = b"".join(json_line(order["body"]) for order in orders)
+        reply = await call(node, f"POST {CUSTOMER}/batches", lines, ACCOUNT)
+        outcomes = reply.content.split(b"\n")[:-1] if reply.status == 200 else []
+        unanswered = dict(enumerate(orders))
+        for outcome in map(json.loads, outcomes):
+            answer = outcome.get("payment") or {"error": outcome["error"]}
+            if is_final(self._note(orders[outcome["line"]], asked, answer)):
+                del unanswered[outcome["line"]]
+        for order in unanswered.values():
+            self._note(order, asked, UNKNOWN)
+        await asyncio.gather(*map(self.until_final, unanswered.values()))
+
+    async def _reuse_key(self, order: Event) -> None:
+        """Asks for a cent more under a key that is taken."""
+        body = order["body"] | {"amount": Decimal(order["body"]["amount"]) + CENT}
+        node = self._nodes[order["node"]]
+        reply = await call(node, REQUESTS[order["type"]], body, ACCOUNT)
+        self._machine.record.add(
+            "reuse", node=node.name, key=body["key"], status=reply.status
+        )
+
+    def _note(self, order: Event, asked: float, answer: Event) -> Event:
+        key = order["body"]["key"]
+        self._machine.record.add("answer", key=key, asked=asked, answer=answer)
+        return answer

@@ -1,0 +1,124 @@
+"""Tests the checks: each doctors a copy of a sound record, and names the check that must fail."""
+
+import json
+from collections.abc import Callable
+from decimal import Decimal
+
+import check_lanes
+import check_money
+import check_orders
+import check_prices
+from evidence import Case, Evidence
+from orders import BILLIONTH
+from plan import asset_of, hub_of
+from record import Event
+from verdict import Check
+
+
+def _swap(evidence: Evidence) -> Case:
+    """A completed conversion between honest nodes, with a stated minimum."""
+    return next(
+        case
+        for case, result in evidence.payments()
+        if result["state"] == "complete" and case.receipts
+        if "minimum" in case.body and case.order["into"] != case.node.home
+    )
+
+
+def _receipt(evidence: Evidence, case: Case) -> tuple[list[Event], Event]:
+    history = evidence.books[case.order["receiver"]]["history"]
+    key = case.body["key"]
+    return history, next(e for e in history if e.get("received", {}).get("memo") == key)
+
+
+def _deliver(evidence: Evidence, case: Case, amount: Decimal) -> None:
+    """Makes sender and receiver agree that `amount` arrived."""
+    answers = [event["answer"] for event in case.accepted]
+    for told in [*answers, *case.entries, _receipt(evidence, case)[1]["received"]]:
+        told["delivered"] = str(amount)
+
+
+def a_payment_that_never_arrived(evidence: Evidence) -> Check:
+    history, receipt = _receipt(evidence, _swap(evidence))
+    history.remove(receipt)
+    return check_orders.the_receiver_has_what_the_sender_was_told
+
+
+def a_payment_that_its_node_forgot(evidence: Evidence) -> Check:
+    case = _swap(evidence)
+    evidence.books[case.node.name]["history"].remove({"sent": case.entries[0]})
+    return check_orders.nothing_confirmed_is_lost
+
+
+def a_payment_that_arrived_twice(evidence: Evidence) -> Check:
+    history, receipt = _receipt(evidence, _swap(evidence))
+    history.append(receipt)
+    return check_orders.the_receiver_has_what_the_sender_was_told
+
+
+def a_payment_that_was_charged_twice(evidence: Evidence) -> Check:
+    case = _swap(evidence)
+    rows = evidence.books[case.node.name]["balances"]
+    row = next(row for row in rows if row["method"] == case.node.home)
+    row["balance"] = str(Decimal(row["balance"]) - Decimal(case.body["amount"]))
+    return check_money.customers_have_what_they_are_due
+
+
+def a_swap_just_under_its_minimum(evidence: Evidence) -> Check:
+    case = _swap(evidence)
+    _deliver(evidence, case, Decimal(case.body["minimum"]) - BILLIONTH)
+    return check_orders.the_minimum_holds
+
+
+def a_swap_with_no_live_price(evidence: Evidence) -> Check:
+    for event in evidence.of("reading"):
+        event["t"] -= 3600
+    return check_prices.swaps_use_only_live_prices
+
+
+def a_loss_just_over_the_bound(evidence: Evidence) -> Check:
+    lane = next(lane for lane in check_lanes.lanes(evidence) if lane.peer.hostile)
+    name = {"payer": lane.node.key.public, "payee": lane.peer.key.public}
+    holds = evidence.ledgers[hub_of(lane.method)]["holds"]
+    hold = next(
+        hold for n, hold in holds if n == name | {"asset": asset_of(lane.method)}
+    )
+    bound = sum(lane.node.limits(lane.peer, lane.method))
+    hold["captured"] = str(Decimal(lane.samples[-1]["owed"]) + bound + BILLIONTH)
+    return check_lanes.losses_stay_within_the_bound
+
+
+def a_payout_that_was_paid_twice(evidence: Evidence) -> Check:
+    node = evidence.plan.honest[0]
+    lines = evidence.ledgers[hub_of(node.home)]["statements"][node.wallet.public]
+    lines.append(next(line for line in lines if line["posting"]["from"]))
+    return check_money.a_payout_is_paid_once
+
+
+def a_debt_that_a_node_forgot(evidence: Evidence) -> Check:
+    lanes = [lane for books in evidence.books.values() for lane in books["lanes"]]
+    max(lanes, key=lambda lane: Decimal(lane["owed"]))["owed"] = "0"
+    return check_lanes.nodes_never_forget
+
+
+DOCTORS: list[Callable[[Evidence], Check]] = [
+    a_payment_that_never_arrived,
+    a_payment_that_its_node_forgot,
+    a_payment_that_arrived_twice,
+    a_payment_that_was_charged_twice,
+    a_swap_just_under_its_minimum,
+    a_swap_with_no_live_price,
+    a_loss_just_over_the_bound,
+    a_payout_that_was_paid_twice,
+    a_debt_that_a_node_forgot,
+]
+
+
+def catches_doctored_records(events: list[Event]) -> bool:
+    text, caught = json.dumps(events), []
+    for doctor in DOCTORS:
+        copy = json.loads(text)
+        check = doctor(Evidence(copy))
+        caught.append(any(check(Evidence(copy))))
+        print(f"{'ok' if caught[-1] else 'FAIL':5} catches {doctor.__name__}")
+    return all(caught)

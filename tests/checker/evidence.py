@@ -1,0 +1,115 @@
+"""The merged records of a run, indexed for the checks."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from decimal import Decimal
+
+from customers import is_final
+from plan import Node, Plan, asset_of, hub_of
+from record import Event
+
+ZERO = Decimal(0)
+
+
+@dataclass
+class Case:
+    """One order at an honest node, its answers in order, and what the books say at the end."""
+
+    order: Event
+    node: Node
+    answers: list[Event] = field(default_factory=list)
+    entries: list[Event] = field(default_factory=list)
+    receipts: list[Event] = field(default_factory=list)
+
+    @property
+    def body(self) -> Event:
+        return dict(self.order["body"])
+
+    @property
+    def label(self) -> str:
+        return f"{self.order['type']} {self.order['body']['key']} at {self.node.name}"
+
+    @property
+    def accepted(self) -> list[Event]:
+        return [event for event in self.answers if "error" not in event["answer"]]
+
+    @property
+    def result(self) -> Event | None:
+        """How the order ended: as its customer first heard, or else as the history has it."""
+        told = [e["answer"] for e in self.accepted if is_final(e["answer"])]
+        return next(iter(told + self.entries), None)
+
+
+class Evidence:
+    def __init__(self, events: list[Event]) -> None:
+        self._by_kind: dict[str, list[Event]] = defaultdict(list)
+        for event in events:
+            self._by_kind[event["kind"]].append(event)
+        start = self.of("start")[0]
+        self.plan = Plan(start["seed"], start["nodes"], start["hosts"])
+        self.nodes = {node.name: node for node in self.plan.nodes}
+        self.by_key = {node.key.public: node for node in self.plan.nodes}
+        self.books = {event["node"]: event for event in self.of("books")}
+        self.ledgers = {event["hub"]: event for event in self.of("ledger")}
+        self.cases = self._cases()
+
+    def of(self, kind: str) -> list[Event]:
+        return self._by_kind[kind]
+
+    def _cases(self) -> dict[str, Case]:
+        cases = {
+            order["body"]["key"]: Case(order, self.nodes[order["node"]])
+            for order in self.of("order")
+            if not self.nodes[order["node"]].hostile
+        }
+        for event in self.of("answer"):
+            if case := cases.get(event["key"]):
+                case.answers.append(event)
+        for name in self.books:
+            for entry in self.history(name, "sent") + self.history(name, "payout"):
+                if case := cases.get(entry.get("order", entry)["key"]):
+                    case.entries.append(entry)
+            for receipt in self.history(name, "received"):
+                if case := cases.get(receipt["memo"]):
+                    case.receipts.append(receipt | {"node": name})
+        return cases
+
+    def history(self, node: str, kind: str) -> list[Event]:
+        return [entry[kind] for entry in self.books[node]["history"] if kind in entry]
+
+    def cases_of(self, kind: str) -> list[Case]:
+        return [case for case in self.cases.values() if case.order["type"] == kind]
+
+    def payments(self) -> Iterator[tuple[Case, Event]]:
+        """Each payment that ended, with its result."""
+        for case in self.cases_of("payment"):
+            if result := case.result:
+                yield case, result
+
+    def postings(self, owner: str, method: str) -> list[Event]:
+        """The lines of an account's statement, each with a `memo` and a decimal `amount`."""
+        lines = self.ledgers[hub_of(method)]["statements"].get(owner, [])
+        return [
+            line["posting"]
+            | {"memo": line["memo"], "amount": Decimal(line["posting"]["amount"])}
+            for line in lines
+            if line["posting"]["asset"] == asset_of(method)
+        ]
+
+    def available(self, owner: str, method: str) -> Decimal:
+        rows = self.ledgers[hub_of(method)]["balances"]
+        found = (row for name, row in rows if name == [owner, asset_of(method)])
+        return sum((Decimal(row["available"]) for row in found), ZERO)
+
+    def hold(self, payer: str, payee: str, method: str) -> dict[str, Decimal]:
+        """A hold's counters at the end, by its hub's word."""
+        name = {"payer": payer, "payee": payee, "asset": asset_of(method)}
+        for found, counters in self.ledgers[hub_of(method)]["holds"]:
+            if found == name:
+                return decimals(counters)
+        return dict.fromkeys(("funded", "captured", "released"), ZERO)
+
+
+def decimals(counters: Event) -> dict[str, Decimal]:
+    return {name: Decimal(value) for name, value in counters.items()}

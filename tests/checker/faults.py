@@ -1,0 +1,189 @@
+"""Faults and hostile acts, dealt from a shuffled deck so that even a short run has each kind."""
+
+import asyncio
+import functools
+import shutil
+import signal
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from hostile import Hostile
+from machine import Machine
+from market import Market
+from plan import CAPITAL, Family, Node, Process, asset_of, hub_of, worth
+from web import RETRY_S, get
+
+LONG_FAULT_SHARE = 0.15
+RESYNC_S = 90
+
+
+@dataclass(frozen=True)
+class Card:
+    """A kind of fault, which is given one of `targets` and the seconds that it lasts."""
+
+    name: str
+    targets: Sequence[Process]
+    act: Callable[[Any, float], Awaitable[None]]
+
+
+class Faults:
+    def __init__(self, machine: Machine, market: Market) -> None:
+        self._machine, self._processes = machine, machine.processes
+        self._rng = machine.draws("faults")
+        self._busy: set[Process] = set()
+        self._spoilt: set[Family] = set()
+        self._family = {
+            process: family
+            for family in machine.plan.families
+            for process in family.fragile
+        }
+        self._cards = self._deck(Hostile(machine, market))
+
+    def _deck(self, hostile: Hostile) -> list[Card]:
+        machine = self._machine
+        cheats = [node for node in machine.nodes if node.hostile]
+        cards = [Card(name, cheats, act) for name, act in hostile.acts().items()]
+        cards.append(Card("blackout", machine.honest, self._blackout))
+        cards.append(Card("short", machine.honest, self._short))
+        cards.append(Card("terminate", machine.honest, self._terminate))
+        for role in ("node", "hub", "mirror"):
+            targets = [p for p in machine.own if p.role == role and p not in cheats]
+            fragile = [p for p in targets if p in self._family]
+            cards += [
+                Card(f"kill {role}", targets, self._kill),
+                Card(f"pause {role}", targets, self._pause),
+                Card(f"cut {role}", targets, self._cut),
+            ]
+            for disk in ("empty", "old", "damaged"):
+                act = functools.partial(self._bad_disk, disk)
+                cards.append(Card(f"{disk} disk {role}", fragile, act))
+        return [card for card in cards if card.targets]
+
+    async def deal(self, gap_s: float, until: float) -> None:
+        """Starts a fault about every `gap_s`. They overlap, and all end soon after `until`."""
+        deck: list[Card] = []
+        async with asyncio.TaskGroup() as running:
+            while self._cards and (left := until - time.time()) > 0:
+                if not any(map(self._free_targets, deck)):
+                    fresh = [card for card in self._cards if card not in deck]
+                    deck += self._rng.sample(fresh, len(fresh))
+                if card := next(filter(self._free_targets, deck), None):
+                    deck.remove(card)
+                    target = self._rng.choice(self._free_targets(card))
+                    running.create_task(self._play(card, target, self._length(left)))
+                await asyncio.sleep(min(left, gap_s * self._rng.uniform(0.5, 1.5)))
+
+    def _length(self, left: float) -> float:
+        """Most faults are brief. Some outlast a packet's expiry."""
+        long = self._rng.random() < LONG_FAULT_SHARE
+        return min(left, self._rng.uniform(*((6, 20) if long else (0.1, 2.5))))
+
+    def _free_targets(self, card: Card) -> list[Process]:
+        free = [target for target in card.targets if target not in self._busy]
+        if "disk" in card.name:
+            return [t for t in free if self._family[t] not in self._spoilt]
+        return free
+
+    async def _play(self, card: Card, target: Process, seconds: float) -> None:
+        self._busy.add(target)
+        self._machine.record.add(
+            "fault", fault=card.name, target=target.name, seconds=seconds
+        )
+        await card.act(target, seconds)
+        self._busy.remove(target)
+
+    async def _kill(self, target: Process, seconds: float) -> None:
+        await self._processes.stop(target)
+        await asyncio.sleep(seconds)
+        self._processes.start(target)
+
+    async def _terminate(self, target: Process, _seconds: float) -> None:
+        await self._processes.stop(target, signal.SIGTERM)
+        self._processes.start(target)
+
+    async def _blackout(self, first: Process, seconds: float) -> None:
+        """Kills at once every process that no other fault has."""
+        others = [p for p in self._machine.own if p not in self._busy]
+        self._busy.update(others)
+        await asyncio.gather(
+            *(self._kill(p, min(seconds, 1)) for p in [first, *others])
+        )
+        self._busy.difference_update(others)
+
+    async def _pause(self, target: Process, seconds: float) -> None:
+        self._processes.send(target, signal.SIGSTOP)
+        await asyncio.sleep(seconds)
+        self._processes.send(target, signal.SIGCONT)
+
+    async def _cut(self, target: Process, seconds: float) -> None:
+        """Stops one direction or both. What was on its way arrives late, or never."""
+        outward, inward = self._rng.choice([(True, True), (True, False), (False, True)])
+
+        def flows(source: Process, sink: Process) -> bool:
+            return (outward and source is target) or (inward and sink is target)
+
+        with self._machine.proxies.held(flows):
+            await asyncio.sleep(seconds)
+            if self._rng.random() < 0.5:
+                self._machine.proxies.reset(flows)
+
+    async def _short(self, node: Node, seconds: float) -> None:
+        """Takes the node's free money out of its hub, and later pays new capital in."""
+        ledger, owner = self._machine.ledger, node.key.public
+        await ledger.drain(owner, hub_of(node.home), asset_of(node.home))
+        await asyncio.sleep(seconds)
+        key = f"{node.name} refill {time.time()}"
+        await ledger.deposit(owner, worth(CAPITAL, node.home), node.home, key)
+
+    async def _bad_disk(self, disk: str, target: Process, seconds: float) -> None:
+        family = self._family[target]
+        self._spoilt.add(family)
+        if disk == "old":
+            await self._processes.back_up(target)
+            await asyncio.sleep(2)
+        await self._processes.stop(target)
+        if disk == "old":
+            self._processes.swap_disks(target)
+        elif disk == "empty":
+            shutil.rmtree(self._processes.disk(target), ignore_errors=True)
+        else:
+            self._damage(target)
+        await asyncio.sleep(seconds)
+        await self._restore(family, target)
+        self._spoilt.remove(family)
+
+    def _damage(self, target: Process) -> None:
+        """Flips a bit in the first block of each log file."""
+        for path in self._processes.disk(target).glob("journal-*"):
+            content = bytearray(path.read_bytes())
+            if content:
+                content[self._rng.randrange(64)] ^= 1 << self._rng.randrange(8)
+                path.write_bytes(content)
+
+    async def _restore(self, family: Family, target: Process) -> None:
+        """Starts `target`. If other copies may be spoilt next, waits until it is whole."""
+        if set(family.mirrors) <= set(family.fragile):
+            what = f"catching up after the bad disk of {target.name}"
+            await self._machine.within(RESYNC_S, what, self._resync(family, target))
+        else:
+            self._processes.start(target)
+
+    async def _resync(self, family: Family, target: Process) -> None:
+        nodes = [client for client in family.clients if isinstance(client, Node)]
+        try:
+            # Until a node has seen the mirror go, its `caught_up` speaks of the old disk.
+            for node in nodes if target.role == "mirror" else []:
+                while (await _mirrors(node))[target.key.public]["connected"]:
+                    await asyncio.sleep(RETRY_S)
+        finally:
+            self._processes.start(target)
+        for node in nodes:
+            await get(node, "/v1/status")
+            while not all(m["caught_up"] for m in (await _mirrors(node)).values()):
+                await asyncio.sleep(RETRY_S)
+
+
+async def _mirrors(node: Node) -> dict[str, Any]:
+    return {m["key"]: m for m in (await get(node, "/v1/journal"))["mirrors"]}

@@ -1,0 +1,101 @@
+"""Records what nodes and hubs show: samples during the run, and their books at its end."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from typing import Any
+from urllib.parse import quote
+
+from machine import Machine
+from plan import Node
+from record import Event
+from web import CUSTOMER, call, get
+
+NODE_SAMPLE_S = 0.7
+HUB_SAMPLE_S = 1.5
+
+
+def lane_rows(peers: list[Event]) -> list[Event]:
+    """The figures that are checked, from the answer to `GET /v1/peers`."""
+    return [
+        {
+            "peer": peer["key"],
+            "method": lane["method"],
+            "bound": lane["bound"],
+            "flying": lane["flying_out"]["value"],
+            **lane["counters"],
+        }
+        for peer in peers
+        for lane in peer["lanes"]
+    ]
+
+
+async def sample_node(machine: Machine, node: Node) -> None:
+    while True:
+        await asyncio.sleep(NODE_SAMPLE_S)
+        asked = time.time()
+        lanes = lane_rows(await get(node, "/v1/peers"))
+        machine.record.add("lanes", node=node.name, asked=asked, lanes=lanes)
+        asked = time.time()
+        snapshots = [
+            {field: snapshot[field] for field in ("maker", "sequence", "left_ms")}
+            for snapshot in (await get(node, "/v1/prices"))["snapshots"]
+        ]
+        machine.record.add("prices", node=node.name, asked=asked, snapshots=snapshots)
+
+
+async def sample_hub(machine: Machine, hub: str) -> None:
+    while True:
+        await asyncio.sleep(HUB_SAMPLE_S)
+        holds = await machine.ledger.insist(hub, "holds")
+        machine.record.add("holds", hub=hub, holds=holds)
+
+
+async def try_wrong_tokens(machine: Machine, node: Node) -> None:
+    """Asks for what a token does not open."""
+    credit = {"key": "trespass", "amount": "1"}
+    payment = credit | {"to": node.address()}
+    for holder, request, body in (
+        ("customer", f"POST {CUSTOMER}/credits", credit),
+        ("customer", "GET /v1/peers", b""),
+        ("reader", f"POST {CUSTOMER}/payments", payment),
+        ("sink", f"POST {CUSTOMER}/payments", payment),
+        ("stranger", f"GET {CUSTOMER}", b""),
+    ):
+        status = (await call(node, request, body, holder)).status
+        what = f"{node.name}: {request} as {holder} got {status}"
+        machine.record.add("trespass", what=what, let_in=status not in (401, 403))
+
+
+async def _history(node: Node) -> AsyncIterator[Any]:
+    path = first = f"{CUSTOMER}/history?limit=1000"
+    while True:
+        page = await get(node, path)
+        for entry in page["entries"]:
+            yield entry
+        if page["next"] is None:
+            return
+        path = f"{first}&before={quote(page['next'])}"
+
+
+async def read_books(machine: Machine, node: Node) -> None:
+    machine.record.add(
+        "books",
+        node=node.name,
+        history=[entry async for entry in _history(node)],
+        balances=(await get(node, CUSTOMER))["balances"],
+        lanes=lane_rows(await get(node, "/v1/peers")),
+    )
+
+
+async def read_hub(machine: Machine, hub: str) -> None:
+    ledger = machine.ledger
+    balances = await ledger.insist(hub, "balances")
+    owners = {owner for (owner, _), _ in balances}
+    machine.record.add(
+        "ledger",
+        hub=hub,
+        balances=balances,
+        holds=await ledger.insist(hub, "holds"),
+        statements={o: await ledger.insist(hub, "statement", o) for o in owners},
+    )

@@ -1,0 +1,198 @@
+"""The network under test, worked out from the seed and the list of machines."""
+
+import itertools
+import random
+from dataclasses import dataclass, field
+from decimal import Decimal
+
+from keys import Key
+
+CENT = Decimal("0.01")
+USD_PRICE = {
+    "USD@york": Decimal(1),
+    "EUR@york": Decimal("1.25"),
+    "KES@nairobi": Decimal("0.008"),
+}
+METHODS = list(USD_PRICE)
+HUBS = ["york", "nairobi"]
+MAKERS = 2
+NODES_PER_MIRROR_PAIR = 3
+ACCOUNT = "customer"
+SINK = "sink"
+
+# In dollars. Holds are small beside the traffic, so that lanes are topped up all the time.
+HOLD, CAP, LARGEST_PACKET = 2_000, 500, 100
+HOSTILE_HOLD, HOSTILE_CAP = 300, 150
+CAPITAL = 1_000_000
+OPENING_BALANCE = 200_000
+POSITION_LIMIT, LOSS_BUDGET = 250_000, 10_000
+PRICE_LIFE_MS = 2_000
+
+
+def worth(dollars: float, method: str) -> Decimal:
+    """So many dollars in `method`, at the opening price and to the cent."""
+    return max(CENT, (Decimal(dollars) / USD_PRICE[method]).quantize(CENT))
+
+
+def asset_of(method: str) -> str:
+    return method.split("@")[0]
+
+
+def hub_of(method: str) -> str:
+    return method.split("@")[1]
+
+
+@dataclass(eq=False)
+class Process:
+    """A node, hub or mirror."""
+
+    name: str
+    role: str
+    key: Key
+    machine: int
+    host: str
+    port: int
+    mirrors: list["Process"] = field(default_factory=list, repr=False)
+
+
+@dataclass(eq=False)
+class Node(Process):
+    """A node, with one customer whose home method is the first of `methods`."""
+
+    methods: list[str] = field(default_factory=list)
+    api_port: int = 0
+    hostile: bool = False
+    lanes: list[tuple["Node", str]] = field(default_factory=list, repr=False)
+
+    @property
+    def home(self) -> str:
+        return self.methods[0]
+
+    @property
+    def maker(self) -> bool:
+        return len(self.methods) == len(METHODS)
+
+    @property
+    def wallet(self) -> Key:
+        """The customer's own hub account, which payouts go to."""
+        return Key(f"{self.key.label} wallet")
+
+    def token(self, holder: str) -> str:
+        return Key(f"{self.key.label} token {holder}").secret.hex()
+
+    def address(self, account: str = ACCOUNT) -> str:
+        return f"g.tallow.{self.key.node_id}.{self.home.replace('@', '.')}.{account}"
+
+    def limits(self, peer: "Node", method: str) -> tuple[Decimal, Decimal]:
+        """The hold limit and the cap that this node sets on a lane."""
+        hold, cap = (HOSTILE_HOLD, HOSTILE_CAP) if peer.hostile else (HOLD, CAP)
+        return worth(hold, method), worth(cap, method)
+
+
+@dataclass(eq=False)
+class Family:
+    """Two mirrors and their clients. Only `fragile` ones get a bad disk, and one at a time."""
+
+    clients: list[Process]
+    mirrors: list[Process]
+    fragile: list[Process]
+
+
+class Plan:
+    """Every process, lane and port. `hosts` lists each machine as HOST:FIRST_PORT."""
+
+    def __init__(self, seed: int, nodes: int, hosts: list[str]) -> None:
+        self.seed = seed
+        self._rng = random.Random(seed)
+        self.hosts = [host.split(":")[0] for host in hosts]
+        self._ports = [itertools.count(int(host.split(":")[1])) for host in hosts]
+        self.step_ports = [next(ports) for ports in self._ports]
+        self.sink_ports = [next(ports) for ports in self._ports]
+        self.operator = Key(f"{seed} operator")
+        self.hubs = {
+            name: self._process(name, "hub", -1 - i) for i, name in enumerate(HUBS)
+        }
+        self.honest = [self._honest_node(i) for i in range(nodes)]
+        self.hostile = [
+            self._node(f"hostile{i}", nodes + i, METHODS, hostile=True)
+            for i in range(1 + nodes // 12)
+        ]
+        self.nodes = self.honest + self.hostile
+        self._link_nodes()
+        self.families = self._families()
+        mirrors = [mirror for family in self.families for mirror in family.mirrors]
+        self.processes: list[Process] = [*mirrors, *self.hubs.values(), *self.nodes]
+        self.proxy_ports = {
+            (dialler, target): next(self._ports[dialler.machine])
+            for dialler in self.processes
+            for target in self._dialled_by(dialler)
+        }
+
+    def _place(self, name: str, turn: int) -> tuple[Key, int, str, int]:
+        machine = turn % len(self.hosts)
+        key = Key(f"{self.seed} {name}")
+        return key, machine, self.hosts[machine], next(self._ports[machine])
+
+    def _process(self, name: str, role: str, turn: int) -> Process:
+        return Process(name, role, *self._place(name, turn))
+
+    def _node(self, name: str, turn: int, methods: list[str], hostile: bool) -> Node:
+        node = Node(name, "node", *self._place(name, turn))
+        node.methods, node.hostile = methods, hostile
+        node.api_port = next(self._ports[node.machine])
+        return node
+
+    def _honest_node(self, number: int) -> Node:
+        first = number % len(METHODS)
+        methods = METHODS[first:] + METHODS[:first]
+        if number < MAKERS:
+            return self._node(f"maker{number}", number, methods, hostile=False)
+        # The makers' peers have a second method, which their customers swap into.
+        count = 2 if number < MAKERS + len(METHODS) else 1
+        return self._node(f"node{number}", number, methods[:count], hostile=False)
+
+    def _link_nodes(self) -> None:
+        """The first node of each method peers with the makers, and later ones with earlier ones."""
+        makers, others = self.honest[:MAKERS], self.honest[MAKERS:]
+        links = list(itertools.combinations(makers, 2))
+        for number, node in enumerate(others):
+            earlier = [other for other in others[:number] if other.home == node.home]
+            near = self._rng.sample(earlier, min(2, len(earlier))) or makers
+            links += [(node, peer) for peer in near]
+        for number, node in enumerate(self.honest):
+            links.append((node, self.hostile[number % len(self.hostile)]))
+        for a, b in links:
+            for method in a.methods:
+                if method in b.methods:
+                    a.lanes.append((b, method))
+                    b.lanes.append((a, method))
+
+    def _families(self) -> list[Family]:
+        """Hostile nodes have no mirrors, which would undo their old books."""
+        groups: list[list[Process]] = [[hub] for hub in self.hubs.values()]
+        for machine in range(len(self.hosts)):
+            here = [node for node in self.honest if node.machine == machine]
+            for start in range(0, len(here), NODES_PER_MIRROR_PAIR):
+                groups.append([*here[start : start + NODES_PER_MIRROR_PAIR]])
+        return [self._family(number, clients) for number, clients in enumerate(groups)]
+
+    def _family(self, number: int, clients: list[Process]) -> Family:
+        mirrors = [
+            self._process(f"mirror{number}{side}", "mirror", clients[0].machine + away)
+            for away, side in enumerate("ab", 1)
+        ]
+        for client in clients:
+            client.mirrors = mirrors
+        # Another copy may be spoilt only once the last is seen to be whole again. A hub does
+        # not show that, and machines do not confer, so there it is always the same copy.
+        if len(self.hosts) == 1 and clients[0].role == "node":
+            return Family(clients, mirrors, clients + mirrors)
+        same_copy = clients if (number + self.seed) % 2 else mirrors[:1]
+        return Family(clients, mirrors, same_copy)
+
+    def _dialled_by(self, process: Process) -> list[Process]:
+        if not isinstance(process, Node):
+            return process.mirrors
+        hubs = [self.hubs[hub_of(method)] for method in process.methods]
+        peers = [peer for peer, _ in process.lanes]
+        return list(dict.fromkeys([*process.mirrors, *hubs, *peers]))

@@ -1,0 +1,109 @@
+"""Starts, signals and watches this machine's nodes, hubs and mirrors."""
+
+import asyncio
+import ctypes
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from configs import config_text
+from plan import Plan, Process
+from record import Record
+
+PR_SET_PDEATHSIG = 1
+LIBC = ctypes.CDLL(None)
+WATCH_S = 0.5
+
+
+def _die_with_parent() -> None:
+    LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+class Processes:
+    def __init__(self, binary: Path, root: Path, record: Record) -> None:
+        self._binary, self.root, self._record = binary, root, record
+        self._running: dict[Process, subprocess.Popen[bytes]] = {}
+
+    def write_files(self, plan: Plan) -> None:
+        """Writes every machine's files, since `tallow ledger` finds a hub by its config."""
+        for process in plan.processes:
+            folder = self.root / process.name
+            folder.mkdir(parents=True, exist_ok=True)
+            _write_private(folder / "key", process.key.file_text)
+            _write_private(folder / "tallow.toml", config_text(plan, process))
+        _write_private(self.root / "operator.key", plan.operator.file_text)
+
+    def start(self, process: Process) -> None:
+        folder = self.root / process.name
+        with (folder / "log").open("ab") as log:
+            self._running[process] = subprocess.Popen(
+                [self._binary, process.role, "--config", folder / "tallow.toml"],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                preexec_fn=_die_with_parent,  # noqa: PLW1509 (the child takes no lock)
+            )
+
+    def send(self, process: Process, number: signal.Signals) -> None:
+        self._running[process].send_signal(number)
+
+    async def stop(
+        self, process: Process, number: signal.Signals = signal.SIGKILL
+    ) -> None:
+        child = self._running.pop(process)
+        if child.poll() is not None:
+            self._note_exit(process, child.returncode)
+        child.send_signal(number)
+        while child.poll() is None:
+            await asyncio.sleep(0.01)
+
+    def kill_all(self) -> None:
+        for child in self._running.values():
+            child.kill()
+            child.wait()
+
+    async def watch(self) -> None:
+        """Records each exit that nobody asked for, and restarts as a service manager would."""
+        while True:
+            await asyncio.sleep(WATCH_S)
+            for process, child in list(self._running.items()):
+                if child.poll() is not None:
+                    self._note_exit(process, child.returncode)
+                    self.start(process)
+
+    def _note_exit(self, process: Process, code: int) -> None:
+        log = (self.root / process.name / "log").read_text(errors="replace")
+        self._record.add("exit", process=process.name, code=code, log=log[-400:])
+
+    def disk(self, process: Process, name: str = "data") -> Path:
+        return self.root / process.name / name
+
+    async def back_up(self, process: Process) -> None:
+        """Copies the data folder of a frozen process, as a snapshot of its disk would."""
+        backup = self.disk(process, "backup")
+        shutil.rmtree(backup, ignore_errors=True)
+        backup.mkdir()
+        self.send(process, signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        if self.disk(process).exists():
+            await asyncio.to_thread(
+                shutil.copytree, self.disk(process), backup, dirs_exist_ok=True
+            )
+        self.send(process, signal.SIGCONT)
+
+    def swap_disks(self, process: Process) -> None:
+        """Exchanges the data folder of a stopped process with its backup."""
+        data, backup, aside = (
+            self.disk(process, n) for n in ("data", "backup", "aside")
+        )
+        shutil.rmtree(aside, ignore_errors=True)
+        data.mkdir(exist_ok=True)
+        data.rename(aside)
+        backup.rename(data)
+        aside.rename(backup)
+
+
+def _write_private(path: Path, text: str) -> None:
+    path.touch(mode=0o600)
+    path.write_text(text)

@@ -1,0 +1,200 @@
+"""One machine's run, step by step. Run again, it carries on from the step that it was in."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
+from decimal import ROUND_DOWN, Decimal
+
+import observer
+from caps import overfill, serve_sink
+from customers import Customers
+from faults import Faults
+from machine import Machine
+from market import Market
+from orders import Orders
+from plan import CAPITAL, CENT, OPENING_BALANCE, Node, worth
+from steps import Steps
+from web import CUSTOMER, RETRY_S, get
+
+# How long a step may take once no fault is in force, and how long a machine is waited for.
+STEP_S = 120
+ABSENCE_S = 300
+LINGER_S = 3
+REPLAYS = 300
+
+
+@dataclass(frozen=True)
+class Load:
+    seconds: float
+    rate: float
+    fault_gap_s: float
+
+
+class Run:
+    def __init__(self, machine: Machine, load: Load) -> None:
+        self._machine, self._load = machine, load
+        self._market = Market(machine)
+        self._orders = Orders(machine)
+        self._customers = Customers(machine, self._orders)
+        self._steps = Steps(machine)
+
+    async def run(self) -> None:
+        machine = self._machine
+        machine.processes.write_files(machine.plan)
+        await self._steps.listen()
+        await machine.proxies.listen(machine.plan, machine.index)
+        sink = machine.plan.hosts[machine.index], machine.plan.sink_ports[machine.index]
+        await asyncio.start_server(serve_sink, *sink)
+        try:
+            for process in machine.own:
+                machine.processes.start(process)
+            async with asyncio.TaskGroup() as group:
+                background = [
+                    machine.processes.watch(),
+                    *(self._market.feed(node) for node in machine.nodes if node.maker),
+                    *(observer.sample_node(machine, node) for node in machine.honest),
+                    *(observer.sample_hub(machine, hub) for hub in machine.hubs),
+                ]
+                tasks = [group.create_task(work) for work in background]
+                self._customers.resume()
+                await self._take_steps()
+                for task in tasks:
+                    task.cancel()
+        finally:
+            machine.processes.kill_all()
+
+    async def _take_steps(self) -> None:
+        machine = self._machine
+        steps = {
+            "opening": self._open,
+            "filling the caps": self._fill_caps,
+            "traffic": self._traffic,
+            "the last answers": self._last_answers,
+            "payments after the faults": self._probe,
+            "paying everyone out": self._pay_out,
+            "reading the books": self._read,
+        }
+        for name, step in list(steps.items())[self._steps.done :]:
+            await machine.within(
+                ABSENCE_S, "another machine", self._steps.wait_for_all()
+            )
+            print(time.strftime("%H:%M:%S"), name, flush=True)
+            extra = self._load.seconds if name == "traffic" else 0
+            await machine.within(STEP_S + extra, name, step())
+            await self._steps.advance(name)
+        if len(machine.plan.hosts) > 1:
+            # Others may still need this machine's hubs and mirrors, or may have left already.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._steps.wait_for_all(), STEP_S)
+            await asyncio.sleep(LINGER_S)
+
+    async def _open(self) -> None:
+        await _each(self._machine.nodes, lambda n: self._add_capital(n, "opening"))
+        await _each(self._machine.nodes, self._fund_customer)
+        await _each(self._machine.nodes, self._wait_until_linked)
+
+    async def _fund_customer(self, node: Node) -> None:
+        ledger = self._machine.ledger
+        for method in node.methods:
+            key = f"{node.name} wallet {method}"
+            await ledger.deposit(node.wallet.public, Decimal(0), method, key)
+        amount, key = worth(OPENING_BALANCE, node.home), f"{node.name}-opening"
+        body = {"key": key, "amount": amount, "method": node.home}
+        await self._customers.place(
+            [[{"type": "deposit", "node": node.name, "body": body}]]
+        )
+
+    async def _add_capital(self, node: Node, occasion: str) -> None:
+        for method in node.methods:
+            key = f"{node.name} {occasion} {method}"
+            amount = worth(CAPITAL, method)
+            await self._machine.ledger.deposit(node.key.public, amount, method, key)
+
+    async def _wait_until_linked(self, node: Node) -> None:
+        wanted = {
+            "lanes_funded": len(node.lanes),
+            "known_nodes": len(self._machine.plan.nodes),
+        }
+        while not wanted.items() <= (await get(node, "/v1/status")).items():
+            await asyncio.sleep(RETRY_S)
+        while not (await get(node, CUSTOMER))["balances"]:
+            await asyncio.sleep(RETRY_S)
+
+    async def _fill_caps(self) -> None:
+        machine = self._machine
+        await _each(machine.honest, lambda n: observer.try_wrong_tokens(machine, n))
+        await _each(machine.honest, lambda node: overfill(machine, node))
+
+    async def _traffic(self) -> None:
+        record, load = self._machine.record, self._load
+        began = [event["t"] for event in record.earlier_of("traffic")] or [time.time()]
+        record.add("traffic")
+        until = began[0] + load.seconds
+        faults = Faults(self._machine, self._market)
+        self._market.stalling = True
+        await asyncio.gather(
+            self._customers.offer(load.rate, until),
+            faults.deal(load.fault_gap_s * len(self._machine.plan.hosts), until),
+        )
+        self._market.stalling = False
+
+    async def _last_answers(self) -> None:
+        await _each(self._machine.honest, lambda n: self._add_capital(n, "closing"))
+        await self._customers.finish()
+        await _each(self._machine.honest, _wait_until_idle)
+
+    async def _probe(self) -> None:
+        honest = self._machine.plan.honest
+        probes = [
+            [self._orders.probe(node, honest[honest.index(node) - away])]
+            for node in self._machine.honest
+            for away in (1, 2)
+        ]
+        await self._customers.place(probes)
+        await self._customers.finish()
+
+    async def _pay_out(self) -> None:
+        """Moves every balance to the hubs, then asks again for old orders after a crash."""
+        machine, customers = self._machine, self._customers
+        await _each(machine.honest, self._empty_account)
+        await customers.finish()
+        for node in machine.honest:
+            await machine.processes.stop(node)
+            machine.processes.start(node)
+        names = {node.name for node in machine.honest}
+        ended = [order for order in customers.ended if order["node"] in names]
+        again = machine.draws("replays").sample(ended, min(REPLAYS, len(ended)))
+        await asyncio.gather(*map(customers.until_final, again))
+        await _each(machine.honest, _wait_until_captured)
+
+    async def _empty_account(self, node: Node) -> None:
+        for row in (await get(node, CUSTOMER))["balances"]:
+            amount = Decimal(row["balance"]).quantize(CENT, ROUND_DOWN)
+            if amount and row["method"] in node.methods:
+                payout = self._orders.payout(node, amount, row["method"], node.wallet)
+                await self._customers.place([[payout | {"probe": True}]])
+
+    async def _read(self) -> None:
+        machine = self._machine
+        await _each(machine.honest, lambda node: observer.read_books(machine, node))
+        await asyncio.gather(*(observer.read_hub(machine, hub) for hub in machine.hubs))
+
+
+async def _each(nodes: Iterable[Node], work: Callable[[Node], Awaitable[None]]) -> None:
+    await asyncio.gather(*map(work, nodes))
+
+
+async def _wait_until_idle(node: Node) -> None:
+    counts = ("pending_payments", "pending_payouts", "bundles_in_flight")
+    while any(map((await get(node, "/v1/status")).get, counts)):
+        await asyncio.sleep(RETRY_S)
+
+
+async def _wait_until_captured(node: Node) -> None:
+    while any(
+        Decimal(lane["earned"]) - Decimal(lane["hold_in"]["captured"]) >= CENT
+        for lane in observer.lane_rows(await get(node, "/v1/peers"))
+    ):
+        await asyncio.sleep(RETRY_S)

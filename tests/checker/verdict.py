@@ -1,0 +1,102 @@
+"""Runs every check on the evidence, and prints what ran and what failed."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+import check_lanes
+import check_money
+import check_orders
+import check_prices
+from evidence import Evidence
+
+Check = Callable[[Evidence], Iterator[str]]
+
+CHECKS: dict[Check, str] = {
+    check_lanes.losses_stay_within_the_bound: "P1",
+    check_lanes.a_peer_can_never_take_more_than_the_hold: "P1",
+    check_lanes.a_peer_never_runs_up_a_debt: "P1",
+    check_money.nodes_lose_only_on_their_lanes: "P1",
+    check_lanes.nodes_never_forget: "P2",
+    check_lanes.payees_remember_what_they_answered: "P2",
+    check_orders.the_minimum_holds: "P3",
+    check_prices.swaps_use_only_live_prices: "P4",
+    check_prices.snapshots_only_move_forward: "P4",
+    check_lanes.traffic_over_a_cap_is_refused_at_once: "P5",
+    check_money.a_deposit_is_credited_once: "P6",
+    check_money.a_payout_is_paid_once: "P6",
+    check_orders.payouts_are_paid_or_returned: "P6",
+    check_money.what_is_earned_is_settled: "P6",
+    check_orders.nothing_confirmed_is_lost: "P7",
+    check_orders.every_order_ends: "P7",
+    check_lanes.hubs_never_forget: "P7",
+    check_orders.the_network_recovers: "P7",
+    check_orders.no_process_dies_of_itself: "P7",
+    check_orders.a_key_has_one_result: "API",
+    check_orders.a_refusal_changes_nothing: "API",
+    check_orders.states_mean_what_they_say: "API",
+    check_orders.the_receiver_has_what_the_sender_was_told: "API",
+    check_money.customers_have_what_they_are_due: "API",
+    check_orders.keys_and_tokens_open_only_their_own: "API",
+    check_money.hubs_conserve_money: "hub",
+}
+SHOWN = 5
+
+
+def missing(evidence: Evidence) -> list[str]:
+    """The honest nodes and the hubs whose final books are in no record."""
+    names = [node.name for node in evidence.plan.honest] + list(evidence.plan.hubs)
+    return [name for name in names if name not in evidence.books | evidence.ledgers]
+
+
+def judge(evidence: Evidence) -> bool:
+    if absent := missing(evidence):
+        print(f"FAIL  the records lack the final books of {', '.join(absent)}")
+        for check in (
+            check_orders.no_process_dies_of_itself,
+            check_orders.the_network_recovers,
+        ):
+            _report(check, evidence)
+        return False
+    _summarise(evidence)
+    passed = [_report(check, evidence) for check in CHECKS]
+    return all(passed)
+
+
+def _report(check: Check, evidence: Evidence) -> bool:
+    failures = list(check(evidence))
+    count = f": {len(failures)}" if failures else ""
+    print(f"{'FAIL' if failures else 'ok':5} {CHECKS[check]:4} {check.__name__}{count}")
+    for failure in failures[:SHOWN]:
+        print(f"{'':11}{failure}")
+    return not failures
+
+
+def _summarise(evidence: Evidence) -> None:
+    plan = evidence.plan
+    print(
+        f"seed {plan.seed}: {len(plan.processes)} processes on {len(plan.hosts)} machines"
+    )
+    for kind in ("payment", "payout", "deposit"):
+        results = [
+            case.result or {"state": "refused"} for case in evidence.cases_of(kind)
+        ]
+        states = [
+            r["state"] if isinstance(r["state"], str) else "returned" for r in results
+        ]
+        _count(f"{kind}s", states)
+    _count("faults", [event["fault"] for event in evidence.of("fault")])
+    answers = [
+        answer for event in evidence.of("overfill") for answer in event["answers"]
+    ]
+    _count("packets sent to overfill the caps", [code for code, _ in answers])
+    print(f"{len(evidence.of('start')) - len(plan.hosts)} restarts of a whole machine")
+    share, lane = max(
+        (loss / sum(lane.node.limits(lane.peer, lane.method)), str(lane))
+        for lane, loss in check_lanes.losses(evidence)
+    )
+    print(f"the worst loss is {share:.0%} of the bound, on {lane}")
+
+
+def _count(what: str, names: list[str]) -> None:
+    counts = ", ".join(f"{n} {name}" for name, n in sorted(Counter(names).items()))
+    print(f"{len(names)} {what}: {counts}")

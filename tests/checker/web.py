@@ -1,0 +1,83 @@
+"""A node's HTTP API, with one connection for each request."""
+
+import asyncio
+import contextlib
+import json
+from dataclasses import dataclass
+from typing import Any
+
+from plan import ACCOUNT, Node
+
+CUSTOMER = f"/v1/accounts/{ACCOUNT}"
+NO_ANSWER = 0
+PATIENCE_S = 5.0
+RETRY_S = 0.25
+
+
+@dataclass(frozen=True)
+class Reply:
+    status: int
+    content: bytes
+
+    def json(self) -> Any:
+        return json.loads(self.content)
+
+
+async def call(
+    node: Node,
+    request: str,
+    body: object = b"",
+    holder: str = "admin",
+    patience: float = PATIENCE_S,
+) -> Reply:
+    """Sends `request`, such as "GET /ready", with the token of `holder`."""
+    content = body if isinstance(body, bytes) else json_line(body)
+    head = (
+        f"{request} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n"
+        f"Authorization: Bearer {node.token(holder)}\r\n"
+        f"Content-Length: {len(content)}\r\n\r\n"
+    )
+    received = bytearray()
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(patience):
+            reader, writer = await asyncio.open_connection("127.0.0.1", node.api_port)
+            with contextlib.closing(writer):
+                writer.write(head.encode() + content)
+                while piece := await reader.read(1 << 16):
+                    received += piece
+    return _parse(bytes(received))
+
+
+async def get(node: Node, path: str) -> Any:
+    """Reads `path`, and waits for a node that is down."""
+    while (reply := await call(node, f"GET {path}", holder="reader")).status != 200:
+        await asyncio.sleep(RETRY_S)
+    return reply.json()
+
+
+def json_line(value: object) -> bytes:
+    return json.dumps(value, default=str).encode() + b"\n"
+
+
+def _parse(received: bytes) -> Reply:
+    head, whole, content = received.partition(b"\r\n\r\n")
+    if not whole:
+        return Reply(NO_ANSWER, b"")
+    first, *lines = head.decode().lower().split("\r\n")
+    headers = dict(line.split(": ", 1) for line in lines)
+    if "transfer-encoding" in headers:
+        content = _whole_chunks(content)
+    if len(content) < int(headers.get("content-length", 0)):
+        return Reply(NO_ANSWER, b"")
+    return Reply(int(first.split()[1]), content)
+
+
+def _whole_chunks(rest: bytes) -> bytes:
+    content = b""
+    while b"\r\n" in rest:
+        digits, rest = rest.split(b"\r\n", 1)
+        size = int(digits, 16)
+        if len(rest) < size + 2:
+            break
+        content, rest = content + rest[:size], rest[size + 2 :]
+    return content
