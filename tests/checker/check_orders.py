@@ -76,7 +76,7 @@ def the_minimum_holds(evidence: Evidence) -> Iterator[str]:
     """A payment that stopped partway is held to the same rate."""
     for case, result in evidence.payments():
         if sent := Decimal(result["sent"]):
-            minimum = Decimal(case.body.get("minimum", result["minimum"]))
+            minimum = Decimal(case.body.get("minimum") or result["minimum"])
             if result["state"] != "complete":
                 minimum = minimum * sent / Decimal(case.body["amount"]) - BILLIONTH
             if Decimal(result["delivered"]) < minimum:

@@ -20,9 +20,10 @@ class Ledger:
         """Runs a command once, as `caller` or the operator. Gives its exit code and output."""
         key = f"{caller.name}/key" if caller else "operator.key"
         child = await asyncio.create_subprocess_exec(
-            *(self._binary, "ledger", *words, "--json"),
-            *("--config", self._root / hub / "tallow.toml"),
-            *("--operator-key", self._root / key),
+            self._binary,
+            *("ledger", *words, "--json"),
+            f"--config={self._root / hub / 'tallow.toml'}",
+            f"--operator-key={self._root / key}",
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
         )
