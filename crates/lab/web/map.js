@@ -43,7 +43,7 @@ function layOut(nodes) {
     const [x, y] = step(ring, angle);
     const label = {
       x,
-      y: y + (y < 0 ? -room - 12 : room + 26),
+      y: y + (y < 0 ? -room - 18 : room + 44),
       class: `country ${COLOURS[country % COLOURS.length]}`,
     };
     return svg("text", label, nodes[members[0]].home);
@@ -77,7 +77,7 @@ function lines(nodes, places, chosen) {
         .join(" "),
     });
   });
-  return svg("g", { style: `--faint: ${Math.min(0.35, 3 / Math.sqrt(links.length)).toFixed(2)};` }, drawn);
+  return svg("g", { style: `--faint: ${Math.min(0.35, 2.2 / Math.sqrt(links.length)).toFixed(2)};` }, drawn);
 }
 
 /** @param {Lab.Node[]} nodes @param {number[][]} places @param {number} chosen */

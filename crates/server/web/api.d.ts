@@ -55,7 +55,6 @@ declare namespace Api {
   type Snapshot = {
     maker: string;
     unit: string;
-    sequence: number;
     age_ms: number;
     left_ms: number;
     ladders: Ladder[];

@@ -1,8 +1,8 @@
-// The first page: traffic, rejects, the largest exposures and the latest notices.
+// The first page: traffic, rejects, lanes in trouble and the latest notices.
 
 import { badge, bar, byId, card, el, show, table, tile } from "./dom.js";
 import { duration, figure, money, percent, REJECTS, shortId, sum, when } from "./format.js";
-import { exposureBar, lanesByExposure, peerLabel } from "./peers.js";
+import { exposureBar, lanesByTrouble, peerLabel } from "./peers.js";
 import { plot } from "./plot.js";
 import { call } from "./session.js";
 
@@ -68,7 +68,7 @@ export async function showOverview(status) {
   show(byId("rejects"), card(["Rejects", el("span.note", "bundles, since the start")], rejects(status)));
   show(
     byId("exposures"),
-    card(["Exposure", el("span.note", "the lanes nearest their bound")], exposures(peers)),
+    card(["Exposure", el("span.note", "against the bound, with lanes in trouble first")], exposures(peers)),
   );
   show(byId("notices"), card("Notices", latest(notices, peers)));
 }
@@ -125,7 +125,7 @@ function rejects({ traffic }) {
 
 /** @param {Api.Peer[]} peers */
 function exposures(peers) {
-  const rows = lanesByExposure(peers)
+  const rows = lanesByTrouble(peers)
     .slice(0, ROWS)
     .map(({ peer, lane, share }) => [
       peerLabel(peer),
@@ -135,11 +135,7 @@ function exposures(peers) {
       money(lane.exposure),
       money(lane.bound),
     ]);
-  return table(
-    ["Peer", "Method", "~", ">", ">Exposure", ">Bound"],
-    rows,
-    "No lanes yet. `tallow peer add` opens one.",
-  );
+  return table(["Peer", "Method", "~", ">", ">Exposure", ">Bound"], rows, "No lanes yet: add a peer.");
 }
 
 /** @param {Api.Notice[]} notices @param {Api.Peer[]} peers */

@@ -6,6 +6,9 @@ import { call } from "./session.js";
 
 /** The filter finds the rest. */
 const MOST_ROWS = 100;
+/** The share of its limit under which the node itself calls a hold low. */
+const LOW = 0.25;
+const NAMES = new Intl.Collator("en", { numeric: true });
 
 const filter = /** @type {HTMLInputElement} */ (byId("filter"));
 /** @type {Api.Peer[]} */
@@ -29,20 +32,35 @@ export function exposureBar(lane) {
   );
 }
 
-/** Losses first. Whole percents, so that rows do not change places at every refresh. @param {Api.Peer[]} peers */
-export function lanesByExposure(peers) {
+/** @param {Api.Peer} peer @param {Api.Lane} lane */
+function trouble(peer, lane) {
+  if (Number(lane.loss) > 0) return 3;
+  if (!lane.limits) return 0;
+  return peer.up ? Number(Number(lane.exposure) < LOW * Number(lane.limits.hold)) : 2;
+}
+
+/**
+ * Losses, then peers that are down, then low holds. A healthy lane is always near its hold limit, so exposure
+ * alone would rank the dullest first. The rest go by name, and keep their places.
+ * @param {Api.Peer[]} peers
+ */
+export function lanesByTrouble(peers) {
   const lanes = peers.flatMap((peer) =>
-    peer.lanes.map((lane) => {
-      const share = Number(lane.exposure) / Number(lane.bound) || 0;
-      return { peer, lane, share, rank: (Number(lane.loss) > 0 ? 100 : 0) + Math.round(100 * share) };
-    }),
+    peer.lanes.map((lane) => ({
+      peer,
+      lane,
+      share: Number(lane.exposure) / Number(lane.bound) || 0,
+      rank: trouble(peer, lane),
+    })),
   );
-  return lanes.toSorted((one, other) => other.rank - one.rank);
+  return lanes.toSorted(
+    (one, other) => other.rank - one.rank || NAMES.compare(one.peer.name ?? "", other.peer.name ?? ""),
+  );
 }
 
 function draw() {
   const wanted = filter.value.trim().toLowerCase();
-  const lanes = lanesByExposure(known).filter(({ peer, lane }) =>
+  const lanes = lanesByTrouble(known).filter(({ peer, lane }) =>
     `${peer.name ?? peer.id} ${lane.method}`.toLowerCase().includes(wanted),
   );
   const rows = lanes

@@ -35,7 +35,7 @@ function book({ method, mid, bids, asks }) {
   const spread =
     mid && bids[0] && asks[0] && (1e4 * (Number(asks[0].price) - Number(bids[0].price))) / Number(mid);
   const middle = mid
-    ? [[el("b", price(mid)), "", el("span.note", spread ? `spread ${figure(spread, 1)} bp` : "mid")]]
+    ? [[el("b", price(mid)), "", el("span.note", spread ? `${figure(spread, 1)} bp` : "mid")]]
     : [];
   return el(
     "div.book",
@@ -45,11 +45,11 @@ function book({ method, mid, bids, asks }) {
 }
 
 /** @param {Api.Snapshot} snapshot @param {string} ownId */
-function snapshotCard({ maker, unit, sequence, age_ms, left_ms, ladders }, ownId) {
+function snapshotCard({ maker, unit, age_ms, left_ms, ladders }, ownId) {
   const title = [
     maker === ownId ? "This node's ladders" : el("span", "Maker ", shortId(maker)),
     left_ms > 0 ? badge(`${duration(age_ms)} old`, "good") : badge(`expired, ${duration(age_ms)} old`, "bad"),
-    el("span.note", `in ${unit}, snapshot ${sequence}`, left_ms > 0 && `, ${duration(left_ms)} left`),
+    el("span.note", `in ${unit}`, left_ms > 0 && `, ${duration(left_ms)} left`),
   ];
   return card(title, el("div.books", ladders.map(book)));
 }
