@@ -1,6 +1,6 @@
 //! Packets from and to an account's own ILP client. This node routes them, and the client retries them.
 
-use tallow_ilp::{Answer, Code, Prepare, Reject};
+use tallow_ilp::{Answer, Code, Prepare, Reject, address};
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time, WallTime};
@@ -97,9 +97,6 @@ impl Node {
     }
 
     pub(super) fn check_client_room(&mut self, name: Name, load: Load) -> Result<(), Rejection> {
-        if load.count > 1 {
-            return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
-        }
         let account = &self.settings.accounts[&name];
         let balance = self.accounts.balance(name, account.method);
         let after =
@@ -127,6 +124,17 @@ impl Node {
             self.conclude(cx, id, answer);
         }
     }
+}
+
+/// A client is given only what is one ILP packet. Between Tallow nodes, nothing reads the end of a destination.
+pub(super) fn check_deliverable(bundle: &Bundle<'_>) -> Result<(), Rejection> {
+    if bundle.parts.len() > 1 {
+        return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
+    }
+    if !address::is_valid(bundle.destination) {
+        return Err(Rejection::new(Code::F01_INVALID_PACKET, "the destination is not an ILP address"));
+    }
+    Ok(())
 }
 
 /// `bundle` has one part.

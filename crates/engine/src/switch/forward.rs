@@ -6,7 +6,7 @@ use tallow_money::{Amount, Method, Round};
 use tallow_wire::{Time, decode, encode};
 
 use super::admit::no_lane;
-use super::client::delivery;
+use super::client::{check_deliverable, delivery};
 use super::{Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Passage, Switch, Upstream};
 use crate::address::Address;
 use crate::books::{Books, Full, LaneId, Load};
@@ -144,6 +144,7 @@ impl Node {
                 frame
             }
             Downstream::Client { account, .. } => {
+                check_deliverable(&bundle)?;
                 self.check_client_room(account, passage.load_out())?;
                 if !held {
                     self.outputs.push(delivery(cx, account, &bundle, deadline));

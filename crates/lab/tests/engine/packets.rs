@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallow_engine::frame::BundleId;
+use tallow_engine::frame::{BundleId, Frame};
 use tallow_engine::{LONGEST_EXPIRY, MARGIN, Output, Reply, Request, Ticket};
 use tallow_ilp::{Answer, Code, Fulfill, Prepare, Reject, condition_of};
 use tallow_lab::plan::{Process, customer};
@@ -177,4 +177,26 @@ fn a_dead_link_gets_t01_and_comes_back_unaided() {
     rig.run_until(|rig| status(rig, 1).peers_up == 2);
     send(&mut rig, 0, 2, units(1));
     assert_eq!(delivery(&mut rig).1.condition, condition_of(&PREIMAGE));
+}
+
+#[test]
+fn a_packet_with_the_most_data_reaches_a_client() {
+    let mut rig = Rig::line(3).start(11);
+    let ticket = send_with(&mut rig, 0, 2, |prepare| prepare.data = vec![1; tallow_ilp::LARGEST_DATA]);
+    rig.run(SECOND);
+    assert!(rig.reply(ticket).is_none(), "{:?}", rig.reply(ticket));
+    assert_eq!(delivery(&mut rig).1.data.len(), tallow_ilp::LARGEST_DATA);
+}
+
+#[test]
+fn a_peer_cannot_hand_a_client_a_packet_that_is_not_ilp() {
+    let spoil = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            bundle.destination = format!("{}\r\n", bundle.destination).leak();
+        }
+        true
+    };
+    let mut rig = Rig::line(2).layer(0, move || Tamper(spoil)).start(12);
+    let ticket = send(&mut rig, 0, 1, units(1));
+    assert_eq!(refusal(&mut rig, ticket).code, Code::F01_INVALID_PACKET);
 }
