@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tallow_journal::{Checkpoint, Context, Machine};
+use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, Time};
 
 use crate::sessions::{Role, Sessions};
 use crate::{
-    Frame, FromHub, LARGEST_BATCH, Ledger, Order, PAGE, Refusal, Reply, Request, STATEMENT_PAGE, Settings,
-    SettingsError, ToHub, history, record,
+    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, Order, PAGE, Refusal, Reply, Request,
+    STATEMENT_PAGE, Settings, SettingsError, ToHub, history, record,
 };
 
 /// A hub whose disk is further behind than this takes no more work.
@@ -18,17 +19,32 @@ pub struct Hub {
     pub(crate) settings: Settings,
     pub(crate) ledger: Ledger,
     pub(crate) sessions: Sessions,
+    halted: Option<String>,
 }
 
 impl Hub {
     pub fn new(settings: Settings) -> Result<Self, SettingsError> {
         settings.check()?;
-        Ok(Self { settings, ledger: Ledger::default(), sessions: Sessions::default() })
+        Ok(Self { settings, ledger: Ledger::default(), sessions: Sessions::default(), halted: None })
     }
 
     /// As it is in memory, which may be ahead of the disk.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// An asset with money in it that the settings no longer list, or now keep to too few decimals.
+    fn stranded_asset(&self) -> Option<Name> {
+        let balances = self.ledger.balances().map(|((_, asset), balance)| (asset, balance.available));
+        // A spent hold may be funded again, unless its asset is gone.
+        let is_live = |(id, hold): &(HoldId, Hold)| {
+            hold.locked() > Total::ZERO || self.settings.assets.contains_key(&id.asset)
+        };
+        let live_holds = self.ledger.holds().filter(is_live);
+        let holds = live_holds
+            .flat_map(|(id, hold)| [hold.funded, hold.captured, hold.released].map(|n| (id.asset, n)));
+        let mut amounts = balances.chain(holds).filter(|(_, amount)| *amount > Total::ZERO);
+        amounts.find(|(asset, amount)| self.check_amount(*asset, *amount).is_err()).map(|(asset, _)| asset)
     }
 
     fn on_frame(&mut self, cx: &mut Context<'_>, conn: Conn, bytes: &[u8]) {
@@ -128,6 +144,9 @@ impl Machine for Hub {
 
     fn start(&mut self, _: &mut Context<'_>) {
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
+        self.halted = self.stranded_asset().map(|asset| {
+            format!("the ledger has {asset} that these settings cannot move: list it, with no fewer decimals than before")
+        });
     }
 
     fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {
@@ -144,5 +163,9 @@ impl Machine for Hub {
 
     fn deadline(&self) -> Option<Time> {
         self.sessions.deadline()
+    }
+
+    fn halted(&self) -> Option<&str> {
+        self.halted.as_deref()
     }
 }

@@ -118,7 +118,7 @@ impl Hub {
         self.settings.assets.get(&asset).copied().ok_or(Refusal::UnknownAsset)
     }
 
-    fn check_amount(&self, asset: Name, amount: Total) -> Result<(), Refusal> {
+    pub(crate) fn check_amount(&self, asset: Name, amount: Total) -> Result<(), Refusal> {
         let decimals = self.decimals(asset)?;
         if amount.round_to(decimals, Round::Down) == amount {
             Ok(())

@@ -341,3 +341,14 @@ fn a_checkpoint_that_does_not_add_up_stops_the_hub() {
     let error = records.iter().try_for_each(|record| restarted.replay(record)).unwrap_err();
     assert!(error.0.contains("USD does not add up"), "{error}");
 }
+
+#[test]
+fn settings_that_would_strand_money_stop_the_hub() {
+    let mut hub = Rig::opened();
+    hub.order(ALICE, Order::Fund { payee: key(BOB), asset: usd(), total: "0.25".parse().unwrap() }).unwrap();
+    for (asset, decimals, stops) in [("USD", 1, true), ("EUR", 2, true), ("USD", 6, false)] {
+        let assets = [(asset.parse().unwrap(), decimals)].into();
+        hub.0.restart(Hub::new(Settings { operator: key(OPERATOR), assets }).unwrap());
+        assert_eq!(hub.0.machine.halted().is_some(), stops, "{asset} to {decimals} decimals");
+    }
+}
