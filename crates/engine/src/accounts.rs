@@ -16,7 +16,7 @@ pub(crate) struct Balance {
     pub debited: Total,
     /// What payments that have not ended may still spend.
     pub reserved: Total,
-    pub payments: u32,
+    pub payments: usize,
     /// Packets from and to the account's own ILP client.
     pub flying_in: Load,
     pub flying_out: Load,
@@ -36,6 +36,11 @@ impl Accounts {
     pub fn available(&self, account: Name, method: Method) -> Total {
         let balance = self.0.get(&account).and_then(|balances| balances.get(&method));
         balance.map_or(Total::ZERO, |balance| balance.available(Total::ZERO))
+    }
+
+    /// How many of the account's payments have not ended, in all methods.
+    pub fn payments(&self, account: Name) -> usize {
+        self.0.get(&account).into_iter().flat_map(BTreeMap::values).map(|balance| balance.payments).sum()
     }
 
     pub fn balance(&mut self, account: Name, method: Method) -> &mut Balance {
@@ -72,5 +77,5 @@ impl Accounts {
 }
 
 fn record(account: Name, method: Method, balance: &Balance) -> Record<'static> {
-    Record::Balance { account, method, credited: balance.credited, debited: balance.debited }
+    Record::Balance { account, method, credited: balance.credited.0, debited: balance.debited.0 }
 }

@@ -6,7 +6,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
-use crate::books::LaneId;
+use crate::books::{Counters, Lane, LaneId};
 use crate::history::{Activity, Credit, Payout, PayoutState, entry_key};
 use crate::node::Node;
 use crate::record::Record;
@@ -49,18 +49,32 @@ impl Node {
             Change::Maker(Some(maker)) if maker.follow.contains(&self.id) => {
                 "a maker cannot follow itself".into()
             }
+            Change::Hub(name, None) if self.lanes_at(*name).next().is_some() => {
+                format!("hub {name} has lanes, so it cannot be removed")
+            }
             Change::Hub(name, hub)
                 if settings
                     .hubs
                     .get(name)
                     .is_some_and(|old| hub.as_ref().is_none_or(|new| new.key != old.key))
-                    && self.books.iter().any(|(_, lane)| lane.method.hub() == *name) =>
+                    && self.has_money_at(*name) =>
             {
-                format!("hub {name} keeps this node's holds, so only its address can change")
+                format!("hub {name} keeps this node's money, so only its address can change")
             }
             _ => return Ok(()),
         };
         Err(Refusal::Invalid(cause))
+    }
+
+    fn lanes_at(&self, hub: Name) -> impl Iterator<Item = &Lane> {
+        self.books.iter().map(|(_, lane)| lane).filter(move |lane| lane.method.hub() == hub)
+    }
+
+    /// Holds, payouts and statement lines would all be wrong at another hub. Until there are any, a mistyped
+    /// key can be put right.
+    fn has_money_at(&self, hub: Name) -> bool {
+        self.funding.has_dealt_with(hub)
+            || self.lanes_at(hub).any(|lane| *lane.counters() != Counters::default())
     }
 
     fn make(&mut self, cx: &mut Context<'_>, change: Change) {

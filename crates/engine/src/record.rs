@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Amount, Method, Name};
 use tallow_wire::{PublicKey, with_encoded};
 
 use crate::books::{Counters, LaneId};
@@ -26,11 +26,12 @@ pub(crate) enum Record<'a> {
     /// Only in checkpoints, where it fixes the lanes' numbers.
     Lane(PublicKey, Method),
     Counters(LaneId, Counters),
+    /// Not totals: nothing keeps these two under the largest total that decodes.
     Balance {
         account: Name,
         method: Method,
-        credited: Total,
-        debited: Total,
+        credited: u128,
+        debited: u128,
     },
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),

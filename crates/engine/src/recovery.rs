@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use tallow_journal::Checkpoint;
+use tallow_money::Total;
 use tallow_wire::with_encoded;
 
 use crate::node::Node;
@@ -29,7 +30,7 @@ impl Node {
             Record::Counters(lane, counters) => self.books.replay(lane, counters),
             Record::Balance { account, method, credited, debited } => {
                 let balance = self.accounts.balance(account, method);
-                (balance.credited, balance.debited) = (credited, debited);
+                (balance.credited, balance.debited) = (Total(credited), Total(debited));
             }
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),

@@ -286,6 +286,9 @@ impl Settings {
     pub(crate) fn check_change(&self, change: &Change) -> Result<(), String> {
         match change {
             Change::Fee(fee) if *fee > HIGHEST_FEE => Err(format!("fee_ppm is over {}", HIGHEST_FEE.0)),
+            Change::Hub(name, Some(hub)) if self.peers.values().any(|peer| peer.key == hub.key) => {
+                Err(format!("hub {name} has the key of a peer"))
+            }
             Change::Hub(name, Some(hub)) => {
                 match self.hubs.iter().find(|(n, h)| h.key == hub.key && *n != name) {
                     Some((other, _)) => Err(format!("hub {name} has the same key as hub {other}")),

@@ -85,7 +85,6 @@ impl Funding {
         self.identity = Some(Identity { key: own, settled_in_at: cx.now.time + LONGEST_EXPIRY });
     }
 
-    /// Payouts and counters outlive a hub's removal, and settle if it is added again.
     pub fn set_hub(&mut self, cx: &mut Context<'_>, hub: Name, endpoint: Option<&Endpoint>) {
         let teller = self.teller(hub);
         let key = endpoint.map(|endpoint| endpoint.key);
@@ -195,6 +194,11 @@ impl Funding {
             .values()
             .flat_map(|teller| teller.purses.values().map(|purse| purse.view(teller.conn().is_some())));
         accounts.collect()
+    }
+
+    /// Whether the hub was ever sent an order, or has shown a statement.
+    pub fn has_dealt_with(&self, hub: Name) -> bool {
+        self.tellers.get(&hub).is_some_and(|teller| teller.progress != Progress::default())
     }
 
     pub fn pending_payouts(&self) -> usize {

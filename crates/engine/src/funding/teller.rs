@@ -192,6 +192,9 @@ impl Teller {
                 self.subscribed &= request != Request::Subscribe;
                 self.next_request = cx.now.time + BACK_OFF;
                 self.forget_plans(cx.now.time, parts);
+                if refusal == Refusal::Busy && matches!(request, Request::Batch { .. }) {
+                    self.plan_unanswered(own);
+                }
             }
             _ => return Err("its answer does not fit the request".into()),
         }
@@ -224,10 +227,14 @@ impl Teller {
         self.decimals = Some(decimals);
         if !std::mem::replace(&mut self.told_up, true) {
             parts.events.push(Event::HubUp { hub });
-            let mut unanswered = Vec::new();
-            self.purses.values().for_each(|purse| purse.outbox.send_unanswered(own, &mut unanswered));
-            self.planned.extend(unanswered);
+            self.plan_unanswered(own);
         }
+    }
+
+    fn plan_unanswered(&mut self, own: PublicKey) {
+        let mut unanswered = Vec::new();
+        self.purses.values().for_each(|purse| purse.outbox.send_unanswered(own, &mut unanswered));
+        self.planned.extend(unanswered);
     }
 
     fn on_outcome(&mut self, cx: &mut Context<'_>, order: Order, outcome: Outcome, parts: &mut Parts<'_>) {

@@ -13,7 +13,7 @@ use crate::record::Record;
 use crate::request::{Order, Refusal, Reply, Ticket};
 
 const MOST_PENDING: usize = 262_144;
-const MOST_PENDING_PER_BALANCE: u32 = 65_536;
+const MOST_PENDING_PER_ACCOUNT: usize = 65_536;
 /// Further callers hear "pending" at once.
 const MOST_WAITERS: usize = 16;
 const KIND: &str = "sent";
@@ -58,8 +58,7 @@ impl Node {
         if available < needed {
             return Err(Refusal::Insufficient { method: order.from, available, needed });
         }
-        let own = self.accounts.balance(order.account, order.from).payments;
-        if self.payments.pending() >= MOST_PENDING || own >= MOST_PENDING_PER_BALANCE {
+        if !has_slot(self.accounts.payments(order.account), self.payments.pending()) {
             return Err(Refusal::Busy("too many payments are pending"));
         }
         if self.draining.is_some() {
@@ -172,6 +171,12 @@ impl Node {
     }
 }
 
+/// A receiver that never answers keeps a payment pending for ever, at no cost to a customer in league with it.
+/// So an account holds no more slots than it leaves free.
+fn has_slot(own: usize, pending: usize) -> bool {
+    own < MOST_PENDING_PER_ACCOUNT.min(MOST_PENDING.saturating_sub(pending))
+}
+
 impl Order {
     pub(super) fn entry_key(&self) -> EntryKey {
         entry_key(KIND, self.account, &self.key)
@@ -181,5 +186,19 @@ impl Order {
     fn check_repeats(&self, first: &Self) -> Result<(), Refusal> {
         let same = *self == Self { timeout_s: self.timeout_s, ..first.clone() };
         if same { Ok(()) } else { Err(Refusal::KeyReused(self.key.clone())) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_customers_cannot_take_every_slot() {
+        let mut pending = 0;
+        for _ in 0..8 {
+            pending += (0..).take_while(|own| has_slot(*own, pending + own)).count();
+        }
+        assert!(has_slot(1_000, pending + 1_000) && pending < MOST_PENDING);
     }
 }

@@ -1,5 +1,6 @@
 //! A peer's Prepare: is it a duplicate, and does rule 3 let it in?
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_ilp::{Code, Reject};
@@ -17,6 +18,8 @@ const RETRY: Duration = Duration::from_millis(50);
 /// Keeps the retries to a small share of the node's time, however many wait.
 const RETRY_PER_BUNDLE: Duration = Duration::from_micros(20);
 const MOST_DEFERRED_BYTES: usize = 16 << 20;
+/// A smaller frame counts as this much, which bounds their number and so the wait between retries.
+const LEAST_DEFERRED_BYTES: usize = 512;
 
 /// Bundles that were in flight when this node crashed, and that it cannot forward again just yet: a link is
 /// still down, or no price has come. Refusing one that the next hop has fulfilled would make drift.
@@ -24,6 +27,7 @@ const MOST_DEFERRED_BYTES: usize = 16 << 20;
 pub(super) struct Deferred {
     frames: Vec<(LinkId, Conn, Vec<u8>)>,
     bytes: usize,
+    bytes_by_link: BTreeMap<LinkId, usize>,
     retry_at: Option<Time>,
     /// By then, all that was in flight before the restart has expired.
     resuming_until: Time,
@@ -38,10 +42,13 @@ impl Deferred {
         self.retry_at
     }
 
+    /// Any peer can call a bundle re-sent, so a link gets no more room than it leaves free.
     fn push(&mut self, now: Time, link: LinkId, conn: Conn, frame: &[u8]) -> bool {
-        let fits = self.bytes + frame.len() <= MOST_DEFERRED_BYTES;
+        let (own, charge) =
+            (self.bytes_by_link.entry(link).or_default(), frame.len().max(LEAST_DEFERRED_BYTES));
+        let fits = *own + self.bytes + 2 * charge <= MOST_DEFERRED_BYTES;
         if fits {
-            self.bytes += frame.len();
+            (*own, self.bytes) = (*own + charge, self.bytes + charge);
             self.frames.push((link, conn, frame.into()));
             self.retry_at = Some(self.retry_at.unwrap_or(now + RETRY) + RETRY_PER_BUNDLE);
         }
@@ -138,6 +145,7 @@ impl Node {
             return;
         }
         deferred.bytes = 0;
+        deferred.bytes_by_link.clear();
         for (link, conn, frame) in std::mem::take(&mut deferred.frames) {
             // On a new connection the peer sends it again itself.
             if let Ok(Frame::Prepare(bundle)) = decode(&frame)
@@ -161,5 +169,22 @@ impl From<Full> for Rejection {
             Full::Value => Self::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the lane is at its cap"),
             Full::Count => Self::new(Code::T05_RATE_LIMITED, "the lane has too many packets in flight"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallow_wire::PublicKey;
+
+    use super::*;
+    use crate::link::Links;
+
+    #[test]
+    fn a_flood_of_re_sent_bundles_neither_shuts_out_nor_holds_up_another_links() {
+        let (mut deferred, mut links) = (Deferred::default(), Links::default());
+        let [flooder, other] = [1, 2].map(|byte| links.find_or_add(PublicKey([byte; 32])));
+        while deferred.push(Time(0), flooder, Conn(1), &[0; 60]) {}
+        assert!(deferred.push(Time(0), other, Conn(2), &[0; 600]));
+        assert!(deferred.retry_at() < Some(Time(0) + MARGIN));
     }
 }

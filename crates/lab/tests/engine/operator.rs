@@ -4,8 +4,8 @@ use tallow_engine::frame::Frame;
 use tallow_engine::{Change, Limits, Order, PaymentState, Refusal, Request};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::Rig;
-use tallow_money::Total;
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::{Method, Total};
 
 use crate::support::*;
 
@@ -121,4 +121,48 @@ fn a_drain_ends_when_what_was_in_flight_has_been_answered() {
     rig.wait(drained).unwrap();
     rig.kill(PEER, Disk::Kept);
     assert_eq!(rig.payment(payment).state, PaymentState::Complete);
+}
+
+#[test]
+fn a_balance_past_the_largest_amount_survives_a_restart() {
+    let mut rig = Rig::line(2).start(8);
+    let (account, method) = (customer(), Rig::method());
+    let amount = Total::MAX - Rig::FUNDS;
+    rig.ask(0, Request::Credit { account, key: "all".into(), method, amount }).unwrap();
+    rig.pay(1, 0, units(5));
+    rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount: Total::whole(1), to: None })
+        .unwrap();
+    restart(&mut rig);
+    assert_eq!(rig.balance(0), Total::MAX + units(4));
+}
+
+#[test]
+fn a_hub_cannot_be_given_a_peers_key() {
+    let mut rig = Rig::line(2).start(9);
+    let change = Change::Hub("other".parse().unwrap(), Some(Rig::endpoint(PEER)));
+    assert!(matches!(rig.ask(0, Request::Change(change)), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn a_hub_that_was_sent_a_payout_cannot_be_swapped_for_another() {
+    let mut rig = Layout::new(&[]).start(10);
+    let (account, method) = (customer(), Rig::method());
+    rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount: Total::whole(1), to: None })
+        .unwrap();
+    rig.run(SECOND);
+    for other in [Some(Rig::endpoint(Process::Hub(1))), None] {
+        let change = Change::Hub(method.hub(), other);
+        assert!(matches!(rig.ask(0, Request::Change(change)), Err(Refusal::Invalid(_))));
+    }
+}
+
+#[test]
+fn a_mistyped_hub_key_can_be_put_right_until_money_has_moved() {
+    let mut rig = Rig::line(2).start(11);
+    let (method, limits) = ("USD@other".parse::<Method>().unwrap(), Limits::for_hold(Rig::HOLD));
+    let hub = |name, number| Request::Change(Change::Hub(name, Some(Rig::endpoint(Process::Hub(number)))));
+    rig.ask(0, hub(method.hub(), 1)).unwrap();
+    rig.ask(0, Request::Change(Change::Lane(PEER.name(), method, Some(limits)))).unwrap();
+    rig.ask(0, hub(method.hub(), 2)).unwrap();
+    assert!(matches!(rig.ask(0, hub(Rig::method().hub(), 3)), Err(Refusal::Invalid(_))));
 }

@@ -75,7 +75,7 @@ impl Machine for Node {
             Record::Funding(record) => self.funding.replay(record),
             Record::Balance { account, method, credited, debited } => {
                 let balance = self.accounts.balance(account, method);
-                (balance.credited, balance.debited) = (credited, debited);
+                (balance.credited, balance.debited) = (Total(credited), Total(debited));
             }
             _ => unreachable!("funding writes no other record"),
         }
