@@ -21,6 +21,8 @@ use crate::view::{AccountView, PeerView, Status};
 
 pub const LONGEST_KEY: usize = 128;
 pub const LONGEST_MEMO: usize = 256;
+/// Each packet costs the node work, and costs the customer nothing.
+const MOST_PACKETS_ORDERED: u64 = 100_000;
 pub const LONGEST_TIMEOUT_S: u32 = 3600;
 
 /// Chosen by the caller. Each request gets exactly one [`Output::Reply`] with its ticket.
@@ -248,6 +250,8 @@ impl Order {
         check_key(&self.key)?;
         let cause = if self.amount == Amount::ZERO || self.packet == Some(Amount::ZERO) {
             "the amount and the packet size must be above zero".into()
+        } else if self.packet.is_some_and(|packet| self.amount.0.div_ceil(packet.0) > MOST_PACKETS_ORDERED) {
+            format!("the packet size would make more than {MOST_PACKETS_ORDERED} packets")
         } else if matches!(self.minimum, Minimum::Slippage(slippage) if slippage > Ppm::WHOLE) {
             "the slippage is over 1,000,000 ppm".into()
         } else if matches!(&self.to, Payee::Outside(name) if name.len() > address::LONGEST) {

@@ -140,10 +140,8 @@ impl Sending {
             // Shrinking by more than half at a time would let one liar make dust of the payment.
             let allowed = part.share(Amount(largest), Amount(received), Round::Down);
             self.packet = allowed.max(Amount(part.0.div_ceil(2)));
-        } else if matches!(lesson(rejection), routes::Outcome::Refused { kind: Refusal::Full, .. }) {
-            // A streamed payment tries half as much, but no less than one packet.
-            self.window = Amount(attempt.value.0 / 2).max(part);
         }
+        self.narrow(attempt.value, rejection);
     }
 
     /// The receiver itself has answered, and took nothing.

@@ -46,6 +46,8 @@ pub(super) enum Stuck {
     Unpriced(NodeId, Path),
     /// It is worth trying again.
     ForNow(Rejection),
+    /// This node's own lane would not take a bundle of this value.
+    AtFirstLane(Amount, Rejection),
     /// Every route that was offered is too small or too dear, or there is none.
     ForGood(Rejection),
 }
@@ -77,7 +79,8 @@ impl Node {
             let fitted = surveyor.fit(path, shipment);
             let settles = matches!(fitted, Ok(_) | Err(Stuck::Unpriced(..)));
             // The cheapest path's reason is the one to give, unless another path is only busy.
-            let busy = matches!((&best, &fitted), (Some(Err(Stuck::ForGood(_))), Err(Stuck::ForNow(_))));
+            let busy =
+                matches!(best, Some(Err(Stuck::ForGood(_)))) && !matches!(fitted, Err(Stuck::ForGood(_)));
             if settles || busy || best.is_none() {
                 best = Some(fitted);
             }
@@ -150,7 +153,8 @@ impl Surveyor<'_, '_> {
         }
         if let (Some(account), Some(first)) = (shipment.account, plan.amounts.first()) {
             let from = Party::Account(account, shipment.want.from);
-            self.check_first_lane(path, from, Load::of(*first, plan.parts.into())).map_err(Stuck::ForNow)?;
+            self.check_first_lane(path, from, Load::of(*first, plan.parts.into()))
+                .map_err(|rejection| Stuck::AtFirstLane(value, rejection))?;
         }
         Ok(plan)
     }
@@ -269,7 +273,9 @@ impl From<Stuck> for Rejection {
     fn from(stuck: Stuck) -> Self {
         match stuck {
             Stuck::Unpriced(..) => prices::Refusal::Stale.into(),
-            Stuck::ForNow(rejection) | Stuck::ForGood(rejection) => rejection,
+            Stuck::ForNow(rejection) | Stuck::AtFirstLane(_, rejection) | Stuck::ForGood(rejection) => {
+                rejection
+            }
         }
     }
 }

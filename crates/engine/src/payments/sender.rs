@@ -108,10 +108,13 @@ impl Node {
                 return self.park(key, sending, None);
             }
             Err(Stuck::ForNow(rejection)) => sending.set_back(now, None, &rejection),
+            Err(Stuck::AtFirstLane(value, rejection)) => {
+                sending.set_back(now, None, &rejection);
+                sending.narrow(value, &rejection);
+            }
             Err(Stuck::ForGood(rejection)) => {
                 sending.set_back(now, None, &rejection);
-                // A route that was avoided may be the only one that is good enough.
-                if std::mem::take(&mut sending.avoid).is_empty() {
+                if !sending.start_afresh() {
                     sending.give_up(now);
                 }
             }
@@ -129,7 +132,9 @@ impl Node {
         progress.receiver = progress.receiver.or_else(|| self.payments.secrets.receiver(to, announced));
         let attempt =
             progress.next_attempt(&plan).ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
-        self.send(cx, key, sending, attempt, Some(plan)).map_err(Stuck::ForNow)
+        let value = attempt.value;
+        self.send(cx, key, sending, attempt, Some(plan))
+            .map_err(|rejection| Stuck::AtFirstLane(value, rejection))
     }
 
     /// The payment's ILP address and its keys.

@@ -7,14 +7,14 @@ use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Rate};
 use tallow_wire::Time;
 
-use super::Progress;
 use super::envelope::Envelope;
 use super::plan::{Plan, Shipment};
+use super::{Progress, lesson};
 use crate::frame::Rejection;
 use crate::history::{Failure, PaymentState};
 use crate::record::Record;
 use crate::request::{Mode, Reply, Ticket};
-use crate::routes::{Path, Want};
+use crate::routes::{Outcome, Path, Refusal, Want};
 
 /// After a restart, how long the bundle that was in flight waits for its first link.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
@@ -23,6 +23,8 @@ pub(super) const PROMPT_RETRIES: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_CLOSING_PAUSE: Duration = Duration::from_secs(4);
+/// A bundle shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
+const MOST_NARROWING: u64 = 256;
 const MOST_AVOIDED: usize = 8;
 const LONGEST_FAILURE: usize = 200;
 
@@ -45,6 +47,7 @@ pub(super) struct Sending {
     /// The largest bundle and the largest part that the routes have not refused.
     pub window: Amount,
     pub packet: Amount,
+    narrowest: Amount,
 }
 
 #[derive(Debug)]
@@ -78,6 +81,7 @@ impl Sending {
             busy_streak: 0,
             avoid: Vec::new(),
             window: Amount::MAX,
+            narrowest: Amount::ZERO,
         }
     }
 
@@ -112,6 +116,28 @@ impl Sending {
             self.progress.payment.failure =
                 Some(Failure { code: rejection.reject.code.to_string(), message });
         }
+    }
+
+    /// After a lane had no room for `value`, a streamed payment tries half as much.
+    pub fn narrow(&mut self, value: Amount, rejection: &Rejection) {
+        let is_full = matches!(lesson(rejection), Outcome::Refused { kind: Refusal::Full, .. });
+        if is_full && value > Amount::ZERO && self.progress.payment.order.mode == Mode::Streamed {
+            self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MOST_NARROWING)));
+            self.window = Amount(value.0.div_ceil(2)).max(self.narrowest);
+        }
+    }
+
+    /// An avoided route may be the only one that is good enough, and a narrow bundle may lose too much to
+    /// rounding. Returns whether there was either to forget.
+    pub fn start_afresh(&mut self) -> bool {
+        let was_narrow = std::mem::replace(&mut self.window, Amount::MAX) < self.progress.remaining();
+        !std::mem::take(&mut self.avoid).is_empty() || was_narrow
+    }
+
+    /// What is left goes in even steps of at most `largest`, so that the last is not dust.
+    pub fn next_step(&self, largest: Amount) -> Amount {
+        let left = self.progress.remaining().0;
+        Amount(left.div_ceil(left.div_ceil(largest.min(self.window).0).max(1)))
     }
 
     pub fn give_up(&mut self, now: Time) {
@@ -154,8 +180,11 @@ impl Sending {
         let (to, to_method) = self.progress.exit();
         let value = match (self.is_closing(now), divisible) {
             (true, _) => Amount::ZERO,
-            _ if let Some(outside) = &self.progress.outside => outside.next_packet(self),
-            (false, true) => self.progress.remaining().min(self.window),
+            // An outside receiver is first asked for its scale, and then gets one packet at a time.
+            _ if let Some(outside) = &self.progress.outside => {
+                outside.scale.map_or(Amount::ZERO, |_| self.next_step(self.packet))
+            }
+            (false, true) => self.next_step(Amount::MAX),
             (false, false) => self.progress.remaining(),
         };
         Shipment {

@@ -5,5 +5,6 @@ mod outside;
 mod packets;
 mod payments;
 mod restarts;
+mod streams;
 mod support;
 mod swaps;

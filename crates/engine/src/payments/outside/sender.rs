@@ -38,12 +38,6 @@ pub(in crate::payments) struct Outside {
 }
 
 impl Outside {
-    /// What is left goes in even packets, so that the last is not dust.
-    pub fn next_packet(&self, sending: &Sending) -> Amount {
-        let (left, largest) = (sending.progress.remaining().0, sending.packet.min(sending.window).0);
-        self.scale.map_or(Amount::ZERO, |_| Amount(left.div_ceil(left.div_ceil(largest).max(1))))
-    }
-
     /// The least that must arrive is counted over the whole payment, so no packet fails for rounding alone.
     pub fn seal(&self, progress: &Progress, envelope: &Envelope, attempt: &Attempt) -> Vec<u8> {
         let frames = match self.scale {
@@ -218,8 +212,9 @@ impl Sending {
                 self.set_back(now, None, rejection);
             }
             code if code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT => {
-                if code == Code::T04_INSUFFICIENT_LIQUIDITY && half > Amount::ZERO {
-                    self.window = half;
+                // A smaller packet is no help against a limit on their number.
+                if code == Code::T04_INSUFFICIENT_LIQUIDITY {
+                    self.narrow(attempt.value, rejection);
                 }
                 self.set_back(now, plan.map(|plan| plan.path.clone()), rejection);
             }

@@ -1,0 +1,37 @@
+//! A streamed payment fits itself to whatever room its route has.
+
+use tallow_engine::{Limits, Mode, Order, PaymentState, Refusal};
+use tallow_lab::sim::Rig;
+use tallow_money::{Amount, Total};
+
+use crate::support::*;
+
+/// Streams across two lanes, of which the one that leaves `payer` is narrowed.
+fn stream(payer: usize, narrow: fn(&mut Limits), amount: Amount, packet: Option<Amount>) {
+    let mut layout = Rig::line(3);
+    narrow(limits(&mut layout, payer, payer + 1));
+    let mut rig = layout.start(1);
+    let order = Order { mode: Mode::Streamed, packet, ..rig.order(2, amount) };
+    let payment = pay(&mut rig, 0, order);
+    assert_eq!(payment.state, PaymentState::Complete, "lane {payer}: {payment:?}");
+    assert_eq!(gain(&mut rig, 2), payment.delivered.0.into());
+}
+
+#[test]
+fn a_stream_shrinks_to_a_hold_that_is_smaller_than_one_packet() {
+    (0..2).for_each(|payer| stream(payer, |lane| lane.hold = Total::whole(20), units(300), None));
+}
+
+#[test]
+fn a_stream_shrinks_to_a_lane_that_takes_few_packets() {
+    (0..2).for_each(|payer| stream(payer, |lane| lane.count = 4, units(300), Some(units(1))));
+}
+
+#[test]
+fn a_customer_cannot_order_packets_without_end() {
+    let mut rig = Rig::line(2).start(3);
+    let order =
+        Order { mode: Mode::Streamed, packet: Some(Amount(1)), timeout_s: 1, ..rig.order(1, units(1)) };
+    let ticket = rig.begin(0, order);
+    assert!(matches!(rig.wait(ticket), Err(Refusal::Invalid(_))));
+}
