@@ -1,6 +1,6 @@
 //! Three real nodes in a line and their hub, with every frame passing through the fuzzer's hands.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallow_engine::frame::BundleId;
@@ -11,7 +11,7 @@ use tallow_journal::Machine;
 use tallow_journal::memory::Bench;
 use tallow_ledger::{Frame, Hub, Movement, Order, ToHub};
 use tallow_money::{Amount, Name, Total};
-use tallow_wire::{Conn, Endpoint, NetEvent};
+use tallow_wire::{Conn, Endpoint, NetEvent, Now, encode};
 
 /// Processes are numbered as their keys are: the hub is 0, and node 2 is the maker.
 pub const NODES: [usize; 3] = [1, 2, 3];
@@ -143,7 +143,11 @@ impl World {
             self.hub.settle();
             std::mem::take(&mut self.hub.net)
         } else {
-            self.node(own).settle();
+            // Not until nothing is left: a node that pays itself always has more, however little time passes.
+            for _ in 0..3 {
+                self.node(own).end_round();
+                self.node(own).journal.commit();
+            }
             for output in self.outputs(own) {
                 if let Output::Deliver { id, prepare, .. } = output {
                     assert!(
@@ -180,7 +184,8 @@ impl World {
             for (_, record) in &bench.journal.records {
                 replayed.replay(record).expect("a node replays its own records");
             }
-            assert_eq!(live, books(&replayed));
+            let replayed = books(&replayed);
+            assert_eq!(live.symmetric_difference(&replayed).next(), None, "replay gives other books");
         }
         bench.restart(node(own));
         let pairs = (0..PAIRS.len()).filter(|pair| PAIRS[*pair].0 == own || PAIRS[*pair].1 == own);
@@ -196,15 +201,20 @@ impl World {
     }
 }
 
-/// The node's checkpoint, without the records that a replay need not give again.
-fn books(node: &Node) -> Vec<Vec<u8>> {
-    /// Kept Fulfills, since `Forget` is not journalled, and payments, whose tries are journalled only as they leave.
-    const LOOSE_TAGS: [u8; 2] = [1, 5];
+/// The node's checkpoint and its maker's risk, without what a replay need not give again.
+fn books(node: &Node) -> BTreeSet<Vec<u8>> {
+    /// Kept Fulfills, since `Forget` is not journalled; payments, whose tries are journalled only as they leave;
+    /// and prices, whose marks are not journalled while nothing is open.
+    const LOOSE_TAGS: [u8; 3] = [1, 5, 11];
     const BALANCE_TAG: u8 = 4;
-    let mut records = Vec::new();
-    node.checkpoint(&mut |record| records.push(record.to_vec()));
-    records.retain(|record| {
-        !LOOSE_TAGS.contains(&record[0]) && !(record[0] == BALANCE_TAG && record.ends_with(&[0, 0]))
+    let mut records = BTreeSet::new();
+    node.checkpoint(&mut |record| {
+        let is_blank_balance = record[0] == BALANCE_TAG && record.ends_with(&[0, 0]);
+        if !LOOSE_TAGS.contains(&record[0]) && !is_blank_balance {
+            records.insert(record.to_vec());
+        }
     });
+    let risk = node.prices().view(Now::default()).risk;
+    records.extend(risk.map(|risk| encode(&(risk.loss, risk.positions))));
     records
 }
