@@ -26,6 +26,7 @@ class Card:
     name: str
     targets: Sequence[Process]
     act: Callable[[Any, float], Awaitable[None]]
+    spoils_a_copy: bool = False
 
 
 class Faults:
@@ -58,7 +59,9 @@ class Faults:
             ]
             for disk in ("empty", "old", "damaged"):
                 act = functools.partial(self._bad_disk, disk)
-                cards.append(Card(f"{disk} disk {role}", fragile, act))
+                cards.append(Card(f"{disk} disk {role}", fragile, act, True))
+            if role != "mirror":
+                cards.append(Card(f"twin {role}", fragile, self._twin, True))
         return [card for card in cards if card.targets]
 
     async def deal(self, gap_s: float, until: float) -> None:
@@ -82,17 +85,20 @@ class Faults:
 
     def _free_targets(self, card: Card) -> list[Process]:
         free = [target for target in card.targets if target not in self._busy]
-        if "disk" in card.name:
+        if card.spoils_a_copy:
             return [t for t in free if self._family[t] not in self._spoilt]
         return free
 
     async def _play(self, card: Card, target: Process, seconds: float) -> None:
+        spoilt = {self._family[target]} if card.spoils_a_copy else set()
+        self._spoilt |= spoilt
         self._busy.add(target)
         self._machine.record.add(
             "fault", fault=card.name, target=target.name, seconds=seconds
         )
         await card.act(target, seconds)
         self._busy.remove(target)
+        self._spoilt -= spoilt
 
     async def _kill(self, target: Process, seconds: float) -> None:
         await self._processes.stop(target)
@@ -138,8 +144,6 @@ class Faults:
         await ledger.deposit(owner, worth(CAPITAL, node.home), node.home, key)
 
     async def _bad_disk(self, disk: str, target: Process, seconds: float) -> None:
-        family = self._family[target]
-        self._spoilt.add(family)
         if disk == "old":
             await self._processes.back_up(target)
             await asyncio.sleep(2)
@@ -151,8 +155,12 @@ class Faults:
         else:
             self._damage(target)
         await asyncio.sleep(seconds)
-        await self._restore(family, target)
-        self._spoilt.remove(family)
+        await self._restore(target)
+
+    async def _twin(self, target: Process, seconds: float) -> None:
+        """Clients go on asking the older copy, which must confirm nothing once it is fenced."""
+        await self._processes.run_with_twin(target, seconds)
+        await self._restore(target)
 
     def _damage(self, target: Process) -> None:
         """Flips a bit in the first block of each log file."""
@@ -162,8 +170,9 @@ class Faults:
                 content[self._rng.randrange(64)] ^= 1 << self._rng.randrange(8)
                 path.write_bytes(content)
 
-    async def _restore(self, family: Family, target: Process) -> None:
+    async def _restore(self, target: Process) -> None:
         """Starts `target`. If other copies may be spoilt next, waits until it is whole."""
+        family = self._family[target]
         if set(family.mirrors) <= set(family.fragile):
             what = f"catching up after the bad disk of {target.name}"
             await self._machine.within(RESYNC_S, what, self._resync(family, target))

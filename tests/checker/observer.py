@@ -13,6 +13,7 @@ from web import CUSTOMER, call, get
 
 NODE_SAMPLE_S = 0.7
 HUB_SAMPLE_S = 1.5
+LAG_SAMPLE_S = 0.1
 
 
 def lane_rows(peers: list[Event]) -> list[Event]:
@@ -49,6 +50,15 @@ async def sample_hub(machine: Machine, hub: str) -> None:
         await asyncio.sleep(HUB_SAMPLE_S)
         holds = await machine.ledger.insist(hub, "holds")
         machine.record.add("holds", hub=hub, holds=holds)
+
+
+async def sample_own_lag(machine: Machine) -> None:
+    """The proxies run on this loop, so a starved checker slows every link."""
+    while True:
+        due = time.monotonic() + LAG_SAMPLE_S
+        await asyncio.sleep(LAG_SAMPLE_S)
+        if (lag := time.monotonic() - due) > LAG_SAMPLE_S:
+            machine.record.add("lag", seconds=lag)
 
 
 async def try_wrong_tokens(machine: Machine, node: Node) -> None:

@@ -4,6 +4,7 @@ import itertools
 import random
 from dataclasses import dataclass, field
 from decimal import Decimal
+from functools import cached_property
 
 from keys import Key
 
@@ -72,7 +73,7 @@ class Node(Process):
     def maker(self) -> bool:
         return len(self.methods) == len(METHODS)
 
-    @property
+    @cached_property
     def wallet(self) -> Key:
         """The customer's own hub account, which payouts go to."""
         return Key(f"{self.key.label} wallet")

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import re
 import shutil
 import signal
 import subprocess
@@ -35,15 +36,33 @@ class Processes:
         _write_private(self.root / "operator.key", plan.operator.file_text)
 
     def start(self, process: Process) -> None:
+        self._running[process] = self._spawn(process, "tallow.toml")
+
+    def _spawn(self, process: Process, config: str) -> subprocess.Popen[bytes]:
         folder = self.root / process.name
         with (folder / "log").open("ab") as log:
-            self._running[process] = subprocess.Popen(
-                [self._binary, process.role, "--config", folder / "tallow.toml"],
+            return subprocess.Popen(
+                [self._binary, process.role, "--config", folder / config],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
                 preexec_fn=_die_with_parent,  # noqa: PLW1509 (the child takes no lock)
             )
+
+    async def run_with_twin(self, process: Process, seconds: float) -> None:
+        """Starts a second copy, with an empty disk and ports of its own. Then kills both."""
+        folder = self.root / process.name
+        shutil.rmtree(folder / "twin", ignore_errors=True)
+        config = (folder / "tallow.toml").read_text().replace('"data"', '"twin"')
+        config = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', config)
+        _write_private(folder / "twin.toml", config)
+        copies = self._running.pop(process), self._spawn(process, "twin.toml")
+        try:
+            await asyncio.sleep(seconds)
+        finally:
+            for child in copies:
+                child.kill()
+                child.wait()
 
     def send(self, process: Process, number: signal.Signals) -> None:
         self._running[process].send_signal(number)

@@ -53,6 +53,7 @@ class Run:
             async with asyncio.TaskGroup() as group:
                 background = [
                     machine.processes.watch(),
+                    observer.sample_own_lag(machine),
                     *(self._market.feed(node) for node in machine.nodes if node.maker),
                     *(observer.sample_node(machine, node) for node in machine.honest),
                     *(observer.sample_hub(machine, hub) for hub in machine.hubs),

@@ -90,6 +90,8 @@ def _summarise(evidence: Evidence) -> None:
     ]
     _count("packets sent to overfill the caps", [code for code, _ in answers])
     print(f"{len(evidence.of('start')) - len(plan.hosts)} restarts of a whole machine")
+    stalled = sum(event["seconds"] for event in evidence.of("lag"))
+    print(f"the checker and its proxies stalled for {stalled:.1f} s in all")
     share, lane = max(
         (loss / sum(lane.node.limits(lane.peer, lane.method)), str(lane))
         for lane, loss in check_lanes.losses(evidence)
