@@ -22,6 +22,9 @@ const MOST_UNSENT: usize = 512 << 10;
 /// `Forget` rides with other frames, and goes by itself only once there is this much to say.
 const FORGET_BATCH: usize = 512;
 const ERRANDS: Budget = Budget::new(2_000, 4_000);
+/// An answer that says more than this is bulky, and its bytes come out of the link's budget for such.
+const ORDINARY_ANSWER: usize = 256;
+const BULKY_BYTES: Budget = Budget::new(8 << 20, 1 << 20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LinkId(usize);
@@ -37,6 +40,7 @@ pub(crate) struct Link {
     pub kept: Kept,
     /// For work that the peer can ask of this node's receiver without paying.
     pub errands: Budget,
+    bulky_bytes: Budget,
     session: Option<Session>,
     /// Bundles that the peer has yet to answer.
     unanswered: u32,
@@ -73,6 +77,15 @@ impl Link {
 
     pub fn is_backed_up(&self, cx: &Context<'_>) -> bool {
         self.conn().is_some_and(|conn| cx.net.unsent(conn) > MOST_UNSENT)
+    }
+
+    /// Whether an answer may carry this many bytes of data. No cap on packets in flight bounds those: the next
+    /// hop can answer thousands of tiny packets at once with 32 KiB each.
+    pub fn affords_answer(&mut self, cx: &Context<'_>, bytes: usize) -> bool {
+        bytes <= ORDINARY_ANSWER
+            || (!self.is_backed_up(cx)
+                && !self.kept.is_full()
+                && self.bulky_bytes.take(cx.now.time, bytes.try_into().unwrap_or(u32::MAX)))
     }
 
     /// Whether the link takes new bundles.
@@ -156,6 +169,7 @@ impl Links {
                 frozen: false,
                 kept: Kept::default(),
                 errands: ERRANDS,
+                bulky_bytes: BULKY_BYTES,
                 session: None,
                 unanswered: 0,
                 to_forget: Vec::new(),

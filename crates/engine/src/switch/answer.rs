@@ -1,6 +1,6 @@
 //! How a bundle ends: fulfilled and counted (rule 4), rejected, or expired.
 
-use tallow_ilp::{Code, Fulfill};
+use tallow_ilp::{Code, Fulfill, Reject};
 use tallow_journal::{Context, Position, Urgency};
 use tallow_money::Ppm;
 use tallow_wire::{Conn, encode};
@@ -87,7 +87,7 @@ impl Node {
         cx: &mut Context<'_>,
         passage: Passage,
         to: Party,
-        proofs: Vec<Proof<'_>>,
+        mut proofs: Vec<Proof<'_>>,
     ) -> Position {
         let transfer = passage.transfer(to);
         self.count(&transfer);
@@ -100,6 +100,9 @@ impl Node {
         let Proof { preimage, data } = proofs[0];
         match passage.upstream {
             Upstream::Peer { link, id, .. } => {
+                if !self.links[link].affords_answer(cx, proofs.iter().map(|proof| proof.data.len()).sum()) {
+                    proofs.iter_mut().for_each(|proof| proof.data = &[]);
+                }
                 let frame = encode(&Frame::Fulfill(id, proofs));
                 let durable_at = record(cx, Some(KeptFulfill { id, frame: &frame }));
                 self.links[link].kept.insert(id, frame, cx.now.time, durable_at);
@@ -167,9 +170,13 @@ impl Node {
         link: LinkId,
         conn: Conn,
         id: BundleId,
-        rejection: Rejection,
+        mut rejection: Rejection,
     ) {
         if self.links[link].conn() == Some(conn) {
+            let Reject { code, triggered_by, message, data } = &rejection.reject;
+            if !self.links[link].affords_answer(cx, triggered_by.len() + message.len() + data.len()) {
+                rejection.reject = Reject::new(*code, "", "");
+            }
             let frame = encode(&Frame::Reject(id, self.signed(rejection)));
             self.links[link].send(cx, &frame);
         }

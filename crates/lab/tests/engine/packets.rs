@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};
-use tallow_engine::{LONGEST_EXPIRY, MARGIN, Output, Reply, Request, Ticket};
-use tallow_ilp::{Answer, Code, Fulfill, Prepare, Reject, condition_of};
-use tallow_lab::plan::{Process, customer};
+use tallow_engine::{Event, LONGEST_EXPIRY, MARGIN, Output, Reply, Request, Ticket};
+use tallow_ilp::{Answer, Code, Fulfill, LARGEST_DATA, Prepare, Reject, condition_of};
+use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
 
@@ -182,10 +182,10 @@ fn a_dead_link_gets_t01_and_comes_back_unaided() {
 #[test]
 fn a_packet_with_the_most_data_reaches_a_client() {
     let mut rig = Rig::line(3).start(11);
-    let ticket = send_with(&mut rig, 0, 2, |prepare| prepare.data = vec![1; tallow_ilp::LARGEST_DATA]);
+    let ticket = send_with(&mut rig, 0, 2, |prepare| prepare.data = vec![1; LARGEST_DATA]);
     rig.run(SECOND);
     assert!(rig.reply(ticket).is_none(), "{:?}", rig.reply(ticket));
-    assert_eq!(delivery(&mut rig).1.data.len(), tallow_ilp::LARGEST_DATA);
+    assert_eq!(delivery(&mut rig).1.data.len(), LARGEST_DATA);
 }
 
 #[test]
@@ -199,4 +199,90 @@ fn a_peer_cannot_hand_a_client_a_packet_that_is_not_ilp() {
     let mut rig = Rig::line(2).layer(0, move || Tamper(spoil)).start(12);
     let ticket = send(&mut rig, 0, 1, units(1));
     assert_eq!(refusal(&mut rig, ticket).code, Code::F01_INVALID_PACKET);
+}
+
+/// Has a client answer many packets at one instant, and returns their answers as the sender got them.
+fn answer_in_bulk(seed: u64, bulky: Answer) -> Vec<Answer> {
+    let mut rig = Rig::line(3).start(seed);
+    let tickets: Vec<_> = (0..1_000).map(|_| send(&mut rig, 0, 2, Amount(1_000_000))).collect();
+    let ids: Vec<_> = tickets.iter().map(|_| delivery(&mut rig).0).collect();
+    rig.outputs.clear();
+    for id in ids {
+        rig.send(2, Request::Answer { id, answer: bulky.clone() });
+    }
+    let answers = tickets.into_iter().map(|ticket| answer(&mut rig, ticket)).collect();
+    let broke = |(_, output): &(_, Output)| matches!(output, Output::Event(Event::PeerDown { .. }));
+    assert!(!rig.outputs.iter().any(broke), "an honest link was closed");
+    answers
+}
+
+#[test]
+fn bulky_fulfills_of_small_packets_all_count_but_cannot_swamp_a_link() {
+    let answers = answer_in_bulk(13, Ok(Fulfill { preimage: PREIMAGE, data: vec![1; LARGEST_DATA] }));
+    let relayed: usize = answers.iter().map(|answer| answer.as_ref().unwrap().data.len()).sum();
+    assert!((LARGEST_DATA..8 << 20).contains(&relayed), "{relayed} bytes were relayed");
+}
+
+#[test]
+fn bulky_rejects_of_small_packets_keep_their_code_but_cannot_swamp_a_link() {
+    let reject = Reject { data: vec![1; LARGEST_DATA], ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
+    let answers = answer_in_bulk(14, Err(reject));
+    assert!(answers.into_iter().all(|answer| answer.unwrap_err().code == Code::F99_APPLICATION_ERROR));
+}
+
+#[test]
+fn many_peers_together_stay_within_one_lanes_caps() {
+    let mut layout = Layout::new(&[(0, 4), (1, 4), (2, 4), (3, 4), (4, 5)]);
+    let lane = limits(&mut layout, 4, 5);
+    (lane.count, lane.cap) = (16, Total::whole(100));
+    let mut rig = layout.start(15);
+    for amount in [units(30), Amount::ZERO] {
+        let held: Vec<_> = (0..40).map(|turn| send(&mut rig, turn % 4, 5, amount)).collect();
+        rig.run(Duration::from_millis(20));
+        let flying = rig.lane(4, 5).flying_out;
+        assert!(flying.count <= 16 && flying.value <= Total::whole(100), "{flying:?}");
+        let refused: Vec<_> = held.into_iter().filter(|ticket| rig.reply(*ticket).is_some()).collect();
+        assert!(refused.len() >= 24);
+        assert!(refused.into_iter().all(|ticket| answer(&mut rig, ticket).unwrap_err().code.is_temporary()));
+    }
+}
+
+fn set_disks(rig: &mut Rig, condition: Condition) {
+    for process in [Process::Node(1), Process::Mirror(0), Process::Mirror(1)] {
+        rig.mesh.set_condition(process, condition.clone());
+    }
+}
+
+#[test]
+fn a_node_whose_disks_are_slow_takes_no_packet_that_it_could_not_answer_in_time() {
+    let mut rig = Rig::line(2).start(16);
+    let first = send(&mut rig, 0, 1, units(1));
+    let (id, _) = delivery(&mut rig);
+    set_disks(&mut rig, Condition { sync_delay: MARGIN, ..Condition::default() });
+    rig.send(1, Request::Answer { id, answer: Ok(Fulfill { preimage: PREIMAGE, data: Vec::new() }) });
+    rig.run(MARGIN / 2);
+
+    let second = send(&mut rig, 0, 1, units(1));
+    assert_eq!(refusal(&mut rig, second).code, Code::T03_CONNECTOR_BUSY);
+    assert!(rig.reply(first).is_none(), "a Fulfill left before it was durable");
+    assert!(answer(&mut rig, first).is_ok());
+}
+
+#[test]
+fn no_fulfill_leaves_a_node_that_cannot_write_and_it_restarts_cleanly() {
+    let mut rig = Rig::line(2).start(17);
+    let ticket = send(&mut rig, 0, 1, units(1));
+    let (id, _) = delivery(&mut rig);
+    set_disks(&mut rig, Condition { disk_full: true, ..Condition::default() });
+    let thanks = Fulfill { preimage: PREIMAGE, data: Vec::new() };
+    rig.send(1, Request::Answer { id, answer: Ok(thanks) });
+    rig.run(SECOND * 2);
+    assert!(rig.reply(ticket).is_none());
+    assert!(rig.halts.iter().any(|(process, _)| *process == Process::Node(1)), "{:?}", rig.halts);
+
+    set_disks(&mut rig, Condition::default());
+    let (id, _) = delivery(&mut rig);
+    fulfill(&mut rig, 1, id, PREIMAGE);
+    assert!(answer(&mut rig, ticket).is_ok());
+    assert_eq!((gain(&mut rig, 1), drift(&mut rig, 0, 1)), (units(1).0.into(), Total::ZERO));
 }

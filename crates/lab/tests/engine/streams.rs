@@ -1,6 +1,7 @@
 //! A streamed payment fits itself to whatever room its route has.
 
-use tallow_engine::{Limits, Mode, Order, PaymentState, Refusal};
+use tallow_engine::{Change, Limits, Mode, Order, PaymentState, Refusal, Request};
+use tallow_lab::plan::Process;
 use tallow_lab::sim::Rig;
 use tallow_money::{Amount, Total};
 
@@ -34,4 +35,19 @@ fn a_customer_cannot_order_packets_without_end() {
         Order { mode: Mode::Streamed, packet: Some(Amount(1)), timeout_s: 1, ..rig.order(1, units(1)) };
     let ticket = rig.begin(0, order);
     assert!(matches!(rig.wait(ticket), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn a_sender_shrinks_its_packets_to_a_limit_that_it_learns_only_from_f08() {
+    for mode in [Mode::Whole, Mode::Streamed] {
+        let mut rig = Rig::line(3).start(4);
+        rig.pay(0, 2, units(1));
+        let narrow = Limits { largest_packet: units(10), ..Limits::for_hold(Rig::HOLD) };
+        let change = Change::Lane(Process::Node(1).name(), Rig::method(), Some(narrow));
+        rig.send(2, Request::Change(change));
+        let order = Order { mode, ..rig.order(2, units(400)) };
+        let payment = pay(&mut rig, 0, order);
+        assert_eq!(payment.state, PaymentState::Complete);
+        assert!(payment.packets >= 40 && status(&mut rig, 2).traffic.rejected.contains_key("F08"));
+    }
 }

@@ -6,6 +6,7 @@ use tallow_engine::{
 };
 use tallow_ilp::{Code, Prepare};
 use tallow_lab::plan::{Process, customer};
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Method, Total};
 
@@ -120,4 +121,31 @@ fn a_maker_leaves_no_swap_open_for_longer_than_its_own_limit() {
     let answer = rig.ask(0, Request::Send { account: customer(), prepare });
     assert!(matches!(answer, Ok(Reply::Packet(Err(reject))) if reject.code == Code::R00_TRANSFER_TIMED_OUT));
     assert!(rig.mesh.now().since(began) < LONGEST_SWAP_EXPIRY);
+}
+
+#[test]
+fn a_maker_that_repeats_a_conversion_after_a_crash_drifts_by_no_more_than_the_price_moved() {
+    let (mut drifted, counters) = (false, |rig: &mut Rig, node, peer| {
+        let Ok(Reply::Peers(peers)) = rig.ask(node, Request::Peers) else { panic!("no list of peers") };
+        let key = Rig::endpoint(Process::Node(peer)).key;
+        let mut lanes = peers.into_iter().filter(|view| view.key == key).flat_map(|view| view.lanes);
+        lanes.find(|lane| lane.method == euros()).unwrap().counters
+    });
+    for moment in 0..24 {
+        let mut rig = market(5);
+        price_the_euro(&mut rig, "1.25");
+        let order = Order { timeout_s: 30, ..in_euros(&mut rig, 2, units(100)) };
+        let ticket = rig.begin(0, order);
+        rig.run(SECOND / 2_000 * moment);
+        rig.kill(Process::Node(1), Disk::UnsyncedLost);
+        rig.heal(Process::Node(1));
+        price_the_euro(&mut rig, "1.24");
+
+        let payment = rig.payment(ticket);
+        let (owed, earned) = (counters(&mut rig, 1, 2).owed, counters(&mut rig, 2, 1).earned);
+        assert_eq!((payment.state, earned), (PaymentState::Complete, payment.delivered.total()));
+        assert!(earned <= owed && owed <= earned + Amount(payment.delivered.0 / 100), "at moment {moment}");
+        drifted |= owed > earned;
+    }
+    assert!(drifted, "no crash fell between the next hop's Fulfill and the maker's record of it");
 }
