@@ -21,12 +21,15 @@ Most early alarms were the witness's own mistakes. Each taught something true of
 
 - **One id can have two values.** A maker that crashes converts the re-sent bundle at its new price, and the next hop answers
   from what it kept. This failed 6 of the first 300 seeds. The witness now keeps the least value that it saw for an id.
+  The difference is real, and goes either way: the maker may count a price step more than its peer earned.
 - **An honest peer's `Forget` is not final.** It relays a hostile node's replay under the same id. With any hostile node in the
   plan, the witness forgets nothing.
 - **A Reject does not mean that nothing was counted.** A sender that was down for over 20 s sends its bundle again, to a peer
   that has dropped the Fulfill. Every repeat now widens the upper bound.
 - **A release can come between a bundle's check and its leaving**, since a sender's bundle waits for the disk. Rule 2 is
   audited against `funded` alone.
+- **A deadline may come from an older reading of the peer's clock** than the last one on the wire. The witness allows for
+  what recent readings have gained. This failed 3 of 60,000 seeds.
 - Counting distinct Fulfills heard across a crash was built and then removed. Replays made it unsound, and without it `heard`
   is looser only by what was in flight at a crash.
 

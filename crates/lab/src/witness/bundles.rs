@@ -10,6 +10,7 @@ use tallow_engine::frame::{Bundle, Proof};
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Now, PublicKey, Time, sha256};
 
+use super::clock::Expiry;
 use super::lag::Lag;
 use super::prices::PriceWatch;
 use super::record::{Key, Mark, Record, Way};
@@ -62,7 +63,7 @@ struct Sent {
     lane: usize,
     value: Amount,
     conditions: Conditions,
-    expiry: Time,
+    expiry: Expiry,
     /// The lane and value of the bundle that this one forwards.
     cause: Option<(usize, Amount)>,
     stage: Stage,
@@ -162,11 +163,11 @@ impl Bundles {
         self.last_received = None;
     }
 
-    pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Time) {
+    pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Expiry) {
         let Ok(value) = bundle.value() else { return };
         let conditions = Conditions::of(bundle);
         self.doubt(now - GRACE);
-        self.expiries.push(Reverse((expiry, key)));
+        self.expiries.push(Reverse((expiry.earliest, key)));
         if let Some(first) = self.sent.get_mut(&key) {
             if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
                 first.expiry = expiry;
@@ -208,7 +209,7 @@ impl Bundles {
             && expiry <= until
         {
             self.expiries.pop();
-            let is_due = |sent: &&mut Sent| sent.stage == Stage::Flying && sent.expiry <= until;
+            let is_due = |sent: &&mut Sent| sent.stage == Stage::Flying && sent.expiry.earliest <= until;
             if let Some(sent) = self.sent.get_mut(&key).filter(is_due) {
                 sent.leave_flight(&mut self.lanes, Stage::Doubtful);
             }
@@ -236,8 +237,8 @@ impl Bundles {
         let Some(sent) = self.sent.get_mut(&key).filter(|sent| sent.stage != Stage::Fulfilled) else {
             return;
         };
-        let counts =
-            self.last_round.time <= sent.expiry + GRACE && Conditions::met_by(proofs) == sent.conditions;
+        let counts = self.last_round.time <= sent.expiry.latest + GRACE
+            && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
         if counts {
             self.record.tally_mut(sent.lane).heard += sent.value;
@@ -310,7 +311,7 @@ impl Bundles {
         if now >= self.next_sweep {
             self.next_sweep = now + PATIENCE;
             self.received.retain(|_, received| now < received.at + PATIENCE);
-            for (_, mut sent) in self.sent.extract_if(|_, sent| now >= sent.expiry + PATIENCE) {
+            for (_, mut sent) in self.sent.extract_if(|_, sent| now >= sent.expiry.latest + PATIENCE) {
                 sent.leave_flight(&mut self.lanes, Stage::Doubtful);
             }
         }

@@ -4,6 +4,7 @@
 //! node's favour. A node that is outside those bounds has broken a rule.
 
 mod bundles;
+mod clock;
 mod lag;
 mod prices;
 mod record;
@@ -13,6 +14,7 @@ use std::io;
 use std::path::Path;
 
 use bundles::{Bundles, Lane};
+use clock::PeerClock;
 use prices::PriceWatch;
 use record::{Key, Way};
 pub use record::{LaneTally, PriceTally};
@@ -27,9 +29,6 @@ use crate::layer::{Layer, Verdict, Wire};
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-/// Two monotonic clocks drift apart by no more than one part in this many.
-const CLOCK_TOLERANCE: u32 = 2_000;
-
 pub struct Witness {
     /// Where the node's hostile layers count what they try, until the round ends.
     pub new_tries: Tries,
@@ -42,8 +41,7 @@ pub struct Witness {
 struct Peer {
     honest: bool,
     lanes: BTreeMap<Method, usize>,
-    /// Its clock was at least the first time when the node's was the second.
-    clocks: Option<(Time, Time)>,
+    clock: PeerClock,
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +60,11 @@ impl Witness {
             parties.insert(peer.key, Party::Peer(peers.len()));
             let places = peer.lanes.keys().copied().zip(lanes.len()..).collect();
             lanes.extend(peer.lanes.iter().map(|(method, limits)| Lane::new(peer.key, *method, *limits)));
-            peers.push(Peer { honest: brief.is_honest(peer.key), lanes: places, clocks: None });
+            peers.push(Peer {
+                honest: brief.is_honest(peer.key),
+                lanes: places,
+                clock: PeerClock::default(),
+            });
         }
         Self {
             new_tries: Tries::default(),
@@ -124,7 +126,7 @@ impl Witness {
         self.conns.insert(conn, party);
         if let Party::Peer(peer) = party {
             // It may have restarted, and its clock with it.
-            self.peers[peer].clocks = None;
+            self.peers[peer].clock = PeerClock::default();
         }
     }
 
@@ -136,10 +138,7 @@ impl Witness {
         tracing::trace!(peer, ?way, ?frame);
         match frame {
             Ok(Frame::Ping(clock) | Frame::Pong(clock)) if way == Way::In => {
-                let aged = self.peers[peer].clocks.map_or(clock, |(theirs, ours)| {
-                    theirs + (now.since(ours) - now.since(ours) / CLOCK_TOLERANCE)
-                });
-                self.peers[peer].clocks = Some((clock.max(aged), now));
+                self.peers[peer].clock.read(now, clock);
             }
             Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
             Ok(Frame::Fulfill(id, proofs)) => self.bundles.fulfil(key(back, id), &proofs),
@@ -155,12 +154,11 @@ impl Witness {
     }
 
     fn on_prepare(&mut self, now: Time, key: Key, bundle: &Bundle<'_>) {
-        let Peer { lanes, clocks, .. } = &self.peers[key.peer];
-        let (theirs, ours) = clocks.unwrap_or_default();
+        let Peer { lanes, clock, .. } = &self.peers[key.peer];
         let Some(&lane) = lanes.get(&bundle.method) else { return };
         match key.way {
             Way::In => self.bundles.receive(now, key, lane, bundle),
-            Way::Out => self.bundles.send(now, key, lane, bundle, ours + bundle.deadline.since(theirs)),
+            Way::Out => self.bundles.send(now, key, lane, bundle, clock.expiry(bundle.deadline)),
         }
     }
 
