@@ -69,7 +69,8 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
         }
         explained = (result["state"] == "complete") == (result["failure"] is None)
         if not (sound.get(result["state"]) and explained):
-            yield f"{case.label} of {amount} ended as {result}"
+            shown = {k: result[k] for k in ("state", "sent", "delivered", "failure")}
+            yield f"{case.label} of {amount} ended as {shown}"
 
 
 def the_minimum_holds(evidence: Evidence) -> Iterator[str]:
@@ -110,6 +111,19 @@ def the_network_recovers(evidence: Evidence) -> Iterator[str]:
             yield f"after the faults, {case.label} got {case.answers[-1:]}"
     for event in evidence.of("stuck"):
         yield event["what"]
+
+
+def faults_never_make_a_receiver_unknown(evidence: Evidence) -> Iterator[str]:
+    """Every honest receiver has lanes, so a node that knows of none must keep trying."""
+    for case, result in evidence.payments():
+        hostile = evidence.nodes[case.order["receiver"]].hostile
+        told = [event["t"] for event in case.accepted if event["answer"] == result]
+        if hostile or not told or (result["failure"] or {}).get("code") != "F02":
+            continue
+        if (tried := told[0] - result["at"] / 1000) < result["order"][
+            "timeout_s"
+        ] - 0.5:
+            yield f"{case.label} gave up after {tried:.1f} s: {result['failure']}"
 
 
 def no_process_dies_of_itself(evidence: Evidence) -> Iterator[str]:

@@ -29,6 +29,7 @@ CHECKS: dict[Check, str] = {
     check_orders.nothing_confirmed_is_lost: "P7",
     check_orders.every_order_ends: "P7",
     check_lanes.hubs_never_forget: "P7",
+    check_orders.faults_never_make_a_receiver_unknown: "P7",
     check_orders.the_network_recovers: "P7",
     check_orders.no_process_dies_of_itself: "P7",
     check_orders.a_key_has_one_result: "API",
