@@ -5,19 +5,19 @@
 //
 // Two of the peers are running. The others are configured, with two lanes each, and down.
 
-import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { readdirSync, readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { promisify } from "node:util";
 import { KES, Mesh, USD } from "../interop/support/mesh.js";
+import { kill, start } from "../interop/support/processes.js";
 import { launch } from "./support.js";
 
 const built = (name) => fileURLToPath(new URL(`../../target/release/${name}`, import.meta.url));
 const PEERS = 200;
-const SECONDS = Number(process.env.BENCH_SECONDS ?? 4);
-const RUNS = Number(process.env.BENCH_RUNS ?? 7);
+const PAIRS = Number(process.env.BENCH_PAIRS ?? 40);
+/** The console asks once in this time. */
+const WINDOW_MS = 1000;
 
 const median = (values) => values.toSorted((one, other) => one - other)[Math.floor(values.length / 2)];
 const spread = (values, decimals = 1) =>
@@ -51,17 +51,17 @@ async function openConsole() {
 
 async function pages() {
   for (const path of ["/metrics", "/v1/peers"]) {
-    await timed(`GET ${path}`, 101, async (start) => {
+    await timed(`GET ${path}`, 101, async (began) => {
       await (await fetch(maker.url + path, { headers: { authorization: `Bearer ${maker.token}` } })).text();
-      return performance.now() - start;
+      return performance.now() - began;
     });
   }
   const page = await openConsole();
   /** From the click until the page has been fetched, built and laid out. */
   const visit = (name) =>
     new Promise((resolve) => {
-      const [start, main] = [performance.now(), document.getElementById(`${name}-page`)];
-      const shown = () => main.offsetHeight > 0 && resolve(performance.now() - start);
+      const [began, main] = [performance.now(), document.getElementById(`${name}-page`)];
+      const shown = () => main.offsetHeight > 0 && resolve(performance.now() - began);
       new MutationObserver(shown).observe(main, { attributeFilter: ["hidden"] });
       location.hash = name;
     });
@@ -75,50 +75,83 @@ async function pages() {
   await page.close();
 }
 
-async function pay() {
-  const options = { url: west.url, token: sender.token, account: sender.name, to: receiver.address };
-  const flags = Object.entries({ ...options, "in-flight": 2048, seconds: SECONDS }).map(
-    ([name, value]) => `--${name}=${value}`,
-  );
-  return JSON.parse((await promisify(execFile)(built("examples/load"), ["batch", ...flags])).stdout);
+function startPaying(seconds) {
+  const options = {
+    url: west.url,
+    token: sender.token,
+    account: sender.name,
+    to: receiver.address,
+    "in-flight": 2048,
+    seconds,
+  };
+  return start(built("examples/load"), [
+    "batch",
+    ...Object.entries(options).map(([name, value]) => `--${name}=${value}`),
+  ]);
 }
 
-/** Runs with and without a watcher take turns, so that a noisy moment does not fall on one alone. */
-async function compare(label, node, watch) {
-  const runs = { without: [], with: [] };
-  for (let run = 0; run < 2 * RUNS; run++) {
-    const watcher = [1, 2].includes(run % 4) ? await watch() : undefined;
-    runs[watcher ? "with" : "without"].push(await cpuDuring(node, pay));
-    await watcher?.close();
+/** Packets a second, and the logic thread's µs for each. */
+async function measureWindow(node) {
+  const sent = async () => (await node.call("GET", "/v1/status")).traffic.packets_sent;
+  const [before, began] = [await sent(), performance.now()];
+  const [, logicMs] = await cpuDuring(node, () => sleep(WINDOW_MS));
+  const packets = (await sent()) - before;
+  return [(1000 * packets) / (performance.now() - began), (1000 * logicMs) / packets];
+}
+
+/** The mean change within pairs, with its standard error. */
+function change(pairs) {
+  const logs = pairs.map(([without, watched]) => Math.log(watched / without));
+  const mean = logs.reduce((sum, log) => sum + log) / logs.length;
+  const variance = logs.reduce((sum, log) => sum + (log - mean) ** 2, 0) / (logs.length - 1);
+  return `${(100 * mean).toFixed(1)}% ± ${(100 * Math.sqrt(variance / logs.length)).toFixed(1)}`;
+}
+
+/** Short windows with and without a watcher take turns under one load, so that noise falls on both alike. */
+async function compare(label, node, setWatching) {
+  const [load, pairs] = [startPaying(Math.ceil((3 * PAIRS * WINDOW_MS) / 1000) + 5), []];
+  await sleep(WINDOW_MS);
+  while (pairs.length < PAIRS) {
+    const pair = [];
+    for (const watching of pairs.length % 2 ? [1, 0] : [0, 1]) {
+      await setWatching(watching);
+      pair[watching] = await measureWindow(node);
+    }
+    pairs.push(pair);
   }
-  for (const [which, results] of Object.entries(runs)) {
-    const rates = results.map(([{ per_s }]) => per_s);
-    const costs = results.map(([{ done }, logicMs]) => (1000 * logicMs) / done);
-    console.log(
-      `${which} ${label}: ${spread(rates, 0)} payments/s, ${spread(costs)} µs each on the logic thread`,
-    );
+  await Promise.all([setWatching(0), kill(load)]);
+  for (const [which, what] of ["packets/s", "µs a packet on the logic thread"].entries()) {
+    const values = pairs.map((pair) => pair.map((result) => result[which]));
+    console.log(`${what}: ${spread(values.map(([without]) => without))}; with ${label}: ${change(values)}`);
   }
 }
 
 async function withConsole() {
-  for (const watch of [() => undefined, openConsole]) {
-    const page = await watch();
-    const [, logic, all] = await cpuDuring(maker, () => sleep(10_000));
-    console.log(
-      `idle ${page ? "with" : "without"} a console: ${(logic / 100).toFixed(2)}% of a core on the logic thread, ${(all / 100).toFixed(2)}% in all`,
+  const page = await openConsole();
+  // A console that is out of view asks nothing.
+  const setWatching = (watching) =>
+    page.evaluate(
+      (value) => Object.defineProperty(document, "hidden", { value, configurable: true }),
+      !watching,
     );
-    await page?.close();
+  for (const watching of [0, 1]) {
+    await setWatching(watching);
+    const [, logic, all] = await cpuDuring(maker, () => sleep(5000));
+    console.log(
+      `idle, ${watching} consoles: ${(logic / 50).toFixed(2)}% of a core on the logic thread, ${(all / 50).toFixed(2)}% in all`,
+    );
   }
-  await compare("a console at the forwarding node", maker, openConsole);
+  await compare("a console at the forwarding node", maker, setWatching);
+  await page.close();
 }
 
-function listen() {
-  const curl = spawn(
-    "curl",
-    ["-sN", "--noproxy", "*", "--oauth2-bearer", west.token, `${west.url}/v1/events`],
-    { stdio: "ignore" },
-  );
-  return { close: () => curl.kill() };
+function withStream() {
+  let curl;
+  return compare("a stream at the sending node", west, async (watching) => {
+    await kill(curl);
+    if (watching)
+      curl = start("curl", ["-sN", "--noproxy", "*", "--oauth2-bearer", west.token, `${west.url}/v1/events`]);
+  });
 }
 
 const [mesh, browser] = [new Mesh({ binary: built("tallow"), mirrors: true }), await launch()];
@@ -132,11 +165,7 @@ for (let peer = 2; peer < PEERS; peer++) {
   await maker.call("PUT", `/v1/peers/peer${peer}`, { key, lanes: { [USD]: limits, [KES]: limits } });
 }
 
-const parts = {
-  pages,
-  console: withConsole,
-  stream: () => compare("a stream at the sending node", west, listen),
-};
+const parts = { pages, console: withConsole, stream: withStream };
 try {
   for (const name of process.argv.length > 2 ? process.argv.slice(2) : Object.keys(parts))
     await parts[name]();

@@ -119,7 +119,8 @@ fn rejoin_after(harm: fn(&Path)) {
         launcher.finish();
     }
 
-    run(dir, "merge 0.record 1.record 2.record --report report.json");
+    run(dir, "merge 0.record 1.record 2.record --report report.json --html report.html");
+    assert!(fs::read_to_string(dir.join("report.html")).unwrap().contains(r#""fulfilled_per_s":"#));
     let whole = report(dir);
     assert!(whole.excluded > 0 && whole.fulfilled > whole.offered / 2 && whole.missed.is_empty(), "{whole}");
     assert_eq!(whole.unanswered, 0);

@@ -119,7 +119,6 @@ fn a_stream_resumes_where_it_stopped_even_after_the_index_is_lost() {
     let mut stream = ask_bob(&world, &format!("/v1/events?after={cursor}"), None);
     assert_eq!(stream.first_of("payment_received").1["data"]["memo"], "missed");
 
-    world.stop_node("alice", Signal::KILL);
     for cursor in ["1-1-0", "1-99999999-0", "2-0-0", "soon"] {
         assert_eq!(ask_bob(&world, &format!("/v1/events?after={cursor}"), None).status(), "400");
     }
