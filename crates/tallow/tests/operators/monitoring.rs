@@ -135,6 +135,7 @@ fn a_customer_sees_only_its_own_events_and_only_while_its_token_lasts() {
     assert_eq!(Vec::from_iter(others.iter().map(Message::status))[6..], ["200", "429"]);
 
     pay_bob(&world, "private");
+    assert_eq!(all.first_of("payment_received").1["data"]["memo"], "private");
     world.stop_node("alice", Signal::KILL);
     all.first_of("peer_down");
     let pay_amina = format!("tallow pay {address} 2 KES");
