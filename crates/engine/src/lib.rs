@@ -39,4 +39,6 @@ pub use request::{
 };
 pub use settings::{Account, Change, Gateway, Interledger, Limits, Peer, Settings};
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
-pub use view::{AccountView, BalanceView, HubAccountView, LaneView, PeerView, Status, Traffic};
+pub use view::{
+    AccountView, BalanceView, HubAccountView, LaneView, PayoutView, PayoutWait, PeerView, Status, Traffic,
+};

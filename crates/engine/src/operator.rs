@@ -12,6 +12,7 @@ use crate::node::Node;
 use crate::record::Record;
 use crate::request::{Output, Refusal, Reply, check_key};
 use crate::settings::{Account, Change, Peer, Settings};
+use crate::view::PayoutView;
 
 impl Node {
     pub(crate) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
@@ -224,7 +225,8 @@ impl Node {
         self.account(account)?;
         let payout =
             Payout { account, key, method, amount, to, at: cx.now.wall, state: PayoutState::Pending };
-        self.with_funding(cx, |funding, cx, parts| funding.payout(cx, parts, payout)).map(Reply::Payout)
+        let payout = self.with_funding(cx, |funding, cx, parts| funding.payout(cx, parts, payout))?;
+        Ok(Reply::Payout(PayoutView { waits_for: self.funding.wait_of(&payout), payout }))
     }
 
     pub(crate) fn account(&self, name: Name) -> Result<&Account, Refusal> {

@@ -12,12 +12,12 @@ use utoipa::ToSchema;
 use crate::address::Address;
 use crate::event::Event;
 use crate::frame::BundleId;
-use crate::history::{Credit, Payment, Payout};
+use crate::history::{Credit, Payment};
 use crate::payee::Payee;
 use crate::payments::StreamDetails;
 use crate::prices::{Adjustment, PricesView, Reading};
 use crate::settings::{Account, Change, Gateway, Settings};
-use crate::view::{AccountView, PeerView, Status};
+use crate::view::{AccountView, PayoutView, PeerView, Status};
 
 pub const LONGEST_KEY: usize = 128;
 pub const LONGEST_MEMO: usize = 256;
@@ -161,7 +161,7 @@ pub enum Reply {
     Quote(Quote),
     Payment(Box<Payment>),
     Credit(Credit),
-    Payout(Payout),
+    Payout(PayoutView),
     Packet(Result<Fulfill, Reject>),
     Status(Box<Status>),
     Peers(Vec<PeerView>),

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use crate::address::Address;
 use crate::books::{Counters, Lane, Load};
+use crate::history::Payout;
 use crate::node::Node;
 use crate::request::Refusal;
 use crate::settings::{Account, Limits};
@@ -46,6 +47,27 @@ pub struct HubAccountView {
     pub owed_in_payouts: Total,
     /// It cannot give every lane its top-up.
     pub short: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PayoutView {
+    #[serde(flatten)]
+    pub payout: Payout,
+    /// Why it is pending, if it is.
+    pub waits_for: Option<PayoutWait>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PayoutWait {
+    /// The node cannot reach the hub.
+    HubConnection,
+    /// Nothing holds it up: it is in a batch, or will be in one shortly.
+    HubAnswer,
+    /// The node's account at the hub is short.
+    Funds,
+    /// The account is short, and the same customer has an older payout.
+    EarlierPayout,
 }
 
 /// Counts since the process started.

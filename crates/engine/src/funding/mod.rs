@@ -32,7 +32,7 @@ use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
 use crate::settings::Account;
 use crate::switch::LONGEST_EXPIRY;
-use crate::view::HubAccountView;
+use crate::view::{HubAccountView, PayoutWait};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -199,6 +199,13 @@ impl Funding {
     /// Whether the hub was ever sent an order, or has shown a statement.
     pub fn has_dealt_with(&self, hub: Name) -> bool {
         self.tellers.get(&hub).is_some_and(|teller| teller.progress != Progress::default())
+    }
+
+    /// Why a payout is pending, if it is.
+    pub fn wait_of(&self, payout: &Payout) -> Option<PayoutWait> {
+        let purse = self.purse(payout.method).filter(|_| payout.state == PayoutState::Pending)?;
+        let hub_up = self.tellers[&payout.method.hub()].conn().is_some();
+        Some(if hub_up { purse.wait_of(payout) } else { PayoutWait::HubConnection })
     }
 
     pub fn pending_payouts(&self) -> usize {

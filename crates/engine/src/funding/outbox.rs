@@ -3,7 +3,7 @@
 //! A payout is journalled with its debit, and sent under one key until the hub's answer is definite. The hub
 //! remembers keys for ever, so it is paid exactly once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use tallow_journal::{Context, EntryKey, Urgency};
@@ -13,18 +13,23 @@ use tallow_wire::PublicKey;
 
 use super::{Parts, Record};
 use crate::history::{Activity, Payout, PayoutState, entry_key};
+use crate::view::PayoutWait;
 
 /// For one method. Past it a payout is refused as busy.
 pub const MOST_PENDING: usize = 10_000;
-/// Keeps a batch within the hub's budget for one account.
+/// With the next, it keeps a batch within the hub's budget for one account.
 const MOST_PER_BATCH: usize = 128;
+/// Customers whose oldest payout may go in a batch, however long the queue before it.
+const MOST_CUSTOMERS: usize = 128;
 
 #[derive(Default)]
 pub struct Outbox {
-    /// Paid in order, so that small payouts cannot pass a large one for ever.
+    /// Oldest first. Each customer's are paid in order.
     pending: VecDeque<(MovementKey, Payout)>,
     /// The part of the hub balance that the first payouts have been granted so far.
     set_aside: Total,
+    /// What has gone ahead of the oldest payout while it waits for money, less half of the grants since.
+    passed: Total,
 }
 
 /// Names the payout both in the node's history and at the hub.
@@ -56,6 +61,9 @@ impl Outbox {
             self.pending.push_back((key, payout));
         } else if let Some(index) = self.pending.iter().position(|(pending, _)| *pending == key) {
             self.pending.remove(index);
+            if index == 0 {
+                self.passed = Total::ZERO;
+            }
         }
     }
 
@@ -71,27 +79,52 @@ impl Outbox {
         available - self.set_aside
     }
 
+    /// The payouts that may be sent. One stays among them until it is answered, and a restart finds the same.
+    fn next(&self) -> impl Iterator<Item = &(MovementKey, Payout)> {
+        let mut customers = BTreeSet::new();
+        let is_next = move |(place, (_, payout)): &(usize, &(MovementKey, Payout))| {
+            (customers.len() < MOST_CUSTOMERS && customers.insert(payout.account)) || *place < MOST_PER_BATCH
+        };
+        self.pending.iter().enumerate().filter(is_next).map(|(_, entry)| entry)
+    }
+
     pub fn want(&self) -> Total {
-        self.iter()
-            .take(MOST_PER_BATCH)
-            .map(|payout| payout.amount)
-            .sum::<Total>()
-            .saturating_sub(self.set_aside)
+        self.next().map(|(_, payout)| payout.amount).sum::<Total>().saturating_sub(self.set_aside)
     }
 
     pub fn set_aside(&mut self, grant: Total) {
         self.set_aside += grant;
+        self.passed = self.passed.saturating_sub(Total(grant.0 / 2));
     }
 
+    /// Other customers pass a payout that the money does not cover. They may take its amount, and after that
+    /// half of what comes in, so neither they nor it can be starved.
     pub fn send_funded(&mut self, own: PublicKey, orders: &mut Vec<Order>) {
-        let mut money = mem::take(&mut self.set_aside);
-        for (key, payout) in self.pending.iter().take(MOST_PER_BATCH) {
-            let Some(rest) = money.checked_sub(payout.amount) else {
-                self.set_aside = money;
-                break;
-            };
-            money = rest;
-            orders.push(order(own, *key, payout));
+        let (mut money, mut passed) = (mem::take(&mut self.set_aside), self.passed);
+        let (mut held_up, mut oldest) = (BTreeSet::new(), None);
+        for (key, payout) in self.next() {
+            let may_pass = oldest.is_none_or(|oldest| passed + payout.amount <= oldest);
+            if payout.amount <= money && may_pass && !held_up.contains(&payout.account) {
+                money -= payout.amount;
+                passed += oldest.map_or(Total::ZERO, |_| payout.amount);
+                orders.push(order(own, *key, payout));
+            } else {
+                held_up.insert(payout.account);
+                oldest = oldest.or(Some(payout.amount));
+            }
+        }
+        (self.set_aside, self.passed) = (oldest.map_or(Total::ZERO, |_| money), passed);
+    }
+
+    /// Why a pending payout has not been paid, given that the hub is up.
+    pub fn wait_of(&self, payout: &Payout, available: Total, short: bool) -> PayoutWait {
+        let oldest_of_customer = self.iter().find(|pending| pending.account == payout.account);
+        if !short && self.total() <= available {
+            PayoutWait::HubAnswer
+        } else if oldest_of_customer.is_some_and(|oldest| oldest.key != payout.key) {
+            PayoutWait::EarlierPayout
+        } else {
+            PayoutWait::Funds
         }
     }
 
@@ -99,7 +132,7 @@ impl Outbox {
     /// left the balance, and would otherwise wait for its money a second time. The hub refuses the others
     /// if it cannot pay them.
     pub fn send_unanswered(&self, own: PublicKey, orders: &mut Vec<Order>) {
-        orders.extend(self.pending.iter().take(MOST_PER_BATCH).map(|(key, payout)| order(own, *key, payout)));
+        orders.extend(self.next().map(|(key, payout)| order(own, *key, payout)));
     }
 
     pub fn answered(

@@ -18,7 +18,8 @@ use super::outbox::Outbox;
 use super::watch::{PacketSizes, Watch, largest_packet, top_up};
 use crate::books::{Books, Lane, LaneId};
 use crate::event::Event;
-use crate::view::HubAccountView;
+use crate::history::Payout;
+use crate::view::{HubAccountView, PayoutWait};
 
 /// How long earnings stay in a hold while the account has money enough.
 const CAPTURE_AFTER: Duration = Duration::from_secs(2);
@@ -122,6 +123,10 @@ impl Purse {
             owed_in_payouts: self.outbox.total(),
             short: self.short,
         }
+    }
+
+    pub fn wait_of(&self, payout: &Payout) -> PayoutWait {
+        self.outbox.wait_of(payout, self.balance.available, self.short)
     }
 
     /// The balance and the lanes' unspent credit, less what customers are waiting for.

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Account, AccountView, Address, Change, Credit, Interledger, Payout, Request};
+use tallow_engine::{Account, AccountView, Address, Change, Credit, Interledger, PayoutView, Request};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::PublicKey;
 use utoipa::{IntoParams, ToSchema};
@@ -201,14 +201,14 @@ async fn credit(
     path = "/v1/accounts/{account}/payouts",
     params(("Idempotency-Key" = Option<String>, Header)),
     request_body = NewPayout,
-    responses((status = OK, body = Payout)),
+    responses((status = OK, body = PayoutView)),
 )]
 async fn payout(
     customer: Customer,
     State(api): Shared,
     key: KeyHeader,
     Json(new): Json<NewPayout>,
-) -> Result<Json<Payout>, ApiError> {
+) -> Result<Json<PayoutView>, ApiError> {
     let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
     let request =
         Request::Payout { account: customer.name, key, method, amount: new.amount, to: Some(new.to) };
@@ -223,7 +223,7 @@ async fn payout(
     path = "/v1/accounts/{account}/withdrawals",
     params(("Idempotency-Key" = Option<String>, Header)),
     request_body = NewCredit,
-    responses((status = OK, body = Payout)),
+    responses((status = OK, body = PayoutView)),
 )]
 async fn withdraw(
     _: Operator,
@@ -231,7 +231,7 @@ async fn withdraw(
     State(api): Shared,
     key: KeyHeader,
     Json(new): Json<NewCredit>,
-) -> Result<Json<Payout>, ApiError> {
+) -> Result<Json<PayoutView>, ApiError> {
     let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
     let request = Request::Payout { account: customer.name, key, method, amount: new.amount, to: None };
     Ok(Json(ask!(api, request => Payout)))

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use tallow_engine::{AccountView, Credit, PayoutState, Settings};
+use tallow_engine::{AccountView, Credit, PayoutState, PayoutView, PayoutWait, Settings};
 use tallow_money::Name;
 use tallow_server::api::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
 use tallow_server::config::Token;
@@ -107,23 +107,34 @@ impl Payout {
         let new = NewPayout { key: self.key.or_new(), method: Some(method), amount: sum.total, to: self.to };
         let waiting = spinner(format!("Paying out under the key {}", printable(&new.key)));
         let give_up = Instant::now() + LONGEST_PAYOUT;
-        let payout = loop {
+        let view = loop {
             let asked = node.client.post(&node.account_path("/payouts"), &new).await;
-            let payout: tallow_engine::Payout = asked.map_err(|error| explain_with_key(error, &new.key))?;
-            if payout.state != PayoutState::Pending || Instant::now() >= give_up {
-                break payout;
+            let view: PayoutView = asked.map_err(|error| explain_with_key(error, &new.key))?;
+            if view.payout.state != PayoutState::Pending || Instant::now() >= give_up {
+                break view;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         };
         drop(waiting);
-        node.format.show(&payout, |payout| {
+        node.format.show(&view, |PayoutView { payout, .. }| {
             format!("{:?}: {} {method} to {}", payout.state, payout.amount, new.to)
         })?;
-        match payout.state {
+        match view.payout.state {
             PayoutState::Paid => Ok(()),
-            PayoutState::Pending => Err(Exit::unknown("the node will pay once the hub lets it", &new.key)),
+            PayoutState::Pending => Err(Exit::unknown(explain_wait(view.waits_for), &new.key)),
             PayoutState::Returned(_) => Err(Exit::Refused.because("the money is back in the account")),
         }
+    }
+}
+
+fn explain_wait(wait: Option<PayoutWait>) -> &'static str {
+    match wait {
+        Some(PayoutWait::HubConnection) => "the node will pay once it reaches the hub",
+        Some(PayoutWait::Funds) => "the node will pay once its account at the hub has the money",
+        Some(PayoutWait::EarlierPayout) => {
+            "the node is short, and will pay this account's older payouts first"
+        }
+        Some(PayoutWait::HubAnswer) | None => "the hub has not answered yet",
     }
 }
 

@@ -1,11 +1,12 @@
 use std::time::Duration;
 
 use tallow_ledger::Movement;
-use tallow_money::Total;
+use tallow_money::{Name, Total};
 
 use super::world::*;
 use crate::history::PayoutState;
 use crate::request::Refusal;
+use crate::view::PayoutWait;
 
 #[test]
 fn p6_a_payout_is_paid_once_wherever_the_node_or_the_hub_crashes() {
@@ -120,4 +121,73 @@ fn p6_a_payout_whose_answer_was_lost_is_asked_about_until_a_busy_hub_says() {
     world.run(2.0);
     assert_eq!(world.payout("rent", "60", Some(WALLET)), Ok(PayoutState::Paid));
     assert_eq!(world.available(WALLET), usd("10060"));
+}
+
+/// The first customer waits for 500, from a node that has 100. The other has 10,000 to pay out.
+fn behind_a_large_payout() -> (World, Name) {
+    let (mut world, other) = (World::new(0, "100"), "other".parse().unwrap());
+    world.credit_customer("1000");
+    world.credit(other, "10000");
+    world.payout("large", "500", None).unwrap();
+    world.run(1.0);
+    (world, other)
+}
+
+#[test]
+fn f1_a_payout_larger_than_the_balance_holds_up_only_its_own_customer() {
+    let (mut world, other) = behind_a_large_payout();
+    (0..200).for_each(|later| _ = world.payout(&format!("later {later}"), "1", None).unwrap());
+    world.payout_by(other, "small", "90", None).unwrap();
+    world.run(0.5);
+    assert_eq!(world.payout_by(other, "small", "90", None).unwrap().state, PayoutState::Paid);
+    assert_eq!((world.node.machine.funding.pending_payouts(), world.available(NODE)), (201, usd("10")));
+}
+
+#[test]
+fn f1_small_payouts_do_not_pass_a_large_one_for_ever_nor_stop_for_it() {
+    let (mut world, other) = behind_a_large_payout();
+    // The other customer asks for all that comes in. It gets the first 500, and then half.
+    for step in 0..200 {
+        world.deposit(NODE, usd("10"));
+        (0..2).for_each(|half| _ = world.payout_by(other, &format!("{step}.{half}"), "5", None).unwrap());
+        world.run(0.25);
+        let asked_long_ago = world.payout_by(other, &format!("{}.0", step / 2), "5", None).unwrap();
+        assert_eq!(asked_long_ago.state, PayoutState::Paid, "at step {step}");
+    }
+    assert_eq!(world.payout("large", "500", None), Ok(PayoutState::Paid));
+}
+
+#[test]
+fn p6_a_payout_that_passed_a_long_queue_is_paid_once_though_its_answer_was_lost() {
+    let (mut world, other) = behind_a_large_payout();
+    (0..200).for_each(|later| _ = world.payout(&format!("later {later}"), "2", None).unwrap());
+    world.run(1.0);
+    world.payout_by(other, "small", "99", None).unwrap();
+    world.node_is_deaf = true;
+    world.run(0.5);
+    world.node_is_deaf = false;
+    assert_eq!(world.available(NODE), usd("1"));
+    world.crash_node();
+    world.connect();
+    world.run(1.0);
+    assert_eq!(world.payout_by(other, "small", "99", None).unwrap().state, PayoutState::Paid);
+    assert_eq!(world.available(NODE), usd("1"));
+}
+
+#[test]
+fn a_pending_payout_says_what_it_waits_for() {
+    let wait = |world: &mut World, name, amount| {
+        let payout = world.payout_by(customer(), name, amount, None).unwrap();
+        world.node.machine.funding.wait_of(&payout)
+    };
+    let mut world = World::new(0, "100");
+    world.credit_customer("1000");
+    assert_eq!(wait(&mut world, "first", "1"), Some(PayoutWait::HubAnswer));
+    world.run(0.5);
+    assert_eq!(wait(&mut world, "first", "1"), None);
+    assert_eq!(wait(&mut world, "large", "500"), Some(PayoutWait::Funds));
+    assert_eq!(wait(&mut world, "later", "1"), Some(PayoutWait::EarlierPayout));
+    world.node.journal.commit();
+    world.crash_node();
+    assert_eq!(wait(&mut world, "large", "500"), Some(PayoutWait::HubConnection));
 }

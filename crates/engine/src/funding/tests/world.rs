@@ -277,12 +277,26 @@ impl World {
     }
 
     pub fn credit_customer(&mut self, amount: &str) {
-        self.node.call(|node, cx| node.accounts.credit(cx, customer(), method(), usd(amount)));
+        self.credit(customer(), amount);
+    }
+
+    pub fn credit(&mut self, account: Name, amount: &str) {
+        self.node.call(|node, cx| node.accounts.credit(cx, account, method(), usd(amount)));
     }
 
     pub fn payout(&mut self, name: &str, amount: &str, to: Option<u8>) -> Result<PayoutState, Refusal> {
+        self.payout_by(customer(), name, amount, to).map(|payout| payout.state)
+    }
+
+    pub fn payout_by(
+        &mut self,
+        account: Name,
+        name: &str,
+        amount: &str,
+        to: Option<u8>,
+    ) -> Result<Payout, Refusal> {
         let payout = Payout {
-            account: customer(),
+            account,
             key: name.into(),
             method: method(),
             amount: usd(amount),
@@ -295,7 +309,7 @@ impl World {
             funding.payout(cx, &mut parts, payout)
         });
         self.node.end_round();
-        result.map(|payout| payout.state)
+        result
     }
 
     pub fn customer_balance(&self) -> Total {
