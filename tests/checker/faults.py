@@ -148,12 +148,13 @@ class Faults:
             await self._processes.back_up(target)
             await asyncio.sleep(2)
         await self._processes.stop(target)
-        if disk == "old":
-            self._processes.swap_disks(target)
-        elif disk == "empty":
-            shutil.rmtree(self._processes.disk(target), ignore_errors=True)
-        else:
+        data = self._processes.disk(target)
+        if disk == "damaged":
             self._damage(target)
+        else:
+            shutil.rmtree(data, ignore_errors=True)
+        if disk == "old":
+            self._processes.disk(target, "backup").rename(data)
         await asyncio.sleep(seconds)
         await self._restore(target)
 

@@ -50,12 +50,10 @@ class Hostile:
         await asyncio.sleep(1)
         await processes.stop(node)
         with proxies.held(hubs):
-            processes.swap_disks(node)
-            processes.start(node)
+            processes.start_on_backup(node)
             await asyncio.sleep(seconds + 1)
             await processes.stop(node)
             proxies.reset(hubs)
-        processes.swap_disks(node)
         processes.start(node)
 
     async def _never_fund(self, node: Node, seconds: float) -> None:

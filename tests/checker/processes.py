@@ -38,6 +38,18 @@ class Processes:
     def start(self, process: Process) -> None:
         self._running[process] = self._spawn(process, "tallow.toml")
 
+    def start_on_backup(self, process: Process) -> None:
+        self._running[process] = self._spawn(process, self._variant(process, "backup"))
+
+    def _variant(self, process: Process, disk: str, listen: str | None = None) -> str:
+        """Writes a config that names another data folder, and gives the file's name."""
+        folder = self.root / process.name
+        config = (folder / "tallow.toml").read_text().replace('"data"', f'"{disk}"')
+        if listen:
+            config = re.sub(r'listen = ".*"', f'listen = "{listen}"', config)
+        _write_private(folder / f"{disk}.toml", config)
+        return f"{disk}.toml"
+
     def _spawn(self, process: Process, config: str) -> subprocess.Popen[bytes]:
         folder = self.root / process.name
         with (folder / "log").open("ab") as log:
@@ -51,12 +63,9 @@ class Processes:
 
     async def run_with_twin(self, process: Process, seconds: float) -> None:
         """Starts a second copy, with an empty disk and ports of its own. Then kills both."""
-        folder = self.root / process.name
-        shutil.rmtree(folder / "twin", ignore_errors=True)
-        config = (folder / "tallow.toml").read_text().replace('"data"', '"twin"')
-        config = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', config)
-        _write_private(folder / "twin.toml", config)
-        copies = self._running.pop(process), self._spawn(process, "twin.toml")
+        shutil.rmtree(self.disk(process, "twin"), ignore_errors=True)
+        config = self._variant(process, "twin", listen="127.0.0.1:0")
+        copies = self._running.pop(process), self._spawn(process, config)
         try:
             await asyncio.sleep(seconds)
         finally:
@@ -110,17 +119,6 @@ class Processes:
                 shutil.copytree, self.disk(process), backup, dirs_exist_ok=True
             )
         self.send(process, signal.SIGCONT)
-
-    def swap_disks(self, process: Process) -> None:
-        """Exchanges the data folder of a stopped process with its backup."""
-        data, backup, aside = (
-            self.disk(process, n) for n in ("data", "backup", "aside")
-        )
-        shutil.rmtree(aside, ignore_errors=True)
-        data.mkdir(exist_ok=True)
-        data.rename(aside)
-        backup.rename(data)
-        aside.rename(backup)
 
 
 def _write_private(path: Path, text: str) -> None:

@@ -159,6 +159,7 @@ class Run:
     async def _pay_out(self) -> None:
         """Moves every balance to the hubs, then asks again for old orders after a crash."""
         machine, customers = self._machine, self._customers
+        await customers.finish()
         await _each(machine.honest, self._empty_account)
         await customers.finish()
         for node in machine.honest:
