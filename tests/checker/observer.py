@@ -9,11 +9,12 @@ from urllib.parse import quote
 from machine import Machine
 from plan import Node
 from record import Event
-from web import CUSTOMER, call, get
+from web import CUSTOMER, NO_ANSWER, RETRY_S, call, get
 
 NODE_SAMPLE_S = 0.7
 HUB_SAMPLE_S = 1.5
 LAG_SAMPLE_S = 0.1
+NOT_UP = (NO_ANSWER, 503)
 
 
 def lane_rows(peers: list[Event]) -> list[Event]:
@@ -72,7 +73,8 @@ async def try_wrong_tokens(machine: Machine, node: Node) -> None:
         ("sink", f"POST {CUSTOMER}/payments", payment),
         ("stranger", f"GET {CUSTOMER}", b""),
     ):
-        status = (await call(node, request, body, holder)).status
+        while (status := (await call(node, request, body, holder)).status) in NOT_UP:
+            await asyncio.sleep(RETRY_S)
         what = f"{node.name}: {request} as {holder} got {status}"
         machine.record.add("trespass", what=what, let_in=status not in (401, 403))
 
