@@ -31,7 +31,9 @@ Replay can no longer revive a dead packet, so the rule that Rejects must be jour
 ## What it costs
 
 - A maker that repeats a conversion does so at its new price, while the next hop has counted the old amount. The
-  difference, about one step of the market, is drift.
+  difference, about one step of the market, was drift in either direction, and the black-box checker saw payers owe up to
+  16.67 KES more than their payees had earned. A Fulfill now carries the value counted, and the payer takes the lower one.
+  When the new price gives less, the difference is still drift: believing a higher figure would let a peer raise its own credit.
 - An upstream peer that does not send again (a hostile one, or an outside ILP client) leaves the node with drift for what
   was in flight at its crash. The cap bounds that, as it bounds any crash.
 

@@ -21,7 +21,7 @@ Most early alarms were the witness's own mistakes. Each taught something true of
 
 - **One id can have two values.** A maker that crashes converts the re-sent bundle at its new price, and the next hop answers
   from what it kept. This failed 6 of the first 300 seeds. The witness now keeps the least value that it saw for an id.
-  The difference is real, and goes either way: the maker may count a price step more than its peer earned.
+  The difference was real, and went either way, until a Fulfill came to carry the value that was counted.
 - **An honest peer's `Forget` is not final.** It relays a hostile node's replay under the same id. With any hostile node in the
   plan, the witness forgets nothing.
 - **A Reject does not mean that nothing was counted.** A sender that was down for over 20 s sends its bundle again, to a peer

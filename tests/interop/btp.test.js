@@ -115,5 +115,8 @@ test("unreadable frames are ignored, and one that is too large closes only its o
 
   write(Buffer.alloc(70_000));
   await once(plugin, "disconnect");
+  // The plugin throws if it is closed while it is dialling again.
+  const redialled = once(plugin, "connect");
   assert.equal((await configOf(other)).clientAddress, heidi.address);
+  await redialled;
 });

@@ -23,7 +23,9 @@ pub enum Frame<'a> {
     Ping(Time),
     Pong(Time),
     Prepare(#[serde(borrow)] Bundle<'a>),
-    Fulfill(BundleId, #[serde(borrow)] Vec<Proof<'a>>),
+    /// With the value that its sender counted. That can differ from the Prepare's, if the Prepare was a duplicate
+    /// that had been converted again at another price.
+    Fulfill(BundleId, Amount, #[serde(borrow)] Vec<Proof<'a>>),
     Reject(BundleId, Rejection),
     /// These Fulfills are on the sender's disk, so it will not ask for them again.
     Forget(Vec<BundleId>),

@@ -142,7 +142,7 @@ impl Node {
                 return Err(Malformed("a link opens with a Ping".into()));
             }
             Frame::Prepare(bundle) => self.on_prepare(cx, link, conn, bundle, bytes),
-            Frame::Fulfill(id, proofs) => self.on_answer(cx, link, id, Ok(proofs)),
+            Frame::Fulfill(id, counted, proofs) => self.on_answer(cx, link, id, Ok((counted, proofs))),
             Frame::Reject(id, rejection) => self.on_answer(cx, link, id, Err(rejection)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].kept.forget(id)),
             Frame::Release(method) => {

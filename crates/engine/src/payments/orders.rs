@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::Name;
 
 use super::sending::{Phase, Sending};
 use super::{Progress, StreamDetails};
-use crate::history::{Activity, Payment, PaymentState, entry_key};
+use crate::history::{Activity, Failure, Payment, PaymentState, entry_key};
 use crate::node::Node;
 use crate::record::Record;
 use crate::request::{Order, Refusal, Reply, Ticket};
@@ -161,6 +162,12 @@ impl Node {
             self.traffic.payments_complete += 1;
         } else {
             self.traffic.payments_incomplete += 1;
+            if state != PaymentState::Abandoned {
+                payment.failure.get_or_insert_with(|| Failure {
+                    code: Code::R00_TRANSFER_TIMED_OUT.to_string(),
+                    message: "the payment's time ran out".into(),
+                });
+            }
         }
         Record::PaymentEnded(key).append(cx, Urgency::Now);
         Activity::Sent(payment.clone()).archive(cx, key);

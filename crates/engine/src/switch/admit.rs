@@ -68,7 +68,14 @@ impl Node {
     ) {
         let (now, id) = (cx.now.time, bundle.id);
         let outgoing = self.switch.outgoing_id(self.links[link].node.0, id.0);
-        if self.links[link].kept.get(id).is_some() {
+        if let Some((_, durable_at)) = self.links[link].kept.get(id) {
+            // The peer is passing on another's replay, and would count the same Fulfill a second time.
+            if !bundle.resent && durable_at <= cx.journal.committed() {
+                let rejection =
+                    Rejection::new(Code::F00_BAD_REQUEST, "a bundle with this id was fulfilled before");
+                self.count_rejection(&rejection);
+                return self.reject_peer(cx, link, conn, id, rejection);
+            }
             return self.links[link].send_kept(cx, id);
         }
         if let Some(flight) = self.switch.flights.get_mut(&outgoing) {

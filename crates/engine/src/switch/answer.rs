@@ -2,7 +2,7 @@
 
 use tallow_ilp::{Code, Fulfill, Reject};
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::Ppm;
+use tallow_money::{Amount, Ppm};
 use tallow_wire::{Conn, encode};
 
 use super::{Downstream, Flight, Passage, Upstream};
@@ -15,15 +15,12 @@ use crate::record::{KeptFulfill, Party, Record, Transfer};
 use crate::request::{Output, Reply};
 use crate::routes;
 
+/// The value that the next hop counted and its proofs, or why it refused.
+type Answer<'a> = Result<(Amount, Vec<Proof<'a>>), Rejection>;
+
 impl Node {
     /// A peer's answer. One for a bundle that is not in flight to that peer is late or a replay, and is dropped.
-    pub(crate) fn on_answer(
-        &mut self,
-        cx: &mut Context<'_>,
-        link: LinkId,
-        id: BundleId,
-        answer: Result<Vec<Proof<'_>>, Rejection>,
-    ) {
+    pub(crate) fn on_answer(&mut self, cx: &mut Context<'_>, link: LinkId, id: BundleId, answer: Answer<'_>) {
         let awaited = |flight: &Flight| {
             !flight.held && matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link)
         };
@@ -32,18 +29,15 @@ impl Node {
         }
     }
 
-    pub(super) fn conclude(
-        &mut self,
-        cx: &mut Context<'_>,
-        id: BundleId,
-        answer: Result<Vec<Proof<'_>>, Rejection>,
-    ) {
+    pub(super) fn conclude(&mut self, cx: &mut Context<'_>, id: BundleId, answer: Answer<'_>) {
         let flight = self.land(cx.now.time, id);
         let rejection = match answer {
             // The timer may not have fired yet, after a pause.
             _ if cx.now.time > flight.deadline => self.counted(expired()),
-            Ok(proofs) if flight.bundle().is_fulfilled_by(&proofs) => {
-                let durable_at = self.fulfill(cx, flight.passage, flight.downstream.party(), proofs);
+            Ok((counted, proofs)) if flight.bundle().is_fulfilled_by(&proofs) => {
+                // The next hop's word can only lower what it is owed.
+                let passage = Passage { given: flight.passage.given.min(counted), ..flight.passage };
+                let durable_at = self.fulfill(cx, passage, flight.downstream.party(), proofs);
                 if let Downstream::Peer { link, lane } = flight.downstream {
                     self.books[lane].packets_sent += flight.passage.parts as u64;
                     self.gate.hold(durable_at, Held::Forget(link, id));
@@ -103,7 +97,7 @@ impl Node {
                 if !self.links[link].affords_answer(cx, proofs.iter().map(|proof| proof.data.len()).sum()) {
                     proofs.iter_mut().for_each(|proof| proof.data = &[]);
                 }
-                let frame = encode(&Frame::Fulfill(id, proofs));
+                let frame = encode(&Frame::Fulfill(id, passage.taken, proofs));
                 let durable_at = record(cx, Some(KeptFulfill { id, frame: &frame }));
                 self.links[link].kept.insert(id, frame, cx.now.time, durable_at);
                 self.gate.hold(durable_at, Held::Fulfill(link, id));

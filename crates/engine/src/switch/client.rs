@@ -118,7 +118,9 @@ impl Node {
             .is_some_and(|flight| matches!(flight.downstream, Downstream::Client { .. }))
         {
             let answer = match answer {
-                Ok(fulfill) => Ok(vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]),
+                Ok(fulfill) => {
+                    Ok((Amount::MAX, vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]))
+                }
                 Err(reject) => Err(reject.clone().into()),
             };
             self.conclude(cx, id, answer);

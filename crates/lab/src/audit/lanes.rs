@@ -30,7 +30,12 @@ struct End {
 pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findings) {
     // The loss and the bound of each payer, with each peer, on each hub.
     let mut stakes = BTreeMap::<_, (f64, f64)>::new();
+    // Just after a restart, a hostile node's replay can be counted by the payer alone on an honest lane.
+    let has_replays = (0..plan.nodes.len()).any(|node| plan.schedule.is_hostile(node));
     for flow in flows(plan, evidence) {
+        if !has_replays && moment == Moment::Settled {
+            flow.check_agreement(found);
+        }
         if flow.payer.honest {
             flow.check_payer(found);
             flow.add_stake(stakes.entry((flow.payer.node, flow.payee.node, flow.method.hub)).or_default());
@@ -161,6 +166,18 @@ impl Flow<'_> {
         if moment == Moment::Settled && captured + self.method.unit() <= least_earned {
             found.settlements_lost += 1;
             self.report(found, format_args!("P6: the payee earned {least_earned}, and captured {captured}"));
+        }
+    }
+
+    /// Drift runs one way only: a payer counts nothing that its payee has not.
+    fn check_agreement(&self, found: &mut Findings) {
+        if let (Some(Claim { owed, .. }), Some(Claim { earned, .. })) = (self.payer.claim, self.payee.claim)
+            && owed > earned
+        {
+            self.report(
+                found,
+                format_args!("rule 4: the payer owes {owed}, and the payee earned only {earned}"),
+            );
         }
     }
 

@@ -129,7 +129,7 @@ impl Layer for Ambusher {
             return Verdict::Pass;
         }
         let proofs = vec![Proof { preimage: self.preimage, data: &[] }; bundle.parts.len()];
-        let fulfill = encode(&Frame::Fulfill(bundle.id, proofs));
+        let fulfill = encode(&Frame::Fulfill(bundle.id, bundle.value().unwrap_or_default(), proofs));
         match self.act {
             Act::Jam => {}
             Act::Squeeze => {

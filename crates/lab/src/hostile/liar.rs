@@ -123,11 +123,15 @@ impl Layer for Liar {
             {
                 wire.net.send(
                     conn,
-                    &encode(&Frame::Fulfill(id, vec![Proof { preimage: self.preimage, data: &[] }])),
+                    &encode(&Frame::Fulfill(
+                        id,
+                        Amount::MAX,
+                        vec![Proof { preimage: self.preimage, data: &[] }],
+                    )),
                 );
                 return Verdict::Drop;
             }
-            Ok(Frame::Fulfill(id, _) | Frame::Reject(id, _)) if self.open.remove(&id) => {
+            Ok(Frame::Fulfill(id, ..) | Frame::Reject(id, _)) if self.open.remove(&id) => {
                 return Verdict::Drop;
             }
             _ => {}

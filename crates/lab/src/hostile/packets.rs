@@ -89,19 +89,19 @@ impl Layer for Meddler {
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
         match (self.act, self.read(wire, conn, frame)) {
             (Act::FulfilLate, Some(Frame::Reject(id, _))) => _ = self.deadlines.remove(&(conn, id)),
-            (Act::FulfilLate, Some(Frame::Fulfill(id, _))) => {
+            (Act::FulfilLate, Some(Frame::Fulfill(id, ..))) => {
                 let Some(deadline) = self.deadlines.remove(&(conn, id)) else { return Verdict::Pass };
                 let late = LATEST * u32::from(id.0.to_be_bytes()[0]) / u32::from(u8::MAX);
                 self.delayed.insert((deadline + late, conn, id), frame.into());
                 return Verdict::Drop;
             }
-            (Act::FulfilTwice, Some(Frame::Fulfill(id, _))) => {
+            (Act::FulfilTwice, Some(Frame::Fulfill(id, ..))) => {
                 wire.net.send(conn, frame);
                 self.delayed.insert((wire.now.time + ECHO_AFTER, conn, id), frame.into());
             }
-            (Act::BadPreimage, Some(Frame::Fulfill(id, mut proofs))) if self.takes(id) => {
+            (Act::BadPreimage, Some(Frame::Fulfill(id, value, mut proofs))) if self.takes(id) => {
                 proofs.last_mut().into_iter().for_each(|proof| proof.preimage[0] ^= 1);
-                wire.net.send(conn, &encode(&Frame::Fulfill(id, proofs)));
+                wire.net.send(conn, &encode(&Frame::Fulfill(id, value, proofs)));
                 return Verdict::Drop;
             }
             (Act::Skim, Some(Frame::Prepare(mut bundle))) => {

@@ -226,14 +226,14 @@ impl Bundles {
         ]
     }
 
-    pub fn fulfil(&mut self, key: Key, proofs: &[Proof<'_>]) {
+    pub fn fulfil(&mut self, key: Key, counted: Amount, proofs: &[Proof<'_>]) {
         match key.way {
             Way::In => self.answer(key, proofs),
-            Way::Out => self.hear(key, proofs),
+            Way::Out => self.hear(key, counted, proofs),
         }
     }
 
-    fn hear(&mut self, key: Key, proofs: &[Proof<'_>]) {
+    fn hear(&mut self, key: Key, counted: Amount, proofs: &[Proof<'_>]) {
         let Some(sent) = self.sent.get_mut(&key).filter(|sent| sent.stage != Stage::Fulfilled) else {
             return;
         };
@@ -241,11 +241,12 @@ impl Bundles {
             && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
         if counts {
-            self.record.tally_mut(sent.lane).heard += sent.value;
             if let Some((lane, taken)) = sent.conversion(&self.lanes) {
                 self.record.swap(self.last_round.wall, lane, taken.0.into());
                 self.record.swap(self.last_round.wall, sent.lane, -i128::from(sent.value.0));
             }
+            sent.value = sent.value.min(counted);
+            self.record.tally_mut(sent.lane).heard += sent.value;
         }
     }
 

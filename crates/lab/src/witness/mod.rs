@@ -141,7 +141,7 @@ impl Witness {
                 self.peers[peer].clock.read(now, clock);
             }
             Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
-            Ok(Frame::Fulfill(id, proofs)) => self.bundles.fulfil(key(back, id), &proofs),
+            Ok(Frame::Fulfill(id, counted, proofs)) => self.bundles.fulfil(key(back, id), counted, &proofs),
             Ok(Frame::Reject(id, _)) => self.bundles.reject(key(back, id)),
             Ok(Frame::Prices(message)) if way == Way::In => {
                 self.bundles.prices.offer(message, !self.peers[peer].honest);

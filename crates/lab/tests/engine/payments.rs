@@ -5,10 +5,12 @@ use std::time::Duration;
 use tallow_engine::frame::{Frame, Rejection};
 use tallow_engine::{Address, Minimum, Mode, Order, PaymentState, Refusal, Reply, Request};
 use tallow_ilp::Code;
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::{Amount, Ppm, Total};
+use tallow_wire::{Conn, decode};
 
 use crate::support::*;
 
@@ -155,7 +157,7 @@ fn a_receiver_takes_no_bundle_with_a_part_missing() {
 #[test]
 fn a_fulfill_that_a_hop_turns_into_a_reject_is_found_out_and_not_paid_again() {
     let deny = |frame: &mut Frame<'_>| {
-        if let Frame::Fulfill(id, _) = frame {
+        if let Frame::Fulfill(id, ..) = frame {
             *frame = Frame::Reject(*id, Rejection::new(Code::F02_UNREACHABLE, "no"));
         }
         true
@@ -172,7 +174,7 @@ fn a_fulfill_that_a_hop_turns_into_a_reject_is_found_out_and_not_paid_again() {
 #[test]
 fn a_fulfill_stripped_of_its_data_is_followed_by_a_query() {
     let strip = |frame: &mut Frame<'_>| {
-        if let Frame::Fulfill(_, proofs) = frame {
+        if let Frame::Fulfill(.., proofs) = frame {
             proofs[0].data = &[];
         }
         true
@@ -225,4 +227,46 @@ fn traffic_goes_round_a_silent_link_within_half_a_second() {
     assert_eq!(rig.pay(0, 3, units(1)).state, PaymentState::Complete);
     assert!(rig.mesh.now().since(began) < Duration::from_millis(100));
     assert_eq!(rig.payment(caught).state, PaymentState::Complete);
+}
+
+#[test]
+fn a_fulfill_that_claims_more_than_was_sent_is_counted_as_sent() {
+    let inflate = |frame: &mut Frame<'_>| {
+        if let Frame::Fulfill(_, counted, _) = frame {
+            *counted = Amount::MAX;
+        }
+        true
+    };
+    let mut rig = Rig::line(2).layer(1, move || Tamper(inflate)).start(15);
+    rig.pay(0, 1, units(10));
+    assert_eq!(rig.lane(0, 1).counters.owed, Total::whole(10));
+}
+
+/// Sends each Prepare a second time once it is fulfilled, just after saying that it never will.
+#[derive(Default)]
+struct Replayer(Option<Vec<u8>>);
+
+impl Layer for Replayer {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        match decode(bytes) {
+            Ok(Frame::Prepare(_)) => self.0 = Some(bytes.into()),
+            Ok(Frame::Forget(_)) if let Some(prepare) = self.0.take() => {
+                [bytes, &prepare].into_iter().for_each(|frame| wire.net.send(conn, frame));
+                return Verdict::Drop;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn a_replay_is_not_counted_on_the_next_lane_by_its_payer_alone() {
+    let lose_forgets = |frame: &mut Frame<'_>| !matches!(frame, Frame::Forget(_));
+    let mut rig = Rig::line(3).layer(0, Replayer::default).layer(1, move || Tamper(lose_forgets)).start(16);
+    rig.pay(0, 2, units(10));
+    rig.pay(0, 2, units(10));
+    rig.run(SECOND);
+    assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
+    assert!(status(&mut rig, 2).traffic.rejected.contains_key("F00"));
 }

@@ -1,5 +1,6 @@
 //! P3, with node 1 as the maker between dollars and euros.
 
+use tallow_engine::frame::Frame;
 use tallow_engine::prices::{MakerSettings, Reading};
 use tallow_engine::{
     Account, Address, Change, LONGEST_SWAP_EXPIRY, Limits, Minimum, Order, PaymentState, Reply, Request,
@@ -17,7 +18,7 @@ fn euros() -> Method {
 }
 
 /// Nodes 0, 1 and 2 form a triangle whose links all carry both methods.
-fn market(seed: u64) -> Rig {
+fn market_layout() -> Layout {
     let mut layout = Layout::new(&[(0, 1), (1, 2), (2, 0)]);
     for peer in layout.settings.iter_mut().flat_map(|settings| settings.peers.values_mut()) {
         peer.lanes.insert(euros(), Limits::for_hold(Rig::HOLD));
@@ -32,7 +33,11 @@ fn market(seed: u64) -> Rig {
         positions,
     );
     layout.settings[1].maker = Some(maker);
-    layout.start(seed)
+    layout
+}
+
+fn market(seed: u64) -> Rig {
+    market_layout().start(seed)
 }
 
 fn price_the_euro(rig: &mut Rig, dollars: &str) {
@@ -124,8 +129,8 @@ fn a_maker_leaves_no_swap_open_for_longer_than_its_own_limit() {
 }
 
 #[test]
-fn a_maker_that_repeats_a_conversion_after_a_crash_drifts_by_no_more_than_the_price_moved() {
-    let (mut drifted, counters) = (false, |rig: &mut Rig, node, peer| {
+fn a_maker_that_repeats_a_conversion_after_a_crash_owes_no_more_than_the_next_hop_counted() {
+    let (mut repeated, counters) = (false, |rig: &mut Rig, node, peer| {
         let Ok(Reply::Peers(peers)) = rig.ask(node, Request::Peers) else { panic!("no list of peers") };
         let key = Rig::endpoint(Process::Node(peer)).key;
         let mut lanes = peers.into_iter().filter(|view| view.key == key).flat_map(|view| view.lanes);
@@ -144,8 +149,21 @@ fn a_maker_that_repeats_a_conversion_after_a_crash_drifts_by_no_more_than_the_pr
         let payment = rig.payment(ticket);
         let (owed, earned) = (counters(&mut rig, 1, 2).owed, counters(&mut rig, 2, 1).earned);
         assert_eq!((payment.state, earned), (PaymentState::Complete, payment.delivered.total()));
-        assert!(earned <= owed && owed <= earned + Amount(payment.delivered.0 / 100), "at moment {moment}");
-        drifted |= owed > earned;
+        assert_eq!(owed, earned, "at moment {moment}");
+        repeated |= payment.delivered < units(80) && status(&mut rig, 1).traffic.packets_sent > 0;
     }
-    assert!(drifted, "no crash fell between the next hop's Fulfill and the maker's record of it");
+    assert!(repeated, "no crash fell between the next hop's Fulfill and the maker's record of it");
+}
+
+#[test]
+fn a_payment_whose_time_runs_out_before_any_attempt_says_so() {
+    let silence_prices = |frame: &mut Frame<'_>| !matches!(frame, Frame::Prices(_));
+    let mut rig = market_layout().layer(0, move || Tamper(silence_prices)).start(6);
+    let order = Order { timeout_s: 1, ..in_euros(&mut rig, 2, units(10)) };
+    rig.ask(0, Request::Pay { order: order.clone(), wait: SECOND / 10 }).unwrap();
+    rig.kill(Process::Node(0), Disk::Kept);
+    rig.run(SECOND * 2);
+    rig.heal(Process::Node(0));
+    let payment = pay(&mut rig, 0, order);
+    assert_eq!((payment.state, payment.attempts, code(&payment)), (PaymentState::Failed, 0, "R00"));
 }
