@@ -84,6 +84,7 @@ impl Node {
         }
         if moved {
             sending.setbacks = 0;
+            self.payments.strain.earn_retries();
             sending.window = Amount(sending.window.0.saturating_mul(2));
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {

@@ -22,6 +22,9 @@ use crate::switch::{LONGEST_EXPIRY, MARGIN, Upstream};
 /// What the last hop gets. A node on the route that crashes has this long to come back.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
 const RECOVERY_RETRY: Duration = Duration::from_millis(50);
+/// A retry that the node has not earned waits, but no payment goes longer than the second of these without a try.
+const HOLD_BACK: Duration = Duration::from_millis(400);
+const LONGEST_HOLD_BACK: Duration = Duration::from_secs(4);
 
 impl Node {
     pub(crate) fn step_payments(&mut self, cx: &mut Context<'_>) {
@@ -100,10 +103,20 @@ impl Node {
             return self.park(key, sending, None);
         }
 
+        if sending.setbacks > 0
+            && now < sending.tried_at + LONGEST_HOLD_BACK
+            && !self.payments.strain.take_retry(now)
+        {
+            let retry_at = now + sending.spread(HOLD_BACK, &key);
+            return self.park(key, sending, Some(retry_at));
+        }
+
+        sending.tried_at = now;
         match self.attempt(cx, key, &mut sending) {
             Ok(()) => return self.park(key, sending, None),
             Err(Stuck::Unpriced(maker, path)) => {
-                sending.phase = Phase::Unpriced(path);
+                // Fetching a price is part of this try.
+                (sending.phase, sending.tried_at) = (Phase::Unpriced(path), now - LONGEST_HOLD_BACK);
                 self.payments.unpriced.entry(maker).or_default().push(key);
                 return self.park(key, sending, None);
             }

@@ -35,6 +35,7 @@ pub(super) struct Sending {
     pub phase: Phase,
     pub waiters: Vec<(Time, Ticket)>,
     pub retry_at: Option<Time>,
+    pub tried_at: Time,
     /// From then on, the payment only tries to close.
     pub give_up_at: Time,
     /// The receiver will take nothing more.
@@ -75,6 +76,7 @@ impl Sending {
             phase: Phase::Ready,
             waiters: Vec::new(),
             retry_at: None,
+            tried_at: Time(0),
             give_up_at: Time(0),
             closed: false,
             setbacks: 0,
@@ -169,7 +171,11 @@ impl Sending {
         }
         let longest = if self.is_closing(now) { LONGEST_CLOSING_PAUSE } else { LONGEST_PAUSE };
         let pause = (FIRST_PAUSE * (1 << (self.setbacks - PROMPT_RETRIES - 1).min(16))).min(longest);
-        // The key is a hash, so it keeps payments that failed together from retrying together.
+        self.spread(pause, key)
+    }
+
+    /// Half to all of `pause`. The key is a hash, so payments that failed together do not retry together.
+    pub fn spread(&self, pause: Duration, key: &EntryKey) -> Duration {
         pause / 2 + pause * u32::from(key[self.setbacks as usize % key.len()]) / 512
     }
 

@@ -1,4 +1,4 @@
-//! When a node refuses its customers' new payments, so that those it has taken on still finish.
+//! When a node holds back new payments and retries, so that those it has taken on still finish.
 //!
 //! A stall of a moment refuses nothing. Only a backlog that lasts does.
 
@@ -16,9 +16,16 @@ const SHEDDING: Duration = Duration::from_secs(1);
 /// A payment that busy hops have turned away this many times in a row, which takes about half a second, is a
 /// backlog to its receiver.
 const BACKLOG_STREAK: u32 = 8;
+/// Beyond these, retries are earned by bundles that get through. Otherwise the payments that an outage has held up
+/// would all retry together, and keep the mesh too busy to deliver them.
+const FREE_RETRIES: Budget = Budget::new(5, 50);
+const RETRIES_PER_DELIVERY: u32 = 2;
+const MOST_EARNED_RETRIES: u32 = 2_000;
 
 #[derive(Debug)]
 pub(super) struct Strain {
+    free_retries: Budget,
+    earned_retries: u32,
     patience: Budget,
     charged_at: Time,
     shedding_until: Time,
@@ -28,7 +35,14 @@ pub(super) struct Strain {
 
 impl Strain {
     pub fn new() -> Self {
-        Self { patience: PATIENCE, charged_at: Time(0), shedding_until: Time(0), backlogs: HashMap::new() }
+        Self {
+            free_retries: FREE_RETRIES,
+            earned_retries: 0,
+            patience: PATIENCE,
+            charged_at: Time(0),
+            shedding_until: Time(0),
+            backlogs: HashMap::new(),
+        }
     }
 
     /// Why a new payment to `receiver` is refused, if it is.
@@ -45,6 +59,15 @@ impl Strain {
         receiver
             .filter(|receiver| self.backlogs.contains_key(receiver))
             .map(|_| "the routes to the receiver are overloaded")
+    }
+
+    pub fn earn_retries(&mut self) {
+        self.earned_retries = (self.earned_retries + RETRIES_PER_DELIVERY).min(MOST_EARNED_RETRIES);
+    }
+
+    pub fn take_retry(&mut self, now: Time) -> bool {
+        self.free_retries.take(now, 1)
+            || self.earned_retries.checked_sub(1).inspect(|left| self.earned_retries = *left).is_some()
     }
 
     /// Counts one more busy answer in a payment's `streak`, or ends the streak.
@@ -80,6 +103,15 @@ mod tests {
         let lasting: Vec<_> = (0..2_000).map(|since| refused(20_000 + since, 200)).collect();
         assert!(lasting[600..].iter().all(|refused| *refused));
         assert!(!refused(22_001, 5), "it ends with the backlog");
+    }
+
+    #[test]
+    fn retries_beyond_a_few_must_be_earned() {
+        let mut strain = Strain::new();
+        let retries = |strain: &mut Strain| (0..1_000).filter(|_| strain.take_retry(Time(0))).count();
+        assert_eq!(retries(&mut strain), 50);
+        (0..10).for_each(|_| strain.earn_retries());
+        assert_eq!(retries(&mut strain), 20);
     }
 
     #[test]
