@@ -83,7 +83,7 @@ impl Node {
             self.routes.report(cx.now, &plan.path, taught);
         }
         if moved {
-            sending.setbacks = 0;
+            (sending.setbacks, sending.fetches) = (0, 0);
             self.payments.strain.earn_retries();
             sending.window = Amount(sending.window.0.saturating_mul(2));
             // A payment that is about to end needs no record of this step.

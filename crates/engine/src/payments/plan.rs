@@ -110,10 +110,17 @@ impl Node {
     }
 
     fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {
-        if why == NoRoute::Unknown && self.routes.settled(cx.now) && !self.announcer.is_news(cx.now.time) {
+        // A node that has just started, or is cut off, may know only part of the mesh.
+        let knows_mesh = || {
+            self.routes.settled(cx.now)
+                && !self.announcer.is_news(cx.now.time)
+                && !self.switch.is_resuming(cx.now.time)
+                && self.links.iter().all(|link| !link.wanted || link.is_alive(cx.now.time))
+        };
+        if why == NoRoute::Unknown && knows_mesh() {
             Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))
         } else {
-            Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, NoRoute::Refused.to_string()))
+            Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, why.to_string()))
         }
     }
 

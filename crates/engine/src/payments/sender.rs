@@ -21,6 +21,7 @@ use crate::switch::{LONGEST_EXPIRY, MARGIN, Upstream};
 
 /// What the last hop gets. A node on the route that crashes has this long to come back.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
+const FREE_FETCHES: u32 = 3;
 const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 /// A retry that the node has not earned waits, but no payment goes longer than the second of these without a try.
 const HOLD_BACK: Duration = Duration::from_millis(400);
@@ -115,8 +116,14 @@ impl Node {
         match self.attempt(cx, key, &mut sending) {
             Ok(()) => return self.park(key, sending, None),
             Err(Stuck::Unpriced(maker, path)) => {
-                // Fetching a price is part of this try.
-                (sending.phase, sending.tried_at) = (Phase::Unpriced(path), now - LONGEST_HOLD_BACK);
+                // The first fetches are part of this try. More mean that it is wandering from maker to maker.
+                sending.fetches += 1;
+                if sending.fetches <= FREE_FETCHES {
+                    sending.tried_at = now - LONGEST_HOLD_BACK;
+                } else {
+                    sending.setbacks += 1;
+                }
+                sending.phase = Phase::Unpriced(path);
                 self.payments.unpriced.entry(maker).or_default().push(key);
                 return self.park(key, sending, None);
             }

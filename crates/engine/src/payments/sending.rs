@@ -36,6 +36,8 @@ pub(super) struct Sending {
     pub waiters: Vec<(Time, Ticket)>,
     pub retry_at: Option<Time>,
     pub tried_at: Time,
+    /// Of makers' snapshots, since the payment last moved.
+    pub fetches: u32,
     /// From then on, the payment only tries to close.
     pub give_up_at: Time,
     /// The receiver will take nothing more.
@@ -77,6 +79,7 @@ impl Sending {
             waiters: Vec::new(),
             retry_at: None,
             tried_at: Time(0),
+            fetches: 0,
             give_up_at: Time(0),
             closed: false,
             setbacks: 0,

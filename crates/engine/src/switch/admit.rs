@@ -30,7 +30,7 @@ pub(super) struct Deferred {
     bytes_by_link: BTreeMap<LinkId, usize>,
     retry_at: Option<Time>,
     /// By then, all that was in flight before the restart has expired.
-    resuming_until: Time,
+    pub resuming_until: Time,
 }
 
 impl Deferred {
@@ -87,7 +87,7 @@ impl Node {
             return;
         }
 
-        bundle.resent &= now < self.switch.deferred.resuming_until;
+        bundle.resent &= self.switch.is_resuming(now);
         let resent = bundle.resent;
         let Err(rejection) = self.admit(cx, link, conn, outgoing, bundle) else { return };
         if !(resent

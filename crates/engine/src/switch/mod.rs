@@ -139,6 +139,11 @@ impl Switch {
         BundleId(self.ids.hash(&text))
     }
 
+    /// Whether bundles from before this start may still be in flight.
+    pub fn is_resuming(&self, now: Time) -> bool {
+        now < self.deferred.resuming_until
+    }
+
     pub fn in_flight(&self) -> usize {
         self.flights.len()
     }

@@ -83,3 +83,18 @@ fn a_node_restarts_and_forwards_while_its_hub_is_down() {
     rig.run_until(|rig| rig.mesh.is_ready(Process::Hub(0)));
     rig.run_until(|rig| rig.hold(0, 1).captured == Total::whole(50));
 }
+
+#[test]
+fn a_node_that_restarts_with_its_peers_down_does_not_call_a_receiver_unknown() {
+    let mut rig = Rig::line(3).start(2);
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.kill(Process::Node(0), Disk::Kept);
+    rig.heal(Process::Node(0));
+    rig.run(SECOND * 40);
+    let order = rig.order(2, units(1));
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND * 10);
+
+    rig.heal(Process::Node(1));
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+}
