@@ -24,12 +24,19 @@ pub(crate) struct Announcer {
     waiting_for: Option<Position>,
     due: Option<Time>,
     earliest: Time,
+    linked_at: Time,
 }
 
 impl Default for Announcer {
     /// A restart announces the same profile under the same sequence, which causes no gossip.
     fn default() -> Self {
-        Self { last: None, waiting_for: Some(Position(0)), due: Some(Time(0)), earliest: Time(0) }
+        Self {
+            last: None,
+            waiting_for: Some(Position(0)),
+            due: Some(Time(0)),
+            earliest: Time(0),
+            linked_at: Time(0),
+        }
     }
 }
 
@@ -38,9 +45,13 @@ impl Announcer {
         self.due.get_or_insert(now.max(self.earliest));
     }
 
-    /// Whether the node's own lanes changed so lately that routes through them may not be known yet.
+    pub fn link_up(&mut self, now: Time) {
+        self.linked_at = now;
+    }
+
+    /// Whether the node's own lanes changed, or a link came up, so lately that routes through them may not be known yet.
     pub fn is_news(&self, now: Time) -> bool {
-        self.due.is_some() || now < self.earliest + SPREADING
+        self.due.is_some() || now < self.earliest.max(self.linked_at) + SPREADING
     }
 
     pub fn deadline(&self) -> Option<Time> {

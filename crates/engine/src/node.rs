@@ -158,6 +158,7 @@ impl Node {
         if self.links.read_clock(link, cx.now.time, clock) {
             let peer = self.links[link].key;
             self.resume(cx, link);
+            self.announcer.link_up(cx.now.time);
             self.routes.link_up(cx.now, self.links[link].node);
             self.prices.link_up(cx.now, peer);
             self.events.push(Event::PeerUp { peer });
