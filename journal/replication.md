@@ -19,7 +19,14 @@ mirror and its own disk. So a running process uses a mirror that has forgotten i
 the epoch is still the latest.
 
 **A hole that the simulator found.** With three mirrors a start took the first two answers, which could be an old disk and a mirror
-that lagged, although the third was up. It now waits half a second for the third.
+that lagged, although the third was up. It now waits half a second for the third. That left the same loss when the third was down.
+Making the start wait for all three would have taken away the only reason to have three. So a commit takes three of the four copies,
+and a start hears three: they share two, and one of those may be old. It is the rule for two mirrors too, every copy but one, and it
+costs a third sync for each commit.
+
+**A hole in the defaults.** `init` put both local mirrors' copies inside the process's folder. Restoring that folder turned back all
+three copies at once, and a confirmed deposit vanished with no error. The copies now go under the user's state folder, named by the
+process's key. The mirrors' keys and configs never change, so they stay in the folder, and the commands to start them are the same.
 
 **Do the tests notice?** 1,600 random seeds passed at the first attempt, which proved little, so five rules were broken on purpose.
 

@@ -12,8 +12,8 @@ so these numbers hold only for the parents of the fixes.
 | 6076 | A maker with no live price could not pay, though another maker could convert | The search gave up when the refused path came out cheapest again, and a refusal was worth only three hops | Widen the detour once (d0d1018) |
 | 83, 1887 | With three mirrors, all up, confirmed commits were lost | A start took the first two answers: one mirror with an old disk, and the one that follows in batches | Wait half a second for the third. Its test is in `crates/journal/tests` |
 
-With three mirrors, an old one and one that is down can still lose commits. `docs/recovery.md` says so, and the draw leaves
-that case out. No seed has lost a record with the default of two.
+With three mirrors, an old one and one that was down could still lose commits, until a commit took three of the four copies
+([replication](replication.md)). No seed has lost a record with the default of two.
 
 ## What it found in the witness
 

@@ -7,9 +7,9 @@ use tallow_wire::{Endpoint, SecretKey};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Eager {
-    /// The own disk and the first mirror.
+    /// The own disk, and every mirror but the last.
     OwnDisk,
-    /// Two mirrors, each of which shares one sync among many journals.
+    /// The mirrors, each of which shares one sync among many journals.
     #[default]
     Mirrors,
 }

@@ -37,15 +37,15 @@ impl Copies {
         self.store.change(self.key).append(batch);
     }
 
-    /// The highest value that is safe: on two copies, and on one of any two mirrors that a start may hear from.
+    /// The highest value that is safe: on every copy but one. A start then finds it, though one copy is lost or old
+    /// and, of three mirrors, another is down.
     pub fn safe<T: Ord + Copy>(&self, value: impl Fn(Summary) -> Option<T>) -> Option<T> {
         let own = value(self.own().durable);
         let mut mirrors: Vec<_> = self.mirrors.links.iter().map(|link| value(link.granted()?)).collect();
         mirrors.sort_unstable();
         match mirrors[..] {
             [] => own,
-            [lower, higher] => lower.max(own.min(higher)),
-            [.., second, _] => second,
+            [lowest, next, ..] => lowest.max(own.min(next)),
             [_] => unreachable!("one mirror is refused"),
         }
     }
@@ -97,15 +97,15 @@ impl Copies {
             .collect();
         ranked.sort_unstable();
         let (own, prefers_own) = (self.own_pace.health(now), self.eager == Eager::OwnDisk);
-        let can_stand_in = self.mirrors.links.len() == 2;
+        let needed = self.mirrors.links.len();
         let own_is_eager = match ranked[..] {
-            [_, _, ..] if !can_stand_in => prefers_own,
-            [_, (second, _)] if prefers_own => own <= second,
-            // When both mirrors are late alike, this machine is overloaded, and more syncs would not help it.
-            [(first, _), (second, _)] => own < second && first < second,
+            _ if ranked.len() < needed => true,
+            [.., (worst, _)] if prefers_own => own <= worst,
+            // When all mirrors are late alike, this machine is overloaded, and more syncs would not help it.
+            [(best, _), .., (worst, _)] => own < worst && best < worst,
             _ => true,
         };
-        let mirrors = if own_is_eager && can_stand_in { 1 } else { 2 };
+        let mirrors = needed.saturating_sub(own_is_eager.into());
         (own_is_eager, ranked.iter().take(mirrors).map(|(_, index)| *index).collect())
     }
 

@@ -1,7 +1,7 @@
 //! Runs a [`Machine`] on its journal.
 //!
-//! A batch is committed once two copies hold it, of the own disk and two mirrors. With three mirrors it takes two
-//! of them, and with none the own disk. No committed batch is lost while at most one copy is lost, old or damaged.
+//! A batch is committed once all copies but one hold it, of the own disk and two or three mirrors. With no mirrors
+//! it takes the own disk. No committed batch is lost while at most one copy is lost, old or damaged.
 
 mod archive;
 mod batch;

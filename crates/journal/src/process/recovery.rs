@@ -20,7 +20,7 @@ pub enum Choice {
     Adopt(Log),
 }
 
-/// How long a start that has heard from two of three mirrors waits for the last. One of the two may have an old disk.
+/// How long a start that has heard from two of three mirrors waits for the last, which outlasts a second bad copy.
 const GRACE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]

@@ -56,6 +56,27 @@ fn a_start_waits_for_both_of_two_mirrors_or_two_of_three() {
 }
 
 #[test]
+fn of_three_mirrors_one_may_be_old_while_another_is_down() {
+    for eager in [Eager::Mirrors, Eager::OwnDisk] {
+        let mut world = busy(3, eager);
+        let backup = world.mirrors[0].disk.files.clone();
+        world.cut(0, 2);
+        world.run(SECOND / 2);
+        world.kill(0);
+        world.kill_mirror(0);
+        world.kill_mirror(1);
+        world.mirrors[0].disk.files = backup;
+        world.boot_mirror(0);
+        world.cuts.clear();
+        world.boot(0);
+        world.run(2 * SECOND);
+        assert!(world.is_ready(0));
+        world.boot_mirror(1);
+        world.expect_progress();
+    }
+}
+
+#[test]
 fn a_start_gives_the_third_mirror_time_to_outdo_an_old_one() {
     let mut world = busy(3, Eager::Mirrors);
     let backup = world.mirrors[0].disk.files.clone();

@@ -123,10 +123,6 @@ fn lose_a_disk(world: &mut World, (own_backup, mirror_backups): &(Files, Vec<Fil
             spoil(files, &mirror_backups[mirror], &mut world.random);
             files.extend(archives.into_iter().filter(|_| world.random.random()));
             world.boot_mirror(mirror);
-            // With three mirrors a start may hear only an old one and one that was behind: that is two faults.
-            if world.mirrors.len() == 3 {
-                world.expect_progress();
-            }
         }
         _ => {
             // The first copy runs on, as a twin, while its successor starts elsewhere.

@@ -112,12 +112,7 @@ struct Losses {
 impl Losses {
     fn draw(dice: &mut Dice, mirrors: usize) -> Self {
         let kind = dice.one_of(&["kill", "kill", "hub-kill", "mirror-kill"]);
-        let disks: &[_] = match (mirrors, kind) {
-            (0, _) => &[],
-            // Such a journal starts with one mirror down, and then cannot tell that another is old.
-            (3, "mirror-kill") => &["empty", "corrupt"],
-            _ => &["old", "empty", "corrupt"],
-        };
+        let disks: &[_] = if mirrors == 0 { &[] } else { &["old", "empty", "corrupt"] };
         Self { kind, disks }
     }
 
