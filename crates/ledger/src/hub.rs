@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallow_journal::{Checkpoint, Context, Machine};
+use tallow_journal::{Checkpoint, Context, JournalStatus, Machine};
 use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, Time};
 
@@ -19,13 +19,20 @@ pub struct Hub {
     pub(crate) settings: Settings,
     pub(crate) ledger: Ledger,
     pub(crate) sessions: Sessions,
+    journal: JournalStatus,
     halted: Option<String>,
 }
 
 impl Hub {
     pub fn new(settings: Settings) -> Result<Self, SettingsError> {
         settings.check()?;
-        Ok(Self { settings, ledger: Ledger::default(), sessions: Sessions::default(), halted: None })
+        let (ledger, sessions, journal) = Default::default();
+        Ok(Self { settings, ledger, sessions, journal, halted: None })
+    }
+
+    /// What the operator is told until the next call.
+    pub fn note_journal(&mut self, status: JournalStatus) {
+        self.journal = status;
     }
 
     /// As it is in memory, which may be ahead of the disk.
@@ -61,6 +68,10 @@ impl Hub {
             return cx.net.send(conn, &FromHub::Answer { id, reply: Reply::Refused(refusal) }.to_bytes());
         }
         let reply = self.serve(cx, conn, caller, request);
+        // The status is wanted most while nothing commits.
+        if let Reply::Status(_) = reply {
+            return cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
+        }
         self.sessions.push(cx, conn, &self.ledger);
         self.sessions.send_when_durable(cx, conn, &FromHub::Answer { id, reply });
     }
@@ -88,6 +99,8 @@ impl Hub {
             Request::Statement { account, .. } if role != Role::Operator && *account != caller => {
                 Err(Refusal::NotAllowed)
             }
+            Request::Status if role == Role::Operator => Ok(()),
+            Request::Status => Err(Refusal::NotAllowed),
             _ if cx.journal.lag(cx.now.time) > LONGEST_LAG => Err(Refusal::Busy),
             _ if !self.sessions.afford(cx.now.time, conn, role, Self::cost(request)) => Err(Refusal::Busy),
             _ => Ok(()),
@@ -97,7 +110,7 @@ impl Hub {
     /// Roughly in proportion to the work. A movement is dear because it is stored for ever.
     fn cost(request: &Request) -> u32 {
         match request {
-            Request::Ping => 10,
+            Request::Ping | Request::Status => 10,
             Request::Batch { orders, .. } => {
                 10 + orders
                     .iter()
@@ -118,6 +131,7 @@ impl Hub {
                 Reply::Subscribed { decimals: self.settings.assets.clone(), sequence }
             }
             Request::Ping => Reply::Pong,
+            Request::Status => Reply::Status(self.journal.clone()),
             Request::Balances { account, after } => {
                 Reply::Balances(self.ledger.balances_after(account, after).take(PAGE).collect())
             }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tallow_journal::JournalStatus;
 use tallow_money::{Name, Total};
 use tallow_wire::{Malformed, PublicKey, WallTime};
 use utoipa::ToSchema;
@@ -118,6 +119,8 @@ pub enum Request {
         account: PublicKey,
         after: u64,
     },
+    /// How the hub's journal and mirrors are doing. Operator only.
+    Status,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +136,7 @@ pub enum Reply {
     Statement(Vec<Line>),
     /// Nothing of the request was done.
     Refused(Refusal),
+    Status(JournalStatus),
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.
@@ -188,7 +192,9 @@ pub enum Refusal {
     Busy,
     #[error("a batch has at most {LARGEST_BATCH} orders")]
     BatchTooLarge,
-    #[error("only the hub's operator may deposit, or read or withdraw from another's account")]
+    #[error(
+        "only the hub's operator may deposit, see its status, or read or withdraw from another's account"
+    )]
     NotAllowed,
     #[error("the account is not open: the hub's operator opens it with a first deposit")]
     NoAccount,

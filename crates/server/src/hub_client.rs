@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use tallow_journal::JournalStatus;
 use tallow_ledger::{
     Balance, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, Movement, MovementKey, Order, Outcome, PAGE,
     Refusal, Reply, Request, STATEMENT_PAGE, ToHub,
@@ -88,6 +89,13 @@ impl HubClient {
                 _ => Err(mismatch()),
             }
         })
+    }
+
+    pub fn status(&mut self) -> Result<JournalStatus, HubError> {
+        match self.request(Request::Status)? {
+            Reply::Status(status) => Ok(status),
+            _ => Err(mismatch()),
+        }
     }
 
     pub fn request(&mut self, request: Request) -> Result<Reply, HubError> {

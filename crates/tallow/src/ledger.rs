@@ -14,7 +14,7 @@ use tallow_wire::{Endpoint, PublicKey, sha256};
 
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{Format, or_dash, row, table, timestamp};
+use crate::output::{Format, columns, or_dash, row, table, timestamp};
 use crate::setup::{ConfigFile, Invite, OPERATOR_KEY_FILE};
 use crate::sum::SumWords;
 
@@ -35,6 +35,8 @@ pub struct Ledger {
 
 #[derive(Subcommand)]
 enum Action {
+    /// Show whether the hub's mirrors have caught up
+    Status,
     /// Record money that came in from outside. The first deposit, which may be 0, opens the account
     Deposit {
         #[command(flatten)]
@@ -85,6 +87,10 @@ struct Operator {
 }
 
 impl Ledger {
+    pub fn status(file: ConfigFile, format: Format) -> Self {
+        Self { action: Action::Status, file, operator_key: None, format }
+    }
+
     pub fn run(self) -> anyhow::Result<()> {
         let HubConfig { process, hub } = HubConfig::read(&self.file.config)?;
         let key_file =
@@ -97,6 +103,7 @@ impl Ledger {
         let mut operator =
             Operator { hub: client, name: process.name, key: hub.operator, format: self.format };
         match self.action {
+            Action::Status => operator.status(),
             Action::Deposit { movement, customer } => operator.deposit(movement, customer),
             Action::Withdraw(movement) => operator.make(movement, "Withdrew", |account, asset, amount| {
                 vec![Movement::Withdraw { account, asset, amount }]
@@ -109,6 +116,21 @@ impl Ledger {
 }
 
 impl Operator {
+    fn status(&mut self) -> anyhow::Result<()> {
+        let journal =
+            self.hub.status().context("the hub is down, or is starting and waits for its mirrors")?;
+        let caught_up = journal.mirrors.iter().filter(|mirror| mirror.caught_up).count();
+        let totals = [
+            row!["Hub", or_dash(self.name)],
+            row!["Commits", journal.commits],
+            row!["Mirrors", format!("{caught_up} of {} caught up", journal.mirrors.len())],
+        ];
+        let behind = journal.mirrors.iter().filter(|mirror| !mirror.caught_up);
+        let behind = behind.map(|mirror| row![if mirror.connected { "Behind" } else { "Down" }, mirror.key]);
+        let text = columns(totals.into_iter().chain(behind));
+        self.format.show(&json!({"name": self.name, "journal": journal}), |_| text)
+    }
+
     fn deposit(&mut self, movement: MovementArgs, memo: Option<Name>) -> anyhow::Result<()> {
         let own = self.key;
         self.make(movement, "Deposited", |account, asset, amount| match memo {

@@ -52,7 +52,7 @@ enum Command {
     Mirror(Serve),
     #[command(flatten)]
     Operate(node::NodeCommand),
-    /// Operate a hub: deposits, withdrawals, balances, holds and statements
+    /// Operate a hub: status, deposits, withdrawals, balances, holds and statements
     Ledger(ledger::Ledger),
     /// Run a scenario, or many random ones, in the deterministic simulator
     Sim(sim::Sim),

@@ -120,6 +120,8 @@ export class Mesh {
 
   constructor({ binary = process.env.TALLOW ?? DEBUG_BUILD, mirrors = false } = {}) {
     this.binary = binary;
+    // Local mirrors keep their copies there.
+    process.env.XDG_STATE_HOME = join(this.folder, "state");
     this.flags = mirrors ? [] : ["--no-mirrors"];
   }
 

@@ -65,6 +65,8 @@ pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
             None => {}
         }
         driver.finish(&mut process)?;
+        let status = process.status(driver.now().time);
+        process.machine_mut().note_journal(status);
     }
 }
 

@@ -23,7 +23,7 @@ pub enum NodeCommand {
     Pay(At<pay::Pay>),
     /// Convert a balance into another asset
     Swap(At<pay::Swap>),
-    /// Show a node's links, mirrors and traffic
+    /// Show a node's links, mirrors and traffic, or a hub's mirrors
     Status(Remote),
     /// Show an account's balances and addresses
     Balance(Remote),
@@ -100,7 +100,7 @@ impl NodeCommand {
             Self::Route(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Account(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Peer(Do { action, remote }) => remote.run(async |node| action.run(node).await),
-            Self::Status(remote) => remote.run(views::status),
+            Self::Status(remote) => remote.status(),
             Self::Balance(remote) => remote.run(views::balance),
             Self::Accounts(remote) => remote.run(views::accounts),
             Self::Peers(remote) => remote.run(views::peers),

@@ -16,8 +16,9 @@ use tallow_server::api::{Cause, Client, ClientError};
 use tallow_server::config::{Config, NodeConfig};
 
 use crate::exit::Exit;
+use crate::ledger::Ledger;
 use crate::output::{Format, print, printable};
-use crate::setup::{ConfigFile, OWN_ACCOUNT};
+use crate::setup::{ConfigFile, OWN_ACCOUNT, describes_hub};
 use crate::sum::Currency;
 
 /// A command may follow the node's start at once.
@@ -51,6 +52,13 @@ pub struct Node {
 }
 
 impl Remote {
+    pub fn status(self) -> anyhow::Result<()> {
+        if self.api.is_none() && describes_hub(&self.file.config) {
+            return Ledger::status(self.file, self.format).run();
+        }
+        self.run(super::views::status)
+    }
+
     pub async fn connect(self) -> anyhow::Result<Node> {
         let (url, token, authority) = match (self.api, self.token) {
             (Some(url), Some(token)) => (url, token, self.ca),

@@ -2,9 +2,9 @@
 
 mod invite;
 
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::{env, fs};
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -25,6 +25,7 @@ pub const OWN_ACCOUNT: &str = "main";
 pub const OPERATOR_KEY_FILE: &str = "operator.key";
 const CONFIG_FILE: &str = "tallow.toml";
 const KEY_FILE: &str = "secret.key";
+const DATA_FOLDER: &str = "data";
 
 #[derive(Args)]
 pub struct ConfigFile {
@@ -149,7 +150,7 @@ impl InitHub {
 
 impl InitMirror {
     pub fn run(self) -> anyhow::Result<()> {
-        let entry = write_mirror(&self.dir, &self.address, &self.clients)?;
+        let entry = write_mirror(&self.dir, Path::new(DATA_FOLDER), &self.address, &self.clients)?;
         print(format!("Add this to `mirrors` in each client's config, and send the client SIGHUP:\n{entry}"))
     }
 }
@@ -173,10 +174,17 @@ impl Place {
     /// Writes the key, the mirrors' folders, and the config that `config` makes from its `[process]` table.
     fn write(&self, config: impl FnOnce(String) -> String) -> anyhow::Result<PathBuf> {
         let mirrors = self.mirrors()?;
+        let is_local = |address: &HostPort| listen_address(address).ip().is_loopback();
+        let has_local = mirrors.iter().any(|(_, address)| is_local(address));
+        let state = has_local.then(|| state_folder_outside(&self.dir)).transpose()?;
         let (path, key) = claim(&self.dir)?;
         let mut entries = String::new();
-        for (folder, address) in mirrors {
-            entries += &format!("    {},\n", write_mirror(&folder, &address, &[key])?);
+        for (number, (folder, address)) in (1..).zip(mirrors) {
+            let data = match &state {
+                Some(state) if is_local(&address) => state.join(format!("{key}-mirror-{number}")),
+                _ => DATA_FOLDER.into(),
+            };
+            entries += &format!("    {},\n", write_mirror(&folder, &data, &address, &[key])?);
         }
         let process = format!(
             include_str!("process.toml.in"),
@@ -200,7 +208,8 @@ impl Place {
         let advice = match (self.no_mirrors, self.mirrors.is_empty()) {
             (true, _) => "There are no mirrors: if this disk is lost, so are the books.",
             (false, true) => {
-                "The mirrors share this machine. Move them to others before you hold real money."
+                "The mirrors keep their copies outside this folder, but share this machine: \
+                 move them to others before you hold real money."
             }
             (false, false) => "Move each mirror's folder to the machine that will run it.",
         };
@@ -212,12 +221,42 @@ impl Place {
     }
 }
 
+/// Where local mirrors keep their copies. Inside `folder` they would be lost with it, or turned back by its backup,
+/// and nothing would be left to show that confirmed records are missing.
+fn state_folder_outside(folder: &Path) -> anyhow::Result<PathBuf> {
+    let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let state = (given.or_else(|| Some(env::home_dir()?.join(".local/state"))))
+        .context("set XDG_STATE_HOME to a folder for the mirrors' copies")?
+        .join("tallow");
+    fs::create_dir_all(&state).with_context(|| {
+        format!("cannot make {} for the mirrors' copies: set XDG_STATE_HOME", state.display())
+    })?;
+    let state = state.canonicalize()?;
+    ensure!(
+        !folder.canonicalize().is_ok_and(|folder| state.starts_with(folder)),
+        "the mirrors keep their copies in {}, which is inside this folder: choose another with --dir",
+        state.display()
+    );
+    Ok(state)
+}
+
 /// Returns the mirror's entry for its clients' configs.
-fn write_mirror(folder: &Path, address: &HostPort, clients: &[PublicKey]) -> anyhow::Result<String> {
+fn write_mirror(
+    folder: &Path,
+    data: &Path,
+    address: &HostPort,
+    clients: &[PublicKey],
+) -> anyhow::Result<String> {
     let (path, key) = claim(folder)?;
     let (listen, clients) = (listen_address(address), toml::Value::try_from(clients)?);
-    let config =
-        format!(include_str!("mirror.toml.in"), key_file = KEY_FILE, listen = listen, clients = clients);
+    let data = toml::Value::try_from(data)?;
+    let config = format!(
+        include_str!("mirror.toml.in"),
+        key_file = KEY_FILE,
+        data = data,
+        listen = listen,
+        clients = clients
+    );
     write_private(&path, &config)?;
     Ok(format!("{{ key = \"{key}\", address = \"{address}\" }}"))
 }
@@ -245,10 +284,14 @@ fn listen_address(public: &HostPort) -> SocketAddr {
     SocketAddr::new(ip, public.port)
 }
 
+pub fn describes_hub(config: &Path) -> bool {
+    let table = fs::read_to_string(config).ok().and_then(|text| text.parse::<toml::Table>().ok());
+    table.is_some_and(|table| table.contains_key("hub"))
+}
+
 /// The invite of the node or hub that the file describes.
 pub fn invite_in(config: &Path) -> anyhow::Result<Invite> {
-    let table = fs::read_to_string(config).ok().and_then(|text| text.parse::<toml::Table>().ok());
-    if table.is_some_and(|table| table.contains_key("hub")) {
+    if describes_hub(config) {
         let HubConfig { process, hub } = HubConfig::read(config)?;
         return Invite::new(Role::Hub, &process, hub.assets.into_keys().collect());
     }

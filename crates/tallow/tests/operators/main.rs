@@ -1,6 +1,7 @@
 //! The installed binary, used as its operators use it.
 
 mod monitoring;
+mod restoring;
 mod world;
 
 use std::fs;

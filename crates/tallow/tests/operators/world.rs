@@ -70,6 +70,14 @@ impl World {
         child.kill().and_then(|()| child.wait()).unwrap();
     }
 
+    /// Kills all that the operator runs, and returns the lines that started it.
+    pub fn kill_all(&mut self, operator: &str) -> Vec<String> {
+        let own = self.running.keys().filter(|(owner, _)| owner == operator);
+        let lines: Vec<_> = own.map(|(_, line)| line.clone()).collect();
+        lines.iter().for_each(|line| self.kill(operator, line));
+        lines
+    }
+
     pub fn variable(&self, name: &str) -> &str {
         &self.variables[name]
     }
@@ -79,7 +87,11 @@ impl World {
         let binaries = Path::new(env!("CARGO_BIN_EXE_tallow")).parent().unwrap();
         let mut shell = Command::new("/bin/sh");
         shell.arg("-c").arg(format!("exec {line}")).current_dir(self.path(operator));
-        shell.env_clear().env("PATH", binaries).envs(&self.variables);
+        shell
+            .env_clear()
+            .env("PATH", binaries)
+            .env("XDG_STATE_HOME", self.path("state"))
+            .envs(&self.variables);
         shell
     }
 
