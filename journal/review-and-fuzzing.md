@@ -1,0 +1,64 @@
+# Review and fuzzing
+
+A model that had written none of the code read the engine and the ledger, looking for lost money, wrong answers, panics and
+unbounded growth, while the targets in [`fuzz/`](../fuzz/README.md) ran.
+
+## Fuzzing
+
+libFuzzer on stable Rust, with debug assertions and overflow checks and no sanitizer, on a shared 32-core machine.
+
+| Target | Executions | Core-minutes | Edges | Result |
+|---|---|---|---|---|
+| `ilp` | 20,552,163 | 3.5 | 1,278 | Nothing |
+| `snapshot` | 4,821,151 | 3.5 | 841 | Nothing |
+| `hub` | 1,206,036 | 3.5 | 2,711 | Nothing |
+| `gossip` | 399,048 | 3.5 | 2,745 | Nothing |
+| `journal` | 831,451 | 17 | 3,500 | Nothing |
+| `mesh`, at first | 109,473 | 23 | 13,522 | 25 timeouts and one false alarm |
+| `mesh`, after the first fixes | 427,657 | 50 | 14,613 | Nothing |
+
+Random bytes cannot guess a bundle's id, a preimage or a signature. So `mesh` runs real nodes and damages their frames in passing.
+That reaches the handlers, at only about 150 executions a second on a core. These are short runs, and `mesh` was still finding new edges.
+
+No input reached a panic in the product. The one timeout that was read was a payment to the same node in 140 million packets, under
+a harness that ran rounds until none was left. Both now have a bound, and all 25 inputs finish. The false alarm was a maker's last
+price, which is not journalled while it has nothing open.
+
+## Found by reading
+
+Each has a test. All but the last two rows' failed before the fix; those two test the new rule alone.
+
+| Fault | Fix |
+|---|---|
+| An ILP packet of over 512 bytes for a client got F00: its weight against the caps was read as its number of parts | Count the parts |
+| The next hop could answer 1,000 tiny packets at once with 32 KiB each. That was journalled and queued upstream, and closed an honest link | A budget for bulky answers. Over it, the preimages or the code travel alone |
+| A streamed payment never shrank for its own node's lane, nor below one packet for another's | It halves for either, down to 1/256 |
+| A peer could hand a client a destination that is not an ILP address | F01 |
+| A balance past 2^100 made the journal unreadable | The record has no such limit |
+| A payout that was paid unheard stayed pending if the hub was busy at the first asking | Ask again |
+| A hub without lanes could be swapped for another under its payouts and statement lines. With lanes, a mistyped key could never be corrected | The key is fixed once money has moved |
+| A hub could be given a peer's key | Refused |
+| A hub restarted with fewer decimals, or without an asset, stranded its holds | It stops and says so |
+| Four balances, even of one customer, could fill every payment slot with dust for a receiver that never answers | An account holds no more than it leaves free |
+| One peer could fill the room for re-sent bundles after a restart, and delay all retries by seconds | The same rule for each link |
+
+The black-box checker found three more: a payer could [owe more than its payee had earned](forwards-are-not-journalled.md) after a
+repeated conversion, or after a replay, and a payment that timed out before any attempt gave no cause.
+
+One guess was wrong: that halving could leave a stream's last bundle too small for the fee. No test showed it.
+
+## F04 in the price flood
+
+In one simulated run 13 of 119,842 payments failed with F04, some of them long after the 5% jump. Eleven had been accepted within
+about two seconds of it, and the best route then gave 3.8% under their minimum. So they were quoted at the old price, and rightly refused.
+They ended up to 28 s later, because a sender keeps trying while some maker with no live price might come back. The other two were
+exactly 20% under, which is a step that the lying makers use. Which of the two quotes was the lie was not traced, and a later run had
+no such failure.
+
+## Left open
+
+- History grows with every payment, and a payment can be nearly free: one billionth, or a closing at 2,000 a second on each link.
+  Nothing bounds that but the disk.
+- On a new connection, all unanswered bundles are sent in one round. If they come to more than 8 MiB, the connection closes again
+  until enough have expired. This was read, and not reproduced.
+- Just after a restart, a replay marked as re-sent can still be [counted by the payer alone](../docs/bound.md#why-it-holds).
