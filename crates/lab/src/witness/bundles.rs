@@ -146,13 +146,12 @@ impl Bundles {
         let Ok(value) = bundle.value() else { return };
         // A node forgets old Fulfills, so it may be paid again for a bundle that it has had before.
         self.record.tally_mut(lane).unanswered += value;
-        let least = match self.record.mark(&key) {
+        let (least, most) = match self.record.mark(&key) {
             Some(Mark::Fulfilled) => return,
-            // If two with one id differ, the wire does not show which of them the node counts.
-            Some(Mark::Received(first)) => first.min(value),
-            None => value,
+            Some(Mark::Received { least, most }) => (least.min(value), most.max(value)),
+            None => (value, value),
         };
-        self.record.set_mark(key, Some(Mark::Received(least)));
+        self.record.set_mark(key, Some(Mark::Received { least, most }));
         let received = Received { lane, value, conditions: Conditions::of(bundle), at: now, forward: None };
         self.received.entry(key).or_insert(received);
         self.last_received = Some((key, received));
@@ -228,7 +227,7 @@ impl Bundles {
 
     pub fn fulfil(&mut self, key: Key, counted: Amount, proofs: &[Proof<'_>]) {
         match key.way {
-            Way::In => self.answer(key, proofs),
+            Way::In => self.answer(key, counted, proofs),
             Way::Out => self.hear(key, counted, proofs),
         }
     }
@@ -250,7 +249,7 @@ impl Bundles {
         }
     }
 
-    fn answer(&mut self, key: Key, proofs: &[Proof<'_>]) {
+    fn answer(&mut self, key: Key, counted: Amount, proofs: &[Proof<'_>]) {
         let mark = self.record.mark(&key);
         self.record.set_mark(key, Some(Mark::Fulfilled));
         if let Some(received) = self.received.remove(&key)
@@ -276,7 +275,7 @@ impl Bundles {
 
     pub fn reject(&mut self, key: Key) {
         if let Some(received) = self.received.remove(&key) {
-            if let Some(Mark::Received(value)) = self.record.mark(&key) {
+            if let Some(Mark::Received { least: value, .. }) = self.record.mark(&key) {
                 self.record.set_mark(key, None);
                 let tally = self.record.tally_mut(received.lane);
                 tally.unanswered = tally.unanswered.saturating_sub(value.total());

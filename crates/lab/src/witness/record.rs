@@ -68,7 +68,7 @@ pub struct Key {
 /// bundle again at its new price.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
-    Received(Amount),
+    Received { least: Amount, most: Amount },
     Fulfilled,
 }
 
