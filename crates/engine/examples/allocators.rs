@@ -7,7 +7,9 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::funding::allocator::{Allocator, Claim, weight};
+use tallow_engine::funding::need::{Need, Packets};
 use tallow_money::Total;
+use tallow_wire::Time;
 
 const LANES: usize = 200;
 const CORE: usize = 10;
@@ -15,7 +17,6 @@ const ROUND_MS: usize = 200;
 const ROUNDS: usize = 1500;
 /// Holds start full, so the first rounds are not measured.
 const WARM_UP: usize = 300;
-const OVERDUE: Duration = Duration::from_secs(1);
 const OFFERED_PER_S: f64 = 20_000.0;
 const HOLD_S: f64 = 4.0;
 const HOLD_FLOOR: f64 = 200.0;
@@ -40,8 +41,9 @@ struct Lane {
     hold: f64,
     credit: f64,
     waiting_since: Option<usize>,
-    dry_since: Option<usize>,
-    longest_dry: usize,
+    need: Need,
+    starved_since: Option<usize>,
+    longest_starved: usize,
     offered: f64,
     delivered: f64,
     /// Decays as the node's own count of traffic does.
@@ -50,6 +52,14 @@ struct Lane {
 
 fn total(units: f64) -> Total {
     Total((units * 100.0) as u128 * Total::unit(2).0)
+}
+
+fn packets() -> Packets {
+    Packets { ordinary: total(ORDINARY_PACKET), large: total(LARGEST_PACKET) }
+}
+
+fn time(round: usize) -> Time {
+    Time(0) + Duration::from_millis((round * ROUND_MS) as u64)
 }
 
 impl Lane {
@@ -75,8 +85,9 @@ impl Lane {
         }
         let since = |state: Option<usize>, holds: bool| holds.then(|| state.unwrap_or(round));
         self.waiting_since = since(self.waiting_since, self.credit <= self.hold * 0.75);
-        self.dry_since = since(self.dry_since, self.credit < ORDINARY_PACKET);
-        self.longest_dry = self.longest_dry.max(round - self.dry_since.unwrap_or(round));
+        self.starved_since = since(self.starved_since, self.credit < LARGEST_PACKET);
+        self.longest_starved = self.longest_starved.max(round - self.starved_since.unwrap_or(round));
+        self.need.observe(time(round), total(self.credit), packets());
         if round.is_multiple_of(30_000 / ROUND_MS) {
             self.recent /= 2.0;
         }
@@ -109,13 +120,18 @@ fn split(
         Policy::ProportionalToRequest => each(&|lane| money * want(lane) / wanted),
         Policy::MaxMin | Policy::MaxMinWithoutOverdue => {
             let claim = |&key: &usize| {
-                let dry_since = lanes[key].dry_since.filter(|_| matches!(policy, Policy::MaxMin));
-                let dry_ms = (round - dry_since.unwrap_or(round)) * ROUND_MS;
-                let overdue = Duration::from_millis(dry_ms as u64).saturating_sub(OVERDUE);
-                let least = total(if overdue.is_zero() { LARGEST_PACKET } else { ORDINARY_PACKET });
-                Claim { key, want: total(want(key)), least, weight: lanes[key].weight(), overdue }
+                let (lane, weight) = (&lanes[key], lanes[key].weight());
+                let lead_after = |grant| allocator.lead_after(key, weight, grant);
+                let (least, overdue) = match policy {
+                    Policy::MaxMin => {
+                        lane.need.least_grant(time(round), total(lane.credit), packets(), lead_after)
+                    }
+                    _ => (packets().large, Duration::ZERO),
+                };
+                Claim { key, want: total(want(key)), least, weight, overdue }
             };
-            let grants = allocator.allocate(total(money), 2, &waiting.iter().map(claim).collect::<Vec<_>>());
+            let claims: Vec<_> = waiting.iter().map(claim).collect();
+            let grants = allocator.allocate(total(money), 2, &claims);
             grants.into_iter().map(|(lane, grant)| (lane, grant.to_f64())).collect()
         }
     }
@@ -136,9 +152,11 @@ fn run(policy: Policy, funding: f64) -> Vec<Lane> {
         money += OFFERED_PER_S * funding * ROUND_MS as f64 / 1e3;
         for (lane, grant) in split(policy, &mut allocator, &lanes, round, money) {
             money -= grant;
+            let credit = total(lanes[lane].credit);
+            lanes[lane].need.granted(total(grant), credit, packets(), true);
             lanes[lane].credit += grant;
-            if lanes[lane].credit >= ORDINARY_PACKET {
-                lanes[lane].dry_since = None;
+            if lanes[lane].credit >= LARGEST_PACKET - 1e-6 {
+                lanes[lane].starved_since = None;
             }
             if lanes[lane].credit > lanes[lane].hold * 0.75 {
                 lanes[lane].waiting_since = None;
@@ -172,7 +190,7 @@ fn main() {
 fn compare(funding: f64) {
     println!("\nWith {funding} of the money that the lanes could use:\n");
     println!(
-        "| policy | Jain | core: served | core: longest dry | small: served | small: longest dry | flooder, /s | all, /s |"
+        "| policy | Jain | core: served | core: longest starved | small: served | small: longest starved | flooder, /s | all, /s |"
     );
     println!("|---|---|---|---|---|---|---|---|");
     let seconds = ((ROUNDS - WARM_UP) * ROUND_MS) as f64 / 1e3;
@@ -186,8 +204,8 @@ fn compare(funding: f64) {
         let lanes = run(policy, funding);
         let group = |lanes: &[Lane]| {
             let sum = |field: fn(&Lane) -> f64| lanes.iter().map(field).sum::<f64>();
-            let dry_ms = lanes.iter().map(|lane| lane.longest_dry * ROUND_MS).max().unwrap_or(0);
-            format!("{:.1}% | {dry_ms} ms", 100.0 * sum(|lane| lane.delivered) / sum(|lane| lane.offered))
+            let starved_ms = lanes.iter().map(|lane| lane.longest_starved * ROUND_MS).max().unwrap_or(0);
+            format!("{:.1}% | {starved_ms} ms", 100.0 * sum(|lane| lane.delivered) / sum(|lane| lane.offered))
         };
         println!(
             "| {policy:?} | {:.3} | {} | {} | {:.0} | {:.0} |",

@@ -59,6 +59,12 @@ impl<K> Claim<K> {
 }
 
 impl<K: Copy + Ord> Allocator<K> {
+    /// How much more than its share a claim would have had, after one more grant.
+    pub fn lead_after(&self, key: K, weight: u64, grant: Total) -> Total {
+        let lead = self.leads.get(&key).map_or(0, |lead| lead.saturating_mul(weight.max(1).into()));
+        Total(grant.0.saturating_add_signed(lead >> FRACTION_BITS))
+    }
+
     /// Grants in order of turn, each a multiple of the hub's unit, as `want` and `least` must be.
     pub fn allocate(&mut self, money: Total, decimals: u8, claims: &[Claim<K>]) -> Vec<(K, Total)> {
         let claims = claims.iter().filter(|claim| claim.want > Total::ZERO);

@@ -8,6 +8,7 @@
 //! each lane. When money is short the purse asks the [`allocator`].
 
 pub mod allocator;
+pub mod need;
 mod outbox;
 mod purse;
 mod session;

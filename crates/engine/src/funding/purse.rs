@@ -14,8 +14,9 @@ use tallow_wire::{Time, earliest};
 
 use super::Parts;
 use super::allocator::{Allocator, Claim};
+use super::need::PacketSizes;
 use super::outbox::Outbox;
-use super::watch::{PacketSizes, Watch, largest_packet, top_up};
+use super::watch::{Watch, largest_packet, top_up};
 use crate::books::{Books, Lane, LaneId};
 use crate::event::Event;
 use crate::history::Payout;
@@ -172,7 +173,7 @@ impl Purse {
 
     pub fn asked_to_release(&mut self, now: Time, id: LaneId) {
         if let Some(watch) = self.watches.get_mut(&id) {
-            watch.releasing = true;
+            (watch.releasing, watch.postponed) = (true, false);
             self.to_collect.add(id, now);
         }
     }
@@ -203,6 +204,7 @@ impl Purse {
                 // A closed lane's last packets may yet be rejected, and leave more unused.
                 watch.releasing = books[id].limits.is_none() && books[id].flying_in.count > 0;
             }
+            watch.postponed = watch.releasing && !may_release;
             if watch.releasing {
                 self.to_collect.add(id, cx.now.time + CAPTURE_AFTER);
             }
@@ -232,7 +234,7 @@ impl Purse {
             let total = lane.counters().hold_out.funded + grant;
             assert!(total <= lane.fund_limit(), "a top-up breaks rule 1");
             orders.push(Order::Fund { payee: lane.peer, asset: self.method.asset(), total });
-            self.watches.entry(id).and_modify(Watch::granted);
+            self.watches.entry(id).and_modify(|watch| watch.granted(grant, lane, &self.sizes, self.short));
             if grant == top_up(lane, self.decimals) {
                 waiting.remove(&id);
             }
@@ -270,8 +272,8 @@ impl Purse {
 
         let mut claims: Vec<_> = (waiting.iter().map(|id| (*id, &parts.books[*id])))
             .map(|(id, lane)| {
-                let claim =
-                    self.watches[&id].claim(now, Claimant::Lane(id), lane, self.decimals, &self.sizes);
+                let turn = (Claimant::Lane(id), &self.allocator);
+                let claim = self.watches[&id].claim(now, turn, lane, self.decimals, &self.sizes);
                 if self.short { claim } else { Claim { want: top_up(lane, self.decimals), ..claim } }
             })
             .collect();

@@ -2,12 +2,14 @@
 //!
 //! None of it is journalled. It decides when and in which order lanes are funded, never how far.
 
+use std::mem;
 use std::time::Duration;
 
 use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
-use super::allocator::{self, Claim};
+use super::allocator::{self, Allocator, Claim};
+use super::need::{Need, PacketSizes};
 use crate::books::Lane;
 use crate::event::Event;
 
@@ -15,35 +17,17 @@ use crate::event::Event;
 const HALF_LIFE: Duration = Duration::from_secs(30);
 /// A lane that this node has not tried to send on for this long is idle.
 const IDLE: Duration = Duration::from_secs(10);
-/// A lane that has been without credit for an ordinary packet for this long goes first.
-const OVERDUE: Duration = Duration::from_secs(1);
-
-/// What was sent on all the lanes of one method. One quiet lane's own packets are too few to judge by.
-#[derive(Default)]
-pub struct PacketSizes {
-    value: Total,
-    count: u64,
-}
-
-impl PacketSizes {
-    /// Twice the mean, which most packets are under. A run of tiny ones does not make grants tiny.
-    fn ordinary(&self, lane: &Lane) -> Total {
-        let largest = largest_packet(lane).0;
-        Total(
-            (2 * self.value.0).checked_div(self.count.into()).unwrap_or(largest).clamp(largest / 8, largest),
-        )
-    }
-}
 
 pub struct Watch {
     packets_sent: u64,
     owed: Total,
     earned: Total,
+    released: Total,
     /// Value fulfilled either way, decayed up to the start of `period`.
     traffic: Total,
     period: u64,
     used_at: Option<Time>,
-    dry_since: Option<Time>,
+    need: Need,
     was_open: bool,
     told_low: bool,
     told_loss: Total,
@@ -51,6 +35,8 @@ pub struct Watch {
     pub credit: Total,
     /// The peer's unused credit is to go back to it.
     pub releasing: bool,
+    /// That release had to wait, because the node had only just started.
+    pub postponed: bool,
     /// The hub refused its last top-up, so the next waits for the timer.
     pub refused: bool,
 }
@@ -61,15 +47,17 @@ impl Watch {
             packets_sent: lane.packets_sent,
             owed: lane.counters().owed,
             earned: lane.counters().earned,
+            released: lane.counters().hold_out.released,
             traffic: Total::ZERO,
             period: 0,
             used_at: None,
-            dry_since: None,
+            need: Need::default(),
             was_open: true, // So a lane that closed just before a crash is still released.
             told_low: false,
             told_loss: Total::ZERO,
             credit: Total::ZERO,
             releasing: false,
+            postponed: false,
             refused: false,
         }
     }
@@ -79,12 +67,18 @@ impl Watch {
         if starved || owed > self.owed {
             self.used_at = Some(now);
         }
-        sizes.value += owed - self.owed;
-        sizes.count += lane.packets_sent - std::mem::replace(&mut self.packets_sent, lane.packets_sent);
+        // The peer asked because the lane was idle. It asks again if it still wants its money.
+        self.releasing &= !(self.postponed && earned > self.earned && lane.limits.is_some());
+        sizes.add(
+            owed - self.owed,
+            lane.packets_sent - mem::replace(&mut self.packets_sent, lane.packets_sent),
+        );
         self.traffic = self.traffic(now) + (owed - self.owed) + (earned - self.earned);
         (self.owed, self.earned, self.period) = (owed, earned, period(now));
         self.credit = lane.exposure();
-        self.dry_since = (self.credit < sizes.ordinary(lane)).then(|| self.dry_since.unwrap_or(now));
+        let released = lane.counters().hold_out.released;
+        self.need.released(released - mem::replace(&mut self.released, released));
+        self.need.observe(now, self.credit, sizes.within(largest_packet(lane)));
         // Once only: a peer that keeps its side open funds again after every release.
         self.releasing |= self.was_open && lane.limits.is_none();
         self.was_open = lane.limits.is_some();
@@ -111,24 +105,29 @@ impl Watch {
     }
 
     /// The lane's claim when money is short. An idle lane claims only enough to carry its next packet.
-    pub fn claim<K>(&self, now: Time, key: K, lane: &Lane, decimals: u8, sizes: &PacketSizes) -> Claim<K> {
-        let least = largest_packet(lane).round_to(decimals, Round::Up);
-        let idle = self.is_idle(now);
+    pub fn claim<K: Copy + Ord>(
+        &self,
+        now: Time,
+        (key, allocator): (K, &Allocator<K>),
+        lane: &Lane,
+        decimals: u8,
+        sizes: &PacketSizes,
+    ) -> Claim<K> {
+        let largest = largest_packet(lane).round_to(decimals, Round::Up);
+        let (idle, weight) = (self.is_idle(now), self.weight(now, lane));
         let want = match top_up(lane, decimals) {
-            _ if idle && self.credit >= least => Total::ZERO,
-            want if idle => want.min(least),
+            _ if idle && self.credit >= largest => Total::ZERO,
+            want if idle => want.min(largest),
             want => want,
         };
-        let overdue = self.dry_since.map_or(Duration::ZERO, |since| now.since(since + OVERDUE));
-        // In a thin account the money for a largest packet can take too long to come in.
-        let least =
-            if overdue.is_zero() { least } else { sizes.ordinary(lane).round_to(decimals, Round::Up) };
-        Claim { key, want, least, weight: self.weight(now, lane), overdue }
+        let lead_after = |grant| allocator.lead_after(key, weight, grant);
+        let packets = sizes.within(largest_packet(lane));
+        let (least, overdue) = self.need.least_grant(now, self.credit, packets, lead_after);
+        Claim { key, want, least: least.round_to(decimals, Round::Up), weight, overdue }
     }
 
-    /// A grant ends the wait, however soon it is spent.
-    pub fn granted(&mut self) {
-        self.dry_since = None;
+    pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes, short: bool) {
+        self.need.granted(grant, self.credit, sizes.within(largest_packet(lane)), short);
     }
 
     /// The hold limit stands in for traffic not yet seen.

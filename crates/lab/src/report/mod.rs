@@ -69,10 +69,8 @@ pub struct Capital {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Funding {
     pub jain_index: Option<f64>,
-    pub jain_index_in_hindsight: Option<f64>,
-    /// The longest that a lane had too little credit for the scenario's mean packet.
+    /// The longest that a lane had too little credit for the scenario's largest packet.
     pub longest_starved_ms: Option<f64>,
-    pub longest_without_largest_packet_ms: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

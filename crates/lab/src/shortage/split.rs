@@ -4,8 +4,9 @@
 //! least a quarter of the limit and the lane is in use. Money that it released and was given again is neither.
 //!
 //! Its fair share is what it would have had if each grant in its method had been split, as it was made, by
-//! weighted max-min among the lanes whose demand was then above their share. Its share in hindsight is the
-//! same split of all the grants at once, as if it were known from the start which lanes would come to want them.
+//! weighted max-min among the lanes whose demand was then above their share.
+//!
+//! A lane is starved while its credit is under the largest packet that the scenario offers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,27 +52,24 @@ impl Ratios {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Split {
-    as_granted: Ratios,
-    in_hindsight: Ratios,
-    /// The longest that a lane could not carry a mean packet, and a largest one. `None` if no node was short.
+    ratios: Ratios,
+    /// `None` if no node was short.
     longest_starved: Option<Duration>,
-    longest_cramped: Option<Duration>,
+    /// The longest that a lane could not carry even a mean packet. It is for tests, and is not reported.
+    pub longest_dry: Duration,
 }
 
 impl Split {
     pub fn merge(&mut self, other: Self) {
-        self.as_granted.merge(other.as_granted);
-        self.in_hindsight.merge(other.in_hindsight);
+        self.ratios.merge(other.ratios);
         self.longest_starved = self.longest_starved.max(other.longest_starved);
-        self.longest_cramped = self.longest_cramped.max(other.longest_cramped);
+        self.longest_dry = self.longest_dry.max(other.longest_dry);
     }
 
     pub fn report(&self) -> Funding {
         Funding {
-            jain_index: self.as_granted.jain_index(),
-            jain_index_in_hindsight: self.in_hindsight.jain_index(),
+            jain_index: self.ratios.jain_index(),
             longest_starved_ms: self.longest_starved.map(|span| span.as_secs_f64() * 1e3),
-            longest_without_largest_packet_ms: self.longest_cramped.map(|span| span.as_secs_f64() * 1e3),
         }
     }
 }
@@ -102,11 +100,9 @@ struct Samples {
     unmet: Total,
     share: f64,
     weight: f64,
-    /// Over all samples.
-    weights: f64,
     used_at: Option<Time>,
     starved: Wait,
-    cramped: Wait,
+    dry: Wait,
 }
 
 /// For enough credit to carry a packet of some size.
@@ -135,25 +131,15 @@ impl Meter {
                 self.lanes.entry(lane.method).or_default().entry(id).or_insert_with(|| Samples::new(lane));
             seen.look(now, lane, self.packets[&lane.method], node.funding_weight(now, id) as f64);
         }
-        for lanes in self.lanes.values_mut() {
-            let unshared = lanes.values().map(|lane| lane.granted.to_f64() - lane.share).sum();
-            let claims: Vec<_> =
-                lanes.values().map(|lane| (lane.demand() - lane.share, lane.weight)).collect();
-            lanes.values_mut().zip(max_min(unshared, &claims)).for_each(|(lane, share)| lane.share += share);
-        }
+        self.lanes.values_mut().for_each(share_new_grants);
     }
 
     pub fn so_far(&self) -> Split {
         let mut split = self.finished;
-        for lanes in self.lanes.values() {
-            let granted = lanes.values().map(|lane| lane.granted.to_f64()).sum();
-            let claims: Vec<_> = lanes.values().map(|lane| (lane.demand(), lane.weights)).collect();
-            for (lane, in_hindsight) in lanes.values().zip(max_min(granted, &claims)) {
-                split.as_granted.add(lane.granted, lane.share);
-                split.in_hindsight.add(lane.granted, in_hindsight);
-                split.longest_starved = split.longest_starved.max(Some(lane.starved.longest));
-                split.longest_cramped = split.longest_cramped.max(Some(lane.cramped.longest));
-            }
+        for lane in self.lanes.values().flat_map(BTreeMap::values) {
+            split.ratios.add(lane.granted, lane.share);
+            split.longest_starved = split.longest_starved.max(Some(lane.starved.longest));
+            split.longest_dry = split.longest_dry.max(lane.dry.longest);
         }
         split
     }
@@ -176,7 +162,7 @@ impl Samples {
         let Some(limits) = lane.open_limits() else { return };
         let (hold, owed, credit) = (lane.counters().hold_out, lane.counters().owed, lane.exposure());
         let grant = hold.funded - self.funded;
-        for (wait, packet) in [(&mut self.starved, packets.mean), (&mut self.cramped, packets.largest)] {
+        for (wait, packet) in [(&mut self.starved, packets.largest), (&mut self.dry, packets.mean)] {
             wait.look(now, packet.min(limits.largest_packet.total()), self.credit + grant, credit);
         }
         self.lent += hold.released - self.released;
@@ -185,16 +171,23 @@ impl Samples {
         self.granted += grant - repaid;
 
         self.used_at = if owed > self.owed { Some(now) } else { self.used_at };
-        let in_use = self.used_at.is_some_and(|at| now.since(at) < IN_USE) || self.cramped.since.is_some();
+        let in_use = self.used_at.is_some_and(|at| now.since(at) < IN_USE) || self.starved.since.is_some();
         let room = limits.hold.saturating_sub(credit + self.lent);
         self.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
-        (self.weight, self.weights) = (weight, self.weights + weight);
+        self.weight = weight;
         (self.funded, self.released, self.owed, self.credit) = (hold.funded, hold.released, owed, credit);
     }
 
     fn demand(&self) -> f64 {
         (self.granted + self.unmet).to_f64()
     }
+}
+
+/// Adds to the shares of one method's lanes what was granted since the last sample.
+fn share_new_grants<K>(lanes: &mut BTreeMap<K, Samples>) {
+    let unshared = lanes.values().map(|lane| lane.granted.to_f64() - lane.share).sum();
+    let claims: Vec<_> = lanes.values().map(|lane| (lane.demand() - lane.share, lane.weight)).collect();
+    lanes.values_mut().zip(max_min(unshared, &claims)).for_each(|(lane, share)| lane.share += share);
 }
 
 /// Divides `money` among claims of a demand and a weight. It does not use the allocator that it judges.
@@ -222,5 +215,33 @@ mod tests {
         let mut ratios = Ratios::default();
         [0, 100].into_iter().for_each(|granted| ratios.add(Total::whole(granted), 50.0));
         assert_eq!(ratios.jain_index(), Some(0.5));
+    }
+
+    /// Lanes of weights 1, 1 and 4 want all they can get for 10 rounds, the last from round `joins` on.
+    fn jain_index(joins: usize, grants: impl Fn(usize) -> [u64; 3]) -> f64 {
+        let lane = |weight| Samples { weight, ..Samples::default() };
+        let mut lanes: BTreeMap<_, _> = [1.0, 1.0, 4.0].map(lane).into_iter().enumerate().collect();
+        for round in 0..10 {
+            for ((place, lane), grant) in lanes.iter_mut().zip(grants(round)) {
+                lane.granted += Total::whole(grant);
+                lane.unmet = Total::whole(if *place < 2 || round >= joins { 1000 } else { 0 });
+            }
+            share_new_grants(&mut lanes);
+        }
+        let mut ratios = Ratios::default();
+        lanes.values().for_each(|lane| ratios.add(lane.granted, lane.share));
+        ratios.jain_index().unwrap()
+    }
+
+    #[test]
+    fn first_come_and_equal_splits_fail_the_index() {
+        assert!(jain_index(0, |_| [60, 0, 0]) < 0.34);
+        assert!(jain_index(0, |_| [20, 20, 20]) < 0.82);
+        assert!(jain_index(9, |_| [30, 30, 0]) < 0.67, "a lane that joins late is owed its turn");
+    }
+
+    #[test]
+    fn a_lane_has_no_share_in_what_was_granted_before_it_wanted_any() {
+        assert!(jain_index(9, |round| if round < 9 { [30, 30, 0] } else { [10, 10, 40] }) > 0.999);
     }
 }

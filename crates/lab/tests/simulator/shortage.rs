@@ -1,8 +1,10 @@
 //! F1, with whole nodes and the `short` event.
 
+use std::time::Duration;
+
 use tallow_lab::plan::Plan;
 use tallow_lab::report::Report;
-use tallow_lab::sim::{Options, run};
+use tallow_lab::sim::{Options, Outcome, run};
 
 const NETWORK: &str = "
     network = { nodes = 16, hubs = 2, methods = 2, countries = 2, peers = [3, 12] }
@@ -10,28 +12,37 @@ const NETWORK: &str = "
     traffic = { seconds = 16, packets_per_s = 400, packets_per_payment = [1, 3] }
 ";
 
-fn report(funding: f64) -> Report {
+fn outcome(funding: f64) -> Outcome {
     let event = format!(
         r#"event = [{{ at_s = 2, kind = "short", pick = "widest", funding = {funding:?}, for_s = 12 }}]"#
     );
-    let report = run(&Plan::new((event + NETWORK).parse().unwrap(), 1), Options::default()).unwrap().report;
-    assert_eq!(report.audit.violations, [""; 0]);
-    report
+    let outcome = run(&Plan::new((event + NETWORK).parse().unwrap(), 1), Options::default()).unwrap();
+    assert_eq!(outcome.report.audit.violations, [""; 0]);
+    outcome
 }
 
+/// A small lane's share here is about 3 USD a second, which cannot buy a largest packet of 20 every 3 s.
 #[test]
-fn f1_no_lane_of_a_short_node_stalls() {
-    let Report { funding, capital, fulfilled_share, .. } = report(0.33);
-    // Here a small lane's whole share is less than one grant, so keeping it alive outweighs the weights.
-    assert!(funding.jain_index.is_some());
-    assert!(funding.longest_starved_ms.unwrap() <= 3000.0, "{funding:?}");
-    assert!(funding.longest_without_largest_packet_ms.unwrap() > 0.0, "the node never ran short");
+fn f1_a_short_node_splits_its_money_fairly_and_no_lane_stalls() {
+    let Outcome { report, evidence, .. } = outcome(0.33);
+    let Report { funding, capital, fulfilled_share, .. } = report;
+    assert!(funding.jain_index.unwrap() >= 0.95, "{funding:?}");
+    assert!(evidence.split.longest_dry <= Duration::from_secs(3), "{:?}", evidence.split);
+    assert!(funding.longest_starved_ms.unwrap() > 0.0, "the node never ran short");
     assert!(fulfilled_share.unwrap() >= 0.9);
     assert!((100.0..3000.0).contains(&capital.settlement_lag_ms_p99.unwrap()), "{capital:?}");
 }
 
 #[test]
+fn f1_a_lane_whose_share_can_buy_the_largest_packet_is_not_long_without_it() {
+    let funding = outcome(0.9).report.funding;
+    assert!(funding.jain_index.unwrap() >= 0.95, "{funding:?}");
+    assert!((1.0..=3000.0).contains(&funding.longest_starved_ms.unwrap()), "{funding:?}");
+}
+
+#[test]
 fn lanes_that_get_no_money_at_all_are_reported_as_starved() {
-    let funding = report(0.0).funding;
-    assert!(funding.longest_starved_ms.unwrap() > 3000.0, "{funding:?}");
+    let Outcome { report, evidence, .. } = outcome(0.0);
+    assert!(report.funding.longest_starved_ms.unwrap() > 3000.0, "{:?}", report.funding);
+    assert!(evidence.split.longest_dry > Duration::from_secs(3));
 }

@@ -77,6 +77,20 @@ fn p1_a_release_spares_packets_in_flight_and_waits_out_a_restart() {
 }
 
 #[test]
+fn a_release_that_had_to_wait_is_dropped_once_the_peer_uses_the_lane() {
+    let mut world = World::new(1, "1000");
+    world.peer_funds(0, "100");
+    world.run(1.0);
+    let id = world.id(0);
+    world.node.machine.funding.asked_to_release(id);
+    world.node.end_round();
+    world.run(5.0);
+    world.receive(0, "1");
+    world.run(20.0);
+    assert_eq!(world.hold(0, NODE).released, Total::ZERO);
+}
+
+#[test]
 fn p6_what_is_under_the_hubs_unit_settles_once_it_adds_up_across_a_crash() {
     let mut world = World::new(1, "1000");
     world.peer_funds(0, "100");

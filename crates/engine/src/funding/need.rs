@@ -1,0 +1,145 @@
+//! How small a lane's grant may be while money is short, and when the lane goes out of turn.
+//!
+//! A grant brings a lane to the credit that the largest packet in use needs. A lane that has lacked that for a
+//! while goes first, if it would not get far ahead of its share. One whose share is too thin for that waits its
+//! turn, and is kept alive meanwhile with an ordinary packet's worth.
+
+use std::time::Duration;
+
+use tallow_money::Total;
+use tallow_wire::Time;
+
+/// How long a lane lacks a large packet's credit before it may go first.
+const CRAMPED: Duration = Duration::from_secs(1);
+/// How long it lacks even an ordinary packet's before it goes first, whatever its share.
+const DRY: Duration = Duration::from_millis(2400);
+/// After this many samples, the room left for packets larger than any seen is half of the lane's limit.
+const SAMPLES_TO_HALVE: u128 = 16;
+
+/// What was sent on all the lanes of one method. One quiet lane's own packets are too few to judge by.
+#[derive(Default)]
+pub struct PacketSizes {
+    value: Total,
+    count: u64,
+    largest: Total,
+    samples: u64,
+}
+
+/// The credit that most packets fit in, and that all of them do.
+#[derive(Clone, Copy)]
+pub struct Packets {
+    pub ordinary: Total,
+    pub large: Total,
+}
+
+impl PacketSizes {
+    /// What one lane fulfilled in one round.
+    pub fn add(&mut self, value: Total, count: u64) {
+        let Some(mean) = value.0.checked_div(count.into()) else { return };
+        self.value += value;
+        self.count += count;
+        self.largest = self.largest.max(Total(mean));
+        self.samples += 1;
+    }
+
+    /// For a lane that takes packets of up to `limit`. A run of tiny ones does not make grants tiny.
+    pub fn within(&self, limit: Total) -> Packets {
+        let (limit, seen) = (limit.0, self.largest.0);
+        let unseen = limit / (1 + u128::from(self.samples) / SAMPLES_TO_HALVE);
+        let large = (seen + seen / 32 + unseen).clamp(limit / 8, limit); // A 32nd more, since prices move.
+        let twice_the_mean = (2 * self.value.0).checked_div(self.count.into()).unwrap_or(limit);
+        Packets { ordinary: Total(twice_the_mean.clamp(limit / 8, large)), large: Total(large) }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Need {
+    cramped_since: Option<Time>,
+    dry_since: Option<Time>,
+    /// Since the account last had money enough.
+    granted: Total,
+    /// What the peer has released, and the lane has not been given again.
+    lent: Total,
+}
+
+impl Need {
+    pub fn observe(&mut self, now: Time, credit: Total, packets: Packets) {
+        self.cramped_since = (credit < packets.large).then(|| self.cramped_since.unwrap_or(now));
+        self.dry_since = (credit < packets.ordinary).then(|| self.dry_since.unwrap_or(now));
+    }
+
+    pub fn released(&mut self, amount: Total) {
+        self.lent += amount;
+    }
+
+    /// The least grant, and for how long it is overdue. `lead_after` says how far ahead of its share a grant
+    /// would put the lane.
+    pub fn least_grant(
+        &self,
+        now: Time,
+        credit: Total,
+        packets: Packets,
+        lead_after: impl FnOnce(Total) -> Total,
+    ) -> (Total, Duration) {
+        let overdue = |since: Option<Time>, wait| since.map_or(Duration::ZERO, |at| now.since(at + wait));
+        let lack = packets.large.saturating_sub(credit);
+        let leeway = packets.ordinary + Total(self.granted.0 / 4) + self.lent;
+        if lead_after(lack) <= leeway {
+            return (lack.max(packets.ordinary), overdue(self.cramped_since, CRAMPED));
+        }
+        match overdue(self.dry_since, DRY) {
+            Duration::ZERO => (lack.max(packets.ordinary), Duration::ZERO),
+            overdue => (packets.ordinary, overdue),
+        }
+    }
+
+    /// A grant ends the waits that it covers, however soon it is spent.
+    pub fn granted(&mut self, grant: Total, credit: Total, packets: Packets, short: bool) {
+        self.dry_since = None;
+        self.cramped_since = self.cramped_since.filter(|_| credit + grant < packets.large);
+        self.granted = if short { self.granted + grant } else { Total::ZERO };
+        self.lent = self.lent.saturating_sub(grant);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PACKETS: Packets = Packets { ordinary: Total::whole(6), large: Total::whole(20) };
+
+    /// For a lane that has had a credit of 2 for `millis`, and stands `lead` above its share.
+    fn least_grant(millis: u64, lead: u64) -> (Total, bool) {
+        let (mut need, credit) = (Need::default(), Total::whole(2));
+        need.observe(Time(0), credit, PACKETS);
+        let now = Time(0) + Duration::from_millis(millis);
+        let (least, overdue) = need.least_grant(now, credit, PACKETS, |grant| match lead {
+            0 => Total::ZERO,
+            _ => grant + Total::whole(lead),
+        });
+        (least, !overdue.is_zero())
+    }
+
+    #[test]
+    fn f1_a_lane_within_its_share_soon_goes_first_for_a_large_packet() {
+        assert_eq!(
+            [900, 1100].map(|ms| least_grant(ms, 0)),
+            [false, true].map(|late| (Total::whole(18), late))
+        );
+    }
+
+    #[test]
+    fn f1_a_lane_ahead_of_its_share_is_only_kept_alive() {
+        assert_eq!(least_grant(2000, 1), (Total::whole(18), false));
+        assert_eq!(least_grant(2600, 1), (Total::whole(6), true));
+    }
+
+    #[test]
+    fn a_large_packet_is_the_lanes_limit_until_enough_smaller_ones_are_seen() {
+        let (mut sizes, limit) = (PacketSizes::default(), Total::whole(100));
+        sizes.add(Total::whole(64), 2);
+        assert_eq!(sizes.within(limit).large, limit);
+        (0..1583).for_each(|_| sizes.add(Total::whole(1), 1));
+        assert_eq!(sizes.within(limit).large, Total::whole(34));
+    }
+}
