@@ -22,12 +22,23 @@ hold up everyone's fetch for a second at a time by naming a route that swallows 
 ## Restarts without a sync for each snapshot
 
 A subscriber must not take an older snapshot after a crash. Waiting for a sync before using each snapshot would
-put the disk on the path of every fetch. So sequence numbers ride with other commits, and a node refuses what
-was issued before it started. The tolerance for future dates is 500 ms, the least gap between two repricings by
-default, so two snapshots seen before a crash cannot both be dated after the restart.
+put the disk on the path of every fetch. At first, sequence numbers rode with other commits, and a node refused
+what was issued before it started. That trusted the maker's dates: after a crash, a lower number with a newer date
+was accepted. Three ways to close it were weighed, and only the last was built.
 
-A maker reserves 4,096 numbers with one sync, and starts each run no lower than a multiple of its wall clock,
-which covers a lost journal too.
+| Way | Cost |
+|---|---|
+| Commit every number before use | A commit at each relay of each cold fetch |
+| Make the number the date, and refuse any that is ahead | A node and a maker whose shared clock was an hour fast could not trade for an hour. Every start waits 500 ms more |
+| Keep numbers in step with the clock, and commit first only those that are ahead | A commit for each fetch in the 4 s after a maker starts, or while its clock leads by more than a snapshot's age |
+
+A start now refuses by number, not by date, and its own clock stands in for the records that the crash lost. A maker
+reserves 4 s of numbers with one sync. With no journal it starts 4 s ahead too: the first version started at the clock,
+and the test in which a maker restarts and then loses its disk showed its numbers falling.
+
+Two cases stay open. One is a node's clock set back across a crash: only a commit for every snapshot would cover that.
+The other is a maker pushed out of a full cache while its numbers were ahead of the clock: keys are free, so no bounded
+memory can count for them all. In neither does a maker gain anything that signing a higher number would not give it.
 
 ## The cache
 

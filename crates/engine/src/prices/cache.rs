@@ -8,7 +8,9 @@ use tallow_wire::{Budget, NodeId, Now, Time};
 use utoipa::ToSchema;
 
 use super::Record;
+use super::sequence::{first_number, is_ahead_of_clock};
 use super::snapshot::{CLOCK_TOLERANCE, Head, Held, LONGEST_VALIDITY, Parcel, Sealed, monotonic};
+use super::unsynced::Unsynced;
 
 const MOST_MAKERS: usize = 1024;
 pub const MOST_SUBSCRIPTIONS: usize = MOST_MAKERS / 4;
@@ -31,10 +33,10 @@ pub enum Rejection {
     FutureDated,
     /// It outlives its feed reading by more than any maker may allow.
     TooLong,
-    /// It was issued before this process started, or before it had to forget a maker, so a later one may
-    /// have been seen and forgotten.
+    /// Its number dates from before this process started, or before it had to forget a maker, so a higher
+    /// one may have been seen and forgotten.
     BeforeMemory,
-    /// Its link has had its share of signature checks.
+    /// Its link has had its share of signature checks, or too many snapshots wait for the disk.
     OverBudget,
     Forged,
 }
@@ -52,6 +54,7 @@ pub(super) struct Known {
 #[derive(Default)]
 pub(super) struct Cache {
     pub makers: BTreeMap<NodeId, Known>,
+    pub unsynced: Unsynced,
     /// Nothing was accepted in this run before this time.
     pub started: Option<Time>,
     /// When the last snapshot of a forgotten maker had arrived.
@@ -85,13 +88,13 @@ impl Cache {
     }
 
     /// The cheap checks come first, so only a plausible snapshot costs a signature check, and `signatures` is
-    /// the budget of the link that brought it.
+    /// the budget of the link that brought it. Returns None for a snapshot that has joined [`Cache::unsynced`].
     pub fn accept(
         &mut self,
         now: Now,
         offer: &Offer<'_>,
         signatures: &mut Budget,
-    ) -> Result<Head, Rejection> {
+    ) -> Result<Option<Head>, Rejection> {
         let Parcel { left_ms, bytes } = offer.parcel;
         let sealed = Sealed::split(bytes).ok_or(Rejection::Malformed)?;
         let head = sealed.head;
@@ -105,7 +108,8 @@ impl Cache {
         let until = monotonic(now, head.expires).min(offer.since + Duration::from_millis(left_ms.into()));
         check_times(now, &head, until, memory)?;
 
-        if !signatures.take(now.time, 1) {
+        let must_wait = is_ahead_of_clock(head.sequence, now.wall);
+        if (must_wait && self.unsynced.is_full()) || !signatures.take(now.time, 1) {
             return Err(Rejection::OverBudget);
         }
         if !sealed.is_genuine() {
@@ -114,16 +118,29 @@ impl Cache {
         }
         let held =
             Held { snapshot: sealed.open().ok_or(Rejection::Malformed)?, bytes: bytes.to_vec(), until };
-        let is_wanted = offer.is_wanted || known.is_some_and(|known| known.is_wanted);
-        self.remember(
-            offer.maker,
-            Known { sequence: head.sequence, held: Some(held), arrived: now.time, is_wanted },
-        );
-        Ok(head)
+        let known = self.remember(offer.maker);
+        (known.sequence, known.arrived) = (head.sequence, now.time);
+        known.is_wanted |= offer.is_wanted;
+        if must_wait {
+            self.unsynced.push(now.time, offer.maker, held);
+            return Ok(None);
+        }
+        known.held = Some(held);
+        Ok(Some(head))
+    }
+
+    /// Puts a snapshot that waited to use, unless a later one has overtaken it.
+    pub fn admit(&mut self, maker: NodeId, held: Held) {
+        let sequence = |held: &Held| held.snapshot.head.sequence;
+        if let Some(known) = self.makers.get_mut(&maker)
+            && known.held.as_ref().map(sequence) < Some(sequence(&held))
+        {
+            known.held = Some(held);
+        }
     }
 
     /// Keys are free, so makers that only peers asked about give way to those that this node uses.
-    fn remember(&mut self, maker: NodeId, known: Known) {
+    fn remember(&mut self, maker: NodeId) -> &mut Known {
         if self.makers.len() >= MOST_MAKERS && !self.makers.contains_key(&maker) {
             let rank = self.makers.iter().map(|(maker, known)| (known.is_wanted, known.arrived, *maker));
             if let Some((_, arrived, oldest)) = rank.min() {
@@ -131,7 +148,7 @@ impl Cache {
                 self.forgotten = self.forgotten.max(arrived);
             }
         }
-        self.makers.insert(maker, known);
+        self.makers.entry(maker).or_default()
     }
 }
 
@@ -143,7 +160,7 @@ fn check_times(now: Now, head: &Head, until: Time, memory: Duration) -> Result<(
         Err(Rejection::FutureDated)
     } else if head.expires.since(head.read_at) > LONGEST_VALIDITY {
         Err(Rejection::TooLong)
-    } else if head.issued < now.wall - memory {
+    } else if head.sequence < first_number(now.wall - memory) {
         Err(Rejection::BeforeMemory)
     } else {
         Ok(())
@@ -155,7 +172,7 @@ impl Known {
         match &self.held {
             _ if head.sequence > self.sequence => Ok(()),
             Some(held) if held.bytes == bytes => Err(Rejection::Duplicate),
-            Some(_) if head.sequence == self.sequence => Err(Rejection::Twin),
+            Some(held) if head.sequence == held.snapshot.head.sequence => Err(Rejection::Twin),
             _ => Err(Rejection::Superseded),
         }
     }

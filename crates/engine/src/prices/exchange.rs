@@ -14,6 +14,7 @@ use super::cache::{Cache, Offer, Rejection};
 use super::panel::{PANEL_SEATS, Panel};
 use super::refresh::{ASK_GAP, Refresh};
 use super::snapshot::{Held, Message, Parcel, millis};
+use super::unsynced::Released;
 use super::{Counters, Port, PriceEvent, Record};
 
 const LONGEST_ROUTE: usize = 16;
@@ -92,7 +93,7 @@ impl Exchange {
         self.subscribers.iter().for_each(|peer| port.send(*peer, &push));
     }
 
-    /// `own` is this node's own live snapshot. Returns the maker whose snapshot was accepted, if one was.
+    /// `own` is this node's own live snapshot. Returns the maker whose snapshot came into use, if one did.
     pub fn receive(
         &mut self,
         now: Now,
@@ -118,7 +119,7 @@ impl Exchange {
             Message::Push(parcel) if self.subscriptions.contains(&peer) => {
                 return self
                     .consider(now, peer, &Offer { maker: peer, parcel, since: now.time, is_wanted: true })
-                    .ok();
+                    .ok()?;
             }
             Message::Push(_) => self.counters.reject(Rejection::Unsolicited),
             Message::Answer { id, parcel } => return self.take_answer(now, peer, id, parcel),
@@ -139,7 +140,22 @@ impl Exchange {
     pub fn deadline(&self) -> Option<Time> {
         let at_once =
             (!self.effects.is_empty() || !self.lost.is_empty() || self.panel.is_due()).then_some(Time(0));
-        earliest([at_once, self.asks.deadline(), self.refresh.deadline(), self.repeat_at])
+        let unsynced = self.cache.unsynced.deadline();
+        earliest([at_once, self.asks.deadline(), self.refresh.deadline(), self.repeat_at, unsynced])
+    }
+
+    /// Returns the makers whose snapshots have come into use, now that their numbers are on disk.
+    pub fn release_synced(&mut self, now: Time, port: &mut impl Port) -> Vec<NodeId> {
+        self.cache.unsynced.write(port);
+        let mut makers = Vec::new();
+        while let Some(Released { maker, held, asks }) = self.cache.unsynced.release(now, port.committed()) {
+            if let Some(held) = held {
+                self.cache.admit(maker, held);
+                makers.push(maker);
+            }
+            asks.into_iter().for_each(|ask| self.finish(now, ask));
+        }
+        makers
     }
 
     pub fn poll(&mut self, now: Time, port: &mut impl Port) {
@@ -246,19 +262,22 @@ impl Exchange {
         if is_warming_up && verdict == Some(Err(Rejection::BeforeMemory)) {
             self.repeats.push(ask);
             self.repeat_at.get_or_insert(now.time + ASK_GAP);
+        } else if let Some(asks) = self.cache.unsynced.asks_for(ask.maker()) {
+            asks.push(ask);
         } else {
             self.finish(now.time, ask);
         }
-        verdict?.ok()
+        verdict?.ok()?
     }
 
-    fn consider(&mut self, now: Now, peer: NodeId, offer: &Offer<'_>) -> Result<NodeId, Rejection> {
+    fn consider(&mut self, now: Now, peer: NodeId, offer: &Offer<'_>) -> Result<Option<NodeId>, Rejection> {
         let link = self.links.get_mut(&peer).ok_or(Rejection::Unsolicited)?;
         let verdict = self.cache.accept(now, offer, &mut link.signatures);
         let head = verdict.inspect_err(|why| self.counters.reject(*why))?;
         self.counters.accepted += 1;
+        let Some(head) = head else { return Ok(None) };
         self.effects.push(Effect::Append(Record::Seen { maker: offer.maker, sequence: head.sequence }));
-        Ok(offer.maker)
+        Ok(Some(offer.maker))
     }
 
     /// Gives every waiter the best that this node now has.

@@ -19,6 +19,7 @@ mod sequence;
 mod settings;
 mod snapshot;
 mod source;
+mod unsynced;
 mod view;
 
 use std::collections::BTreeSet;
@@ -35,6 +36,7 @@ use maker::Maker;
 pub use panel::Quoted;
 pub use price::{Price, PriceError, Reading};
 pub use risk::{Adjustment, Fill, Positions};
+pub use sequence::first_number;
 pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};
 pub use snapshot::{CLOCK_TOLERANCE, Head, LONGEST_VALIDITY, Message, Parcel, Sealed, Snapshot};
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
@@ -135,13 +137,12 @@ impl Prices {
     /// A bad snapshot is counted and dropped. Only bytes that are no message at all are an error.
     pub fn receive(&mut self, now: Now, peer: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
         let accepted = self.exchange.receive(now, peer, decode(bytes)?, self.maker.live(now.time));
-        if accepted.is_some_and(|maker| self.followed().any(|followed| followed == maker)) {
-            self.maker.note_news();
-        }
+        accepted.into_iter().for_each(|maker| self.note_snapshot(maker));
         Ok(())
     }
 
     pub fn poll(&mut self, now: Now, port: &mut impl Port) {
+        self.exchange.release_synced(now.time, port).into_iter().for_each(|maker| self.note_snapshot(maker));
         self.exchange.poll(now.time, port);
         if self.maker.poll(now, &self.exchange.cache, port)
             && let Some(own) = self.maker.live(now.time)
@@ -239,6 +240,12 @@ impl Prices {
             risk: self.maker.settings.as_ref().map(|settings| RiskView::new(settings, &self.maker.risk)),
             subscribers: self.exchange.subscribers.len(),
             counters: self.counters().clone(),
+        }
+    }
+
+    fn note_snapshot(&mut self, maker: NodeId) {
+        if self.followed().any(|followed| followed == maker) {
+            self.maker.note_news();
         }
     }
 

@@ -1,11 +1,26 @@
-//! A maker's sequence numbers, which rise through any restart at one sync for thousands.
+//! A maker's sequence numbers, which rise through any restart, and keep step with its clock where they can.
+//!
+//! So a reader's clock bounds the numbers that it has seen, and it need not sync each one before using it.
+
+use std::time::Duration;
 
 use tallow_journal::{Position, Urgency};
 use tallow_wire::WallTime;
 
 use super::{Port, Record};
 
-const BLOCK: u64 = 4096;
+const PER_MS: u64 = 4096;
+/// How far ahead of the clock one sync reserves numbers.
+const LEAD: Duration = Duration::from_secs(4);
+
+/// The lowest sequence number that a maker signs at this time.
+pub fn first_number(wall: WallTime) -> u64 {
+    wall.0.saturating_mul(PER_MS)
+}
+
+pub(super) fn is_ahead_of_clock(sequence: u64, wall: WallTime) -> bool {
+    sequence / PER_MS > wall.0
+}
 
 #[derive(Default)]
 pub(super) struct Sequence {
@@ -29,18 +44,23 @@ impl Sequence {
 
     /// Reserves ahead, and says whether a number can be taken now. If not, a commit is on its way.
     pub fn is_ready(&mut self, wall: WallTime, port: &mut impl Port) -> bool {
-        if self.durable == 0 && self.written_at.is_none() {
-            // The clock lifts even a maker that has lost its whole journal above its old numbers.
-            self.last = self.last.max(wall.0.saturating_mul(BLOCK));
-        }
-        if self.last + BLOCK / 2 > self.reserved {
-            self.reserved = self.last + BLOCK;
+        // Without a record, a journal may have been lost that had reserved ahead.
+        let lead = if self.reserved == 0 { LEAD } else { Duration::ZERO };
+        self.last = self.last.max(first_number(wall + lead));
+        self.note_commit(port);
+        let room = |lead: Duration| first_number(wall + lead).max(self.last.saturating_add(PER_MS));
+        if self.written_at.is_none() && self.durable < room(LEAD / 2) {
+            self.reserved = self.reserved.max(room(LEAD).saturating_add(PER_MS));
             self.written_at = Some(port.append(Urgency::Now, Record::Reserved(self.reserved)));
+            self.note_commit(port);
         }
+        self.last < self.durable
+    }
+
+    fn note_commit(&mut self, port: &impl Port) {
         if self.written_at.take_if(|position| *position <= port.committed()).is_some() {
             self.durable = self.reserved;
         }
-        self.last < self.durable
     }
 
     pub fn is_waiting(&self) -> bool {

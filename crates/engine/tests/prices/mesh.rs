@@ -283,9 +283,10 @@ impl Mesh {
         self.nodes[node].prices.view(self.now(node))
     }
 
-    /// The snapshot that `maker` would issue now, with EUR at 2.
-    pub fn snapshot(&self, maker: usize, sequence: u64) -> Snapshot {
+    /// The snapshot that `maker` would issue now, with EUR at 2, as the `nth` of this millisecond.
+    pub fn snapshot(&self, maker: usize, nth: u64) -> Snapshot {
         let wall = self.now(maker).wall;
+        let sequence = first_number(wall).saturating_add(nth);
         let expires = wall + Duration::from_secs(3);
         let depth = Sides { bid: Amount::MAX, ask: Amount::MAX };
         let ladder = |(method, mid): (Method, &str)| Ladder { method, mid: mid.parse().ok(), depth };

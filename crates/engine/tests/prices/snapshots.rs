@@ -22,12 +22,19 @@ fn subscribed() -> Mesh {
     mesh
 }
 
-fn sealed(mesh: &Mesh, sequence: u64) -> Vec<u8> {
-    mesh.snapshot(MAKER, sequence).seal(&key(MAKER))
+fn sealed(mesh: &Mesh, nth: u64) -> Vec<u8> {
+    mesh.snapshot(MAKER, nth).seal(&key(MAKER))
 }
 
-fn issue(mesh: &mut Mesh, sequence: u64) -> Result<(), Rejection> {
-    mesh.push(MAKER, READER, &sealed(mesh, sequence))
+fn issue(mesh: &mut Mesh, nth: u64) -> Result<(), Rejection> {
+    mesh.push(MAKER, READER, &sealed(mesh, nth))
+}
+
+/// Dated now, whatever its number.
+fn issue_numbered(mesh: &mut Mesh, sequence: u64) -> Result<(), Rejection> {
+    let mut snapshot = mesh.snapshot(MAKER, 0);
+    snapshot.head.sequence = sequence;
+    mesh.push(MAKER, READER, &snapshot.seal(&key(MAKER)))
 }
 
 #[test]
@@ -93,6 +100,53 @@ fn a_restart_does_not_reopen_the_door_to_older_snapshots() {
 }
 
 #[test]
+fn after_a_crash_a_newer_date_does_not_pass_a_lower_sequence() {
+    for (lead_ms, why) in
+        [(0, Rejection::BeforeMemory), (400, Rejection::Superseded), (60_000, Rejection::Superseded)]
+    {
+        let mut mesh = subscribed();
+        let used = first_number(mesh.now(MAKER).wall + Duration::from_millis(lead_ms)) + 2;
+        assert_eq!(issue_numbered(&mut mesh, used), Ok(()));
+        assert!(mesh.quote(READER, MAKER).is_ok());
+        mesh.run(10);
+        mesh.restart(READER);
+        mesh.nodes[READER].prices.subscribe([id(MAKER)]);
+        mesh.run(10);
+        assert_eq!(issue_numbered(&mut mesh, used - 1), Err(why));
+    }
+}
+
+#[test]
+fn only_a_sequence_ahead_of_the_clock_waits_for_the_disk() {
+    for (skew_ms, waits) in [(0, false), (200, true)] {
+        let mut mesh = Mesh::new(2, [(MAKER, READER)]);
+        (mesh.nodes[MAKER].skew_ms, mesh.nodes[READER].wiring.disk_is_stuck) = (skew_ms, true);
+        mesh.make(MAKER, settings(), Some("2"));
+        mesh.run(5010);
+        mesh.fetch(READER, &[MAKER]);
+        assert_eq!(mesh.quote(READER, MAKER).is_err(), waits);
+        assert_eq!(mesh.nodes[READER].wiring.events.is_empty(), waits);
+
+        mesh.nodes[READER].wiring.sync();
+        mesh.poll(READER);
+        assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
+        assert_eq!(mesh.nodes[READER].wiring.events, [PriceEvent::Arrived { maker: id(MAKER) }]);
+    }
+}
+
+#[test]
+fn a_stuck_disk_neither_gathers_snapshots_nor_lets_them_be_used() {
+    let mut mesh = subscribed();
+    mesh.nodes[READER].wiring.disk_is_stuck = true;
+    let ahead = u64::MAX / 2;
+    let taken = (0..300).filter(|nth| issue_numbered(&mut mesh, ahead + nth).is_ok()).count();
+    assert_eq!(taken, 256);
+    mesh.run(1010);
+    assert_eq!(mesh.quote(READER, MAKER), Err(QuoteError::Missing));
+    assert_eq!(issue_numbered(&mut mesh, ahead + 300), Ok(()));
+}
+
+#[test]
 fn a_makers_sequence_rises_through_any_restart() {
     let mut mesh = Mesh::lone(settings(), "2");
     let mut last = mesh.view(0).snapshots[0].sequence;
@@ -147,6 +201,7 @@ fn a_flood_of_forgeries_is_charged_to_its_link_and_the_real_snapshot_applies() {
 fn invented_makers_neither_grow_the_cache_nor_push_out_one_in_use() {
     let mut mesh = subscribed();
     assert_eq!(issue(&mut mesh, 5), Ok(()));
+    let lower = mesh.snapshot(MAKER, 4).head.sequence;
     for invented in 1000..2500 {
         let via = vec![id(READER), id(LIAR), id(invented)];
         mesh.deliver(LIAR, READER, &encode(&Message::Ask { id: invented as u64, via, lasting_ms: 0 }));
@@ -158,7 +213,7 @@ fn invented_makers_neither_grow_the_cache_nor_push_out_one_in_use() {
     }
     let view = mesh.view(READER);
     assert_eq!((view.counters.accepted, view.snapshots.len()), (1501, 1024));
-    assert_eq!(issue(&mut mesh, 4), Err(Rejection::Superseded));
+    assert_eq!(issue_numbered(&mut mesh, lower), Err(Rejection::Superseded));
 }
 
 proptest! {
