@@ -41,6 +41,7 @@ pub struct Client {
     http: reqwest::Client,
     base: Url,
     token: String,
+    timeout: Option<Duration>,
 }
 
 impl Client {
@@ -62,12 +63,17 @@ impl Client {
         if let Some(roots) = roots {
             http = http.tls_certs_only(roots);
         }
-        Ok(Self { http: http.build()?, base, token: token.into() })
+        Ok(Self { http: http.build()?, base, token: token.into(), timeout: None })
     }
 
     /// The same node, and the same connections, under another token.
     pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.into(), ..self.clone() }
+    }
+
+    /// The same node, but a request that has no whole answer after `timeout` ends in [`ClientError::Network`].
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..self.clone() }
     }
 
     /// A `path` starts with `/`, and may have a query. `T` is `()` for a route that answers with no content.
@@ -141,7 +147,8 @@ impl Client {
 
     fn request(&self, verb: Verb, path: &str) -> RequestBuilder {
         let base = self.base.as_str().trim_end_matches('/');
-        self.http.request(verb, format!("{base}{path}")).bearer_auth(&self.token)
+        let request = self.http.request(verb, format!("{base}{path}")).bearer_auth(&self.token);
+        self.timeout.into_iter().fold(request, RequestBuilder::timeout)
     }
 }
 

@@ -1,8 +1,9 @@
-//! Points at the line of a value that is well formed, but wrong.
+//! Points at the line where a config is wrong, without quoting it: errors are logged, and configs hold secrets.
 
 use tallow_engine::Change;
 use toml::de::DeTable;
 
+/// A value that is well formed, but wrong.
 pub struct Fault {
     /// The keys that lead to the value.
     place: Vec<String>,
@@ -36,9 +37,21 @@ impl Fault {
             let Some(value) = table.and_then(|table| table.get(key.as_str())) else { break };
             (table, offset) = (value.get_ref().as_table(), value.span().start);
         }
-        let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
-        format!("line {line}: {}", self.cause)
+        format!("line {}: {}", line_at(text, offset), self.cause)
     }
+}
+
+pub fn describe_unreadable(error: &toml::de::Error, text: &str) -> String {
+    let line = line_at(text, error.span().map_or(0, |span| span.start));
+    // Serde quotes a value of the wrong type before it says what it expected.
+    match error.message().rsplit_once(", expected ").filter(|(found, _)| found.starts_with("invalid type")) {
+        Some((_, expected)) => format!("line {line}: expected {expected}"),
+        None => format!("line {line}: {}", error.message()),
+    }
+}
+
+fn line_at(text: &str, offset: usize) -> usize {
+    1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count()
 }
 
 #[cfg(test)]
@@ -46,6 +59,25 @@ mod tests {
     use tallow_wire::PublicKey;
 
     use crate::config::{Config, NodeConfig};
+
+    #[test]
+    fn an_error_never_quotes_a_token() {
+        for line in [
+            r#"api = { listen = "127.0.0.1:2", admin_token = "7777777777777777 }"#,
+            r#"api = { listen = "127.0.0.1:2", admin_token = "7777777777777777 7" }"#,
+            r#"api = { listen = "127.0.0.1:2", admin_token = 7777777777777777 }"#,
+            r#"api = { listen = "127.0.0.1:2", admin_token = 7777777777777777777777777 }"#,
+            r#"api = { listen = "127.0.0.1:2", admin_token = 77777777777777e7f }"#,
+            r#"api = { listen = "127.0.0.1:2", admin_tokn = "7777777777777777" }"#,
+            r#"api = { listen = "nowhere", admin_token = "7777777777777777" }"#,
+            r#"api = "7777777777777777""#,
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, format!("# A node\n{line}")).unwrap();
+            let error = format!("{:#}", NodeConfig::read(file.path()).unwrap_err());
+            assert!(error.contains("line 2: ") && !error.contains("77777777"), "{error}");
+        }
+    }
 
     #[test]
     fn a_lane_on_an_unknown_hub_is_reported_with_its_line() {

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_journal::Eager;
@@ -177,10 +177,12 @@ pub trait Config: Serialize + DeserializeOwned {
         None
     }
 
-    /// An error shows the line at fault.
+    /// An error gives the number of the line at fault, but never its text, which may be a token.
     fn read(path: &Path) -> anyhow::Result<Self> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut config: Self = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            anyhow!("in {}: {}", path.display(), fault::describe_unreadable(&error, &text))
+        })?;
         if let Some(fault) = config.fault() {
             bail!("in {}: {}", path.display(), fault.describe(&text));
         }

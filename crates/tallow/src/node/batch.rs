@@ -1,5 +1,6 @@
 //! Pays every row of a file. The whole file is checked before any money moves.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
@@ -58,7 +59,18 @@ pub async fn pay(
         return node.format.show(&payments, |_| preview(&rows));
     }
     let progress = ProgressBar::new(rows.len() as u64);
-    let send = async |row: Row| Outcome::new(row.line, terms.send(node, row.payment).await);
+    // A paused node would otherwise cost a whole timeout for every few rows.
+    let is_silent = Cell::new(false);
+    let send = async |row: Row| {
+        if is_silent.get() {
+            return Outcome::unanswered(row.line, Exit::Unknown, "not tried: the node stopped answering");
+        }
+        let result = terms.send(node, row.payment).await;
+        if matches!(&result, Err(ClientError::Network(error)) if error.is_timeout()) {
+            is_silent.set(true);
+        }
+        Outcome::new(row.line, result)
+    };
     let sending = stream::iter(rows).map(send).buffer_unordered(AT_ONCE);
     let mut outcomes: Vec<_> = sending.inspect(|_| progress.inc(1)).collect().await;
     progress.finish_and_clear();
@@ -85,9 +97,13 @@ impl Outcome {
             Ok(payment) => Self { line, exit: exit_for(payment.state), payment: Some(payment), error: None },
             Err(error) => {
                 let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
-                Self { line, exit: Some(exit), payment: None, error: Some(error.to_string()) }
+                Self::unanswered(line, exit, error)
             }
         }
+    }
+
+    fn unanswered(line: u64, exit: Exit, cause: impl ToString) -> Self {
+        Self { line, exit: Some(exit), payment: None, error: Some(cause.to_string()) }
     }
 
     fn cells(&self) -> [String; 5] {

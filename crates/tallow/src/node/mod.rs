@@ -4,6 +4,7 @@ mod accounts;
 mod batch;
 mod export;
 mod history;
+mod maker;
 mod pay;
 mod peers;
 mod remote;
@@ -49,6 +50,8 @@ pub enum NodeCommand {
     Holds(Remote),
     /// Show the makers' prices that the node has, and its own risk as a maker
     Prices(Remote),
+    /// Let a maker that has reached a limit go on
+    Maker(Do<maker::MakerAction>),
     /// List the networks that the node reaches
     Routes(Remote),
     /// Add or remove a route to another Interledger network
@@ -100,6 +103,7 @@ impl NodeCommand {
             Self::Route(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Account(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Peer(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Maker(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Status(remote) => remote.status(),
             Self::Balance(remote) => remote.run(views::balance),
             Self::Accounts(remote) => remote.run(views::accounts),

@@ -1,6 +1,7 @@
 //! Quotes, payments and swaps.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -17,6 +18,8 @@ use crate::sum::{Currency, Sum, SumWords};
 
 /// How long past its timeout a payment is waited for, while the node asks the receiver what arrived.
 const GRACE_S: u32 = 15;
+/// How long after that the node may take to say that the payment is still pending.
+const SLOWEST_REPLY: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Quote {
@@ -112,9 +115,9 @@ impl Terms {
             timeout_s: Some(self.timeout),
             ..payment
         };
-        node.client
-            .post(&node.account_path(&format!("/payments?wait_s={}", self.timeout + GRACE_S)), &payment)
-            .await
+        let wait_s = self.timeout + GRACE_S;
+        let client = node.client.with_timeout(Duration::from_secs(wait_s.into()) + SLOWEST_REPLY);
+        client.post(&node.account_path(&format!("/payments?wait_s={wait_s}")), &payment).await
     }
 }
 

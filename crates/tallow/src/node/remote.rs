@@ -23,6 +23,8 @@ use crate::sum::Currency;
 
 /// A command may follow the node's start at once.
 const LONGEST_START: Duration = Duration::from_secs(5);
+/// Longer than the node itself waits for anything but a payment.
+const SLOWEST_ANSWER: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 #[command(next_help_heading = "Node")]
@@ -78,7 +80,8 @@ impl Remote {
             }
             None => Client::new(&url, &token)?,
         };
-        let node = Node { client, account: self.account, format: self.format };
+        let node =
+            Node { client: client.with_timeout(SLOWEST_ANSWER), account: self.account, format: self.format };
         let _spinner = spinner("Waiting for the node");
         node.wait_until_ready().await.with_context(|| format!("the node at {url} is not ready"))?;
         Ok(node)

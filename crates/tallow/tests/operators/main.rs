@@ -159,6 +159,28 @@ fn a_swap_goes_through_a_peer_that_has_become_a_maker() {
     world.fail("alice", "tallow swap 100 KES --into USD --min 1 --timeout 1", 3);
     assert!(world.run("alice", "tallow quote USD 100 KES").contains("would deliver 0.99"));
     assert!(world.run("bob", "tallow prices").contains("KES@nairobi"));
+
+    let long_in_kes = || world.json("bob", "tallow prices")["risk"]["positions"][0]["long"].take();
+    assert_ne!(long_in_kes(), "0.00");
+    world.run("bob", "tallow maker clear-position KES");
+    assert_eq!(long_in_kes(), "0.00");
+    world.run("bob", "tallow maker reset-loss");
+}
+
+#[test]
+fn a_payment_whose_node_is_paused_ends_with_an_unknown_outcome() {
+    let world = World::after_the_guide();
+    world.signal_node("bob", Signal::STOP);
+    std::thread::scope(|scope| {
+        let paying =
+            scope.spawn(|| world.fail("alice", "tallow pay $BOB_ADDRESS 1 KES --timeout 3 --key k", 4));
+        eventually("the payment is under way", || {
+            world.json("alice", "tallow status")["pending_payments"] == 1
+        });
+        world.signal_node("alice", Signal::STOP);
+        let error = paying.join().unwrap();
+        assert!(error.contains("no answer") && error.contains("--key"), "{error}");
+    });
 }
 
 #[test]
