@@ -16,6 +16,7 @@ libFuzzer on stable Rust, with debug assertions and overflow checks and no sanit
 | `journal` | 831,451 | 17 | 3,500 | Nothing |
 | `mesh`, at first | 109,473 | 23 | 13,522 | 25 timeouts and one false alarm |
 | `mesh`, after the first fixes | 427,657 | 50 | 14,613 | Nothing |
+| `mesh`, after all of them | 62,172 | 20 | 14,685 | Nothing |
 
 Random bytes cannot guess a bundle's id, a preimage or a signature. So `mesh` runs real nodes and damages their frames in passing.
 That reaches the handlers, at only about 150 executions a second on a core. These are short runs, and `mesh` was still finding new edges.
