@@ -253,9 +253,11 @@ impl Bundles {
         let mark = self.record.mark(&key);
         self.record.set_mark(key, Some(Mark::Fulfilled));
         if let Some(received) = self.received.remove(&key)
-            && let Some(Mark::Received(value)) = mark
+            && let Some(Mark::Received { least, most }) = mark
             && Conditions::met_by(proofs) == received.conditions
         {
+            // If copies of the bundle differed, the Fulfill says which of them the node counted.
+            let value = counted.clamp(least, most);
             let tally = self.record.tally_mut(received.lane);
             tally.unanswered = tally.unanswered.saturating_sub(value.total());
             tally.answered += value;
