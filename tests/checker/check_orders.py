@@ -27,13 +27,18 @@ def _asked_after(case: Case, earlier: list[Event]) -> list[Event]:
     return [e for e in case.answers if earlier and e["asked"] > earlier[0]["t"]]
 
 
+def _stated(result: Event) -> Event:
+    """A field that is null says the same as one that is left out."""
+    return {field: value for field, value in result.items() if value is not None}
+
+
 def a_key_has_one_result(evidence: Evidence) -> Iterator[str]:
     for case in evidence.cases.values():
         if len(case.entries) > 1:
             yield f"{case.label} is in the history {len(case.entries)} times"
         finals = [e for e in case.accepted if is_final(e["answer"])]
         for other in [event["answer"] for event in finals] + case.entries:
-            if other != case.result:
+            if _stated(other) != _stated(case.result or {}):
                 yield f"{case.label} ended as {case.result}, and also as {other}"
         for event in _asked_after(case, case.accepted):
             code = event["answer"].get("error", {}).get("code")

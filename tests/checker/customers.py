@@ -12,6 +12,7 @@ from record import Event
 from web import CUSTOMER, NO_ANSWER, RETRY_S, call, json_line
 
 TICK_S = 0.05
+LONGEST_PAUSE_S = 8
 REQUESTS = {
     "payment": f"POST {CUSTOMER}/payments?wait_s=2",
     "payout": f"POST {CUSTOMER}/payouts",
@@ -98,8 +99,11 @@ class Customers:
             await self._reuse_key(order)
 
     async def until_final(self, order: Event) -> Event:
+        pause = RETRY_S
         while not is_final(answer := await self._ask(order)):
-            await asyncio.sleep(RETRY_S * 2)
+            # At a fixed pace, retries would starve the proxies that share this loop.
+            pause = min(pause * 2, LONGEST_PAUSE_S)
+            await asyncio.sleep(pause * self._rng.uniform(0.5, 1))
         return answer
 
     async def _ask(self, order: Event, patience: float = 5) -> Event:
