@@ -6,6 +6,13 @@ use tallow_wire::{Malformed, PublicKey};
 
 use crate::FileId;
 
+const FENCED: &str = "fenced";
+
+/// Whether a process halted because a newer copy of it runs.
+pub fn is_fenced(cause: &str) -> bool {
+    cause.starts_with(FENCED)
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("a journal needs no mirrors, or two or three different ones")]
@@ -22,7 +29,7 @@ pub enum Failure {
     WrongKey,
     #[error("a record of the journal cannot be replayed: {0}")]
     Replay(Malformed),
-    #[error("fenced: mirror {0} serves a newer copy of this process; do not restart this one")]
+    #[error("{FENCED}: mirror {0} serves a newer copy of this process; do not restart this one")]
     Fenced(PublicKey),
     #[error(
         "two copies of the journal are lost or no longer listed, and the last may lack confirmed records; \

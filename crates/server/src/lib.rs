@@ -19,3 +19,4 @@ pub use logs::start_logs;
 pub use runtime::{
     Direct, Harness, NodeAccess, NodeHandle, Round, raise_open_file_limit, run_hub, run_mirror, run_node,
 };
+pub use tallow_journal::is_fenced;

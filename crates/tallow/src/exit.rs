@@ -8,13 +8,15 @@ pub const HELP: &str = "Exit codes:
   2  wrong usage
   3  refused or failed: no money moved
   4  outcome unknown: run the command again with the same key
-  5  only some of the money arrived";
+  5  only some of the money arrived
+  6  fenced by a newer copy of the process: do not restart it";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Exit {
     Refused = 3,
     Unknown = 4,
     Partial = 5,
+    Fenced = 6,
 }
 
 #[derive(Debug)]

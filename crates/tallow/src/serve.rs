@@ -3,8 +3,10 @@
 use std::path::Path;
 
 use clap::Args;
+use tallow_server::is_fenced;
 use tracing::Level;
 
+use crate::exit::Exit;
 use crate::setup::ConfigFile;
 
 #[derive(Args)]
@@ -23,5 +25,6 @@ impl Serve {
     pub fn run(self, process: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
         tallow_server::start_logs(self.log, self.log_json);
         process(&self.file.config)
+            .map_err(|error| if is_fenced(&error.to_string()) { Exit::Fenced.because(error) } else { error })
     }
 }

@@ -82,7 +82,7 @@ mod tests {
     #[test]
     fn a_lane_on_an_unknown_hub_is_reported_with_its_line() {
         let text = format!(
-            r#"process = {{ key_file = "key", data = "data", listen = "127.0.0.1:1" }}
+            r#"process = {{ key_file = "key", data = "data", listen = "127.0.0.1:1", mirrors = [] }}
             api = {{ listen = "127.0.0.1:2", admin_token = "0123456789abcdef" }}
             [node.peers.bob]
             key = "{}"

@@ -66,7 +66,7 @@ pub struct ProcessConfig {
     pub listen: SocketAddr,
     /// The `host:port` that invites name, where others cannot reach `listen` as it is written.
     pub public_address: Option<String>,
-    #[serde(default)]
+    /// Has no default, so that nobody runs on one disk without having said so.
     pub mirrors: Vec<Endpoint>,
     #[serde(default)]
     pub eager: Eager,

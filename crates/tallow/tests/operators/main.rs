@@ -23,6 +23,7 @@ fn two_operators_who_follow_the_guide_pay_each_other_in_six_commands() {
     for secret in ["alice/secret.key", "alice/tallow.toml", "hub/operator.key"] {
         assert_eq!(fs::metadata(world.path(secret)).unwrap().permissions().mode() & 0o777, 0o600);
     }
+    assert_eq!(fs::metadata(world.path("alice/data")).unwrap().permissions().mode() & 0o777, 0o700);
 }
 
 #[test]
@@ -197,6 +198,10 @@ fn a_config_reads_the_same_from_windows_and_its_errors_show_the_line() {
 
     fs::write(&path, format!("\u{feff}{}", config.replace('\n', "\r\n"))).unwrap();
     assert_eq!(world.run("hub", "tallow invite").trim(), invite);
+
+    let (before, mirrors) = config.split_once("mirrors = [").unwrap();
+    fs::write(&path, format!("{before}{}", mirrors.split_once(']').unwrap().1)).unwrap();
+    assert!(world.fail("hub", "tallow hub", 1).contains("missing field `mirrors`"));
 
     fs::write(&path, config.replace("listen =", "lissen =")).unwrap();
     let line = config.lines().position(|line| line.starts_with("listen")).unwrap() + 1;

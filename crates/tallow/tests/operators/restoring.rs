@@ -71,3 +71,17 @@ fn a_hubs_status_shows_when_an_emptied_mirror_has_caught_up() {
     world.start("hub", mirror);
     eventually("it is refilled", || world.run("hub", "tallow status").contains("2 of 2 caught up"));
 }
+
+#[test]
+fn a_fenced_hub_exits_with_the_code_that_its_unit_does_not_restart() {
+    let (mut world, _) = hub_with_a_deposit();
+    let config = fs::read_to_string(world.path("hub/tallow.toml")).unwrap();
+    let listen = config.lines().find(|line| line.starts_with("listen")).unwrap();
+    let twin = config.replace(listen, "listen = \"127.0.0.1:0\"").replace("\"data\"", "\"twin\"");
+    fs::write(world.path("hub/twin.toml"), twin).unwrap();
+    world.start("hub", "tallow hub -c twin.toml");
+
+    let code = world.wait_for("hub", "tallow hub").code().unwrap();
+    let unit = include_str!("../../../../deploy/tallow@.service");
+    assert!(unit.contains(&format!("RestartPreventExitStatus={code}\n")), "{code}");
+}

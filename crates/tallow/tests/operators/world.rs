@@ -109,7 +109,11 @@ impl World {
 
     pub fn stop_node(&mut self, operator: &str, signal: Signal) -> ExitStatus {
         self.signal_node(operator, signal);
-        self.running.remove(&(operator.into(), "tallow node".into())).unwrap().wait().unwrap()
+        self.wait_for(operator, "tallow node")
+    }
+
+    pub fn wait_for(&mut self, operator: &str, line: &str) -> ExitStatus {
+        self.running.remove(&(operator.into(), line.into())).unwrap().wait().unwrap()
     }
 
     fn output(&self, operator: &str, line: &str, code: i32) -> Output {
