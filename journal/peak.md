@@ -66,5 +66,18 @@ payments were refused as busy.
 
 The first guess was a storm of retries, so retries now have to be earned. That changed nothing (92.5% delivered against 91.1% over 22 s).
 The second was a storm of price fetches. Counting frames by kind showed what it is: 20 to 80 MB of route tables for each machine in the
-first 2 s, and then the backlog draining at three times the normal rate, which is all that the mesh can carry. So a busy answer now takes
-away a node's earned retries, which leaves the room to new payments. `docs/performance.md` has the result.
+first 2 s, and then the backlog draining at three times the normal rate, which is all that the mesh can carry. The cure came with the next problem.
+
+## Collapse under overload
+
+A surge from 600,000 to 1,800,000 packets/s for 15 s **never ended**: delivery fell to 150,000/s and stayed there, with p99 near a
+minute, in two runs. Senders refused new payments only when their own journals were behind, but the jam was at the makers. So they
+took on some two million payments, and one try for each every 4 s was enough to keep the makers jammed. Taking away a node's earned
+retries at a busy answer did not help, and was removed.
+
+The backlog must not form. While a balance's payments meet busy hops, each delivery pays for 1.25 tries, retries first, and a new
+payment with nothing left is refused at once (`payments/throttle.rs`). That settles where a fifth of tries fail. It is kept for each
+balance, so a customer who pays a receiver that always says "busy" slows only itself.
+
+The same surge then carried 670,000 to 880,000/s with p99 under 2 s, failed no payment that it had accepted, and was back above 97%
+in the second second after it. The largest node took 81 MiB, against 405.

@@ -6,6 +6,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
 use crate::books::Load;
+use crate::payments::Throttle;
 use crate::record::Record;
 use crate::view::BalanceView;
 
@@ -17,6 +18,7 @@ pub(crate) struct Balance {
     /// What payments that have not ended may still spend.
     pub reserved: Total,
     pub payments: usize,
+    pub throttle: Throttle,
     /// Packets from and to the account's own ILP client.
     pub flying_in: Load,
     pub flying_out: Load,

@@ -18,6 +18,7 @@ mod receiver;
 mod sender;
 mod sending;
 mod strain;
+mod throttle;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
@@ -33,6 +34,7 @@ pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
 use self::sending::Sending;
 use self::strain::Strain;
+pub(crate) use self::throttle::Throttle;
 use crate::request::Ticket;
 use crate::timers::Timers;
 

@@ -66,6 +66,9 @@ impl Node {
             return Err(Refusal::Busy("the node is shutting down"));
         }
         let (now, receiver) = (cx.now.time, order.to.node());
+        if !self.accounts.balance(order.account, order.from).throttle.admits(now) {
+            return Err(Refusal::Busy("the mesh is overloaded"));
+        }
         self.payments
             .strain
             .refusal(now, cx.journal.lag(now), receiver)

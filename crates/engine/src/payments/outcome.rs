@@ -77,8 +77,7 @@ impl Node {
                 }
             }
         };
-        let busy = matches!(taught, routes::Outcome::Refused { kind: Refusal::Busy, .. });
-        self.payments.strain.count(sending.progress.payment.order.to.node(), &mut sending.busy_streak, busy);
+        self.gauge_load(now, sending, taught);
         if let Some(plan) = &plan {
             self.routes.report(cx.now, &plan.path, taught);
         }
@@ -90,6 +89,18 @@ impl Node {
             if sending.final_state(now).is_none() {
                 sending.record(cx);
             }
+        }
+    }
+
+    fn gauge_load(&mut self, now: Time, sending: &mut Sending, taught: routes::Outcome) {
+        let order = &sending.progress.payment.order;
+        let busy = matches!(taught, routes::Outcome::Refused { kind: Refusal::Busy, .. });
+        self.payments.strain.count(order.to.node(), &mut sending.busy_streak, busy);
+        let balance = self.accounts.balance(order.account, order.from);
+        if matches!(taught, routes::Outcome::Delivered { .. }) {
+            balance.throttle.delivered(balance.payments);
+        } else if busy && !std::mem::replace(&mut sending.has_met_busy, true) {
+            balance.throttle.met_busy(now, balance.payments);
         }
     }
 

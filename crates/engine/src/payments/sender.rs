@@ -207,6 +207,8 @@ impl Node {
             attempt.value,
         )?;
 
+        let balance = self.accounts.balance(order.account, order.from);
+        balance.throttle.tried(balance.payments);
         progress.launched(attempt);
         sending.phase = Phase::Flying { since: cx.now.time, envelope: Box::new(envelope), plan };
         self.gate.hold(sending.record(cx), Held::Launch(id));

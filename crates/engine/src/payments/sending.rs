@@ -46,6 +46,7 @@ pub(super) struct Sending {
     pub setbacks: u32,
     /// Those of them, in a row, that a busy hop refused.
     pub busy_streak: u32,
+    pub has_met_busy: bool,
     pub avoid: Vec<Path>,
     /// The largest bundle and the largest part that the routes have not refused.
     pub window: Amount,
@@ -84,6 +85,7 @@ impl Sending {
             closed: false,
             setbacks: 0,
             busy_streak: 0,
+            has_met_busy: false,
             avoid: Vec::new(),
             window: Amount::MAX,
             narrowest: Amount::ZERO,

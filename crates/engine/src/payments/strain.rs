@@ -70,11 +70,8 @@ impl Strain {
             || self.earned_retries.checked_sub(1).inspect(|left| self.earned_retries = *left).is_some()
     }
 
-    /// Counts one more busy answer in a payment's `streak`, or ends the streak. A busy mesh has no room for retries.
+    /// Counts one more busy answer in a payment's `streak`, or ends the streak.
     pub fn count(&mut self, receiver: Option<NodeId>, streak: &mut u32, busy: bool) {
-        if busy {
-            self.earned_retries = 0;
-        }
         let before = std::mem::replace(streak, if busy { *streak + 1 } else { 0 });
         match (receiver, before >= BACKLOG_STREAK, *streak >= BACKLOG_STREAK) {
             (Some(receiver), false, true) => *self.backlogs.entry(receiver).or_default() += 1,
