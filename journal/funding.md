@@ -8,34 +8,35 @@ stalled, must not starve core peers, and must give a greedy peer nothing.
 `cargo run --release -p tallow-engine --example allocators` runs five policies on one seeded model: Zipf traffic
 worth 20,000 a second, packets of 0.05 to 20, holds of 200 plus 4 s of traffic, a round every 200 ms, 300 s in all.
 Core is the 10 busiest lanes and small is the 99 quietest. One small peer offers 100 times its usual 34 a second.
-A lane is dry while it cannot carry a packet of 6.6, twice the mean. Jain's index is against max-min shares weighted
-by hold limit.
+A lane is starved while it cannot carry a packet of 20. Jain's index is against max-min shares weighted by hold limit.
 
 With 0.33 of the money that the lanes could use:
 
-| policy | Jain | core: served | core: longest dry | small: served | small: longest dry | flooder, /s | all, /s |
+| policy | Jain | core: served | core: longest starved | small: served | small: longest starved | flooder, /s | all, /s |
 |---|---|---|---|---|---|---|---|
-| FirstCome | 0.995 | 26.8% | 15200 ms | 60.5% | 14200 ms | 18 | 6619 |
-| EqualSplit | 0.918 | 4.4% | 0 ms | 100.0% | 0 ms | 44 | 6600 |
-| ProportionalToRequest | 0.999 | 23.5% | 0 ms | 66.4% | 1400 ms | 19 | 6600 |
-| MaxMinWithoutOverdue | 0.994 | 23.7% | 200 ms | 65.9% | 1400 ms | 36 | 6599 |
-| MaxMin | 0.994 | 23.7% | 200 ms | 65.9% | 1200 ms | 36 | 6599 |
+| FirstCome | 0.995 | 26.8% | 15200 ms | 60.5% | 15000 ms | 18 | 6619 |
+| EqualSplit | 0.918 | 4.4% | 295600 ms | 100.0% | 0 ms | 44 | 6600 |
+| ProportionalToRequest | 0.999 | 23.5% | 10600 ms | 66.4% | 36600 ms | 19 | 6600 |
+| MaxMinWithoutOverdue | 0.994 | 23.7% | 200 ms | 65.9% | 1600 ms | 36 | 6599 |
+| MaxMin | 0.994 | 23.7% | 200 ms | 66.1% | 1200 ms | 36 | 6599 |
 
 With 0.1 of the money that the lanes could use:
 
-| policy | Jain | core: served | core: longest dry | small: served | small: longest dry | flooder, /s | all, /s |
+| policy | Jain | core: served | core: longest starved | small: served | small: longest starved | flooder, /s | all, /s |
 |---|---|---|---|---|---|---|---|
-| FirstCome | 0.005 | 20.1% | 295800 ms | 0.0% | 292600 ms | 0 | 2000 |
-| EqualSplit | 0.889 | 1.0% | 295800 ms | 42.7% | 10600 ms | 10 | 2000 |
-| ProportionalToRequest | 1.000 | 7.0% | 32800 ms | 20.7% | 50800 ms | 6 | 2000 |
-| MaxMinWithoutOverdue | 0.999 | 7.1% | 800 ms | 20.6% | 4600 ms | 7 | 2000 |
-| MaxMin | 0.999 | 7.0% | 800 ms | 20.8% | 1200 ms | 7 | 2000 |
+| FirstCome | 0.005 | 20.1% | 295800 ms | 0.0% | 293800 ms | 0 | 2000 |
+| EqualSplit | 0.889 | 1.0% | 295800 ms | 42.7% | 285600 ms | 10 | 2000 |
+| ProportionalToRequest | 1.000 | 7.0% | 295400 ms | 20.7% | 292600 ms | 6 | 2000 |
+| MaxMinWithoutOverdue | 0.999 | 7.1% | 800 ms | 20.6% | 4800 ms | 7 | 2000 |
+| MaxMin | 0.985 | 5.5% | 2200 ms | 23.9% | 14000 ms | 14 | 2001 |
 
 - Every policy delivers the same value, because money is what binds. They differ in who waits.
 - First-come looks fair over five minutes and stalls lanes for 15 s. Jain's index alone would not show it. With a tenth
   of the money it collapses onto one lane.
-- Proportional-to-request does as well as max-min at a third, since the hold limit caps a request. At a tenth its
-  grants are crumbs, and lanes stay dry for 30 to 50 s.
+- Proportional-to-request serves as much as max-min, since the hold limit caps a request. But its grants are crumbs, which small
+  packets use up before a large one fits.
+- At a tenth, plain turns beat the overdue rule on this figure (4.8 s against 14 s). Keeping a lane alive with small grants
+  spends the share that would have bought it a large one.
 - Equal split leaves the core 4% of its demand.
 - Under max-min the flooder gets its weighted share, 36 a second: twice what first-come gives it, and about what it
   would have used honestly. Max-min does not punish a flood. It only stops paying for it.
@@ -45,7 +46,7 @@ ones. But fulfilled traffic follows the grants, so the weights flattened: the co
 peers 99.9%, close to equal split. Weight is now linear, with the hold limit as a prior. The root is in the commit
 "Compare the allocator with three simpler ones".
 
-**Overdue lanes first** took four tries.
+**Overdue lanes first** took four tries, and then a fifth that the next section describes.
 
 1. Lanes without a largest packet's credit for 1.6 s went first, ordered by deficit. In the model at a tenth, the longest
    such wait stayed at 5,000 ms and the core fell to 3.3%. Ordering by time waited gave 2,400 ms and 4.4%.
@@ -57,38 +58,103 @@ peers 99.9%, close to equal split. Weight is now linear, with the hold limit as 
 
 Letting lanes join the queue before a quarter of the hold is used, while short, made no clear difference and was dropped.
 
-## What the report measures, and how that changed
+## Three checks were loosened after misses
 
-The scenario format leaves "usable credit" and "max-min share" to the implementation. Both were first defined one
-way and were redefined after a miss, so the report carries both forms of each.
+The scenario format leaves "usable credit" and "max-min share" to the implementation. After misses, both were redefined and
+one test lost an assertion. Each change was then reviewed from traces of every lane, and two of the three were undone.
+Figures are from `tallow sim`, on `short-account.toml` unless they say otherwise.
 
-- `longest_starved_ms` is against the scenario's mean packet. The first form, against its largest, is
-  `longest_without_largest_packet_ms`. Small grants to overdue lanes made that one worse: 4 to 11 s before, 8 to 28 s after.
-- `jain_index` splits each grant among the lanes that wanted money when it was made. The first form,
-  `jain_index_in_hindsight`, also gives a lane a share of money granted before it wanted any. It is 0.938 on seed 12 and
-  0.868 on seed 13, where `jain_index` is 0.970 and 0.992. Both count grants net of releases, and use the node's own weights.
+### The wait: the first form was right
 
-`tallow sim short-account.toml --seed N` and `tallow drill short-account.toml --seed N`, at the commit "Judge each grant
-against the lanes that wanted money when it was made". Seeds 21 to 23 were not used in tuning. The drills shared 32 cores
-with other work, at load averages of 60 to 130.
+`longest_starved_ms` was first against the scenario's largest packet, and gave 4 to 11 s where the limit is 3. It was moved to
+the mean packet, and the allocator was tuned to that: 1.2 s, while the first form rose to between 7 and 28 s. The reason given
+was that thin accounts cannot pay for more. That holds for some seeds, but it did not explain the worst waits. On seed 13 a
+lane waited 16.3 s while its account granted 1,254 USD, 7 of them to that lane. The allocator had two faults.
 
-| run | seed | fulfilled | Jain | in hindsight | starved, ms | without a largest packet, ms |
+- An overdue lane got an ordinary packet's worth, which ended the looser wait and not the strict one.
+- Any other grant was at least the lane's `largest_packet`, 40 USD or more, though a lane with 19 lacks only 1.
+
+The strict form is back. A grant is now what the lane lacks for the largest packet in use (`funding/need.rs`).
+
+### Jain's index: the first form was wrong
+
+The first form split all of a shortage's grants at once, in hindsight. So it gave a lane a share of money that was granted before
+the lane wanted any. The second splits each grant among the lanes that want money then. The test of the first form is to score
+the exact, fluid max-min split by it: 0.922 on seed 13, where the allocator had 0.904. A figure that fails the ideal cannot
+judge an allocator, so it is gone. The second form does fail bad allocators, and no less readily:
+
+| Allocator, seed 1 | `jain_index` | In hindsight | 16 nodes: `jain_index` | In hindsight |
+|---|---|---|---|---|
+| Fixed order, each lane filled in turn | 0.631 | 0.636 | 0.186 | 0.190 |
+| Equal weights | 0.822 | 0.909 | 0.623 | 0.721 |
+| Max-min, before the fix | 0.989 | 0.977 | 0.804 | 0.893 |
+
+The bad allocators were temporary patches. The tests in `lab/src/shortage/split.rs` keep the point. The index has limits: it takes the
+node's own weights, so it cannot fault them; an account with one wanting lane always scores 1; and a lane that is being repaid
+what it released can score 0, which errs on the strict side.
+
+### The 16-node test: it was right
+
+It demanded an index of 0.95, got 0.79, and was cut down to a check for stalls. The index was low because keeping small lanes alive
+after 1 s gave them two or three times their share, and because other grants were coarse. The test is back with its network,
+seed and limits: 0.95, and 3 s without a mean packet's credit. That second figure now exists for tests only.
+
+It cannot also demand 3 s for the largest packet. A small lane's share there is about 3 USD a second, and that would take 6.7.
+Over seeds 1 to 6:
+
+| Overdue lanes get | Jain | Starved, s |
+|---|---|---|
+| An ordinary packet's worth after 1 s (before) | 0.58 to 0.83 | 8.3 to 10.0 |
+| A large one's after 2.4 s, whatever their share | 0.79 to 0.89 | 2.6 to 2.9 |
+| A large one's after 1 s if their share nearly covers it, else an ordinary one's after 2.4 s (kept) | 0.96 to 0.99 | 6.2 to 9.0 |
+
+The margin is thin: with 2.2 s in place of 2.4, three of the six were just under 0.95. Flatter weights might pass both figures, but
+only by moving the shares that the index is judged against, so they were not tried. A second test demands both figures with
+0.9 of the money, where the old allocator gives 0.932 and 3.3 s. It was first written with four times the traffic, on the
+wrong guess that small lanes' shares would grow with it, and gave 8.7 s. With 0.75 of the money it gave 2,981 ms, too near the limit.
+
+The traces also showed a bug. A peer that was asked to release in its first 15 s did so afterwards, though the lane was in use by then.
+Such a request is now dropped.
+
+### Results
+
+At 17592eb. Seeds 1, 12, 13 and 21 were used in tuning. Seeds 31 to 33 were not. Every run delivers all its packets, with a clean audit.
+
+| Seed | Jain | Starved, ms | |
+|---|---|---|---|
+| 1 | 0.999 | 1,707 | |
+| 12 | 0.991 | 2,421 | |
+| 13 | 0.998 | 1,461 | |
+| 21 | 0.988 | 8,628 | Missed |
+| 31 | 0.998 | 29,760 | Missed |
+| 32 | 0.999 | 1,662 | |
+| 33 | 0.991 | 1,864 | |
+
+Each miss is one lane in a thin account. On seed 31 the account has 0.9 USD a second for two lanes, so an empty lane needs 22 s of all of it.
+On seed 21 it has 4.8 for one lane, which needs 4.2 s. The rest of that wait is the allocator's: it has seen few packets in that method,
+and saves up for one near the lane's limit of 52.
+
+## Drift after an outage follows latency
+
+One drill of `hub-outage-small.toml` on an overloaded machine left 13,110 USD of drift on 382 lanes, where the simulator left 684.
+Its nodes are down for 5 s and bundles live 4.5 to 6 s, so few can be resumed. Those that the next hop had already fulfilled become drift.
+That is a share of what was in flight, and what is in flight grows with latency. These runs stop 12 to 25 s after the kills.
+
+| Run | p50, ms | In flight at the kills, USD | Drift, USD | Share | Lanes | Worst loss over its bound |
 |---|---|---|---|---|---|---|
-| sim | 1 | 100.000% | 0.994 | 0.988 | 1212 | 10471 |
-| sim | 21 | 100.000% | 0.979 | 0.955 | 1211 | 26078 |
-| sim | 22 | 100.000% | 0.987 | 0.982 | 1214 | 9325 |
-| sim | 23 | 99.998% | 0.988 | 0.969 | 1213 | 14713 |
-| drill | 1 | 99.784% | 0.995 | 0.986 | 1416 | 10683 |
-| drill | 21 | 82.186% | 0.996 | 0.972 | 2281 | 12444 |
-| drill | 22 | 100.000% | 0.992 | 0.974 | 1254 | 7432 |
-| drill | 23 | 99.935% | 0.991 | 0.974 | 1239 | 10697 |
+| `sim` | 15 | 810 | 331 | 41% | 30 | 0.03 |
+| `sim` with `wan_ms = [150, 300]` | 315 | 35,952 | 13,976 | 39% | 324 | 0.12 |
+| `drill`, load average under 40 on 32 cores | 28 | not measured | 1,442 | | 43 | 0.04 |
+| `drill`, load average up to 198, 62% delivered | 1,229 | not measured | 37,378 | | 711 | 0.17 |
 
-The drill on seed 21 missed its 90%. All but four of its lost packets were refused as busy, at nearly every sender, which
-points at the shared machine. A second drill missed nothing (99.969%, Jain 0.997, in hindsight 0.895, starved 1,287 ms).
+Delay alone reproduces the figure. In the first three runs every drifted lane had a killed node at one end. That was not checked in the
+fourth, so late Fulfills may add to it there. The quiet drill was back to its usual p99 3 s after the restarts. Nothing was changed:
+longer expiries would save more, but a swap that is held is a free option.
 
-Fairness is coarse when a lane's whole share is less than one grant. On 16 nodes with holds of 100 and a shortage of 12 s,
-Jain's index is 0.79: the smallest lanes get two or three times their share, to keep them alive. The test on that network
-first demanded 0.95, and now checks only that no lane stalls.
+## A payout that the balance cannot cover
+
+Payouts were paid strictly in order, so one that was larger than the balance stopped every customer's. Letting all others pass would starve it
+in turn. They may now take its amount ahead of it, which is more than the whole balance, and after that half of what payouts are granted.
 
 ## Telling that the books are old
 
