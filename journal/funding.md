@@ -108,7 +108,9 @@ Over seeds 1 to 6:
 | A large one's after 2.4 s, whatever their share | 0.79 to 0.89 | 2.6 to 2.9 |
 | A large one's after 1 s if their share nearly covers it, else an ordinary one's after 2.4 s (kept) | 0.96 to 0.99 | 6.2 to 9.0 |
 
-The margin is thin: with 2.2 s in place of 2.4, three of the six were just under 0.95. Flatter weights might pass both figures, but
+The margin is thin, and 2.4 s was chosen on these seeds: with 2.2 s, three of the six were just under 0.95. With other changes to the engine
+merged (17592eb) the six give 0.962, 0.937, 0.975, 0.970, 0.888 and 0.947. So the test passes on its seed, but on this network the
+allocator meets 0.95 only about half the time. Flatter weights might pass both figures, but
 only by moving the shares that the index is judged against, so they were not tried. A second test demands both figures with
 0.9 of the money, where the old allocator gives 0.932 and 3.3 s. It was first written with four times the traffic, on the
 wrong guess that small lanes' shares would grow with it, and gave 8.7 s. With 0.75 of the money it gave 2,981 ms, too near the limit.
@@ -129,6 +131,8 @@ At 17592eb. Seeds 1, 12, 13 and 21 were used in tuning. Seeds 31 to 33 were not.
 | 31 | 0.998 | 29,760 | Missed |
 | 32 | 0.999 | 1,662 | |
 | 33 | 0.991 | 1,864 | |
+
+`tallow drill` on seed 1, at a load average of 40 to 80 on 32 cores, gives 1.000 and 1,687 ms.
 
 Each miss is one lane in a thin account. On seed 31 the account has 0.9 USD a second for two lanes, so an empty lane needs 22 s of all of it.
 On seed 21 it has 4.8 for one lane, which needs 4.2 s. The rest of that wait is the allocator's: it has seen few packets in that method,
