@@ -2,6 +2,8 @@
 //!
 //! These types are stored in the journal as well as read from TOML, so fields are only ever appended.
 
+mod check;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +12,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
 use utoipa::ToSchema;
 
-use crate::prices::{MOST_SUBSCRIPTIONS, MakerSettings};
+use crate::prices::MakerSettings;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -121,15 +123,6 @@ pub enum Change {
     Subscribe(BTreeSet<NodeId>),
 }
 
-pub const MOST_PEERS: usize = 1024;
-pub const MOST_LANES_PER_PEER: usize = 64;
-pub const MOST_ACCOUNTS: usize = 1_000_000;
-pub const MOST_ROUTES: usize = 10_000;
-/// So many fit in one route broadcast, whatever their length.
-const MOST_PREFIXES: usize = 24;
-const LONGEST_URL: usize = 1024;
-const HIGHEST_FEE: Ppm = Ppm(100_000);
-
 const fn default_count() -> u32 {
     16_384
 }
@@ -173,16 +166,6 @@ impl Limits {
     pub fn bound(&self) -> Total {
         self.hold + self.cap
     }
-
-    fn check(&self) -> Result<(), String> {
-        if self.largest_packet.total() > self.cap {
-            return Err(format!("largest_packet {} is over the cap of {}", self.largest_packet, self.cap));
-        }
-        if self.count == 0 {
-            return Err("count is 0, so no packet could ever pass".into());
-        }
-        Ok(())
-    }
 }
 
 impl Account {
@@ -203,52 +186,7 @@ impl Account {
     }
 }
 
-impl Interledger {
-    fn check(&self) -> Result<(), String> {
-        let is_short_word =
-            |text: &String| text.len() <= LONGEST_URL && text.bytes().all(|b| b.is_ascii_graphic());
-        let is_url =
-            |url: &String| is_short_word(url) && (url.starts_with("http://") || url.starts_with("https://"));
-        if !self.url.iter().all(is_url) {
-            return Err("interledger.url must be an http:// or https:// URL".into());
-        }
-        if !self.token.iter().all(is_short_word) {
-            return Err(format!(
-                "interledger.token is at most {LONGEST_URL} ASCII characters, without spaces"
-            ));
-        }
-        for prefixes in [&self.accept_routes, &self.advertise_routes] {
-            if prefixes.len() > MOST_PREFIXES {
-                return Err(format!(
-                    "a list of routes to accept or advertise has at most {MOST_PREFIXES} prefixes"
-                ));
-            }
-            if let Some(wrong) = prefixes.iter().find(|prefix| !address::is_valid_prefix(prefix)) {
-                return Err(format!("{wrong:?} is not the start of an ILP address"));
-            }
-        }
-        Ok(())
-    }
-}
-
 impl Settings {
-    /// Says what is wrong with a whole file's settings.
-    pub fn check(&self) -> Result<(), String> {
-        self.first_fault().map_or(Ok(()), |(_, cause)| Err(cause))
-    }
-
-    /// The first entry that is wrong, and why.
-    pub fn first_fault(&self) -> Option<(Change, String)> {
-        let mut built = Self::default();
-        for change in self.changes_since(&Self::default()) {
-            match built.check_change(&change) {
-                Ok(()) => built.apply(change),
-                Err(cause) => return Some((change, cause)),
-            }
-        }
-        None
-    }
-
     /// The changes that turn `old` into `self`, in an order in which each is valid. A file that was not
     /// edited gives none, so a restart never undoes a limit that was lowered through the API.
     pub(crate) fn changes_since(&self, old: &Self) -> Vec<Change> {
@@ -281,83 +219,6 @@ impl Settings {
         changes.extend((self.subscribe != old.subscribe).then(|| Change::Subscribe(self.subscribe.clone())));
         changes.extend(hubs_gone.map(|name| Change::Hub(name, None)));
         changes
-    }
-
-    pub(crate) fn check_change(&self, change: &Change) -> Result<(), String> {
-        match change {
-            Change::Fee(fee) if *fee > HIGHEST_FEE => Err(format!("fee_ppm is over {}", HIGHEST_FEE.0)),
-            Change::Hub(name, Some(hub)) if self.peers.values().any(|peer| peer.key == hub.key) => {
-                Err(format!("hub {name} has the key of a peer"))
-            }
-            Change::Hub(name, Some(hub)) => {
-                match self.hubs.iter().find(|(n, h)| h.key == hub.key && *n != name) {
-                    Some((other, _)) => Err(format!("hub {name} has the same key as hub {other}")),
-                    None => Ok(()),
-                }
-            }
-            Change::Peer(name, Some(peer)) => self.check_peer(*name, peer),
-            Change::Lane(name, method, Some(limits)) => {
-                let peer = self.peers.get(name).ok_or_else(|| format!("there is no peer named {name}"))?;
-                has_room(&peer.lanes, method, MOST_LANES_PER_PEER, "lanes with one peer")?;
-                self.check_lane(*name, *method, limits)
-            }
-            Change::Account(name, Some(account)) => {
-                has_room(&self.accounts, name, MOST_ACCOUNTS, "accounts")?;
-                account.interledger.check().map_err(|cause| format!("account {name}: {cause}"))
-            }
-            Change::Route(prefix, Some(gateway)) => self.check_route(prefix, gateway),
-            Change::Maker(Some(maker)) => maker.check(),
-            Change::Subscribe(makers) if makers.len() > MOST_SUBSCRIPTIONS => {
-                Err(format!("subscribe to at most {MOST_SUBSCRIPTIONS} makers"))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn check_peer(&self, name: Name, peer: &Peer) -> Result<(), String> {
-        has_room(&self.peers, &name, MOST_PEERS, "peers")?;
-        if let Some((other, _)) = self.peers.iter().find(|(n, p)| p.key == peer.key && **n != name) {
-            return Err(format!("peer {name} has the same key as peer {other}"));
-        }
-        if self.hubs.values().any(|hub| hub.key == peer.key) {
-            return Err(format!("peer {name} has the key of a hub"));
-        }
-        let known = self.peers.get(&name);
-        if known.is_some_and(|known| known.key != peer.key) {
-            return Err(format!("peer {name} has another key: remove it first, or use a new name"));
-        }
-        let kept =
-            known.map_or(0, |known| known.lanes.keys().filter(|m| !peer.lanes.contains_key(m)).count());
-        if kept + peer.lanes.len() > MOST_LANES_PER_PEER {
-            return Err(format!("a node has at most {MOST_LANES_PER_PEER} lanes with one peer"));
-        }
-        if peer.weight == 0 {
-            return Err(format!("peer {name} has weight 0: use 1 or more"));
-        }
-        peer.lanes.iter().try_for_each(|(method, limits)| self.check_lane(name, *method, limits))
-    }
-
-    fn check_lane(&self, peer: Name, method: Method, limits: &Limits) -> Result<(), String> {
-        let hub = method.hub();
-        let checked = if self.hubs.contains_key(&hub) {
-            limits.check()
-        } else {
-            Err(format!("there is no hub named {hub}"))
-        };
-        checked.map_err(|cause| format!("lane {method} with peer {peer}: {cause}"))
-    }
-
-    fn check_route(&self, prefix: &String, gateway: &Gateway) -> Result<(), String> {
-        has_room(&self.routes, prefix, MOST_ROUTES, "routes")?;
-        if !address::is_valid_prefix(prefix) {
-            return Err(format!("route {prefix:?} is not the start of an ILP address"));
-        }
-        match gateway {
-            Gateway::Account(name) if !self.accounts.contains_key(name) => {
-                Err(format!("route {prefix}: there is no account named {name}"))
-            }
-            _ => Ok(()),
-        }
     }
 
     pub(crate) fn apply(&mut self, change: Change) {
@@ -395,14 +256,6 @@ fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
         Some(value) => map.insert(key, value),
         None => map.remove(&key),
     };
-}
-
-fn has_room<K: Ord, V>(map: &BTreeMap<K, V>, key: &K, most: usize, things: &str) -> Result<(), String> {
-    if map.len() < most || map.contains_key(key) {
-        Ok(())
-    } else {
-        Err(format!("a node has at most {most} {things}"))
-    }
 }
 
 /// The keys that are gone, and the entries that are new or differ.
