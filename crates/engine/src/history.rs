@@ -126,9 +126,15 @@ pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
 }
 
 impl Receipt {
-    pub(crate) fn new(to: &Address, at: WallTime) -> Self {
+    /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.
+    pub(crate) fn open(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Self) {
+        let key = entry_key("received", to.account, destination);
+        if let Some(Activity::Received(receipt)) = Activity::find(cx, &key) {
+            return (key, receipt);
+        }
+        let (account, method, at) = (to.account, to.method, cx.now.wall);
         let (delivered, taken, memo) = Default::default();
-        Self { account: to.account, method: to.method, at, delivered, taken, packets: 0, closed: false, memo }
+        (key, Self { account, method, at, delivered, taken, packets: 0, closed: false, memo })
     }
 }
 

@@ -9,7 +9,7 @@ use tallow_wire::sha256;
 use super::envelope::{Envelope, Tally, Terms, Verdict, contents, sender_of};
 use crate::address::Address;
 use crate::frame::{Bundle, Proof, Rejection};
-use crate::history::{Activity, Receipt, entry_key};
+use crate::history::{Activity, Receipt};
 use crate::node::{Held, Node};
 use crate::record::Party;
 use crate::request::LONGEST_MEMO;
@@ -33,11 +33,7 @@ impl Node {
         bundle: &Bundle<'_>,
     ) -> Result<(), Rejection> {
         let (envelope, opened) = self.unseal(cx, passage.upstream, bundle)?;
-        let key = entry_key("received", to.account, bundle.destination);
-        let mut receipt = match Activity::find(cx, &key) {
-            Some(Activity::Received(receipt)) => receipt,
-            _ => Receipt::new(&to, cx.now.wall),
-        };
+        let (key, mut receipt) = Receipt::open(cx, &to, bundle.destination);
         let was_closed = receipt.closed;
         let verdict =
             take(&mut receipt, &opened, passage.given, self.settings.accounts.contains_key(&to.account));

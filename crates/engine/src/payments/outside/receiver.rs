@@ -11,7 +11,7 @@ use tallow_wire::{SecretKey, hmac, sha256};
 use super::StreamDetails;
 use crate::address::Address;
 use crate::frame::{Bundle, Part, Proof, Rejection};
-use crate::history::{Activity, Receipt, entry_key};
+use crate::history::{Activity, Receipt};
 use crate::node::Node;
 use crate::payments::envelope::Envelope;
 use crate::record::Party;
@@ -66,11 +66,7 @@ impl Node {
             return Err(Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"));
         }
 
-        let key = entry_key("received", to.account, bundle.destination);
-        let receipt = match Activity::find(cx, &key) {
-            Some(Activity::Received(receipt)) => receipt,
-            _ => Receipt::new(&to, cx.now.wall),
-        };
+        let (key, receipt) = Receipt::open(cx, &to, bundle.destination);
         let preimage = envelope.preimage(data);
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
         let acceptable = sha256(&preimage) == condition && amount.0 >= request.amount && !receipt.closed;
