@@ -1,0 +1,23 @@
+# Journal
+
+Why Tallow is built as it is: each entry gives a problem, the options, what was measured and what failed. Figures are
+those of the commit that recorded them. The current ones are in [`docs/`](../docs).
+
+| Entry | What it records |
+|---|---|
+| [Bundles](bundles.md) | Why a link carries bundles and a whole payment is one; why hedging was dropped |
+| [Forwards are not journalled](forwards-are-not-journalled.md) | Finishing packets after a crash by sending them again, and what that costs |
+| [Connections](connections.md) | Keeping one connection for each key when both ends dial |
+| [Commits](commits.md) | Which copies a commit waits for, and which kind of write it uses |
+| [Replication](replication.md) | Recovering from copies that disagree, without truncating a log |
+| [The history's index](history-index.md) | Idempotency for ever at one lookup a payment, compared with SQLite |
+| [Funding](funding.md) | Splitting a short account between lanes; old books; payouts whose answer was lost |
+| [Routes](routes.md) | Source routes against path vectors, pulled gossip, stalls, and 30,000 nodes |
+| [Prices](prices.md) | How snapshots travel and survive restarts, and what limits a maker's risk |
+| [Plain STREAM](outside-stream.md) | Paying and being paid by other Interledger software |
+| [API load](api-load.md) | The shape of a batch, and what profiling the API showed |
+| [Events](events.md) | Telling a shop of every payment across crashes, and the console |
+| [Drills](drills.md) | Sizing holds, keeping money in circulation, and keeping machines in step |
+| [The simulator](simulator.md) | The bugs that it found, and breaking the rules on purpose to test the audit |
+| [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
+| [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
