@@ -7,9 +7,6 @@ use tallow_engine::{Engine, Node, Output, Request, Ticket};
 use tallow_journal::{Checkpoint, Context, Machine};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, Network, Now, PublicKey, Time, earliest};
 
-/// Tickets from here up are free for layers' own requests.
-pub const FIRST_LAYER_TICKET: u64 = 1 << 63;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Pass,
@@ -60,12 +57,7 @@ pub struct Wire<'a> {
 #[derive(Default)]
 struct Port {
     conns: BTreeMap<Conn, PublicKey>,
-    for_node: VecDeque<Input>,
-}
-
-enum Input {
-    Frame(Conn, Vec<u8>),
-    Request(Ticket, Box<Request>),
+    for_node: VecDeque<(Conn, Vec<u8>)>,
 }
 
 impl Wire<'_> {
@@ -76,19 +68,15 @@ impl Wire<'_> {
 
     /// Gives the node a frame as if it had come on `conn`, unless that is down by then.
     pub fn deliver(&mut self, conn: Conn, frame: Vec<u8>) {
-        self.port.for_node.push_back(Input::Frame(conn, frame));
+        self.port.for_node.push_back((conn, frame));
     }
 
-    /// Also returns how many frames and requests `act` made, and how many connections it closed.
+    /// Also returns how many frames `act` made, and how many connections it closed.
     pub fn counting<T>(&mut self, act: impl FnOnce(&mut Wire<'_>) -> T) -> (T, u64) {
         let queued = self.port.for_node.len();
         let mut net = Counting { net: self.net, deeds: 0 };
         let result = act(&mut Wire { now: self.now, net: &mut net, port: self.port });
         (result, net.deeds + (self.port.for_node.len() - queued) as u64)
-    }
-
-    pub fn ask(&mut self, ticket: Ticket, request: Request) {
-        self.port.for_node.push_back(Input::Request(ticket, Box::new(request)));
     }
 }
 
@@ -115,15 +103,9 @@ impl<L: Layer> Layered<L> {
     }
 
     fn feed_node(&mut self, cx: &mut Context<'_>) {
-        while let Some(input) = self.port.for_node.pop_front() {
-            match input {
-                Input::Frame(conn, frame) if self.port.conns.contains_key(&conn) => {
-                    self.inside(cx, |node, cx| node.on_net(cx, NetEvent::Frame(conn, &frame)));
-                }
-                Input::Frame(..) => {}
-                Input::Request(ticket, request) => {
-                    self.inside(cx, |node, cx| node.request(cx, ticket, *request));
-                }
+        while let Some((conn, frame)) = self.port.for_node.pop_front() {
+            if self.port.conns.contains_key(&conn) {
+                self.inside(cx, |node, cx| node.on_net(cx, NetEvent::Frame(conn, &frame)));
             }
         }
     }

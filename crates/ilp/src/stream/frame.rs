@@ -8,7 +8,6 @@ pub struct ErrorCode(pub u8);
 
 impl ErrorCode {
     pub const NO_ERROR: Self = Self(0x01);
-    pub const APPLICATION_ERROR: Self = Self(0x09);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -66,11 +66,6 @@ impl Client {
         Ok(Self { http: http.build()?, base, token: token.into(), timeout: None })
     }
 
-    /// The same node, and the same connections, under another token.
-    pub fn with_token(&self, token: &str) -> Self {
-        Self { token: token.into(), ..self.clone() }
-    }
-
     /// The same node, but a request that has no whole answer after `timeout` ends in [`ClientError::Network`].
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: Some(timeout), ..self.clone() }
