@@ -55,7 +55,8 @@ These five ran back to back, at a time when other tenants took up to 0.8 of a co
 
 Spacing rounds saves little CPU here, against the expectation that it would be the main lever. Traffic is spread over 30,000 links, so
 a segment carried under two frames with rounds of 3 ms and of 8 ms alike. Adaptive stays, because fixed rounds add their whole length to every
-step of an idle mesh. Rounds of 10 ms starve the busiest sender: with 2 ms of intake in each, it cannot keep up.
+step of an idle mesh. Rounds of 10 ms starved the busiest sender, which showed a bug: a node slept between rounds even with requests
+left over, so it could spend only 2 ms in each on them. It no longer does, and the table was not run again.
 
 A third mirror sent 48% more bytes to mirrors and added 14% to the median. Its p99 was within the noise.
 

@@ -70,7 +70,10 @@ impl<'a> Driver<'a> {
 
     /// Waits until a round is due, at `latest` if that is set, and steps through all that has arrived.
     pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<()> {
-        thread::sleep(self.pace.pause(self.now().time));
+        let now = self.now().time;
+        let pause = self.pace.pause(now);
+        // A caller with a backlog has nothing to gain by letting more gather.
+        thread::sleep(latest.map_or(pause, |latest| pause.min(latest.since(now))));
         let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));
         self.net.wait(timeout).context("cannot wait for the network")?;
         let (now, disk) = (self.now(), &mut self.disk);
