@@ -51,7 +51,11 @@ thread_local! {
 # A file under crates/engine/src, text that occurs once in it, and its replacement, in which $0 is that text.
 PATCHES = [
     # The engine's own assertion would stop it before the audit could speak.
-    ("books.rs", "assert!(*earned + *released <= hold_in.funded", "assert!(true || *earned + *released <= hold_in.funded"),
+    (
+        "books.rs",
+        "assert!(*earned + *released <= hold_in.funded",
+        "assert!(true || *earned + *released <= hold_in.funded",
+    ),
     (
         "books.rs",
         "self.counters.owed + hold_limit + self.counters.hold_out.released",

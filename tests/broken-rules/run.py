@@ -45,7 +45,7 @@ def build() -> None:
 
 
 def findings(fault: str, arguments: tuple[str, ...]) -> list[str]:
-    command = [COPY / "target" / "debug" / "tallow", "sim", *arguments]
+    command = [str(COPY / "target" / "debug" / "tallow"), "sim", *arguments]
     environment = {**os.environ, "TALLOW_BREAK": fault}
     run = subprocess.run(command, cwd=HERE, env=environment, check=False, capture_output=True, text=True)
     # A panic is no finding: it is the audit that is on trial here.

@@ -24,33 +24,21 @@ PORTS_PER_NODE = 25
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    run = commands.add_parser(
-        "run", help="drive a network; on one machine, check it too"
-    )
+    run = commands.add_parser("run", help="drive a network; on one machine, check it too")
     run.add_argument("--tallow", type=Path, default=Path("target/release/tallow"))
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--nodes", type=int, default=8, help="honest nodes, 6 or more")
     run.add_argument("--seconds", type=float, default=60, help="of traffic and faults")
-    run.add_argument(
-        "--rate", type=float, default=100, help="requests a second, in all"
-    )
-    run.add_argument(
-        "--gap", type=float, default=1.5, help="mean seconds between faults"
-    )
+    run.add_argument("--rate", type=float, default=100, help="requests a second, in all")
+    run.add_argument("--gap", type=float, default=1.5, help="mean seconds between faults")
     run.add_argument("--dir", type=Path, help="keeps the processes' folders and logs")
     run.add_argument("--record", type=Path, help="default: `record` in the folder")
-    run.add_argument(
-        "--hosts", help="every machine, as HOST or HOST:FIRST_PORT, with commas"
-    )
-    run.add_argument(
-        "--index", type=int, default=0, help="this machine's place in --hosts"
-    )
+    run.add_argument("--hosts", help="every machine, as HOST or HOST:FIRST_PORT, with commas")
+    run.add_argument("--index", type=int, default=0, help="this machine's place in --hosts")
     check = commands.add_parser("check", help="check the records of every machine")
     check.add_argument("records", type=Path, nargs="+")
     for command in (run, check):
-        command.add_argument(
-            "--doctor", action="store_true", help="also show that doctored records fail"
-        )
+        command.add_argument("--doctor", action="store_true", help="also show that doctored records fail")
     return parser
 
 
@@ -70,24 +58,18 @@ def _hosts(options: argparse.Namespace) -> list[str]:
     if not options.hosts:
         return [f"127.0.0.1:{_free_ports(options.nodes * PORTS_PER_NODE)}"]
     parts = [host.partition(":") for host in options.hosts.split(",")]
-    return [
-        f"{socket.gethostbyname(name)}:{port or FIRST_PORT}" for name, _, port in parts
-    ]
+    return [f"{socket.gethostbyname(name)}:{port or FIRST_PORT}" for name, _, port in parts]
 
 
 def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     record = Record(path)
     network = {"seed": options.seed, "nodes": options.nodes, "hosts": _hosts(options)}
-    if any(
-        not network.items() <= start.items() for start in record.earlier_of("start")
-    ):
+    if any(not network.items() <= start.items() for start in record.earlier_of("start")):
         sys.exit(f"{path} is the record of another run")
     if not record.earlier and (root / "operator.key").exists():
         sys.exit(f"{root} holds the books of another run")
     record.add("start", index=options.index, **network)
-    machine = Machine(
-        Plan(**network), options.index, options.tallow.resolve(), root, record
-    )
+    machine = Machine(Plan(**network), options.index, options.tallow.resolve(), root, record)
     asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap)).run())
 
 

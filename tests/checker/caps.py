@@ -24,9 +24,7 @@ def _octets(content: bytes) -> bytes:
 
 def _prepare(amount: int, to: str) -> bytes:
     expiry = (datetime.now(UTC) + EXPIRY).strftime("%Y%m%d%H%M%S000").encode()
-    fields = (
-        amount.to_bytes(8) + expiry + bytes(32) + _octets(to.encode()) + _octets(b"")
-    )
+    fields = amount.to_bytes(8) + expiry + bytes(32) + _octets(to.encode()) + _octets(b"")
     return bytes([PREPARE]) + _octets(fields)
 
 
@@ -37,9 +35,7 @@ def _reject_code(packet: bytes) -> str:
     return packet[start : start + 3].decode()
 
 
-async def serve_sink(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-) -> None:
+async def serve_sink(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     """Holds a packet and then rejects it, so no money moves."""
     reject = bytes([REJECT]) + _octets(SINK_CODE.encode() + _octets(b"") * 3)
     with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):

@@ -48,14 +48,10 @@ def lanes(evidence: Evidence) -> Iterator[Lane]:
 def holds(evidence: Evidence) -> dict[tuple[str, str, str], list[tuple[float, Event]]]:
     """Each hold's counters over time, by payer, payee and method, as its hub gave them."""
     series = defaultdict(list)
-    for event in sorted(evidence.of("holds"), key=lambda e: e["t"]) + evidence.of(
-        "ledger"
-    ):
+    for event in sorted(evidence.of("holds"), key=lambda e: e["t"]) + evidence.of("ledger"):
         for name, counters in event["holds"]:
             method = f"{name['asset']}@{event['hub']}"
-            series[name["payer"], name["payee"], method].append(
-                (event["t"], decimals(counters))
-            )
+            series[name["payer"], name["payee"], method].append((event["t"], decimals(counters)))
     return series
 
 
@@ -67,13 +63,8 @@ def losses(evidence: Evidence) -> Iterator[tuple[Lane, Decimal]]:
             lane.peer.key.public,
             lane.samples[-1],
         )
-        taken = evidence.hold(ours, theirs, lane.method)["captured"] - Decimal(
-            last["owed"]
-        )
-        unpaid = (
-            Decimal(last["earned"])
-            - evidence.hold(theirs, ours, lane.method)["captured"]
-        )
+        taken = evidence.hold(ours, theirs, lane.method)["captured"] - Decimal(last["owed"])
+        unpaid = Decimal(last["earned"]) - evidence.hold(theirs, ours, lane.method)["captured"]
         yield lane, max(taken, Decimal(0)) + unpaid
 
 
@@ -91,9 +82,7 @@ def a_peer_can_never_take_more_than_the_hold(evidence: Evidence) -> Iterator[str
     series = holds(evidence)
     for lane in lanes(evidence):
         limit, _ = lane.node.limits(lane.peer, lane.method)
-        for when, hold in series[
-            lane.node.key.public, lane.peer.key.public, lane.method
-        ]:
+        for when, hold in series[lane.node.key.public, lane.peer.key.public, lane.method]:
             exposure = hold["funded"] - hold["released"] - lane.owed_after(when)
             if exposure > limit:
                 yield f"{lane} exposed {exposure} at {when}, over its hold limit of {limit}"

@@ -24,9 +24,7 @@ def _total(rows: Iterable[Event], field: str = "amount") -> Decimal:
 
 
 def _deposits(evidence: Evidence, node: Node, method: str) -> list[Event]:
-    return [
-        p for p in evidence.postings(node.key.public, method) if p["memo"] == ACCOUNT
-    ]
+    return [p for p in evidence.postings(node.key.public, method) if p["memo"] == ACCOUNT]
 
 
 def _payouts(evidence: Evidence, node: Node, method: str) -> list[Event]:
@@ -53,9 +51,7 @@ def a_deposit_is_credited_once(evidence: Evidence) -> Iterator[str]:
     for node, method in _accounts(evidence):
         cases = [case for case in evidence.cases_of("deposit") if case.node is node]
         asked = [case.body for case in cases if case.body["method"] == method]
-        credits = [
-            c for c in evidence.history(node.name, "credit") if c["method"] == method
-        ]
+        credits = [c for c in evidence.history(node.name, "credit") if c["method"] == method]
         for where, rows in (
             ("hub", _deposits(evidence, node, method)),
             ("node", credits),
@@ -79,23 +75,15 @@ def a_payout_is_paid_once(evidence: Evidence) -> Iterator[str]:
 def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
     """Deposits and receipts, less what was said to be sent, are in the wallet or the balance."""
     for node, method in _accounts(evidence):
-        sent = [
-            r for c, r in evidence.payments() if (c.node, c.node.home) == (node, method)
-        ]
-        received = [
-            r for r in evidence.history(node.name, "received") if r["method"] == method
-        ]
+        sent = [r for c, r in evidence.payments() if (c.node, c.node.home) == (node, method)]
+        received = [r for r in evidence.history(node.name, "received") if r["method"] == method]
         due = _total(_deposits(evidence, node, method))
         due += _total(received, "delivered") - _total(sent, "sent")
-        has = _total(_payouts(evidence, node, method)) + _balance(
-            evidence, node, method
-        )
+        has = _total(_payouts(evidence, node, method)) + _balance(evidence, node, method)
         if has != due:
             yield f"the customer of {node.name} has {has} {method}, and is due {due}"
     for name, books in evidence.books.items():
-        if _total(books["balances"], "reserved") or _total(
-            books["balances"], "overdrawn"
-        ):
+        if _total(books["balances"], "reserved") or _total(books["balances"], "overdrawn"):
             yield f"the customer of {name} ends with {books['balances']}"
 
 
@@ -103,37 +91,25 @@ def hubs_conserve_money(evidence: Evidence) -> Iterator[str]:
     """Every balance follows from its statement and its holds, so none is made or lost."""
     for method in METHODS:
         ledger = evidence.ledgers[hub_of(method)]
-        holds = [
-            (n, decimals(c))
-            for n, c in ledger["holds"]
-            if n["asset"] == asset_of(method)
-        ]
+        holds = [(n, decimals(c)) for n, c in ledger["holds"] if n["asset"] == asset_of(method)]
         for owner in ledger["statements"]:
             lines = evidence.postings(owner, method)
             due = _total(line for line in lines if line["to"] == owner)
             due -= _total(line for line in lines if line["from"] == owner)
             due += sum(c["captured"] for n, c in holds if n["payee"] == owner)
-            due -= sum(
-                c["funded"] - c["released"] for n, c in holds if n["payer"] == owner
-            )
+            due -= sum(c["funded"] - c["released"] for n, c in holds if n["payer"] == owner)
             if (has := evidence.available(owner, method)) != due:
                 yield f"{owner} has {has} {method}, and its statement and holds give {due}"
     for hub, ledger in evidence.ledgers.items():
         for owner, lines in ledger["statements"].items():
-            if sorted(line["number"] for line in lines) != list(
-                range(1, len(lines) + 1)
-            ):
+            if sorted(line["number"] for line in lines) != list(range(1, len(lines) + 1)):
                 yield f"the statement of {owner} at {hub} has a gap"
 
 
 def _margin(evidence: Evidence, node: Node, method: str) -> Decimal:
     """What a node has gained, were each of its lanes settled for exactly what it counted."""
-    lanes = [
-        lane for lane in evidence.books[node.name]["lanes"] if lane["method"] == method
-    ]
-    customer = _total(_payouts(evidence, node, method)) + _balance(
-        evidence, node, method
-    )
+    lanes = [lane for lane in evidence.books[node.name]["lanes"] if lane["method"] == method]
+    customer = _total(_payouts(evidence, node, method)) + _balance(evidence, node, method)
     customer -= _total(_deposits(evidence, node, method))
     return _total(lanes, "earned") - _total(lanes, "owed") - customer
 
@@ -153,12 +129,7 @@ def nodes_lose_only_on_their_lanes(evidence: Evidence) -> Iterator[str]:
 def what_is_earned_is_settled(evidence: Evidence) -> Iterator[str]:
     for node in evidence.plan.honest:
         for lane in evidence.books[node.name]["lanes"]:
-            captured = evidence.hold(lane["peer"], node.key.public, lane["method"])[
-                "captured"
-            ]
+            captured = evidence.hold(lane["peer"], node.key.public, lane["method"])["captured"]
             if not 0 <= Decimal(lane["earned"]) - captured < CENT:
                 peer = evidence.by_key[lane["peer"]].name
-                yield (
-                    f"{node.name} earned {lane['earned']} {lane['method']} from {peer}, "
-                    f"and captured {captured}"
-                )
+                yield (f"{node.name} earned {lane['earned']} {lane['method']} from {peer}, and captured {captured}")

@@ -125,9 +125,7 @@ def faults_never_make_a_receiver_unknown(evidence: Evidence) -> Iterator[str]:
         told = [event["t"] for event in case.accepted if event["answer"] == result]
         if hostile or not told or (result["failure"] or {}).get("code") != "F02":
             continue
-        if (tried := told[0] - result["at"] / 1000) < result["order"][
-            "timeout_s"
-        ] - 0.5:
+        if (tried := told[0] - result["at"] / 1000) < result["order"]["timeout_s"] - 0.5:
             yield f"{case.label} gave up after {tried:.1f} s: {result['failure']}"
 
 

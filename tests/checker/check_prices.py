@@ -14,18 +14,12 @@ Reading = tuple[Decimal, ...]
 
 
 @functools.cache
-def _best_rate(
-    readings: frozenset[Reading], source: str, into: str, makers: int
-) -> Decimal:
+def _best_rate(readings: frozenset[Reading], source: str, into: str, makers: int) -> Decimal:
     """The most that a unit can become, if each maker on the way uses any one of `readings`."""
     best = [Decimal(method == source) for method in METHODS]
     for _ in range(makers if readings else 0):
         best = [
-            max(
-                have * prices[a] / prices[b]
-                for a, have in enumerate(best)
-                for prices in readings
-            )
+            max(have * prices[a] / prices[b] for a, have in enumerate(best) for prices in readings)
             for b in range(len(METHODS))
         ]
     return best[METHODS.index(into)]
@@ -41,18 +35,11 @@ def swaps_use_only_live_prices(evidence: Evidence) -> Iterator[str]:
         told = [event["t"] for event in case.accepted if event["answer"] == result]
         if not told or Decimal(result["delivered"]) == ZERO:
             continue
-        first = bisect.bisect(
-            times, case.order["t"] - PRICE_LIFE_MS / 1000 - CLOCK_SLACK_S
-        )
-        live = frozenset(
-            readings[first : bisect.bisect(times, told[0] + CLOCK_SLACK_S)]
-        )
+        first = bisect.bisect(times, case.order["t"] - PRICE_LIFE_MS / 1000 - CLOCK_SLACK_S)
+        live = frozenset(readings[first : bisect.bisect(times, told[0] + CLOCK_SLACK_S)])
         rate = _best_rate(live, case.node.home, case.order["into"], makers)
         hostile = evidence.nodes[case.order["receiver"]].hostile
-        if (
-            not hostile
-            and Decimal(result["delivered"]) > Decimal(result["sent"]) * rate
-        ):
+        if not hostile and Decimal(result["delivered"]) > Decimal(result["sent"]) * rate:
             yield (
                 f"{case.label} turned {result['sent']} into {result['delivered']}, "
                 f"and the best live rate was {rate:.9f}"

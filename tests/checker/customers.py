@@ -137,9 +137,7 @@ class Customers:
         body = order["body"] | {"amount": Decimal(order["body"]["amount"]) + CENT}
         node = self._nodes[order["node"]]
         reply = await call(node, REQUESTS[order["type"]], body, ACCOUNT)
-        self._machine.record.add(
-            "reuse", node=node.name, key=body["key"], status=reply.status
-        )
+        self._machine.record.add("reuse", node=node.name, key=body["key"], status=reply.status)
 
     def _note(self, order: Event, asked: float, answer: Event) -> Event:
         key = order["body"]["key"]

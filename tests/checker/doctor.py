@@ -80,9 +80,7 @@ def a_loss_just_over_the_bound(evidence: Evidence) -> Check:
     lane = next(lane for lane in check_lanes.lanes(evidence) if lane.peer.hostile)
     name = {"payer": lane.node.key.public, "payee": lane.peer.key.public}
     holds = evidence.ledgers[hub_of(lane.method)]["holds"]
-    hold = next(
-        hold for n, hold in holds if n == name | {"asset": asset_of(lane.method)}
-    )
+    hold = next(hold for n, hold in holds if n == name | {"asset": asset_of(lane.method)})
     bound = sum(lane.node.limits(lane.peer, lane.method))
     hold["captured"] = str(Decimal(lane.samples[-1]["owed"]) + bound + BILLIONTH)
     return check_lanes.losses_stay_within_the_bound

@@ -91,8 +91,7 @@ class Evidence:
         """The lines of an account's statement, each with a `memo` and a decimal `amount`."""
         lines = self.ledgers[hub_of(method)]["statements"].get(owner, [])
         return [
-            line["posting"]
-            | {"memo": line["memo"], "amount": Decimal(line["posting"]["amount"])}
+            line["posting"] | {"memo": line["memo"], "amount": Decimal(line["posting"]["amount"])}
             for line in lines
             if line["posting"]["asset"] == asset_of(method)
         ]

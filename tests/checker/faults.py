@@ -35,11 +35,7 @@ class Faults:
         self._rng = machine.draws("faults")
         self._busy: set[Process] = set()
         self._spoilt: set[Family] = set()
-        self._family = {
-            process: family
-            for family in machine.plan.families
-            for process in family.fragile
-        }
+        self._family = {process: family for family in machine.plan.families for process in family.fragile}
         self._cards = self._deck(Hostile(machine, market))
 
     def _deck(self, hostile: Hostile) -> list[Card]:
@@ -93,9 +89,7 @@ class Faults:
         spoilt = {self._family[target]} if card.spoils_a_copy else set()
         self._spoilt |= spoilt
         self._busy.add(target)
-        self._machine.record.add(
-            "fault", fault=card.name, target=target.name, seconds=seconds
-        )
+        self._machine.record.add("fault", fault=card.name, target=target.name, seconds=seconds)
         await card.act(target, seconds)
         self._busy.remove(target)
         self._spoilt -= spoilt
@@ -113,9 +107,7 @@ class Faults:
         """Kills at once every process that no other fault has."""
         others = [p for p in self._machine.own if p not in self._busy]
         self._busy.update(others)
-        await asyncio.gather(
-            *(self._kill(p, min(seconds, 1)) for p in [first, *others])
-        )
+        await asyncio.gather(*(self._kill(p, min(seconds, 1)) for p in [first, *others]))
         self._busy.difference_update(others)
 
     async def _pause(self, target: Process, seconds: float) -> None:

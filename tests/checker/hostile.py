@@ -87,9 +87,7 @@ class Hostile:
         victim, method = self._rng.choice(node.lanes)
         for order, owner in (("deposit", node), ("withdraw", victim)):
             words = (order, owner.key.public, "1", asset_of(method))
-            code, _ = await self._machine.ledger.attempt(
-                hub_of(method), *words, caller=node
-            )
+            code, _ = await self._machine.ledger.attempt(hub_of(method), *words, caller=node)
             self._machine.record.add(
                 "trespass",
                 what=f"{node.name}: {order} for {owner.name}",

@@ -14,9 +14,7 @@ class Ledger:
     def __init__(self, binary: Path, root: Path) -> None:
         self._binary, self._root = binary, root
 
-    async def attempt(
-        self, hub: str, *words: str, caller: Process | None = None
-    ) -> tuple[int, Any]:
+    async def attempt(self, hub: str, *words: str, caller: Process | None = None) -> tuple[int, Any]:
         """Runs a command once, as `caller` or the operator. Gives its exit code and output."""
         key = f"{caller.name}/key" if caller else "operator.key"
         child = await asyncio.create_subprocess_exec(
@@ -45,20 +43,14 @@ class Ledger:
                 return output
             await asyncio.sleep(RETRY_S)
 
-    async def deposit(
-        self, owner: str, amount: Decimal, method: str, key: str, *options: str
-    ) -> None:
+    async def deposit(self, owner: str, amount: Decimal, method: str, key: str, *options: str) -> None:
         words = ["deposit", owner, str(amount), asset_of(method), "--key", key]
         await self.insist(hub_of(method), *words, *options)
 
-    async def drain(
-        self, owner: str, hub: str, asset: str, caller: Process | None = None
-    ) -> None:
+    async def drain(self, owner: str, hub: str, asset: str, caller: Process | None = None) -> None:
         """Withdraws nearly all that `owner` has available, if the hub answers."""
         code, rows = await self.attempt(hub, "balances", owner, caller=caller)
         for (_, held), balance in [] if code else rows:
             if held == asset:
                 most = int(Decimal(balance["available"]) * Decimal("0.9995"))
-                await self.attempt(
-                    hub, "withdraw", owner, str(most), asset, caller=caller
-                )
+                await self.attempt(hub, "withdraw", owner, str(most), asset, caller=caller)

@@ -14,9 +14,7 @@ from record import Record
 
 
 class Machine:
-    def __init__(
-        self, plan: Plan, index: int, binary: Path, root: Path, record: Record
-    ) -> None:
+    def __init__(self, plan: Plan, index: int, binary: Path, root: Path, record: Record) -> None:
         self.plan, self.index, self.record = plan, index, record
         # Differs after a loss of power, so that no key or draw is made twice.
         self.life = f"m{index}r{len(record.earlier_of('start'))}"
@@ -31,9 +29,7 @@ class Machine:
     def draws(self, purpose: str) -> random.Random:
         return random.Random(f"{self.plan.seed} {self.life} {purpose}")
 
-    async def within(
-        self, seconds: float, what: str, work: Coroutine[Any, Any, object]
-    ) -> None:
+    async def within(self, seconds: float, what: str, work: Coroutine[Any, Any, object]) -> None:
         """Runs work that must end. If it does not, the record says so and the check fails."""
         try:
             await asyncio.wait_for(work, seconds)

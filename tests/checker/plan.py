@@ -110,14 +110,9 @@ class Plan:
         self.step_ports = [next(ports) for ports in self._ports]
         self.sink_ports = [next(ports) for ports in self._ports]
         self.operator = Key(f"{seed} operator")
-        self.hubs = {
-            name: self._process(name, "hub", -1 - i) for i, name in enumerate(HUBS)
-        }
+        self.hubs = {name: self._process(name, "hub", -1 - i) for i, name in enumerate(HUBS)}
         self.honest = [self._honest_node(i) for i in range(nodes)]
-        self.hostile = [
-            self._node(f"hostile{i}", nodes + i, METHODS, hostile=True)
-            for i in range(1 + nodes // 12)
-        ]
+        self.hostile = [self._node(f"hostile{i}", nodes + i, METHODS, hostile=True) for i in range(1 + nodes // 12)]
         self.nodes = self.honest + self.hostile
         self._link_nodes()
         self.families = self._families()

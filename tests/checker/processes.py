@@ -76,9 +76,7 @@ class Processes:
     def send(self, process: Process, number: signal.Signals) -> None:
         self._running[process].send_signal(number)
 
-    async def stop(
-        self, process: Process, number: signal.Signals = signal.SIGKILL
-    ) -> None:
+    async def stop(self, process: Process, number: signal.Signals = signal.SIGKILL) -> None:
         child = self._running.pop(process)
         if child.poll() is not None:
             self._note_exit(process, child.returncode)
@@ -115,9 +113,7 @@ class Processes:
         self.send(process, signal.SIGSTOP)
         await asyncio.sleep(0.1)
         if self.disk(process).exists():
-            await asyncio.to_thread(
-                shutil.copytree, self.disk(process), backup, dirs_exist_ok=True
-            )
+            await asyncio.to_thread(shutil.copytree, self.disk(process), backup, dirs_exist_ok=True)
         self.send(process, signal.SIGCONT)
 
 

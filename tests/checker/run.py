@@ -78,9 +78,7 @@ class Run:
             "reading the books": self._read,
         }
         for name, step in list(steps.items())[self._steps.done :]:
-            await machine.within(
-                ABSENCE_S, "another machine", self._steps.wait_for_all()
-            )
+            await machine.within(ABSENCE_S, "another machine", self._steps.wait_for_all())
             print(time.strftime("%H:%M:%S"), name, flush=True)
             extra = self._load.seconds if name == "traffic" else 0
             await machine.within(STEP_S + extra, name, step())
@@ -103,9 +101,7 @@ class Run:
             await ledger.deposit(node.wallet.public, Decimal(0), method, key)
         amount, key = worth(OPENING_BALANCE, node.home), f"{node.name}-opening"
         body = {"key": key, "amount": amount, "method": node.home}
-        await self._customers.place(
-            [[{"type": "deposit", "node": node.name, "body": body}]]
-        )
+        await self._customers.place([[{"type": "deposit", "node": node.name, "body": body}]])
 
     async def _add_capital(self, node: Node, occasion: str) -> None:
         for method in node.methods:

@@ -14,9 +14,7 @@ class Steps:
 
     async def listen(self) -> None:
         plan, index = self._machine.plan, self._machine.index
-        await asyncio.start_server(
-            self._show, plan.hosts[index], plan.step_ports[index]
-        )
+        await asyncio.start_server(self._show, plan.hosts[index], plan.step_ports[index])
 
     def _show(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.write(f"{self.done}\n".encode())

@@ -74,28 +74,19 @@ def _report(check: Check, evidence: Evidence) -> bool:
 
 def _summarise(evidence: Evidence) -> None:
     plan = evidence.plan
-    print(
-        f"seed {plan.seed}: {len(plan.processes)} processes on {len(plan.hosts)} machines"
-    )
+    print(f"seed {plan.seed}: {len(plan.processes)} processes on {len(plan.hosts)} machines")
     for kind in ("payment", "payout", "deposit"):
-        results = [
-            case.result or {"state": "refused"} for case in evidence.cases_of(kind)
-        ]
-        states = [
-            r["state"] if isinstance(r["state"], str) else "returned" for r in results
-        ]
+        results = [case.result or {"state": "refused"} for case in evidence.cases_of(kind)]
+        states = [r["state"] if isinstance(r["state"], str) else "returned" for r in results]
         _count(f"{kind}s", states)
     _count("faults", [event["fault"] for event in evidence.of("fault")])
-    answers = [
-        answer for event in evidence.of("overfill") for answer in event["answers"]
-    ]
+    answers = [answer for event in evidence.of("overfill") for answer in event["answers"]]
     _count("packets sent to overfill the caps", [code for code, _ in answers])
     print(f"{len(evidence.of('start')) - len(plan.hosts)} restarts of a whole machine")
     stalled = sum(event["seconds"] for event in evidence.of("lag"))
     print(f"the checker and its proxies stalled for {stalled:.1f} s in all")
     share, lane = max(
-        (loss / sum(lane.node.limits(lane.peer, lane.method)), str(lane))
-        for lane, loss in check_lanes.losses(evidence)
+        (loss / sum(lane.node.limits(lane.peer, lane.method)), str(lane)) for lane, loss in check_lanes.losses(evidence)
     )
     print(f"the worst loss is {share:.0%} of the bound, on {lane}")
 
