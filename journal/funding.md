@@ -50,7 +50,7 @@ peers 99.9%, close to equal split. Weight is now linear, with the hold limit as 
 
 1. Lanes without a largest packet's credit for 1.6 s went first, ordered by deficit. In the model at a tenth, the longest
    such wait stayed at 5,000 ms and the core fell to 3.3%. Ordering by time waited gave 2,400 ms and 4.4%.
-2. On `short-account.toml` that still left waits of 3.9 to 10.6 s (seeds 1 to 4). The node has 30 accounts, and the thinnest
+2. In the short-account scenario that still left waits of 3.9 to 10.6 s (seeds 1 to 4). The node has 30 accounts, and the thinnest
    got 83 dollars in 35 s, which no allocator can turn into a grant of 40 every 3 s. So an overdue lane now gets an
    ordinary packet's worth.
 3. A lane's own mean packet was too noisy a guide (6.9 and 8.8 s on two seeds). The mean is now the account's, with a floor.
@@ -62,7 +62,7 @@ Letting lanes join the queue before a quarter of the hold is used, while short, 
 
 The scenario format leaves "usable credit" and "max-min share" to the implementation. After misses, both were redefined and
 one test lost an assertion. Each change was then reviewed from traces of every lane, and two of the three were undone.
-Figures are from `tallow sim`, on `short-account.toml` unless they say otherwise.
+Figures are from `tallow sim`, on the short-account scenario unless they say otherwise.
 
 ### The wait: the first form was right
 
@@ -140,7 +140,7 @@ and saves up for one near the lane's limit of 52.
 
 ## Drift after an outage follows latency
 
-One drill of `hub-outage-small.toml` on an overloaded machine left 13,110 USD of drift on 382 lanes, where the simulator left 684.
+One drill of the small hub-outage scenario on an overloaded machine left 13,110 USD of drift on 382 lanes, where the simulator left 684.
 Its nodes are down for 5 s and bundles live 4.5 to 6 s, so few can be resumed. Those that the next hop had already fulfilled become drift.
 That is a share of what was in flight, and what is in flight grows with latency. These runs stop 12 to 25 s after the kills.
 

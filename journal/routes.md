@@ -42,7 +42,7 @@ the estimate nearly everywhere. Three bounds followed, each from a measurement:
 
 ## How long a stall is remembered
 
-`hostile-peers.toml` at the routing level, with hostile nodes that stall everything. The share delivered at
+The hostile-peers scenario at the routing level, with hostile nodes that stall everything. The share delivered at
 the first try, with true routes and with false ones:
 
 | half-life at the first strike | gap between strikes | largest toll | true | false |
@@ -70,7 +70,7 @@ a dead peer, and get ten tries. 3,000 nodes carry 400,000 packets a second, and 
 | routing traffic for the crash and the return | none for the crash; 1.5 million announcements (500 tables) for the return | 363 million route updates |
 | routing traffic to start | 9 million announcements | 210 million route updates |
 
-With `hub-outage.toml` the 500 include every maker, and under both designs only the 24 to 25% of payments that
+In the hub-outage scenario the 500 include every maker, and under both designs only the 24 to 25% of payments that
 need no conversion have any path. Path vectors then hunt through ever longer dead paths: 961 million updates.
 
 Path vectors deliver slightly more at the first try, because one node's discovery serves all. The model gives
@@ -81,7 +81,7 @@ the two models treat a node that has just restarted differently.
 
 ## 30,000 nodes
 
-`routing scale` on `full-size.toml`, and on a copy with `nodes = 30000`. One node is measured against the whole
+`routing scale` on the scenario of 3,000 nodes, and on a copy with `nodes = 30000`. One node is measured against the whole
 table; 30,000 tables do not fit on one machine. Finding a path hardly changes. Memory binds first: 43 MiB
 for routes alone against 3.8 MiB, past the 20 MiB that a node may take at about 14,000 nodes. Next is the
 table's own bound, at about 33,000, and the 220 ms for which building the graph stops forwarding. Beyond that a
