@@ -99,6 +99,8 @@ impl Node {
         let balance = self.accounts.balance(order.account, order.from);
         if matches!(taught, routes::Outcome::Delivered { .. }) {
             balance.throttle.delivered(balance.payments);
+        } else if matches!(taught, routes::Outcome::Refused { kind: Refusal::Unreachable, .. }) {
+            balance.throttle.refund(balance.payments);
         } else if busy && !std::mem::replace(&mut sending.has_met_busy, true) {
             balance.throttle.met_busy(now, balance.payments);
         }

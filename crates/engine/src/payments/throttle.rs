@@ -44,6 +44,11 @@ impl Throttle {
         self.credit = (self.credit - TRY).max(-most_credit(pending));
     }
 
+    /// A try that found a node down says nothing about load. Charging for it would make an outage an overload.
+    pub fn refund(&mut self, pending: usize) {
+        self.credit = (self.credit + TRY).min(most_credit(pending));
+    }
+
     pub fn delivered(&mut self, pending: usize) {
         self.busy_share -= self.busy_share.div_ceil(RECENT);
         self.credit = (self.credit + DELIVERY).min(most_credit(pending));
