@@ -103,7 +103,7 @@ impl Subject {
         let answers = self.wait_until(since, |_| true).await?;
         let linked = self.wait_until(since, |status| status.peers_up == status.peers).await?;
         println!(
-            "after {} packets: answers in {answers:.0?}, has all its peers in {linked:.0?}",
+            "after {} packets: answers in {answers:.2?}, has all its peers in {linked:.2?}",
             self.earlier
         );
         Ok(())
