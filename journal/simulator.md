@@ -30,6 +30,8 @@ Most early alarms were the witness's own mistakes. Each taught something true of
   audited against `funded` alone.
 - **A deadline may come from an older reading of the peer's clock** than the last one on the wire. The witness allows for
   what recent readings have gained. This failed 3 of 60,000 seeds.
+- **A snapshot that waits for its commit was never used**, so a node killed meanwhile may take it again (seed 3107).
+  The witness keeps a number across a crash only from the round in which its snapshot comes into use.
 - Counting distinct Fulfills heard across a crash was built and then removed. Replays made it unsound, and without it `heard`
   is looser only by what was in flight at a crash.
 

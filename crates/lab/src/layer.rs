@@ -38,7 +38,7 @@ pub trait Layer {
     fn tick(&mut self, _wire: &mut Wire<'_>) {}
 
     /// Comes after the node has ended its round, and before any of the round's frames or records leave.
-    fn round_ended(&mut self, _now: Now) {}
+    fn round_ended(&mut self, _now: Now, _node: &dyn Engine) {}
 
     /// When it wants a [`Layer::tick`] even if nothing happens.
     fn deadline(&self) -> Option<Time> {
@@ -142,7 +142,7 @@ impl<L: Layer> Machine for Layered<L> {
         self.outside(cx, L::tick);
         self.feed_node(cx);
         self.inside(cx, |node, cx| node.end_round(cx));
-        self.layer.round_ended(cx.now);
+        self.layer.round_ended(cx.now, &*self.inner);
     }
 
     fn deadline(&self) -> Option<Time> {

@@ -228,6 +228,11 @@ impl Prices {
         self.exchange.cache.records().chain(self.maker.sequence.record()).chain([positions])
     }
 
+    /// The number of the maker's latest snapshot to come into use. One that waits for its commit has not.
+    pub fn sequence_in_use(&self, maker: NodeId) -> Option<u64> {
+        Some(self.exchange.cache.makers.get(&maker)?.held.as_ref()?.snapshot.head.sequence)
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.exchange.counters
     }

@@ -59,8 +59,8 @@ impl<L: Layer> Layer for Counted<L> {
         self.layer.output(output)
     }
 
-    fn round_ended(&mut self, now: Now) {
-        self.layer.round_ended(now);
+    fn round_ended(&mut self, now: Now, node: &dyn Engine) {
+        self.layer.round_ended(now, node);
     }
 
     fn deadline(&self) -> Option<Time> {

@@ -121,6 +121,11 @@ impl Witness {
         self.bundles.in_flight()
     }
 
+    fn remember_used_snapshots(&mut self, node: &dyn Engine) {
+        let Bundles { prices, record, .. } = &mut self.bundles;
+        prices.remember_used(|maker| node.node().prices().sequence_in_use(maker), record);
+    }
+
     fn on_up(&mut self, conn: Conn, key: PublicKey) {
         let Some(&party) = self.parties.get(&key) else { return };
         self.conns.insert(conn, party);
@@ -225,6 +230,7 @@ impl Layer for Witness {
         self.bundles.handled();
         self.bundles.end_frame();
         self.bundles.prices.judge(now, node.node().prices().counters().accepted, &mut self.bundles.record);
+        self.remember_used_snapshots(node);
     }
 
     fn request(&mut self, wire: &mut Wire<'_>, request: &mut Request) {
@@ -233,7 +239,8 @@ impl Layer for Witness {
         }
     }
 
-    fn round_ended(&mut self, now: Now) {
+    fn round_ended(&mut self, now: Now, node: &dyn Engine) {
+        self.remember_used_snapshots(node);
         self.bundles.end_round(now);
         self.new_tries.take().into_iter().for_each(|(act, tries)| self.bundles.record.add_tries(act, tries));
         self.bundles.record.write().expect("a witness that cannot write would falsify the audit");

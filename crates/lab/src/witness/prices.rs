@@ -20,6 +20,8 @@ pub struct PriceWatch {
     offered: Vec<u8>,
     is_suspect: bool,
     accepted: u64,
+    /// Each maker's highest number, while its snapshot is accepted but not in use. A crash may forget these.
+    unused: BTreeMap<NodeId, u64>,
 }
 
 impl PriceWatch {
@@ -30,7 +32,14 @@ impl PriceWatch {
             sources.insert(None, Time(0));
         }
         let validity = Duration::from_millis(maker.map_or(0, |maker| maker.valid_ms.into()));
-        Self { validity, sources, offered: Vec::new(), is_suspect: false, accepted: 0 }
+        Self {
+            validity,
+            sources,
+            offered: Vec::new(),
+            is_suspect: false,
+            accepted: 0,
+            unused: BTreeMap::new(),
+        }
     }
 
     pub fn feed(&mut self, now: Now, reading: &Reading) {
@@ -51,16 +60,30 @@ impl PriceWatch {
         let parcel = decode::<Message<'_>>(&offered).ok().and_then(|message| message.parcel());
         let good = parcel.and_then(|parcel| Sealed::split(parcel.bytes)).filter(|sealed| {
             let head = sealed.head;
+            let maker = head.maker.node_id();
             now.wall < head.expires
                 && head.issued <= now.wall + CLOCK_TOLERANCE
                 // A forgery shows at the first honest node that takes it, so no other checks it again.
                 && (!self.is_suspect || sealed.is_genuine())
-                && record.raise_sequence(head.maker.node_id(), head.sequence)
+                && Some(head.sequence) > record.sequence(maker).max(self.unused.get(&maker).copied())
         });
         match good {
-            Some(Sealed { head, .. }) => self.note_reading(now, Some(head.maker.node_id()), head.read_at),
+            Some(Sealed { head, .. }) => {
+                let maker = head.maker.node_id();
+                self.unused.insert(maker, head.sequence);
+                self.note_reading(now, Some(maker), head.read_at);
+            }
             None => record.count_prices(|tally| tally.bad_snapshots += 1),
         }
+    }
+
+    /// Puts on record the numbers of the snapshots that have come into use, so that they outlive a crash.
+    pub fn remember_used(&mut self, in_use: impl Fn(NodeId) -> Option<u64>, record: &mut Record) {
+        self.unused.retain(|&maker, &mut highest| {
+            let Some(used) = in_use(maker) else { return true };
+            record.raise_sequence(maker, used.min(highest));
+            used < highest
+        });
     }
 
     /// Whether too few of the node's sources have a reading young enough to convert at.
@@ -119,6 +142,34 @@ mod tests {
             accept(&mut watch, &mut record, keys, sequence, ms);
         }
         assert_eq!(record.prices.bad_snapshots, 4);
+    }
+
+    #[test]
+    fn a_number_outlives_a_crash_once_its_snapshot_can_be_used() {
+        let is_caught = |in_use: &[Option<u64>], crashes: bool, again: u64| {
+            let (mut watch, mut record) = (PriceWatch::new(None), Record::new(0));
+            accept(&mut watch, &mut record, [1, 1], 5, 10_000);
+            accept(&mut watch, &mut record, [1, 1], 6, 10_000);
+            in_use.iter().for_each(|used| watch.remember_used(|_| *used, &mut record));
+            if crashes {
+                watch = PriceWatch::new(None);
+            }
+            accept(&mut watch, &mut record, [1, 1], again, 10_000);
+            record.prices.bad_snapshots == 1
+        };
+        for (in_use, after_a_crash) in [
+            (&[None][..], [false, false, false]),
+            (&[None, Some(5)], [true, false, false]),
+            (&[None, Some(5), Some(6)], [true, true, false]),
+            (&[Some(6)], [true, true, false]),
+        ] {
+            assert_eq!([5, 6, 7].map(|again| is_caught(in_use, true, again)), after_a_crash, "{in_use:?}");
+            assert_eq!(
+                [5, 6, 7].map(|again| is_caught(in_use, false, again)),
+                [true, true, false],
+                "{in_use:?}"
+            );
+        }
     }
 
     #[test]

@@ -78,7 +78,7 @@ pub struct Record {
     /// Bundles that are in a tally, and may yet be sent again.
     marks: HashMap<Key, Mark>,
     pub prices: PriceTally,
-    /// The highest that the node accepted from each maker.
+    /// The highest that the node could have used from each maker.
     sequences: BTreeMap<NodeId, u64>,
     /// What fulfilled conversions brought in, less what they paid out.
     pub swapped: BTreeMap<Slot, i128>,
@@ -204,17 +204,18 @@ impl Record {
         }
     }
 
-    /// False if the number is no higher than one before it.
-    pub fn raise_sequence(&mut self, maker: NodeId, sequence: u64) -> bool {
-        let rises = self.sequences.get(&maker).is_none_or(|highest| sequence > *highest);
-        if rises {
+    pub fn sequence(&self, maker: NodeId) -> Option<u64> {
+        self.sequences.get(&maker).copied()
+    }
+
+    pub fn raise_sequence(&mut self, maker: NodeId, sequence: u64) {
+        if Some(sequence) > self.sequence(maker) {
             self.sequences.insert(maker, sequence);
             if let Some(Log { unwritten: Changes { sequences, .. }, .. }) = &mut self.log {
                 sequences.retain(|(other, _)| *other != maker);
                 sequences.push((maker, sequence));
             }
         }
-        rises
     }
 
     pub fn swap(&mut self, wall: WallTime, lane: usize, change: i128) {

@@ -6,7 +6,7 @@ use tallow_engine::prices::{MakerSettings, Reading};
 use tallow_engine::{Address, Limits, Order, PaymentState, Request};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Draw, Layout, Rig};
 use tallow_money::{Amount, Method, Total};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -60,4 +60,9 @@ fn a_maker_with_no_price_pays_through_another_maker_however_far_away() {
     let ticket = rig.begin(0, order);
     let payment = rig.payment(ticket);
     assert_eq!((payment.state, payment.hops), (PaymentState::Complete, 6), "{:?}", payment.failure);
+}
+
+#[test]
+fn a_snapshot_that_a_crash_caught_waiting_for_its_commit_may_be_taken_again() {
+    assert_eq!(Draw::new(3107).run().report.audit.violations, [""; 0]);
 }
