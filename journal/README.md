@@ -21,3 +21,4 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [The simulator](simulator.md) | The bugs that it found, and breaking the rules on purpose to test the audit |
 | [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
+| [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
