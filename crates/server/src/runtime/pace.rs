@@ -32,7 +32,8 @@ impl Pace {
     /// How long to leave input to gather, after a round that ended at `now`.
     pub fn pause(&mut self, now: Time) -> Duration {
         let cost = (now.since(self.began) * SHARE).min(self.longest);
-        self.paid_at = self.paid_at.max(self.began - SAVED) + cost;
+        // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
+        self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
         self.paid_at.since(now)
     }
 }
@@ -64,5 +65,15 @@ mod tests {
     fn a_round_is_never_stretched_past_the_longest() {
         assert_eq!(pauses(Duration::from_millis(2))[99], Duration::from_millis(3));
         assert_eq!(pauses(Duration::from_millis(6))[99], Duration::ZERO);
+    }
+
+    #[test]
+    fn pauses_that_were_skipped_are_not_made_up_for() {
+        let (longest, work) = (Duration::from_millis(5), Duration::from_millis(2));
+        let mut pace = Pace::new(longest);
+        for began in (0..1_000).map(|round| Time(0) + work * round) {
+            pace.begin_round(began);
+            assert!(work + pace.pause(began + work) <= longest);
+        }
     }
 }
