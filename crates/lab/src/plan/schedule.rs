@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tallow_wire::WallTime;
 
-use super::{DOLLAR, HEALING, Plan, Process, WARM_UP, ranked};
+use super::{DOLLAR, HEALING, Placement, Plan, Process, WARM_UP, ranked};
 use crate::scenario::{Act, Disk, Event, Fault, Pick, Role};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -167,6 +167,7 @@ fn targets(plan: &Plan, event: &Event, index: usize) -> Vec<Target> {
         (Fault::PriceJump { .. }, _) => {
             return busiest_assets(plan).take(event.count).map(Target::Price).collect();
         }
+        (_, Role::Machine { index, of }) => return tenants(plan, index, of),
         (_, Role::Node) => (nodes(plan, event.pick, index), |node| Target::Process(Process::Node(node))),
         (_, Role::Hub) => (busiest_hubs(plan), |hub| Target::Process(Process::Hub(hub))),
         (_, Role::Mirror) => (busiest_mirrors(plan), |mirror| Target::Process(Process::Mirror(mirror))),
@@ -176,6 +177,12 @@ fn targets(plan: &Plan, event: &Event, index: usize) -> Vec<Target> {
         order.shuffle(&mut plan.rng("event", index));
     }
     order.into_iter().take(event.count).map(target).collect()
+}
+
+fn tenants(plan: &Plan, machine: usize, machines: usize) -> Vec<Target> {
+    let placement = Placement::new(plan, machines);
+    let owners = plan.processes().filter(|process| !matches!(process, Process::Mirror(_)));
+    owners.filter(|owner| placement.machine_of(*owner) == machine).map(Target::Process).collect()
 }
 
 fn nodes(plan: &Plan, pick: Pick, event: usize) -> Vec<usize> {

@@ -21,6 +21,11 @@ pub enum Role {
     Node,
     Hub,
     Mirror,
+    /// Every node and hub that this machine would run, if there were `of` machines.
+    Machine {
+        index: usize,
+        of: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -95,6 +100,7 @@ enum Kind {
     HubCut,
     MirrorKill,
     MirrorPause,
+    MachineCut,
     DiskSlow,
     DiskFull,
     Short,
@@ -117,6 +123,8 @@ struct Table {
     count: Option<usize>,
     disk: Option<Disk>,
     one_way: Option<bool>,
+    machine: Option<usize>,
+    machines: Option<usize>,
     ms: Option<f64>,
     funding: Option<f64>,
     times: Option<f64>,
@@ -124,17 +132,35 @@ struct Table {
     acts: Option<Vec<Act>>,
 }
 
+fn needed<T>(value: &mut Option<T>, key: &str) -> Result<T, String> {
+    value.take().ok_or_else(|| format!("this kind of event needs `{key}`"))
+}
+
 impl Table {
+    fn take_role(&mut self) -> Result<Role, String> {
+        Ok(match self.kind {
+            Kind::HubKill | Kind::HubPause | Kind::HubCut => Role::Hub,
+            Kind::MirrorKill | Kind::MirrorPause => Role::Mirror,
+            Kind::MachineCut if self.count.is_some() || self.pick != Pick::default() => {
+                return Err("a machine is named by `machine`, not by `pick` or `count`".into());
+            }
+            Kind::MachineCut => Role::Machine {
+                index: needed(&mut self.machine, "machine")?,
+                of: needed(&mut self.machines, "machines")?,
+            },
+            _ => Role::Node,
+        })
+    }
+
     fn take_fault(&mut self) -> Result<Fault, String> {
-        fn needed<T>(value: &mut Option<T>, key: &str) -> Result<T, String> {
-            value.take().ok_or_else(|| format!("this kind of event needs `{key}`"))
-        }
         Ok(match self.kind {
             Kind::Kill | Kind::HubKill | Kind::MirrorKill => {
                 Fault::Kill(self.disk.take().unwrap_or_default())
             }
             Kind::Pause | Kind::HubPause | Kind::MirrorPause => Fault::Pause,
-            Kind::Cut | Kind::HubCut => Fault::Cut { one_way: self.one_way.take().unwrap_or_default() },
+            Kind::Cut | Kind::HubCut | Kind::MachineCut => {
+                Fault::Cut { one_way: self.one_way.take().unwrap_or_default() }
+            }
             Kind::DiskSlow => Fault::DiskSlow { ms: needed(&mut self.ms, "ms")? },
             Kind::DiskFull => {
                 self.ms = None; // The two disk events share their keys.
@@ -153,6 +179,8 @@ impl Table {
         let keys = [
             ("disk", self.disk.is_some()),
             ("one_way", self.one_way.is_some()),
+            ("machine", self.machine.is_some()),
+            ("machines", self.machines.is_some()),
             ("ms", self.ms.is_some()),
             ("funding", self.funding.is_some()),
             ("times", self.times.is_some()),
@@ -167,15 +195,10 @@ impl TryFrom<Table> for Event {
     type Error = String;
 
     fn try_from(mut table: Table) -> Result<Self, String> {
-        let fault = table.take_fault()?;
+        let (role, fault) = (table.take_role()?, table.take_fault()?);
         if let Some(key) = table.left_over() {
             return Err(format!("this kind of event has no key `{key}`"));
         }
-        let role = match table.kind {
-            Kind::HubKill | Kind::HubPause | Kind::HubCut => Role::Hub,
-            Kind::MirrorKill | Kind::MirrorPause => Role::Mirror,
-            _ => Role::Node,
-        };
         let Table { at_s, for_s, pick, count, .. } = table;
         if role != Role::Node && !matches!(pick, Pick::Random | Pick::Busiest) {
             return Err("for hubs and mirrors, `pick` is \"random\" or \"busiest\"".into());
@@ -188,6 +211,10 @@ impl Event {
     pub(super) fn check(&self) -> Result<(), ScenarioError> {
         within("at_s", self.at_s, 0.0..=LONGEST_S)?;
         within("for_s", self.for_s.unwrap_or_default(), 0.0..=LONGEST_S)?;
+        if let Role::Machine { index, of } = self.role {
+            within("machines", of as f64, 1.0..=1e3)?;
+            within("machine", index as f64, 0.0..=of as f64 - 1.0)?;
+        }
         match self.fault {
             Fault::DiskSlow { ms } => within("ms", ms, 0.0..=LONGEST_S * 1e3),
             Fault::ClockSkew { ms } => within("ms", ms as f64, -1e12..=1e12),
