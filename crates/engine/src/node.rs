@@ -300,6 +300,7 @@ impl Machine for Node {
         self.release(cx);
         self.expire(cx);
         self.links.fire_timers(cx);
+        self.note_silences();
         self.retry_deferred(cx);
         self.step_payments(cx);
         self.poll_prices(cx);

@@ -48,6 +48,15 @@ impl Node {
         result
     }
 
+    /// No path begins on a silent link, and no price is awaited from one.
+    pub(crate) fn note_silences(&mut self) {
+        for link in std::mem::take(&mut self.links.turned) {
+            let (peer, is_silent) = (self.links[link].node, !self.links[link].is_alive());
+            self.routes.set_silent(peer, is_silent);
+            self.prices.set_silent(peer, is_silent);
+        }
+    }
+
     pub(crate) fn poll_routes(&mut self, cx: &mut Context<'_>) {
         self.announce(cx);
         self.routes.poll(cx.now, &mut |peer, bytes| self.links.send_to(cx, peer, &Frame::Gossip(bytes)));
@@ -73,6 +82,10 @@ impl Port for PricesPort<'_, '_> {
         self.links.send_to(self.cx, peer, &Frame::Prices(bytes));
     }
 
+    fn expect_reply(&mut self, peer: NodeId) {
+        self.links.expect_reply(peer, self.cx.now.time);
+    }
+
     fn append(&mut self, urgency: Urgency, record: prices::Record) -> Position {
         Record::Prices(record).append(self.cx, urgency)
     }
@@ -83,7 +96,7 @@ impl Port for PricesPort<'_, '_> {
 
     fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>> {
         let now = self.cx.now;
-        if self.links.find(maker).is_some_and(|link| self.links[link].is_alive(now.time)) {
+        if self.links.find(maker).is_some_and(|link| self.links[link].is_alive()) {
             return Some(vec![maker]);
         }
         let methods = &self.settings.maker.as_ref()?.methods;

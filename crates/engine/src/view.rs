@@ -139,7 +139,7 @@ impl Node {
             id: self.id,
             key: self.key,
             peers: self.settings.peers.len(),
-            peers_up: self.links.iter().filter(|link| link.is_alive(cx.now.time)).count(),
+            peers_up: self.links.iter().filter(|link| link.is_alive()).count(),
             lanes: open().count(),
             lanes_funded: open().filter(|(_, lane)| lane.sendable() > Total::ZERO).count(),
             known_nodes: self.routes.known_nodes(),

@@ -54,6 +54,8 @@ pub(crate) struct Links {
     by_node: HashMap<NodeId, LinkId>,
     by_conn: HashMap<Conn, LinkId>,
     duties: Timers<LinkId>,
+    /// Those that have fallen silent or spoken again, until the node has told its other parts.
+    pub turned: Vec<LinkId>,
     sweep_at: Option<Time>,
 }
 
@@ -71,8 +73,8 @@ impl Link {
     }
 
     /// Open, and not silent.
-    pub fn is_alive(&self, now: Time) -> bool {
-        self.open_session().is_some_and(|session| !session.is_silent(now))
+    pub fn is_alive(&self) -> bool {
+        self.open_session().is_some_and(|session| !session.is_silent)
     }
 
     pub fn is_backed_up(&self, cx: &Context<'_>) -> bool {
@@ -90,7 +92,7 @@ impl Link {
 
     /// Whether the link takes new bundles.
     pub fn check(&self, cx: &Context<'_>) -> Result<(), Rejection> {
-        if !self.is_alive(cx.now.time) {
+        if !self.is_alive() {
             return Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the next hop is not answering"));
         }
         if self.is_backed_up(cx) {
@@ -211,10 +213,11 @@ impl Links {
     /// Notes that a frame came, and returns its link.
     pub fn hear(&mut self, conn: Conn, now: Time) -> Option<LinkId> {
         let id = *self.by_conn.get(&conn)?;
-        let session = self[id].session.as_mut()?;
-        let was_pinged = session.next_duty(false).1 == Duty::Close;
-        session.heard(now);
-        if was_pinged {
+        let session = self.links[id.0].session.as_mut()?;
+        if session.is_silent {
+            self.turned.push(id);
+        }
+        if session.heard(now) {
             self.schedule(id);
         }
         Some(id)
@@ -241,6 +244,14 @@ impl Links {
         }
     }
 
+    /// The peer owes a reply to something that is no bundle, so silence is noticed as soon.
+    pub fn expect_reply(&mut self, node: NodeId, now: Time) {
+        let Some(id) = self.find(node) else { return };
+        let Link { session, unanswered, .. } = &mut self[id];
+        session.iter_mut().for_each(|session| session.asked(now, *unanswered > 0));
+        self.schedule(id);
+    }
+
     pub fn answered(&mut self, id: LinkId) {
         self[id].unanswered -= 1;
         if self[id].unanswered == 0 {
@@ -263,6 +274,10 @@ impl Links {
                     continue;
                 }
                 Some((at, Duty::Ping)) if at <= now => self[id].ping(cx),
+                Some((at, Duty::Silence)) if at <= now => {
+                    self[id].session.iter_mut().for_each(|session| session.is_silent = true);
+                    self.turned.push(id);
+                }
                 _ => {}
             }
             self.schedule(id);

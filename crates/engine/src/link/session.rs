@@ -22,6 +22,10 @@ pub(crate) struct Session {
     /// When a ping left, if nothing has been heard since.
     pinged: Option<Time>,
     last_ping: Time,
+    /// The ping has gone unanswered for too long.
+    pub is_silent: bool,
+    /// Something other than a bundle waits for an answer, and nothing has been heard since it left.
+    is_asked: bool,
     round_trip: Duration,
     /// The last Pong was so slow that the clock in it may be far behind.
     held_up: bool,
@@ -30,6 +34,7 @@ pub(crate) struct Session {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Duty {
     Ping,
+    Silence,
     Close,
 }
 
@@ -41,6 +46,8 @@ impl Session {
             quiet_since: now,
             pinged: None,
             last_ping: now,
+            is_silent: false,
+            is_asked: false,
             round_trip: Duration::ZERO,
             held_up: false,
         }
@@ -51,17 +58,24 @@ impl Session {
         self.reading.is_some()
     }
 
-    pub fn is_silent(&self, now: Time) -> bool {
-        self.pinged.is_some_and(|pinged| now > pinged + self.patience())
+    /// Returns whether that changes the next duty.
+    pub fn heard(&mut self, now: Time) -> bool {
+        (self.quiet_since, self.is_silent) = (now, false);
+        self.pinged.take().is_some() | std::mem::take(&mut self.is_asked)
     }
 
-    pub fn heard(&mut self, now: Time) {
-        (self.quiet_since, self.pinged) = (now, None);
+    pub fn asked(&mut self, now: Time, waiting: bool) {
+        if !waiting {
+            self.begin_waiting(now);
+        }
+        self.is_asked = true;
     }
 
-    /// Silence counts from the first bundle that is waiting for an answer.
+    /// Silence counts from the first frame that is waiting for an answer.
     pub fn begin_waiting(&mut self, now: Time) {
-        self.quiet_since = now;
+        if !self.is_asked {
+            self.quiet_since = now;
+        }
     }
 
     pub fn pinged(&mut self, now: Time) {
@@ -89,9 +103,11 @@ impl Session {
 
     pub fn next_duty(&self, waiting: bool) -> (Time, Duty) {
         match self.pinged {
-            Some(pinged) => (pinged + DEAD, Duty::Close),
+            Some(pinged) if self.is_silent => (pinged + DEAD, Duty::Close),
+            Some(pinged) => (pinged + self.patience(), Duty::Silence),
             None => {
-                let quiet_until = self.quiet_since + if waiting { self.patience() } else { IDLE };
+                let quiet_until =
+                    self.quiet_since + if waiting || self.is_asked { self.patience() } else { IDLE };
                 (quiet_until.min(self.stale_at()), Duty::Ping)
             }
         }
@@ -128,9 +144,10 @@ mod tests {
         let mut session = Session::new(Conn(1), Time(0));
         assert_eq!(session.next_duty(true), (Time(0) + PATIENCE, Duty::Ping));
         session.pinged(Time(0) + PATIENCE);
-        assert!(session.is_silent(Time(1) + PATIENCE * 2));
+        assert_eq!(session.next_duty(true), (Time(0) + PATIENCE * 2, Duty::Silence));
+        session.is_silent = true;
         assert_eq!(session.next_duty(true).1, Duty::Close);
         session.heard(Time(400_000));
-        assert!(!session.is_silent(Time(400_000)));
+        assert!(!session.is_silent);
     }
 }

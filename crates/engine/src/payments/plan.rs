@@ -115,7 +115,7 @@ impl Node {
             self.routes.settled(cx.now)
                 && !self.announcer.is_news(cx.now.time)
                 && !self.switch.is_resuming(cx.now.time)
-                && self.links.iter().all(|link| !link.wanted || link.is_alive(cx.now.time))
+                && self.links.iter().all(|link| !link.wanted || link.is_alive())
         };
         if why == NoRoute::Unknown && knows_mesh() {
             Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))

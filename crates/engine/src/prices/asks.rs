@@ -67,11 +67,16 @@ impl Asks {
     }
 
     pub fn link_down(&mut self, peer: NodeId) -> Vec<Ask> {
-        let lost: Vec<u64> =
-            self.open.iter().filter(|(_, ask)| ask.via[0] == peer).map(|(id, _)| *id).collect();
         for ask in self.open.values_mut() {
             ask.waiters.retain(|waiter| !matches!(waiter, Waiter::Peer(asker, _) if *asker == peer));
         }
+        self.sent_to(peer)
+    }
+
+    /// Closes the asks that `peer` has yet to answer.
+    pub fn sent_to(&mut self, peer: NodeId) -> Vec<Ask> {
+        let lost: Vec<u64> =
+            self.open.iter().filter(|(_, ask)| ask.via[0] == peer).map(|(id, _)| *id).collect();
         lost.into_iter().filter_map(|id| self.close(id)).collect()
     }
 

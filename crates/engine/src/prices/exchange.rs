@@ -30,10 +30,12 @@ struct Link {
     requests: Budget,
     signatures: Budget,
     is_up: bool,
+    is_silent: bool,
 }
 
 enum Effect {
     Send(NodeId, Vec<u8>),
+    ExpectReply(NodeId),
     Append(Record),
     Event(PriceEvent),
 }
@@ -52,7 +54,7 @@ pub(super) struct Exchange {
     /// Asks to repeat at `repeat_at`, because their answers were older than this process.
     repeats: Vec<Ask>,
     repeat_at: Option<Time>,
-    /// Asks whose link is gone.
+    /// Asks whose link is gone or silent.
     lost: Vec<Ask>,
     effects: Vec<Effect>,
 }
@@ -60,8 +62,9 @@ pub(super) struct Exchange {
 impl Exchange {
     pub fn link_up(&mut self, now: Time, peer: NodeId) {
         self.cache.started.get_or_insert(now);
-        let new = Link { requests: REQUESTS, signatures: SIGNATURES, is_up: true };
-        self.links.entry(peer).or_insert(new).is_up = true;
+        let new = Link { requests: REQUESTS, signatures: SIGNATURES, is_up: true, is_silent: false };
+        let link = self.links.entry(peer).or_insert(new);
+        (link.is_up, link.is_silent) = (true, false);
         if self.subscriptions.contains(&peer) {
             self.send(peer, &Message::Subscribe(true));
         }
@@ -73,6 +76,13 @@ impl Exchange {
         self.lost.extend(self.asks.link_down(peer));
         if self.subscriptions.contains(&peer) {
             self.refresh.plan(peer, Time(0));
+        }
+    }
+
+    pub fn set_silent(&mut self, peer: NodeId, is_silent: bool) {
+        self.links.entry(peer).and_modify(|link| link.is_silent = is_silent);
+        if is_silent {
+            self.lost.extend(self.asks.sent_to(peer));
         }
     }
 
@@ -178,6 +188,7 @@ impl Exchange {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Send(peer, bytes) => port.send(peer, &bytes),
+                Effect::ExpectReply(peer) => port.expect_reply(peer),
                 Effect::Append(record) => drop(port.append(Urgency::Soon, record)),
                 Effect::Event(event) => port.event(event),
             }
@@ -240,12 +251,13 @@ impl Exchange {
 
     fn ask(&mut self, now: Time, via: &[NodeId], lasting: Duration, waiter: Waiter) {
         let maker = via[via.len() - 1];
-        let via = if self.is_linked(maker) { &[maker] } else { via };
-        if via.len() > LONGEST_ROUTE || !self.is_linked(via[0]) {
+        let via = if self.answers(maker) { &[maker] } else { via };
+        if via.len() > LONGEST_ROUTE || !self.answers(via[0]) {
             self.finish(now, Ask { via: via.to_vec(), sent: now, waiters: vec![waiter] });
         } else if let Some(id) = self.asks.join(now, via, waiter) {
             self.counters.asks_sent += 1;
             self.send(via[0], &Message::Ask { id, via: via.to_vec(), lasting_ms: millis(lasting) });
+            self.effects.push(Effect::ExpectReply(via[0]));
         }
     }
 
@@ -308,6 +320,10 @@ impl Exchange {
 
     fn is_linked(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_up)
+    }
+
+    fn answers(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_up && !link.is_silent)
     }
 
     fn allows_request(&mut self, now: Time, peer: NodeId) -> bool {

@@ -44,6 +44,9 @@ pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, S
 /// What prices need from the rest of the node.
 pub trait Port {
     fn send(&mut self, peer: NodeId, bytes: &[u8]);
+
+    /// What was just sent to `peer` is a question. A port that watches its links then calls [`Prices::set_silent`].
+    fn expect_reply(&mut self, _peer: NodeId) {}
     fn append(&mut self, urgency: Urgency, record: Record) -> Position;
     fn committed(&self) -> Position;
     /// From a peer of this node to the maker, over any lanes.
@@ -132,6 +135,11 @@ impl Prices {
 
     pub fn link_down(&mut self, peer: NodeId) {
         self.exchange.link_down(peer);
+    }
+
+    /// Asks over a link that is up but does not answer fail at once, so that their payments can go another way.
+    pub fn set_silent(&mut self, peer: NodeId, is_silent: bool) {
+        self.exchange.set_silent(peer, is_silent);
     }
 
     /// A bad snapshot is counted and dropped. Only bytes that are no message at all are an error.

@@ -97,6 +97,11 @@ impl Routes {
         self.finder.set_link(peer, false);
     }
 
+    /// Nor on one that is up, but does not answer.
+    pub fn set_silent(&mut self, peer: NodeId, is_silent: bool) {
+        self.finder.set_link(peer, !is_silent);
+    }
+
     /// Takes what the peer's [`Routes::poll`] sent. An honest peer never causes an error.
     pub fn receive(&mut self, now: Now, peer: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
         self.gossip.receive(now.time, peer, bytes, &mut self.table)

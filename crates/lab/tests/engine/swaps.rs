@@ -167,3 +167,13 @@ fn a_payment_whose_time_runs_out_before_any_attempt_says_so() {
     let payment = pay(&mut rig, 0, order);
     assert_eq!((payment.state, payment.attempts, code(&payment)), (PaymentState::Failed, 0, "R00"));
 }
+
+#[test]
+fn a_payment_gives_up_on_a_silent_makers_price_within_half_a_second() {
+    let mut rig = market(20);
+    price_the_euro(&mut rig, "1.25");
+    pause(&mut rig, 1);
+    let order = in_euros(&mut rig, 2, units(1));
+    let Ok(Reply::Payment(payment)) = rig.ask(0, Request::Pay { order, wait: SECOND / 2 }) else { panic!() };
+    assert!(payment.failure.is_some(), "it has moved on to its next try");
+}
