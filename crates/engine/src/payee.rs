@@ -3,7 +3,6 @@
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tallow_wire::NodeId;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -19,10 +18,6 @@ pub enum Payee {
 }
 
 impl Payee {
-    pub(crate) fn node(&self) -> Option<NodeId> {
-        self.address().map(|address| address.node)
-    }
-
     pub fn address(&self) -> Option<&Address> {
         match self {
             Self::Mesh(address) => Some(address),

@@ -7,10 +7,13 @@
 //! Neither a Reject nor a timeout proves that nothing arrived. A payment that falls short therefore ends only
 //! when the receiver has closed it and said what it took.
 
+mod blockages;
 mod envelope;
 mod orders;
 mod outcome;
 mod outside;
+mod pacing;
+mod patience;
 mod plan;
 mod progress;
 mod quotes;
@@ -25,6 +28,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use tallow_journal::EntryKey;
 use tallow_wire::{NodeId, SecretKey, Time, earliest};
 
+use self::blockages::Blockages;
 use self::envelope::Secrets;
 pub(crate) use self::envelope::is_for_receiver;
 pub(crate) use self::outcome::{Outcome, lesson};
@@ -50,6 +54,7 @@ pub(crate) struct Payments {
     enquiries: Vec<Enquiry>,
     secrets: Secrets,
     strain: Strain,
+    blockages: Blockages,
     invitations: Invitations,
 }
 
@@ -64,6 +69,7 @@ impl Payments {
             enquiries: Vec::new(),
             secrets: Secrets::new(key),
             strain: Strain::new(),
+            blockages: Blockages::default(),
             invitations: Invitations::new(key),
         }
     }

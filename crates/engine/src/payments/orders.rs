@@ -43,9 +43,10 @@ impl Node {
             return Ok(());
         }
 
-        self.check_new(cx, &order)?;
+        self.check_new(&order)?;
         let outside = self.outside_of(&order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
+        self.check_load(cx, &sending)?;
         sending.waiters.push((until, ticket));
         self.payments.waits.set(until, (key, ticket));
         self.take_on(cx, &mut sending);
@@ -53,7 +54,7 @@ impl Node {
         Ok(())
     }
 
-    fn check_new(&mut self, cx: &Context<'_>, order: &Order) -> Result<(), Refusal> {
+    fn check_new(&self, order: &Order) -> Result<(), Refusal> {
         self.account(order.account)?;
         let (available, needed) = (self.accounts.available(order.account, order.from), order.amount.total());
         if available < needed {
@@ -65,14 +66,7 @@ impl Node {
         if self.draining.is_some() {
             return Err(Refusal::Busy("the node is shutting down"));
         }
-        let (now, receiver) = (cx.now.time, order.to.node());
-        if !self.accounts.balance(order.account, order.from).throttle.admits(now) {
-            return Err(Refusal::Busy("the mesh is overloaded"));
-        }
-        self.payments
-            .strain
-            .refusal(now, cx.journal.lag(now), receiver)
-            .map_or(Ok(()), |cause| Err(Refusal::Busy(cause)))
+        Ok(())
     }
 
     /// Sets aside what the payment may still spend, and starts its clock.
@@ -152,7 +146,6 @@ impl Node {
         state: PaymentState,
     ) {
         self.payments.retries.reset(&mut sending.retry_at, None, key);
-        self.payments.strain.count(sending.progress.payment.order.to.node(), &mut sending.busy_streak, false);
         let unspent = sending.progress.remaining();
         let mut payment = Box::new(sending.progress.payment);
         let balance = self.accounts.balance(payment.order.account, payment.order.from);

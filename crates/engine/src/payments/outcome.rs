@@ -22,6 +22,12 @@ pub(crate) enum Outcome {
     Rejected(Rejection),
 }
 
+impl Outcome {
+    pub(super) fn rejection(&self) -> Option<&Rejection> {
+        if let Self::Rejected(rejection) = self { Some(rejection) } else { None }
+    }
+}
+
 impl Node {
     pub(super) fn absorb(&mut self, cx: &mut Context<'_>, sending: &mut Sending, outcome: Outcome) {
         let (Phase::Flying { since, envelope, plan }, Some(attempt)) =
@@ -77,32 +83,18 @@ impl Node {
                 }
             }
         };
-        self.gauge_load(now, sending, taught);
+        self.end_try(now, sending, outcome.rejection().filter(|_| tally.is_none()));
         if let Some(plan) = &plan {
             self.routes.report(cx.now, &plan.path, taught);
         }
         if moved {
             (sending.setbacks, sending.fetches) = (0, 0);
-            self.payments.strain.earn_retries();
+            self.payments.strain.earn_tries();
             sending.window = Amount(sending.window.0.saturating_mul(2));
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {
                 sending.record(cx);
             }
-        }
-    }
-
-    fn gauge_load(&mut self, now: Time, sending: &mut Sending, taught: routes::Outcome) {
-        let order = &sending.progress.payment.order;
-        let busy = matches!(taught, routes::Outcome::Refused { kind: Refusal::Busy, .. });
-        self.payments.strain.count(order.to.node(), &mut sending.busy_streak, busy);
-        let balance = self.accounts.balance(order.account, order.from);
-        if matches!(taught, routes::Outcome::Delivered { .. }) {
-            balance.throttle.delivered(balance.payments);
-        } else if matches!(taught, routes::Outcome::Refused { kind: Refusal::Unreachable, .. }) {
-            balance.throttle.refund(balance.payments);
-        } else if busy && !std::mem::replace(&mut sending.has_met_busy, true) {
-            balance.throttle.met_busy(now, balance.payments);
         }
     }
 

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Round};
 use tallow_wire::{ExchangeKey, NodeId, WallTime};
 
+use super::blockages::Corridor;
 use super::envelope::{Envelope, Terms};
 use super::outside::Outside;
 use super::plan::Plan;
@@ -65,6 +66,10 @@ impl Progress {
             (None, Payee::Mesh(address)) => (address.node, address.method),
             (None, Payee::Outside(_)) => unreachable!("an outside payment is accepted only with its details"),
         }
+    }
+
+    pub(super) fn corridor(&self) -> Corridor {
+        Corridor { account: self.payment.order.account, from: self.payment.order.from, to: self.exit() }
     }
 
     /// Whether the receiver counts in the asset that this node's quotes end in.

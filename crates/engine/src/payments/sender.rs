@@ -23,9 +23,6 @@ use crate::switch::{LONGEST_EXPIRY, MARGIN, Upstream};
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
 const FREE_FETCHES: u32 = 3;
 const RECOVERY_RETRY: Duration = Duration::from_millis(50);
-/// A retry that the node has not earned waits, but no payment goes longer than the second of these without a try.
-const HOLD_BACK: Duration = Duration::from_millis(400);
-const LONGEST_HOLD_BACK: Duration = Duration::from_secs(4);
 
 impl Node {
     pub(crate) fn step_payments(&mut self, cx: &mut Context<'_>) {
@@ -56,16 +53,19 @@ impl Node {
         self.resume_quotes(cx, maker, arrived);
         for key in self.payments.unpriced.remove(&maker).unwrap_or_default() {
             let Some(mut sending) = self.payments.sending.remove(&key) else { continue };
-            if let (Phase::Unpriced(path), false) =
-                (std::mem::replace(&mut sending.phase, Phase::Ready), arrived)
-            {
-                let by = path.steps.iter().position(|step| step.node == maker).map_or(0, |index| index + 1);
-                self.routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
-                sending.set_back(cx.now.time, Some(path), &prices::Refusal::Stale.into());
-                self.carry_on(cx, key, sending);
-            } else {
+            let (Phase::Unpriced(path), false) =
+                (std::mem::replace(&mut sending.phase, Phase::Priced), arrived)
+            else {
                 self.advance(cx, key, sending);
-            }
+                continue;
+            };
+            let by = path.steps.iter().position(|step| step.node == maker).map_or(0, |index| index + 1);
+            self.routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
+            let rejection = prices::Refusal::Stale.into();
+            self.end_try(cx.now.time, &mut sending, Some(&rejection));
+            sending.set_back(cx.now.time, Some(path), &rejection);
+            sending.phase = Phase::Ready;
+            self.carry_on(cx, key, sending);
         }
     }
 
@@ -104,40 +104,40 @@ impl Node {
             return self.park(key, sending, None);
         }
 
-        if sending.setbacks > 0
-            && now < sending.tried_at + LONGEST_HOLD_BACK
-            && !self.payments.strain.take_retry(now)
+        // The first fetches are part of one try. More mean that it is wandering from maker to maker.
+        let is_priced = matches!(std::mem::replace(&mut sending.phase, Phase::Ready), Phase::Priced);
+        if !(is_priced && sending.fetches <= FREE_FETCHES)
+            && let Err(wait) = self.begin_try(now, &mut sending)
         {
-            let retry_at = now + sending.spread(HOLD_BACK, &key);
+            let retry_at = now + sending.spread(wait, &key);
             return self.park(key, sending, Some(retry_at));
         }
-
-        sending.tried_at = now;
         match self.attempt(cx, key, &mut sending) {
-            Ok(()) => return self.park(key, sending, None),
-            Err(Stuck::Unpriced(maker, path)) => {
-                // The first fetches are part of this try. More mean that it is wandering from maker to maker.
+            Ok(()) => self.park(key, sending, None),
+            Err(stuck) => self.on_stuck(cx, key, sending, stuck),
+        }
+    }
+
+    fn on_stuck(&mut self, cx: &mut Context<'_>, key: EntryKey, mut sending: Box<Sending>, stuck: Stuck) {
+        let now = cx.now.time;
+        let rejection = match stuck {
+            Stuck::Unpriced(maker, path) => {
                 sending.fetches += 1;
-                if sending.fetches <= FREE_FETCHES {
-                    sending.tried_at = now - LONGEST_HOLD_BACK;
-                } else {
-                    sending.setbacks += 1;
-                }
+                sending.setbacks += u32::from(sending.fetches > FREE_FETCHES);
                 sending.phase = Phase::Unpriced(path);
                 self.payments.unpriced.entry(maker).or_default().push(key);
                 return self.park(key, sending, None);
             }
-            Err(Stuck::ForNow(rejection)) => sending.set_back(now, None, &rejection),
-            Err(Stuck::AtFirstLane(value, rejection)) => {
-                sending.set_back(now, None, &rejection);
-                sending.narrow(value, &rejection);
-            }
-            Err(Stuck::ForGood(rejection)) => {
-                sending.set_back(now, None, &rejection);
-                if !sending.start_afresh() {
-                    sending.give_up(now);
-                }
-            }
+            Stuck::ForNow(ref rejection)
+            | Stuck::AtFirstLane(_, ref rejection)
+            | Stuck::ForGood(ref rejection) => rejection,
+        };
+        self.end_try(now, &mut sending, Some(rejection));
+        sending.set_back(now, None, rejection);
+        match stuck {
+            Stuck::AtFirstLane(value, _) => sending.narrow(value, rejection),
+            Stuck::ForGood(_) if !sending.start_afresh() => sending.give_up(now),
+            _ => {}
         }
         // The same routes would give the same answer at once.
         sending.setbacks = sending.setbacks.max(PROMPT_RETRIES + 1);
@@ -207,8 +207,6 @@ impl Node {
             attempt.value,
         )?;
 
-        let balance = self.accounts.balance(order.account, order.from);
-        balance.throttle.tried(balance.payments);
         progress.launched(attempt);
         sending.phase = Phase::Flying { since: cx.now.time, envelope: Box::new(envelope), plan };
         self.gate.hold(sending.record(cx), Held::Launch(id));

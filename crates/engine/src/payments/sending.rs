@@ -36,6 +36,7 @@ pub(super) struct Sending {
     pub waiters: Vec<(Time, Ticket)>,
     pub retry_at: Option<Time>,
     pub tried_at: Time,
+    pub tried_value: Amount,
     /// Of makers' snapshots, since the payment last moved.
     pub fetches: u32,
     /// From then on, the payment only tries to close.
@@ -44,8 +45,6 @@ pub(super) struct Sending {
     pub closed: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
-    /// Those of them, in a row, that a busy hop refused.
-    pub busy_streak: u32,
     pub has_met_busy: bool,
     pub avoid: Vec<Path>,
     /// The largest bundle and the largest part that the routes have not refused.
@@ -62,6 +61,8 @@ pub(super) enum Phase {
         until: Time,
     },
     Unpriced(Path),
+    /// The snapshot has come, and the same try goes on.
+    Priced,
     /// A recovered attempt has no plan.
     Flying {
         since: Time,
@@ -80,11 +81,11 @@ impl Sending {
             waiters: Vec::new(),
             retry_at: None,
             tried_at: Time(0),
+            tried_value: Amount::ZERO,
             fetches: 0,
             give_up_at: Time(0),
             closed: false,
             setbacks: 0,
-            busy_streak: 0,
             has_met_busy: false,
             avoid: Vec::new(),
             window: Amount::MAX,

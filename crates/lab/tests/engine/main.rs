@@ -1,6 +1,7 @@
 //! A node's promises, each on a few simulated nodes with real journals, mirrors and a hub.
 
 mod operator;
+mod outages;
 mod outside;
 mod packets;
 mod payments;

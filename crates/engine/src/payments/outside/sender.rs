@@ -125,6 +125,7 @@ impl Node {
             }
             (Outcome::Rejected(_), Some(reply)) => sending.declined(now, attempt, plan.as_ref(), reply),
         }
+        self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none()));
         // What the other network finds wrong for good is no fault of the route to it.
         let is_final = matches!(taught, routes::Outcome::Refused { kind: routes::Refusal::Other, .. });
         if let Some(plan) = plan.filter(|_| !is_final) {
