@@ -121,7 +121,7 @@ fn split(
         Policy::MaxMin | Policy::MaxMinWithoutOverdue => {
             let claim = |&key: &usize| {
                 let (lane, weight) = (&lanes[key], lanes[key].weight());
-                let lead_after = |grant| allocator.lead_after(key, weight, grant);
+                let lead_after = |grant| allocator.lead_after(key, grant);
                 let (least, overdue) = match policy {
                     Policy::MaxMin => {
                         lane.need.least_grant(time(round), total(lane.credit), packets(), lead_after)

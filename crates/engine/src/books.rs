@@ -59,6 +59,8 @@ pub struct Lane {
     pub frozen: bool,
     /// A packet was refused for want of credit since funding last looked. Funding clears it.
     pub starved: bool,
+    /// Credit that relayed packets must leave. Funding sets it while the hub account is short.
+    pub reserved: Total,
     /// Fulfilled packets that this node has sent on it since the process started.
     pub packets_sent: u64,
     pub flying_out: Load,
@@ -136,6 +138,12 @@ impl Lane {
         if load.value <= self.sendable() { Ok(()) } else { Err(Full::Credit) }
     }
 
+    /// Rule 2, for a packet that came from another peer.
+    pub fn can_relay(&self, load: Load) -> Result<(), Full> {
+        self.can_send(load)?;
+        if load.value <= self.sendable().saturating_sub(self.reserved) { Ok(()) } else { Err(Full::Credit) }
+    }
+
     /// Credit that the peer can still spend: the hub's word for `funded`, and our own for releases.
     pub fn unused(&self) -> Total {
         let Counters { earned, released, hold_in, .. } = self.counters;
@@ -180,6 +188,7 @@ impl Books {
                 weight: 1,
                 frozen: false,
                 starved: false,
+                reserved: Total::ZERO,
                 packets_sent: 0,
                 flying_out: Load::default(),
                 flying_in: Load::default(),

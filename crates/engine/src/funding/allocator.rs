@@ -26,8 +26,15 @@ pub struct Claim<K> {
 
 #[derive(Clone, Debug)]
 pub struct Allocator<K> {
-    /// How far each claim stands above the common level. Below zero is a deficit. Empty while money is ample.
-    leads: BTreeMap<K, i128>,
+    /// Empty while money is ample.
+    leads: BTreeMap<K, Lead>,
+}
+
+/// How far a claim stands above the common level, at the weight that it had. Below zero is a deficit.
+#[derive(Clone, Copy, Debug, Default)]
+struct Lead {
+    height: i128,
+    weight: i128,
 }
 
 /// The operator's weight for a peer, times the size of its lane. Only ratios matter, so the low bits go.
@@ -38,6 +45,15 @@ pub fn weight(by_operator: u16, size: Total) -> u64 {
 impl<K> Default for Allocator<K> {
     fn default() -> Self {
         Self { leads: BTreeMap::new() }
+    }
+}
+
+impl Lead {
+    /// In fixed point. This is what carries over when the weight changes: at one height, a cent's deficit at a
+    /// weight of one would be a fortune at a lane's weight.
+    fn money(self) -> i128 {
+        let most = Total::MAX.0.cast_signed() << FRACTION_BITS;
+        self.height.saturating_mul(self.weight).clamp(-most, most)
     }
 }
 
@@ -60,8 +76,8 @@ impl<K> Claim<K> {
 
 impl<K: Copy + Ord> Allocator<K> {
     /// How much more than its share a claim would have had, after one more grant.
-    pub fn lead_after(&self, key: K, weight: u64, grant: Total) -> Total {
-        let lead = self.leads.get(&key).map_or(0, |lead| lead.saturating_mul(weight.max(1).into()));
+    pub fn lead_after(&self, key: K, grant: Total) -> Total {
+        let lead = self.leads.get(&key).map_or(0, |lead| lead.money());
         Total(grant.0.saturating_add_signed(lead >> FRACTION_BITS))
     }
 
@@ -72,9 +88,12 @@ impl<K: Copy + Ord> Allocator<K> {
             self.leads.clear();
             return claims.map(|claim| (claim.key, claim.want)).collect();
         }
-        let mut turns: Vec<_> =
-            claims.map(|claim| (self.leads.remove(&claim.key).unwrap_or(0), claim)).collect();
-        turns.sort_by_key(|(lead, claim)| (Reverse(claim.overdue), *lead, claim.key));
+        let mut take_lead = |key| self.leads.remove(&key).unwrap_or_default().money();
+        let mut turns: Vec<_> = claims.map(|claim| (take_lead(claim.key) / claim.weight(), claim)).collect();
+        // A turn comes when half of it is earned, so a light claim is as often behind its share as ahead.
+        turns.sort_by_key(|(lead, claim)| {
+            (Reverse(claim.overdue), lead + claim.rise(claim.least.min(claim.want)) / 2, claim.key)
+        });
         let level = level_of(money, &turns);
 
         let (mut left, mut grants) = (money.round_to(decimals, Round::Down), Vec::new());
@@ -94,10 +113,12 @@ impl<K: Copy + Ord> Allocator<K> {
 
         let risen = level.max(0);
         self.leads.retain(|_, lead| {
-            *lead -= risen;
-            *lead > 0 // Nor does one that is absent.
+            lead.height -= risen;
+            lead.height > 0 // Nor does one that is absent.
         });
-        self.leads.extend(turns.iter().map(|(lead, claim)| (claim.key, lead - risen)));
+        for (lead, claim) in turns {
+            self.leads.insert(claim.key, Lead { height: lead - risen, weight: claim.weight() });
+        }
         grants
     }
 }
@@ -182,14 +203,29 @@ mod tests {
     }
 
     #[test]
+    fn f1_a_crumb_of_deficit_stays_a_crumb_when_the_weight_grows() {
+        let mut allocator = Allocator::default();
+        allocator.allocate("10.5".parse().unwrap(), 0, &[claim(0, 99, 1, 1)]);
+        let grants = allocator.allocate(Total::whole(20), 0, &[0, 1].map(|key| claim(key, 99, 1, 1 << 20)));
+        assert_eq!(grants, [(0, Total::whole(11)), (1, Total::whole(9))]);
+    }
+
+    #[test]
+    fn f1_a_light_claim_does_not_take_a_whole_turn_before_it_has_earned_any() {
+        let claims = [claim(0, 99, 20, 1), claim(1, 99, 20, 9)];
+        assert_eq!([2, 10].map(|rounds| run(&claims, 20, rounds).0), [[0, 40], [20, 180]]);
+    }
+
+    #[test]
     fn grants_never_exceed_the_money_or_a_want_at_any_size() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         for _ in 0..200 {
             let (mut allocator, decimals) = (Allocator::default(), random.random_range(0..=9));
             let bits = random.random_range(30..=100);
             let mut amount = || Total(random.random_range(0..1 << bits)).round_to(decimals, Round::Down);
-            for _ in 0..20 {
-                let weights = [0, 1, 1 << 20, u64::MAX].into_iter().enumerate();
+            for round in 0..20 {
+                let weights =
+                    [0, 1, 1 << 20, u64::MAX].into_iter().cycle().skip(round / 3).take(4).enumerate();
                 let claims: Vec<_> = weights
                     .map(|(key, weight)| Claim {
                         key,

@@ -5,12 +5,13 @@
 //! keeps what it has confirmed.
 //!
 //! [`Funding`] has a `Teller` for each hub, which has a `Purse` for each asset, which has a `Watch` for
-//! each lane. When money is short the purse asks the [`allocator`].
+//! each lane. When money is short the purse asks the [`allocator`], and thinly funded lanes keep a `Reserve`.
 
 pub mod allocator;
 pub mod need;
 mod outbox;
 mod purse;
+mod reserve;
 mod session;
 mod teller;
 #[cfg(test)]

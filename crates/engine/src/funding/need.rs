@@ -83,6 +83,10 @@ impl Need {
     ) -> (Total, Duration) {
         let overdue = |since: Option<Time>, wait| since.map_or(Duration::ZERO, |at| now.since(at + wait));
         let lack = packets.large.saturating_sub(credit);
+        if lack == Total::ZERO {
+            // Any grant is of use to it. Small ones keep it to its share, and larger ones spare the hub.
+            return (packets.ordinary.min(Total(self.granted.0 / 8)), Duration::ZERO);
+        }
         let leeway = packets.ordinary + Total(self.granted.0 / 4) + self.lent;
         if lead_after(lack) <= leeway {
             return (lack.max(packets.ordinary), overdue(self.cramped_since, CRAMPED));
@@ -132,6 +136,15 @@ mod tests {
     fn f1_a_lane_ahead_of_its_share_is_only_kept_alive() {
         assert_eq!(least_grant(2000, 1), (Total::whole(18), false));
         assert_eq!(least_grant(2600, 1), (Total::whole(6), true));
+    }
+
+    #[test]
+    fn f1_a_lane_with_credit_for_a_large_packet_is_given_no_more_than_its_share_at_first() {
+        let (mut need, credit) = (Need::default(), Total::whole(50));
+        let least = |need: &Need| need.least_grant(Time(0), credit, PACKETS, |grant| grant).0;
+        assert_eq!(least(&need), Total::ZERO);
+        need.granted(Total::whole(80), credit, PACKETS, true);
+        assert_eq!(least(&need), PACKETS.ordinary);
     }
 
     #[test]

@@ -16,7 +16,8 @@ use super::Parts;
 use super::allocator::{Allocator, Claim};
 use super::need::PacketSizes;
 use super::outbox::Outbox;
-use super::watch::{Watch, largest_packet, top_up};
+use super::reserve::Supply;
+use super::watch::{Watch, largest_packet, room, top_up};
 use crate::books::{Books, Lane, LaneId};
 use crate::event::Event;
 use crate::history::Payout;
@@ -49,9 +50,11 @@ pub struct Purse {
     /// As the hub last reported them.
     pub balance: Balance,
     pub decimals: u8,
+    has_heard: bool,
     pub outbox: Outbox,
     watches: BTreeMap<LaneId, Watch>,
     sizes: PacketSizes,
+    supply: Supply,
     allocator: Allocator<Claimant>,
     /// Captures and releases.
     to_collect: Agenda,
@@ -60,6 +63,8 @@ pub struct Purse {
     to_fund_later: Agenda,
     /// Lanes whose peer holds more than their limit allows, now that it was lowered or the lane closed.
     to_reclaim: Agenda,
+    /// Lanes that will draw on their reserves.
+    to_draw: Agenda,
     retry_after: Duration,
     short: bool,
     next_reminder: Time,
@@ -90,14 +95,17 @@ impl Purse {
             method,
             balance: Balance::default(),
             decimals,
+            has_heard: false,
             outbox: Outbox::default(),
             watches: BTreeMap::new(),
             sizes: PacketSizes::default(),
+            supply: Supply::default(),
             allocator: Allocator::default(),
             to_collect: Agenda::default(),
             to_fund: Agenda::default(),
             to_fund_later: Agenda::default(),
             to_reclaim: Agenda::default(),
+            to_draw: Agenda::default(),
             retry_after: FIRST_RETRY,
             short: false,
             next_reminder: Time(0),
@@ -105,7 +113,8 @@ impl Purse {
     }
 
     pub fn due(&self) -> Option<Time> {
-        earliest([self.to_collect.due, self.to_fund.due, self.to_fund_later.due, self.to_reclaim.due])
+        let agendas = [&self.to_collect, &self.to_fund, &self.to_fund_later, &self.to_reclaim, &self.to_draw];
+        earliest(agendas.map(|agenda| agenda.due))
     }
 
     pub fn watch(&self, id: LaneId) -> Option<&Watch> {
@@ -136,6 +145,11 @@ impl Purse {
         (self.balance.available + credit).saturating_sub(self.outbox.total())
     }
 
+    pub fn on_balance(&mut self, now: Time, balance: Balance) {
+        (self.balance, self.has_heard) = (balance, true);
+        self.reconsider(now);
+    }
+
     /// Money has arrived or a payout was queued, so those who wait may now be served.
     pub fn reconsider(&mut self, now: Time) {
         if !self.to_fund.lanes.is_empty() || !self.outbox.is_empty() {
@@ -158,7 +172,7 @@ impl Purse {
             self.to_collect.add(id, if self.short && uncaptured { now } else { now + CAPTURE_AFTER });
         }
 
-        let want = lane.fund_limit().saturating_sub(counters.hold_out.funded);
+        let want = room(lane);
         let threshold = lane.open_limits().map_or(Total::ZERO, |limits| Total(limits.hold.0 / 4));
         if want < Total::unit(self.decimals) {
             if is_overfunded(lane, self.decimals) && !self.to_reclaim.lanes.contains(&id) {
@@ -168,6 +182,22 @@ impl Purse {
             self.to_fund.add(id, now);
         } else {
             self.to_fund_later.add(id, now + TOP_UP_AFTER);
+        }
+        self.ration(now, id, &mut parts.books[id], starved);
+    }
+
+    /// While the account is short, a lane that cannot live on its share keeps a reserve.
+    fn ration(&mut self, now: Time, id: LaneId, lane: &mut Lane, starved: bool) {
+        let watch = self.watches.get_mut(&id).expect("it has been reviewed");
+        // A burst would be over before the next batch finds the account short.
+        if !self.short && (!self.has_heard || room(lane) <= self.balance.available) {
+            return watch.stop_rationing(lane);
+        }
+        let large = self.sizes.within(largest_packet(lane)).large;
+        if self.supply.is_ample(now, watch.weight(now, lane), large) {
+            watch.stop_rationing(lane);
+        } else if let Some(next_draw) = watch.ration(now, lane, large, starved) {
+            self.to_draw.add(id, next_draw);
         }
     }
 
@@ -241,6 +271,9 @@ impl Purse {
         }
         self.to_fund.lanes = waiting;
 
+        for id in self.to_draw.take_if_due(now) {
+            self.ration(now, id, &mut parts.books[id], false);
+        }
         for id in self.to_reclaim.take_if_due(now) {
             if is_overfunded(&parts.books[id], self.decimals) {
                 parts.ask_release.push(id);
@@ -295,7 +328,12 @@ impl Purse {
                 self.ask_idle_peers_to_release(now, parts);
             }
         }
-        self.allocator.allocate(money, self.decimals, &claims)
+        let grants = self.allocator.allocate(money, self.decimals, &claims);
+        if self.short {
+            let to_lanes = grants.iter().filter(|(claimant, _)| *claimant != Claimant::Payouts);
+            self.supply.note(now, to_lanes.map(|(_, grant)| *grant).sum(), weight);
+        }
+        grants
     }
 
     fn ask_idle_peers_to_release(&self, now: Time, parts: &mut Parts<'_>) {

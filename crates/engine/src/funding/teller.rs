@@ -150,10 +150,7 @@ impl Teller {
         for (asset, balance) in update.balances {
             let room = self.purses.len() < tallow_ledger::MOST_ASSETS || self.purses.contains_key(&asset);
             let Some(method) = method_of(asset).filter(|_| room) else { continue };
-            self.with_purse(method, |purse| {
-                purse.balance = balance;
-                purse.reconsider(cx.now.time);
-            });
+            self.with_purse(method, |purse| purse.on_balance(cx.now.time, balance));
         }
         for (id, hold) in update.holds {
             let peer = if id.payer == own { id.payee } else { id.payer };

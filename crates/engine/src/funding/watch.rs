@@ -10,6 +10,7 @@ use tallow_wire::Time;
 
 use super::allocator::{self, Allocator, Claim};
 use super::need::{Need, PacketSizes};
+use super::reserve::Reserve;
 use crate::books::Lane;
 use crate::event::Event;
 
@@ -28,6 +29,7 @@ pub struct Watch {
     period: u64,
     used_at: Option<Time>,
     need: Need,
+    reserve: Option<Reserve>,
     was_open: bool,
     told_low: bool,
     told_loss: Total,
@@ -52,6 +54,7 @@ impl Watch {
             period: 0,
             used_at: None,
             need: Need::default(),
+            reserve: None,
             was_open: true, // So a lane that closed just before a crash is still released.
             told_low: false,
             told_loss: Total::ZERO,
@@ -82,6 +85,19 @@ impl Watch {
         // Once only: a peer that keeps its side open funds again after every release.
         self.releasing |= self.was_open && lane.limits.is_none();
         self.was_open = lane.limits.is_some();
+    }
+
+    /// Keeps some of the lane's credit from relayed packets, and says when it will next let some out.
+    pub fn ration(&mut self, now: Time, lane: &mut Lane, large: Total, starved: bool) -> Option<Time> {
+        let hold_limit = lane.open_limits()?.hold;
+        let reserve = self.reserve.get_or_insert_with(|| Reserve::new(now, hold_limit, self.credit, large));
+        reserve.observe(now, self.credit, large, starved);
+        lane.reserved = reserve.kept;
+        reserve.next_draw()
+    }
+
+    pub fn stop_rationing(&mut self, lane: &mut Lane) {
+        (self.reserve, lane.reserved) = (None, Total::ZERO);
     }
 
     /// Each is given once, and again only after the lane recovers or its loss doubles.
@@ -120,7 +136,7 @@ impl Watch {
             want if idle => want.min(largest),
             want => want,
         };
-        let lead_after = |grant| allocator.lead_after(key, weight, grant);
+        let lead_after = |grant| allocator.lead_after(key, grant);
         let packets = sizes.within(largest_packet(lane));
         let (least, overdue) = self.need.least_grant(now, self.credit, packets, lead_after);
         Claim { key, want, least: least.round_to(decimals, Round::Up), weight, overdue }
@@ -141,9 +157,14 @@ impl Watch {
     }
 }
 
-/// Rule 1's room for a top-up, in the hub's units.
+/// What rule 1 leaves for a top-up.
+pub fn room(lane: &Lane) -> Total {
+    lane.fund_limit().saturating_sub(lane.counters().hold_out.funded)
+}
+
+/// The same, in the hub's units.
 pub fn top_up(lane: &Lane, decimals: u8) -> Total {
-    lane.fund_limit().saturating_sub(lane.counters().hold_out.funded).round_to(decimals, Round::Down)
+    room(lane).round_to(decimals, Round::Down)
 }
 
 pub fn largest_packet(lane: &Lane) -> Total {

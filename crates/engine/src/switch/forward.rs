@@ -257,7 +257,11 @@ impl Switch {
         id: LaneId,
         load: Load,
     ) -> Result<(), Rejection> {
-        books[id].can_send(load).map_err(|full| books.refuse(id, full))?;
+        let fits = match from {
+            Party::Lane(_) => books[id].can_relay(load),
+            Party::Account(..) => books[id].can_send(load),
+        };
+        fits.map_err(|full| books.refuse(id, full))?;
         let limits = books[id].open_limits().ok_or(Full::Closed)?;
         if !self.shares.allows(now, (from, id), limits, books[id].flying_out, load) {
             return Err(Rejection::new(

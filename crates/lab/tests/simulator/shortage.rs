@@ -13,10 +13,15 @@ const NETWORK: &str = "
 ";
 
 fn outcome(funding: f64) -> Outcome {
+    outcome_on(1, funding)
+}
+
+fn outcome_on(seed: u64, funding: f64) -> Outcome {
     let event = format!(
         r#"event = [{{ at_s = 2, kind = "short", pick = "widest", funding = {funding:?}, for_s = 12 }}]"#
     );
-    let outcome = run(&Plan::new((event + NETWORK).parse().unwrap(), 1), Options::default()).unwrap();
+    let scenario = format!("seed = {seed}\n{event}{NETWORK}").parse().unwrap();
+    let outcome = run(&Plan::new(scenario, 1), Options::default()).unwrap();
     assert_eq!(outcome.report.audit.violations, [""; 0]);
     outcome
 }
@@ -31,6 +36,16 @@ fn f1_a_short_node_splits_its_money_fairly_and_no_lane_stalls() {
     assert!(funding.longest_starved_ms.unwrap() > 0.0, "the node never ran short");
     assert!(fulfilled_share.unwrap() >= 0.9);
     assert!((100.0..3000.0).contains(&capital.settlement_lag_ms_p99.unwrap()), "{capital:?}");
+}
+
+/// On 5 and 12 a light lane took a whole turn too early. On 51 payouts took all the money.
+#[test]
+fn f1_the_split_is_as_fair_on_other_networks() {
+    for seed in [5, 12, 51] {
+        let Outcome { report, evidence, .. } = outcome_on(seed, 0.33);
+        assert!(report.funding.jain_index.unwrap() >= 0.95, "seed {seed}: {:?}", report.funding);
+        assert!(evidence.split.longest_dry <= Duration::from_secs(3), "seed {seed}: {:?}", evidence.split);
+    }
 }
 
 #[test]

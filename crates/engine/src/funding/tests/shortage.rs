@@ -90,3 +90,76 @@ fn f1_an_idle_lane_that_has_released_everything_does_not_wait_behind_heavy_ones(
         assert_eq!(world.hold(NODE, 2).funded, usd(funded));
     }
 }
+
+/// Relays packets of 10 until one is refused, and counts them.
+fn burst(world: &mut World, peer: u8) -> usize {
+    (0..).take_while(|_| world.relay(peer, "10")).count()
+}
+
+#[test]
+fn f1_after_a_burst_a_lane_with_no_income_still_relays_a_large_packet_every_3_s() {
+    let mut world = World::new(1, "100");
+    assert_eq!(burst(&mut world, 0), 5);
+    for _ in 0..5 {
+        world.run(3.0);
+        assert_eq!(burst(&mut world, 0), 1);
+    }
+    assert_eq!(world.lane(0).sendable(), Total::ZERO);
+}
+
+#[test]
+fn f1_small_packets_do_not_eat_a_thin_share_before_a_large_one_fits() {
+    let mut world = World::new(1, "100");
+    burst(&mut world, 0);
+    let mut large = 0;
+    for _ in 0..300 {
+        world.deposit(NODE, usd("0.3"));
+        world.run(0.1);
+        large += burst(&mut world, 0);
+        while world.relay(0, "0.1") {}
+    }
+    assert!(large >= 10, "{large} in 30 s");
+}
+
+#[test]
+fn a_bundle_that_needs_the_reserve_passes_if_it_keeps_trying() {
+    let mut world = World::new(1, "100");
+    assert!(world.relay(0, "30"));
+    let refusals = (0..100).take_while(|_| {
+        world.run(0.5);
+        !world.relay(0, "50")
+    });
+    assert!((1..20).contains(&refusals.count()));
+}
+
+#[test]
+fn the_nodes_own_customers_may_spend_the_reserve() {
+    let mut world = World::new(1, "100");
+    burst(&mut world, 0);
+    assert!(world.send(0, "50"));
+}
+
+#[test]
+fn a_lane_keeps_no_reserve_while_its_share_or_the_balance_is_ample() {
+    let mut world = World::new(1, "100");
+    press(&mut world, 1, "5", 3);
+    world.deposit(NODE, usd("40"));
+    world.run(0.3);
+    assert!(world.lane(0).sendable() >= usd("40"));
+    burst(&mut world, 0);
+    assert!(world.lane(0).sendable() < usd("10"));
+
+    let mut world = World::new(1, "100");
+    burst(&mut world, 0);
+    world.deposit(NODE, usd("1000"));
+    world.run(1.0);
+    assert_eq!(burst(&mut world, 0), 10);
+}
+
+#[test]
+fn a_node_that_starts_while_its_hub_is_down_relays_on_all_its_credit() {
+    let mut world = World::new(1, "1000");
+    world.node.journal.commit();
+    world.crash_node();
+    assert_eq!(burst(&mut world, 0), 10);
+}

@@ -10,7 +10,7 @@ use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime, decode, encode};
 
 use crate::accounts::Accounts;
-use crate::books::{Books, Lane, LaneId, Load};
+use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::event::Event;
 use crate::funding::{Funding, Parts};
 use crate::history::{Payout, PayoutState};
@@ -254,8 +254,17 @@ impl World {
 
     /// A packet to the peer is fulfilled at once, if the lane has the credit.
     pub fn send(&mut self, peer: u8, amount: &str) -> bool {
+        self.carry(peer, amount, Lane::can_send)
+    }
+
+    /// The same for one that came from another peer.
+    pub fn relay(&mut self, peer: u8, amount: &str) -> bool {
+        self.carry(peer, amount, Lane::can_relay)
+    }
+
+    fn carry(&mut self, peer: u8, amount: &str, rule: fn(&Lane, Load) -> Result<(), Full>) -> bool {
         let amount: Amount = amount.parse().unwrap();
-        let fits = self.lane(peer).can_send(Load::of(amount, 1)).is_ok();
+        let fits = rule(self.lane(peer), Load::of(amount, 1)).is_ok();
         self.change(peer, |books, id| if fits { books.count_owed(id, amount) } else { books.starve(id) });
         fits
     }

@@ -1,0 +1,85 @@
+//! The last of a thinly funded lane's credit, which is let out a packet at a time.
+//!
+//! One burst can empty a hold that a short account needs half a minute to refill, and no allocator can help
+//! then: the money is gone. So relayed traffic, which can look for another route, is refused a little earlier.
+//! What that saves is opened to it whenever the lane has gone too long without a large packet's credit.
+
+use std::time::Duration;
+
+use tallow_money::Total;
+use tallow_wire::Time;
+
+/// How long a lane lacks a large packet's credit before it draws on its reserve.
+const DRAW_AFTER: Duration = Duration::from_millis(2400);
+/// A reserve is at most this many large packets, and half of the hold limit.
+const MOST_PACKETS: u128 = 8;
+/// How far back an account's grants tell what it can give next.
+const HORIZON: Duration = Duration::from_secs(5);
+/// A lane whose share buys this many large packets in that time needs no reserve.
+const AMPLE_PACKETS: u128 = 4;
+
+/// What an account has granted its lanes of late, while it was short.
+#[derive(Default)]
+pub struct Supply {
+    granted: Total,
+    /// Of all the lanes that last wanted money.
+    weight: u64,
+    at: Time,
+}
+
+pub struct Reserve {
+    pub kept: Total,
+    /// As last seen, with what is kept.
+    credit: Total,
+    cramped_since: Option<Time>,
+    drawn_at: Time,
+}
+
+impl Supply {
+    pub fn note(&mut self, now: Time, granted: Total, weight: u64) {
+        *self = Self { granted: self.recent(now) + granted, weight, at: now };
+    }
+
+    /// Whether a lane of this weight can live on its share.
+    pub fn is_ample(&self, now: Time, weight: u64, large: Total) -> bool {
+        let needed = (large.0 * AMPLE_PACKETS).saturating_mul(self.weight.max(weight).into());
+        self.recent(now).0.saturating_mul(weight.into()) >= needed
+    }
+
+    fn recent(&self, now: Time) -> Total {
+        Total(self.granted.0 / HORIZON.as_millis() * HORIZON.saturating_sub(now.since(self.at)).as_millis())
+    }
+}
+
+impl Reserve {
+    /// It leaves the lane a large packet to go on with.
+    pub fn new(now: Time, hold_limit: Total, credit: Total, large: Total) -> Self {
+        let most = Total((hold_limit.0 / 2).min(large.0 * MOST_PACKETS));
+        Self { kept: most.min(credit.saturating_sub(large)), credit, cramped_since: None, drawn_at: now }
+    }
+
+    /// `refused` is whether a bundle has just found too little credit.
+    pub fn observe(&mut self, now: Time, credit: Total, large: Total, refused: bool) {
+        self.kept = self.kept.min(credit); // The node's own customers may spend it.
+        let cramped = credit - self.kept < large;
+        if cramped && self.kept > Total::ZERO {
+            // Small packets would eat a small grant before a large one fits, so it is saved for the next draw.
+            self.kept += credit.saturating_sub(self.credit);
+        }
+        self.credit = credit;
+        self.cramped_since = cramped.then(|| self.cramped_since.unwrap_or(now));
+        if self.next_draw().is_some_and(|at| at <= now) {
+            self.draw(now, large - (credit - self.kept));
+        } else if refused && !cramped && now >= self.drawn_at + DRAW_AFTER {
+            self.draw(now, large); // Or a bundle of many packets that has no other route would never pass.
+        }
+    }
+
+    pub fn next_draw(&self) -> Option<Time> {
+        self.cramped_since.filter(|_| self.kept > Total::ZERO).map(|since| since + DRAW_AFTER)
+    }
+
+    fn draw(&mut self, now: Time, amount: Total) {
+        (self.kept, self.cramped_since, self.drawn_at) = (self.kept.saturating_sub(amount), None, now);
+    }
+}
