@@ -62,4 +62,4 @@ no such failure.
   Nothing bounds that but the disk.
 - On a new connection, all unanswered bundles are sent in one round. If they come to more than 8 MiB, the connection closes again
   until enough have expired. This was read, and not reproduced.
-- Just after a restart, a replay marked as re-sent can still be [counted by the payer alone](../docs/bound.md#why-it-holds).
+- Just after a restart, a replay marked as re-sent can still be counted by the payer alone. That [costs only the replayer](../docs/bound.md#why-it-holds), and a test shows it.

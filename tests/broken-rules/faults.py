@@ -122,8 +122,8 @@ PATCHES = [
     ),
     (
         "switch/answer.rs",
-        "self.links[link].kept.insert(id, frame, cx.now.time, durable_at);",
-        """if crate::broken("answer-before-durable") { self.links[link].send(cx, &frame); } $0""",
+        "let frame = encode(&Frame::Fulfill(id, passage.taken, proofs));",
+        """$0 if crate::broken("answer-before-durable") { self.links[link].send(cx, &frame); }""",
     ),
     (
         "recovery.rs",

@@ -17,7 +17,6 @@ use crate::routes::Profile;
 use crate::settings::Change;
 
 #[derive(Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a record lives only while it is encoded or replayed")]
 pub(crate) enum Record<'a> {
     /// Rule 4: one record counts both sides of a bundle, and keeps the answer for a peer that asks again.
     Fulfilled(Transfer, #[serde(borrow)] Option<KeptFulfill<'a>>),
@@ -60,11 +59,13 @@ pub(crate) enum Party {
     Account(Name, Method),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct KeptFulfill<'a> {
     pub id: BundleId,
     #[serde(with = "serde_bytes")]
     pub frame: &'a [u8],
+    /// Earlier ones for the same peer that are no longer kept.
+    pub dropped: Cow<'a, [BundleId]>,
 }
 
 impl Record<'_> {

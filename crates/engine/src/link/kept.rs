@@ -1,5 +1,6 @@
 //! Fulfills that a peer may ask for again, because it may have crashed before counting them.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ const BYTES_PER_ENTRY: usize = 96;
 pub(crate) struct Kept {
     fulfills: BTreeMap<BundleId, Entry>,
     bytes: usize,
+    /// Dropped since the last was kept, and so still kept as far as the journal knows.
+    dropped: Vec<BundleId>,
 }
 
 #[derive(Debug)]
@@ -31,15 +34,27 @@ struct Entry {
 }
 
 impl Kept {
-    pub fn insert(&mut self, id: BundleId, frame: Vec<u8>, now: Time, durable_at: Position) {
-        self.forget(id);
+    /// `journal` records the Fulfill, with the ids of those dropped since the last. So a replay keeps little more
+    /// than the node did, and a `Forget` costs no commit.
+    pub fn insert(
+        &mut self,
+        id: BundleId,
+        frame: Vec<u8>,
+        now: Time,
+        journal: impl FnOnce(KeptFulfill<'_>) -> Position,
+    ) -> Position {
+        self.remove(id);
+        let durable_at = journal(KeptFulfill { id, frame: &frame, dropped: Cow::Borrowed(&self.dropped) });
+        self.dropped.clear();
         let charge = frame.len() + BYTES_PER_ENTRY;
         self.bytes += charge;
         self.fulfills.insert(id, Entry { frame: frame.into(), since: now, durable_at, charge });
+        durable_at
     }
 
-    /// `Forget` is not journalled, so most of these are forgotten already. The peer is not charged for them.
-    pub fn replay(&mut self, KeptFulfill { id, frame }: KeptFulfill<'_>) {
+    /// The peer may have said `Forget` after the last record, so it is not charged for these.
+    pub fn replay(&mut self, KeptFulfill { id, frame, dropped }: KeptFulfill<'_>) {
+        dropped.iter().for_each(|id| _ = self.remove(*id));
         let entry = Entry { frame: frame.into(), since: Time(0), durable_at: Position(0), charge: 0 };
         self.fulfills.insert(id, entry);
     }
@@ -55,12 +70,20 @@ impl Kept {
     }
 
     pub fn forget(&mut self, id: BundleId) {
-        self.bytes -= self.fulfills.remove(&id).map_or(0, |entry| entry.charge);
+        if self.remove(id) {
+            self.dropped.push(id);
+        }
     }
 
     pub fn sweep(&mut self, now: Time) {
-        let old = self.fulfills.extract_if(.., |_, entry| entry.since + KEEP <= now);
-        self.bytes -= old.map(|(_, entry)| entry.charge).sum::<usize>();
+        for (id, entry) in self.fulfills.extract_if(.., |_, entry| entry.since + KEEP <= now) {
+            self.bytes -= entry.charge;
+            self.dropped.push(id);
+        }
+    }
+
+    fn remove(&mut self, id: BundleId) -> bool {
+        self.fulfills.remove(&id).inspect(|entry| self.bytes -= entry.charge).is_some()
     }
 
     pub fn is_full(&self) -> bool {
@@ -68,6 +91,10 @@ impl Kept {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = KeptFulfill<'_>> {
-        self.fulfills.iter().map(|(id, entry)| KeptFulfill { id: *id, frame: &entry.frame })
+        self.fulfills.iter().map(|(id, entry)| KeptFulfill {
+            id: *id,
+            frame: &entry.frame,
+            dropped: Cow::default(),
+        })
     }
 }

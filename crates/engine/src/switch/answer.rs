@@ -98,8 +98,8 @@ impl Node {
                     proofs.iter_mut().for_each(|proof| proof.data = &[]);
                 }
                 let frame = encode(&Frame::Fulfill(id, passage.taken, proofs));
-                let durable_at = record(cx, Some(KeptFulfill { id, frame: &frame }));
-                self.links[link].kept.insert(id, frame, cx.now.time, durable_at);
+                let durable_at =
+                    self.links[link].kept.insert(id, frame, cx.now.time, |kept| record(cx, Some(kept)));
                 self.gate.hold(durable_at, Held::Fulfill(link, id));
                 durable_at
             }

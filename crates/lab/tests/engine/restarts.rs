@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use tallow_engine::frame::{Bundle, Frame};
 use tallow_engine::{Mode, Order, PaymentState};
+use tallow_journal::Machine;
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::Total;
+use tallow_wire::{Conn, Time, decode, encode};
 
 use crate::support::*;
 
@@ -97,4 +101,73 @@ fn a_node_that_restarts_with_its_peers_down_does_not_call_a_receiver_unknown() {
 
     rig.heal(Process::Node(1));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+}
+
+#[test]
+fn a_restart_does_not_bring_back_the_answers_that_a_peer_has_counted() {
+    let mut rig = Rig::line(3).start(3);
+    let records_of_state = |rig: &Rig| {
+        let mut count = 0;
+        rig.mesh.node(1).checkpoint(&mut |_| count += 1);
+        count
+    };
+    for _ in 0..3 {
+        (0..10).for_each(|_| assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete));
+        let before = records_of_state(&rig);
+        rig.kill(Process::Node(1), Disk::Kept);
+        rig.heal(Process::Node(1));
+        rig.run(SECOND);
+        assert!(records_of_state(&rig) <= before + 1, "{before} records became {}", records_of_state(&rig));
+    }
+}
+
+/// Sends its first Prepare once more on the peer's next connection, as if that had never been answered.
+#[derive(Default)]
+struct Replayer {
+    first: Option<(Conn, Vec<u8>)>,
+    done: bool,
+}
+
+impl Layer for Replayer {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        if self.done || wire.conns().get(&conn) != Some(&Rig::endpoint(Process::Node(1)).key) {
+            return Verdict::Pass;
+        }
+        match (decode(bytes), &self.first) {
+            (Ok(Frame::Prepare(_)), None) => self.first = Some((conn, bytes.into())),
+            (Ok(Frame::Pong(_)), Some((old, first))) if *old != conn => {
+                let Ok(Frame::Prepare(bundle)) = decode(first) else { unreachable!() };
+                wire.net.send(conn, &encode(&Frame::Forget(vec![bundle.id])));
+                let again = Bundle { resent: true, deadline: Time(0) + SECOND * 1_000, ..bundle };
+                wire.net.send(conn, &encode(&Frame::Prepare(again)));
+                self.done = true;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn a_replay_just_after_a_restart_costs_only_the_replayer() {
+    let mut rig = Rig::line(3).layer(0, Replayer::default).start(4);
+    let payment = rig.pay(0, 2, units(50));
+    let (sent, delivered) = (payment.sent.total(), payment.delivered.total());
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.heal(Process::Node(1));
+    rig.run_until(|rig| rig.hold(0, 1).captured == sent + sent);
+
+    // The relay has taken the replayer's money twice, and the receiver was paid once.
+    assert_eq!(rig.lane(1, 2).counters.owed, delivered + delivered);
+    assert_eq!(rig.lane(2, 1).counters.earned, delivered);
+    assert_eq!(gain(&mut rig, 2), delivered.0 as i128);
+
+    // The lane goes on for more than its hold, and the relay pays for no more than was carried.
+    for _ in 0..30 {
+        assert_eq!(rig.pay(1, 2, units(50)).state, PaymentState::Complete);
+    }
+    rig.run(SECOND * 60);
+    assert!(rig.hold(1, 2).captured <= rig.lane(2, 1).counters.earned);
+    assert_eq!(rig.lane(1, 2).loss, Total::ZERO);
+    assert!(rig.halts.is_empty(), "{:?}", rig.halts);
 }
