@@ -28,6 +28,8 @@ pub struct Write {
     pub file: FileId,
     pub offset: u64,
     pub bytes: Vec<u8>,
+    /// The file is to end with these bytes. A crash may leave what followed them.
+    pub truncates: bool,
 }
 
 /// The end of a [`Write`]: it is durable, or the process must stop.

@@ -18,6 +18,9 @@ impl MemoryDisk {
     pub fn finish_write(&mut self) -> bool {
         let Some(write) = self.in_flight.pop_front() else { return false };
         self.put(write.file, write.offset as usize, &write.bytes);
+        if write.truncates {
+            self.files.entry(write.file).or_default().truncate(write.offset as usize + write.bytes.len());
+        }
         self.completed.push_back(Completion { file: write.file, result: Ok(()) });
         true
     }

@@ -82,7 +82,7 @@ impl Store {
 
     /// Starts to extend an archive. Once that is durable, the new length is a change like any other.
     pub fn write_archive(&mut self, disk: &mut dyn Disk, key: PublicKey, offset: u64, bytes: Vec<u8>) {
-        let write = Write { file: FileId::Archive(key), offset, bytes };
+        let write = Write { file: FileId::Archive(key), offset, bytes, truncates: false };
         match self.archiving.get_mut(&key) {
             // Left by an earlier connection. Archives never disagree, so the two writes may overlap.
             Some(busy) => busy.next = Some(write),

@@ -11,9 +11,12 @@ const MAGIC: &[u8; 3] = b"TLW";
 /// The version, the magic, a checksum of all else, then the turn, number, floor and length as little-endian `u64`s.
 const HEADER_BYTES: usize = 40;
 const LARGEST_GROWTH_BYTES: usize = 1 << 20;
+/// A file that is this many times as long as the last turn starts again from nothing, since a start reads all of it.
+const OVERSIZE: usize = 4;
 
 pub struct Ring {
     sizes: Sizes,
+    /// Zero for a file whose contents the next write may cut off.
     file_bytes: [usize; 2],
     /// Counts the changes of file. Its lowest bit names the file.
     turn: u64,
@@ -75,6 +78,10 @@ impl Ring {
 
     pub fn change_file(&mut self) {
         assert!(!self.needs_other_file(), "the other file is still needed");
+        let next = &mut self.file_bytes[(self.turn + 1) as usize % 2];
+        if *next > OVERSIZE * self.offset {
+            *next = 0;
+        }
         (self.turn, self.offset) = (self.turn + 1, 0);
     }
 
@@ -98,7 +105,7 @@ impl Ring {
         let (file, offset) = (self.turn as usize % 2, self.offset);
         self.offset += padded(length, self.sizes);
         (self.floor, self.next_number) = (floor, self.next_number + 1);
-        let mut end = self.offset;
+        let (mut end, truncates) = (self.offset, self.file_bytes[file] == 0);
         if end > self.file_bytes[file] {
             // A sync that grows a file costs about twice as much, so grow it with zeros, well ahead.
             end += (end / 2).clamp(self.sizes.log_bytes / 8, LARGEST_GROWTH_BYTES);
@@ -106,7 +113,7 @@ impl Ring {
             self.file_bytes[file] = end;
         }
         bytes.resize(end - offset, 0);
-        Write { file: FileId::Log(file as u8), offset: offset as u64, bytes }
+        Write { file: FileId::Log(file as u8), offset: offset as u64, bytes, truncates }
     }
 }
 

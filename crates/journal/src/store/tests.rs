@@ -100,3 +100,22 @@ fn mangled_files_give_a_state_that_once_was_or_none() {
         assert_eq!(contents(&Store::open(&mut disk, Sizes::SMALL).unwrap()), contents(&store));
     }
 }
+
+#[test]
+fn the_files_shrink_again_after_a_long_log() {
+    let random = &mut ChaCha8Rng::seed_from_u64(4);
+    let (mut disk, mut store, _) = written(random);
+    let mut commit = |batch_bytes: usize, kept: u64| {
+        let replica = store.change(KEYS[0]);
+        replica.append(vec![1; batch_bytes].into());
+        replica.trim(replica.summary().log.unwrap().tip.saturating_sub(kept));
+        store.flush(&mut disk);
+        disk.finish_write();
+        store.complete(&mut disk).unwrap();
+        assert_eq!(contents(&Store::open(&mut disk, Sizes::SMALL).unwrap()), contents(&store));
+        disk.files.values().map(Vec::len).sum::<usize>()
+    };
+    let peak = (0..100).map(|_| commit(10_000, 10)).max().unwrap();
+    let later: Vec<_> = (0..500).map(|_| commit(200, 10)).collect();
+    assert!(peak > 500_000 && later[499] < 60_000, "{peak} bytes, then {}", later[499]);
+}

@@ -61,7 +61,11 @@ impl Device for Files {
         let start = aligned.as_ptr().align_offset(SECTOR_BYTES);
         aligned.resize(start, 0);
         aligned.extend_from_slice(&write.bytes);
-        self.log(turn)?.write_all_at(&aligned[start..], write.offset)
+        let log = self.log(turn)?;
+        if write.truncates {
+            log.set_len(write.offset)?;
+        }
+        log.write_all_at(&aligned[start..], write.offset)
     }
 
     fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
