@@ -28,6 +28,12 @@ costs a third sync for each commit.
 three copies at once, and a confirmed deposit vanished with no error. The copies now go under the user's state folder, named by the
 process's key. The mirrors' keys and configs never change, so they stay in the folder, and the commands to start them are the same.
 
+**Two old copies.** A start took the furthest log, so no record that a heard copy held was ever dropped. But if the two copies that
+commits wait for were both put back, the third lacked its last second, and the process answered as if nothing had happened. Two empty
+copies stopped it and two old ones did not. Comparing the copies' lengths cannot tell: one old copy beside one that lags looks the same, and
+must start. So each batch now names the last batch that every copy had synced, at about 3 bytes a commit, and a copy short of that counts as lost.
+The price is a stop, until `accept_loss`, where the one sound copy happened to hold everything. Nothing in the three copies can prove that it does.
+
 **Do the tests notice?** 1,600 random seeds passed at the first attempt, which proved little, so five rules were broken on purpose.
 
 | Rule broken | Caught |

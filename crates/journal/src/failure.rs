@@ -32,8 +32,8 @@ pub enum Failure {
     #[error("{FENCED}: mirror {0} serves a newer copy of this process; do not restart this one")]
     Fenced(PublicKey),
     #[error(
-        "two copies of the journal are lost or no longer listed, and the last may lack confirmed records; \
-         restore one, or set accept_loss for one start"
+        "two copies of the journal are lost, old or no longer listed, and the last may lack confirmed \
+         records; restore one, or set accept_loss for one start"
     )]
     TwoCopiesLost,
     #[error("no copy of the archive is sound at byte {0}; restore one")]

@@ -39,7 +39,7 @@ pub struct JournalSettings {
     pub entropy: u64,
     pub eager: Eager,
     pub sizes: Sizes,
-    /// Starts from the one copy that is left when two are lost, though it may lack the last commits.
+    /// Starts from the one copy that is left when two are lost or old, though it may lack the last commits.
     pub accept_loss: bool,
 }
 

@@ -1,6 +1,6 @@
 //! What is inside a batch: sealed records, then a sealed group of the archive if there are entries.
 //!
-//! A checkpoint can be large, and a commit must not wait behind it. So it enters the log a piece at a time, as the
+//! A checkpoint can be large, and a commit must not wait behind it. So it enters the log a piece at a time, in the
 //! last record of each batch, and the batches that it stands for are dropped once all of it is there.
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,22 @@ use crate::seal::{Place, Sealer};
 /// Records, each behind its length as a little-endian `u32`.
 #[derive(Default)]
 pub struct Records(Vec<u8>);
+
+/// A batch's last record, which is the journal's own.
+#[derive(Serialize, Deserialize)]
+pub struct Trailer<'a> {
+    /// The last batch that every copy is known to have synced.
+    pub everywhere: u64,
+    #[serde(borrow)]
+    pub piece: Option<Piece<'a>>,
+}
+
+/// What a log says besides its machine's records.
+pub struct Replayed {
+    pub archive: Archive,
+    pub checkpoint_bytes: usize,
+    pub everywhere: u64,
+}
 
 /// Part of the checkpoint that stands for the batches up to number `base`.
 #[derive(Serialize, Deserialize)]
@@ -50,14 +66,8 @@ impl Records {
         self.0.len()
     }
 
-    pub fn seal(
-        mut self,
-        sealer: &mut Sealer,
-        number: u64,
-        piece: Option<Piece<'_>>,
-        group: &[u8],
-    ) -> ByteBuf {
-        self.push(&encode(&piece));
+    pub fn seal(mut self, sealer: &mut Sealer, number: u64, trailer: &Trailer<'_>, group: &[u8]) -> ByteBuf {
+        self.push(&encode(trailer));
         let mut bytes = Vec::with_capacity(self.0.len() + group.len() + 64);
         sealer.seal(Place::Batch { number }, &self.0, &mut bytes);
         bytes.extend_from_slice(group);
@@ -88,12 +98,7 @@ impl Draft {
     }
 }
 
-/// Replays a log. Returns the archive as the log leaves it, and the size of its checkpoint.
-pub fn replay_log(
-    sealer: &Sealer,
-    log: &Log,
-    machine: &mut impl Machine,
-) -> Result<(Archive, usize), Failure> {
+pub fn replay_log(sealer: &Sealer, log: &Log, machine: &mut impl Machine) -> Result<Replayed, Failure> {
     let numbers = (1..).map(|count| log.base.saturating_add(count));
     let opened = numbers.zip(&log.batches).map(|(number, batch)| sealer.open(Place::Batch { number }, batch));
     let batches: Vec<_> = opened.collect::<Option<_>>().ok_or(Failure::WrongKey)?;
@@ -104,21 +109,27 @@ fn replay_batches(
     base: u64,
     batches: &[(Vec<u8>, &[u8])],
     machine: &mut impl Machine,
-) -> Result<(Archive, usize), Malformed> {
-    let (mut checkpoint, mut later) = (Vec::new(), Vec::new());
+) -> Result<Replayed, Malformed> {
+    let (mut checkpoint, mut later, mut everywhere) = (Vec::new(), Vec::new(), 0);
     for (plain, _) in batches {
         later.extend(split_records(plain));
-        let piece: Option<Piece<'_>> = decode(later.pop().unwrap_or_default())?;
+        let trailer: Trailer<'_> = decode(later.pop().unwrap_or_default())?;
+        everywhere = trailer.everywhere;
         // A piece of any other checkpoint is of one that was never finished.
-        checkpoint
-            .extend_from_slice(piece.filter(|piece| piece.base == base).map_or(&[], |piece| piece.bytes));
+        checkpoint.extend_from_slice(
+            trailer.piece.filter(|piece| piece.base == base).map_or(&[], |piece| piece.bytes),
+        );
     }
     let mut records = split_records(&checkpoint);
     let head =
         if base == 0 { Head { settled: 0, tail: &[] } } else { decode(records.next().unwrap_or_default())? };
     records.chain(later).try_for_each(|record| machine.replay(record))?;
     let groups: Vec<_> = [head.tail].into_iter().chain(batches.iter().map(|(_, group)| *group)).collect();
-    Ok((Archive::new(head.settled, groups.concat()), checkpoint.len()))
+    Ok(Replayed {
+        archive: Archive::new(head.settled, groups.concat()),
+        checkpoint_bytes: checkpoint.len(),
+        everywhere,
+    })
 }
 
 fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -50,6 +50,15 @@ impl Copies {
         }
     }
 
+    /// The highest value that is on every copy.
+    pub fn everywhere<T: Ord>(&self, value: impl Fn(Summary) -> Option<T>) -> Option<T> {
+        self.mirrors
+            .links
+            .iter()
+            .map(|link| value(link.granted()?))
+            .fold(value(self.own().durable), Option::min)
+    }
+
     /// Writes the log to the copies that a commit waits for, and to the others when their turn comes.
     pub fn write_log(&mut self, io: &mut Io<'_>, committing: bool) {
         let now = io.now.time;

@@ -53,35 +53,32 @@ impl Hearing {
 }
 
 /// None while the log is being fetched.
-pub fn choose_log(
-    copies: &mut Copies,
-    heard: &[Summary],
-    accept_loss: bool,
-) -> Result<Option<Choice>, Failure> {
+pub fn choose_log(copies: &mut Copies, heard: &[Summary]) -> Option<Choice> {
     let own = copies.own().summary().log;
     let Some(furthest) = heard.iter().map(|copy| copy.log).fold(own, Option::max) else {
-        return Ok(Some(Choice::Blank));
+        return Some(Choice::Blank);
     };
-
-    // A first start waits for every copy, so once a batch exists, a copy without a log has lost it.
-    let survivors = heard.iter().filter(|copy| copy.log.is_some()).count() + usize::from(own.is_some());
-    let had_three = copies.own().log().is_none_or(|log| log.mirrored);
-    if had_three && survivors == 1 && furthest.tip > 0 && !accept_loss {
-        return Err(Failure::TwoCopiesLost);
-    }
     if own.is_some_and(|own| (own.epoch, own.tip) == (furthest.epoch, furthest.tip)) {
-        return Ok(copies.own().log().cloned().map(Choice::Adopt));
+        return copies.own().log().cloned().map(Choice::Adopt);
     }
     let mut sessions = copies.mirrors.sessions();
-    let Some(source) =
-        sessions.find(|source| source.granted().is_some_and(|copy| copy.log == Some(furthest)))
-    else {
-        return Ok(None);
-    };
-    Ok(match source.read(Request::ReadLog) {
+    let source = sessions.find(|source| source.granted().is_some_and(|copy| copy.log == Some(furthest)))?;
+    match source.read(Request::ReadLog) {
         Some(Reply::Log(log)) if log.mark() == furthest => Some(Choice::Adopt(log.into_owned())),
         _ => None,
-    })
+    }
+}
+
+/// Whether the adopted log is the only copy heard that is not known to be lost or old. Any one copy may have missed
+/// a commit, so it takes two to vouch for them all.
+///
+/// A copy that lacks batch `everywhere` once had it, and so is old. A first start waits for every copy, so once a
+/// batch exists, a copy without a log has lost it.
+pub fn is_last_copy(copies: &Copies, heard: &[Summary], adopted: &Log, everywhere: u64) -> bool {
+    let marks = heard.iter().map(|copy| copy.log).chain([copies.own().summary().log]);
+    let sound = marks.flatten().filter(|mark| mark.tip >= everywhere).count();
+    let had_others = copies.own().log().is_none_or(|log| log.mirrored);
+    had_others && sound < 2 && adopted.mark().tip > 0
 }
 
 fn choose_epoch(copies: &Copies, entropy: u64, wall: WallTime) -> Option<Epoch> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_wire::{Time, earliest};
 
 use super::archive::Archive;
-use super::batch::Draft;
+use super::batch::{Draft, Replayed, Trailer};
 use super::copies::Copies;
 use super::writer::Writer;
 use crate::failure::Failure;
@@ -29,6 +29,7 @@ pub struct Running {
     checkpointing: Checkpointing,
     checkpointed_at: Time,
     checkpoint_bytes: usize,
+    everywhere: u64,
 }
 
 enum Checkpointing {
@@ -39,14 +40,19 @@ enum Checkpointing {
 }
 
 impl Running {
-    pub fn new(sealer: Sealer, archive: Archive, checkpoint_bytes: usize, sizes: Sizes, now: Time) -> Self {
+    pub fn new(sealer: Sealer, replayed: Replayed, sizes: Sizes, now: Time) -> Self {
+        let Replayed { archive, checkpoint_bytes, everywhere } = replayed;
         let checkpointing = Checkpointing::Idle;
-        Self { sealer, archive, sizes, checkpointing, checkpointed_at: now, checkpoint_bytes }
+        Self { sealer, archive, sizes, checkpointing, checkpointed_at: now, checkpoint_bytes, everywhere }
     }
 
     /// The last batch that is safe under this run's epoch.
     pub fn safe_tip(&self, copies: &Copies) -> Option<u64> {
-        copies.safe(|copy| copy.log.filter(|log| log.epoch == self.sealer.epoch()).map(|log| log.tip))
+        copies.safe(|copy| self.tip_of(copy))
+    }
+
+    fn tip_of(&self, copy: Summary) -> Option<u64> {
+        copy.log.filter(|log| log.epoch == self.sealer.epoch()).map(|log| log.tip)
     }
 
     /// Takes in what the copies have made durable.
@@ -105,13 +111,16 @@ impl Running {
     fn begin_commit(&mut self, now: Time, copies: &mut Copies, writer: &mut Writer) {
         let (number, group_start) = (tip(copies) + 1, self.archive.tail.len());
         let records = writer.begin_commit(number, |entries| self.archive.push(&mut self.sealer, entries));
+        self.everywhere = self.everywhere.max(copies.everywhere(|copy| self.tip_of(copy)).unwrap_or(0));
         let piece = match &mut self.checkpointing {
             Checkpointing::Writing(draft) => {
                 Some(draft.take_piece(records.bytes().max(self.sizes.log_bytes / PIECES_PER_LOG)))
             }
             _ => None,
         };
-        copies.append(now, records.seal(&mut self.sealer, number, piece, &self.archive.tail[group_start..]));
+        let trailer = Trailer { everywhere: self.everywhere, piece };
+        copies
+            .append(now, records.seal(&mut self.sealer, number, &trailer, &self.archive.tail[group_start..]));
         if let Checkpointing::Writing(draft) = &self.checkpointing
             && draft.is_all_taken()
         {

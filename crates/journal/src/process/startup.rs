@@ -5,12 +5,13 @@ use tallow_wire::Time;
 use super::archive::index_groups;
 use super::batch::replay_log;
 use super::copies::Copies;
-use super::recovery::{Choice, Hearing, choose_log};
+use super::recovery::{Choice, Hearing, choose_log, is_last_copy};
 use super::repair::Repair;
 use super::running::Running;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::seal::Sealer;
+use crate::store::Summary;
 use crate::{History, Io, JournalSettings, Machine};
 
 pub enum Stage {
@@ -63,9 +64,9 @@ impl<M: Machine> Startup<'_, M> {
         match stage {
             Stage::Choosing(mut hearing) => {
                 if let Some(heard) = hearing.hear(self.copies, self.settings.entropy, io.now)?
-                    && let Some(choice) = choose_log(self.copies, &heard, self.settings.accept_loss)?
+                    && let Some(choice) = choose_log(self.copies, &heard)
                 {
-                    return self.adopt(io.now.time, choice).and_then(|next| self.advance(io, next));
+                    return self.adopt(io.now.time, choice, &heard).and_then(|next| self.advance(io, next));
                 }
                 Ok(Stage::Choosing(hearing))
             }
@@ -92,25 +93,23 @@ impl<M: Machine> Startup<'_, M> {
         }
     }
 
-    fn adopt(&mut self, now: Time, choice: Choice) -> Result<Stage, Failure> {
+    fn adopt(&mut self, now: Time, choice: Choice, heard: &[Summary]) -> Result<Stage, Failure> {
         let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
         let (sealer, mirrored) = (Sealer::new(&self.settings.key, epoch), self.copies.mirrors.exist());
         let log = match choice {
             Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new() },
             Choice::Adopt(log) => Log { epoch, mirrored, ..log },
         };
-        let (archive, checkpoint_bytes) = replay_log(&sealer, &log, self.machine)?;
-        let granted = self.copies.mirrors.links.iter().filter_map(|link| link.granted());
-        let archived = granted.map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
-        if archived.max(self.history.indexed()) > archive.end() {
+        let replayed = replay_log(&sealer, &log, self.machine)?;
+        if is_last_copy(self.copies, heard, &log, replayed.everywhere) && !self.settings.accept_loss {
+            return Err(Failure::TwoCopiesLost);
+        }
+        let archived = heard.iter().map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
+        if archived.max(self.history.indexed()) > replayed.archive.end() {
             return Err(Failure::HistoryAhead);
         }
         self.copies.mirrors.committed_to_log = true;
-        Ok(Stage::Repairing(
-            Running::new(sealer, archive, checkpoint_bytes, self.settings.sizes, now),
-            log,
-            Repair::default(),
-        ))
+        Ok(Stage::Repairing(Running::new(sealer, replayed, self.settings.sizes, now), log, Repair::default()))
     }
 
     /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it.

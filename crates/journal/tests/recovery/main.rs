@@ -5,6 +5,7 @@ mod host;
 mod random;
 mod world;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_journal::{Eager, FileId};
@@ -260,6 +261,56 @@ fn a_start_on_the_last_copy_needs_the_operators_word() {
         expect_halt(&mut world, 0, "two copies");
         (world.load, world.journals[0].settings.accept_loss) = (0.2, true);
         world.boot(0);
+        world.expect_progress();
+    }
+}
+
+/// Copy 0 is the own disk. Returns once the process has been started again, with the `old` copies a while behind
+/// and the `empty` one wiped.
+fn restart_on_backups(world: &mut World, old: &[usize], empty: Option<usize>) {
+    fn files(world: &mut World, copy: usize) -> &mut BTreeMap<FileId, Vec<u8>> {
+        match copy {
+            0 => &mut world.hosts[0].disk.files,
+            _ => &mut world.mirrors[copy - 1].disk.files,
+        }
+    }
+    let backups: Vec<_> = old.iter().map(|copy| (*copy, files(world, *copy).clone())).collect();
+    world.run(3 * SECOND);
+    world.kill(0);
+    (0..world.mirrors.len()).for_each(|mirror| world.kill_mirror(mirror));
+    for (copy, backup) in backups.into_iter().chain(empty.map(|copy| (copy, BTreeMap::new()))) {
+        *files(world, copy) = backup;
+    }
+    (0..world.mirrors.len()).for_each(|mirror| world.boot_mirror(mirror));
+    world.boot(0);
+}
+
+#[test]
+fn a_start_stops_when_two_of_three_copies_are_old_or_one_is_old_and_one_empty() {
+    for eager in POLICIES {
+        for (one, other) in [(0, 1), (0, 2), (1, 2)] {
+            for (old, empty) in [(&[one, other][..], None), (&[one], Some(other)), (&[other], Some(one))] {
+                let mut world = busy(2, eager);
+                restart_on_backups(&mut world, old, empty);
+                expect_halt(&mut world, 0, "two copies");
+            }
+        }
+    }
+}
+
+#[test]
+fn with_the_operators_word_a_start_takes_all_that_the_one_sound_copy_holds() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.journals[0].settings.accept_loss = true;
+    restart_on_backups(&mut world, &[0, 1], None);
+    world.expect_progress();
+}
+
+#[test]
+fn of_four_copies_two_may_be_old_while_the_others_are_heard() {
+    for old in [[0, 1], [1, 2], [2, 3]] {
+        let mut world = busy(3, Eager::Mirrors);
+        restart_on_backups(&mut world, &old, None);
         world.expect_progress();
     }
 }
