@@ -101,9 +101,11 @@ impl Subject {
             .arg(&self.config);
         self.pid = self.restarted.insert(Started(node.spawn()?)).0.id();
         let answers = self.wait_until(since, |_| true).await?;
+        let forwards = self.wait_until(since, |status| status.traffic.packets_sent > 0).await?;
         let linked = self.wait_until(since, |status| status.peers_up == status.peers).await?;
+        let [answers, forwards, linked] = [answers, forwards, linked].map(|span| span.as_millis());
         println!(
-            "after {} packets: answers in {answers:.2?}, has all its peers in {linked:.2?}",
+            "after {} packets: answers in {answers} ms, forwards by {forwards} ms, has all its peers by {linked} ms",
             self.earlier
         );
         Ok(())
@@ -154,7 +156,7 @@ async fn main() -> anyhow::Result<()> {
         node.restart().await?;
     }
     sleep(WARM_UP).await;
-    senders.take_tally();
+    println!("warming up: {}", senders.take_tally());
     // The last interval ends a little after its time.
     let end = Instant::now() + Duration::from_secs(options.seconds + 1);
     node.watch(&senders, |_| Instant::now() >= end).await

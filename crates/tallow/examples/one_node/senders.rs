@@ -1,5 +1,6 @@
 //! The customers of every node but the first. Each pays all the others in turn, with a fixed number in flight.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -10,7 +11,7 @@ use hdrhistogram::Histogram;
 use tallow_engine::PaymentState;
 use tallow_lab::mesh::Listing;
 use tallow_money::{Amount, Name};
-use tallow_server::api::{Client, Destination, NewPayment};
+use tallow_server::api::{Client, Destination, NewPayment, Outcome};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -30,7 +31,8 @@ pub struct Shape {
 struct Tally {
     /// Of complete payments, in milliseconds.
     latencies: Histogram<u64>,
-    failed: u64,
+    /// The others, by cause.
+    failed: BTreeMap<String, u64>,
 }
 
 pub struct Senders {
@@ -49,7 +51,7 @@ struct Sender {
 
 impl Senders {
     pub fn start(Listing { nodes, methods, .. }: &Listing, shape: Shape) -> anyhow::Result<Self> {
-        let tally = Arc::new(Mutex::new(Tally { latencies: Histogram::new(3)?, failed: 0 }));
+        let tally = Arc::new(Mutex::new(Tally { latencies: Histogram::new(3)?, failed: BTreeMap::new() }));
         let (nodes, mut tasks) = (&nodes[1..], JoinSet::new());
         for (at, node) in nodes.iter().enumerate() {
             let method =
@@ -75,7 +77,7 @@ impl Senders {
         let Tally { latencies, failed } = &mut *self.tally.lock().expect("no holder panics");
         let [p50, p99] = [0.5, 0.99].map(|quantile| latencies.value_at_quantile(quantile));
         latencies.reset();
-        format!("p50 {p50} ms, p99 {p99} ms, {} failed", std::mem::take(failed))
+        format!("p50 {p50} ms, p99 {p99} ms, failed {:?}", std::mem::take(failed))
     }
 }
 
@@ -91,10 +93,9 @@ impl Sender {
             }
             let outcome = outcomes.next().await.context("the node ended the batch")??;
             let mut tally = self.tally.lock().expect("no holder panics");
-            if outcome.payment.is_some_and(|payment| payment.state == PaymentState::Complete) {
-                tally.latencies += sent_at[outcome.line as usize].elapsed().as_millis() as u64;
-            } else {
-                tally.failed += 1;
+            match failure(&outcome) {
+                None => tally.latencies += sent_at[outcome.line as usize].elapsed().as_millis() as u64,
+                Some(cause) => *tally.failed.entry(cause).or_default() += 1,
             }
         }
         Ok(())
@@ -107,5 +108,13 @@ impl Sender {
             packet: Some(self.packet),
             ..NewPayment::new(number.to_string(), to.clone(), Amount(amount))
         }
+    }
+}
+
+fn failure(Outcome { payment, error, .. }: &Outcome) -> Option<String> {
+    match payment {
+        Some(payment) if payment.state == PaymentState::Complete => None,
+        Some(payment) => Some(payment.failure.as_ref().map_or("pending", |failure| &failure.message).into()),
+        None => Some(format!("refused: {}", error.as_ref().map_or("", |problem| &problem.message))),
     }
 }
