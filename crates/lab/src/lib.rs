@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod drill;
 pub mod hostile;
+mod kind;
 pub mod layer;
 pub mod market;
 pub mod mesh;

@@ -29,7 +29,11 @@ pub enum NameError {
 }
 
 fn is_name(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-' || b == b'_')
+    !text.is_empty() && text.bytes().all(is_name_byte)
+}
+
+fn is_name_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_'
 }
 
 impl FromStr for Name {
@@ -43,8 +47,13 @@ impl FromStr for Name {
 impl FromStr for Method {
     type Err = NameError;
     fn from_str(text: &str) -> Result<Self, NameError> {
-        let (asset, hub) = text.split_once('@').ok_or_else(|| NameError::Method(text.into()))?;
-        Self::new(asset, hub)
+        // Every hop of every bundle comes through here, so it makes one pass and one copy.
+        let is_method = text
+            .bytes()
+            .position(|b| !is_name_byte(b))
+            .is_some_and(|at| at > 0 && text.as_bytes()[at] == b'@' && is_name(&text[at + 1..]));
+        let method = ArrayString::from(text).ok().filter(|_| is_method);
+        method.map(Self).ok_or_else(|| NameError::Method(text.into()))
     }
 }
 
@@ -127,7 +136,7 @@ mod tests {
     fn a_method_is_an_asset_and_a_hub() {
         let method: Method = "KES@nairobi".parse().unwrap();
         assert_eq!((method.asset().as_str(), method.hub().as_str()), ("KES", "nairobi"));
-        for text in ["KES", "@nairobi", "KES@", "K.S@x", "A@b@c", &format!("A@{}", "x".repeat(31))] {
+        for text in ["KES", "@nairobi", "KES@", "K.S@x", "A@b@c", "Aé@b", &format!("A@{}", "x".repeat(31))] {
             assert!(text.parse::<Method>().is_err(), "{text:?}");
         }
     }

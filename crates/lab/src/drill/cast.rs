@@ -108,7 +108,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
             let NodeConfig { process, node: settings, .. } = NodeConfig::read(&config)?;
             let stage = Rc::new(ShortStage { cues: cues.clone(), file: split_file(&folder) });
             let node = shortage::wrap(Box::new(node), shortage.as_ref(), &settings, stage);
-            let cue = Arc::new(move |act| cues.condition().acts.contains(&act));
+            let cue = Arc::new(move |act| Episode::performs(&cues.episodes, cues.now(), act));
             let witness = Witness::new(&settings, &brief);
             let (key, tries) = (read_key(&process.key_file)?, witness.new_tries.clone());
             let node = hostile::wrap(

@@ -37,8 +37,9 @@ pub struct Ambusher {
     cue: Cue,
     peers: Peers,
     ambushes: Vec<Ambush>,
-    /// Accomplices know their bundles by it.
     preimage: [u8; 32],
+    /// Accomplices know their bundles by it.
+    condition: [u8; 32],
     withheld: BTreeMap<(Time, Conn, BundleId), Vec<u8>>,
     next_volley: Time,
     sent: u64,
@@ -88,15 +89,26 @@ pub fn ambushes(plan: &Plan, node: usize, act: Act) -> Vec<Ambush> {
 
 impl Ambusher {
     pub fn new(act: Act, part: &Part<'_>) -> Self {
+        let preimage = sha256(&encode(&act));
         Self {
             act,
             cue: part.cue.clone(),
             peers: Peers::new(part),
             ambushes: part.brief.ambushes.iter().filter(|ambush| ambush.act == act).cloned().collect(),
-            preimage: sha256(&encode(&act)),
+            preimage,
+            condition: sha256(&preimage),
             withheld: BTreeMap::new(),
             next_volley: Time(0),
             sent: 0,
+        }
+    }
+
+    fn accomplices_bundle<'a>(&self, frame: &'a [u8]) -> Option<Bundle<'a>> {
+        // Its parts have no data, so it ends with a condition and a length of zero.
+        frame.strip_suffix(&[0]).filter(|rest| rest.ends_with(&self.condition))?;
+        match decode(frame) {
+            Ok(Frame::Prepare(bundle)) if bundle.route.is_empty() => Some(bundle),
+            _ => None,
         }
     }
 
@@ -122,12 +134,11 @@ impl Ambusher {
 impl Layer for Ambusher {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         let NetEvent::Frame(conn, bytes) = event else { return Verdict::Pass };
-        let Some(Frame::Prepare(bundle)) = self.peers.hear(wire, conn, bytes) else { return Verdict::Pass };
-        if !bundle.route.is_empty()
-            || bundle.parts.first().is_none_or(|part| part.condition != sha256(&self.preimage))
-        {
+        self.peers.hear(wire, conn, bytes);
+        let Some(bundle) = self.accomplices_bundle(bytes).filter(|_| self.peers.at(wire, conn).is_some())
+        else {
             return Verdict::Pass;
-        }
+        };
         let proofs = vec![Proof { preimage: self.preimage, data: &[] }; bundle.parts.len()];
         let fulfill = encode(&Frame::Fulfill(bundle.id, bundle.value().unwrap_or_default(), proofs));
         match self.act {
@@ -150,7 +161,7 @@ impl Layer for Ambusher {
             return;
         }
         self.next_volley = wire.now.time + VOLLEY_GAP;
-        let condition = sha256(&self.preimage);
+        let condition = self.condition;
         for ambush in self.ambushes.iter().filter(|_| (self.cue)(self.act)) {
             let Some((conn, clock)) = self.peers.reach(wire, ambush.victim) else { continue };
             let (bundles, expiry) = self.volley(ambush.largest_packet);

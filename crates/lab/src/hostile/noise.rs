@@ -10,6 +10,7 @@ use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode};
 
 use super::peers::Peers;
 use super::{Cue, Part};
+use crate::kind::Kind;
 use crate::layer::{Layer, Verdict, Wire};
 use crate::scenario::Act;
 
@@ -83,13 +84,16 @@ impl Layer for Noise {
     }
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
-        if let Some((peer, frame)) = self.peers.read(wire, conn, bytes)
-            && (self.act == Act::Garbage
-                || matches!(frame, Frame::Prepare(_) | Frame::Fulfill(..) | Frame::Reject(..)))
-        {
+        let is_useful = match self.act {
+            Act::Replay => Kind::is_among(&[Kind::Prepare, Kind::Fulfill, Kind::Reject], bytes),
+            act => act == Act::Garbage,
+        };
+        if is_useful && let Some(peer) = self.peers.at(wire, conn) {
             let stock = self.stock.entry(peer).or_default();
-            stock.push_back(bytes.into());
-            stock.drain(..stock.len().saturating_sub(STOCK));
+            let is_full = stock.len() == STOCK;
+            let mut copy = stock.pop_front_if(|_| is_full).unwrap_or_default();
+            bytes.clone_into(&mut copy);
+            stock.push_back(copy);
         }
         Verdict::Pass
     }

@@ -1,13 +1,14 @@
 //! Acts on the bundles that pass through a node, and on their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallow_engine::frame::{Bundle, BundleId, Frame};
 use tallow_money::{Amount, Method, Ppm};
-use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode};
+use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode, with_encoded};
 
 use super::{Cue, Part};
+use crate::kind::Kind;
 use crate::layer::{Layer, Verdict, Wire};
 use crate::scenario::Act;
 
@@ -29,6 +30,7 @@ pub struct Meddler {
     share: (u64, u64),
     /// Each lane's largest packet.
     lanes: BTreeMap<PublicKey, BTreeMap<Method, Amount>>,
+    accomplices: BTreeSet<PublicKey>,
     deadlines: BTreeMap<(Conn, BundleId), Time>,
     delayed: BTreeMap<(Time, Conn, BundleId), Vec<u8>>,
 }
@@ -45,13 +47,15 @@ impl Meddler {
             cue: part.cue.clone(),
             share: place.map_or((0, 1), |place| (place as u64, rivals.len() as u64)),
             lanes: part.settings.peers.values().map(largest).collect(),
+            accomplices: part.brief.hostile.clone(),
             deadlines: BTreeMap::new(),
             delayed: BTreeMap::new(),
         }
     }
 
-    /// A frame to or from a peer, while the act is in force.
-    fn read<'a>(&self, wire: &Wire<'_>, conn: Conn, frame: &'a [u8]) -> Option<Frame<'a>> {
+    /// A frame of one of these kinds to or from a peer, while the act is in force.
+    fn read<'a>(&self, wire: &Wire<'_>, conn: Conn, frame: &'a [u8], kinds: &[Kind]) -> Option<Frame<'a>> {
+        Kind::is_among(kinds, frame).then_some(())?;
         wire.conns().get(&conn).filter(|key| self.lanes.contains_key(key) && (self.cue)(self.act))?;
         decode(frame).ok()
     }
@@ -60,13 +64,21 @@ impl Meddler {
         id.0 % self.share.1 == self.share.0
     }
 
+    /// An accomplice gets a bundle's copies once. Copying all that it has stalled again at each reconnection
+    /// overflows the connection, and then the two do nothing but reconnect.
+    fn is_worth_flooding(&self, wire: &Wire<'_>, conn: Conn, bundle: &Bundle<'_>) -> bool {
+        !bundle.resent || !self.accomplices.contains(&wire.conns()[&conn])
+    }
+
     /// Sends copies that nobody can fulfil, of the largest packets, whatever the credit and the caps.
     fn flood(&self, wire: &mut Wire<'_>, conn: Conn, mut bundle: Bundle<'_>) {
         let Some(&largest) = self.lanes[&wire.conns()[&conn]].get(&bundle.method) else { return };
         bundle.parts.iter_mut().for_each(|part| (part.amount, part.condition) = (largest, [0; 32]));
         for copy in 1..=COPIES {
             let id = BundleId(bundle.id.0.wrapping_add(copy));
-            wire.net.send(conn, &encode(&Frame::Prepare(Bundle { id, ..bundle.clone() })));
+            with_encoded(&Frame::Prepare(Bundle { id, ..bundle.clone() }), |frame| {
+                wire.net.send(conn, frame)
+            });
         }
     }
 }
@@ -74,20 +86,26 @@ impl Meddler {
 impl Layer for Meddler {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         if let NetEvent::Frame(conn, frame) = event
-            && let Some(Frame::Prepare(bundle)) = self.read(wire, conn, frame)
+            && matches!(self.act, Act::Stall | Act::FulfilLate)
+            && let Some(Frame::Prepare(bundle)) = self.read(wire, conn, frame, &[Kind::Prepare])
             && self.takes(bundle.id)
         {
-            match self.act {
-                Act::Stall => return Verdict::Drop,
-                Act::FulfilLate => _ = self.deadlines.insert((conn, bundle.id), bundle.deadline),
-                _ => {}
+            if self.act == Act::Stall {
+                return Verdict::Drop;
             }
+            self.deadlines.insert((conn, bundle.id), bundle.deadline);
         }
         Verdict::Pass
     }
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
-        match (self.act, self.read(wire, conn, frame)) {
+        let kinds: &[_] = match self.act {
+            Act::FulfilLate => &[Kind::Fulfill, Kind::Reject],
+            Act::FulfilTwice | Act::BadPreimage => &[Kind::Fulfill],
+            Act::Skim | Act::Overspend => &[Kind::Prepare],
+            _ => &[],
+        };
+        match (self.act, self.read(wire, conn, frame, kinds)) {
             (Act::FulfilLate, Some(Frame::Reject(id, _))) => _ = self.deadlines.remove(&(conn, id)),
             (Act::FulfilLate, Some(Frame::Fulfill(id, ..))) => {
                 let Some(deadline) = self.deadlines.remove(&(conn, id)) else { return Verdict::Pass };
@@ -112,7 +130,7 @@ impl Layer for Meddler {
                 wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
                 return Verdict::Drop;
             }
-            (Act::Overspend, Some(Frame::Prepare(bundle))) => {
+            (Act::Overspend, Some(Frame::Prepare(bundle))) if self.is_worth_flooding(wire, conn, &bundle) => {
                 wire.net.send(conn, frame);
                 self.flood(wire, conn, bundle);
                 return Verdict::Drop;

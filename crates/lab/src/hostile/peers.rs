@@ -6,6 +6,7 @@ use tallow_engine::frame::Frame;
 use tallow_wire::{Conn, PublicKey, Time, decode};
 
 use super::Part;
+use crate::kind::Kind;
 use crate::layer::Wire;
 
 /// For each peer, the last reading of its clock: the connection, the peer's time and our own.
@@ -16,19 +17,19 @@ impl Peers {
         Self(part.settings.peers.values().map(|peer| (peer.key, None)).collect())
     }
 
-    /// Reads a frame, if it is to or from a peer.
-    pub fn read<'a>(&self, wire: &Wire<'_>, conn: Conn, bytes: &'a [u8]) -> Option<(PublicKey, Frame<'a>)> {
-        let key = wire.conns().get(&conn).filter(|key| self.0.contains_key(key))?;
-        Some((*key, decode(bytes).ok()?))
+    /// The peer at the other end of a connection, unless that is a hub.
+    pub fn at(&self, wire: &Wire<'_>, conn: Conn) -> Option<PublicKey> {
+        wire.conns().get(&conn).copied().filter(|key| self.0.contains_key(key))
     }
 
-    /// Reads a frame from a peer, and notes its clock.
-    pub fn hear<'a>(&mut self, wire: &Wire<'_>, conn: Conn, bytes: &'a [u8]) -> Option<Frame<'a>> {
-        let (key, frame) = self.read(wire, conn, bytes)?;
-        if let Frame::Ping(clock) | Frame::Pong(clock) = frame {
+    /// Notes a peer's clock, if the frame shows it.
+    pub fn hear(&mut self, wire: &Wire<'_>, conn: Conn, bytes: &[u8]) {
+        if Kind::is_among(&[Kind::Ping, Kind::Pong], bytes)
+            && let Some(key) = self.at(wire, conn)
+            && let Ok(Frame::Ping(clock) | Frame::Pong(clock)) = decode(bytes)
+        {
             self.0.insert(key, Some((conn, clock, wire.now.time)));
         }
-        Some(frame)
     }
 
     /// The connection to a peer, and the time on the peer's clock.

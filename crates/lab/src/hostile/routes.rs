@@ -11,6 +11,7 @@ use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{Conn, NetEvent, NodeId, Now, PublicKey, SecretKey, Time, decode, earliest, encode};
 
 use super::{Cue, Part};
+use crate::kind::Kind;
 use crate::layer::{Layer, Verdict, Wire};
 use crate::scenario::Act;
 
@@ -78,7 +79,8 @@ impl FalseRoutes {
     }
 
     fn gossip<'a>(&self, wire: &Wire<'_>, conn: Conn, frame: &'a [u8]) -> Option<(NodeId, &'a [u8])> {
-        let peer = wire.conns().get(&conn).filter(|key| self.voice.is_some() && self.peers.contains(key))?;
+        self.voice.as_ref().filter(|_| Kind::is_among(&[Kind::Gossip], frame))?;
+        let peer = wire.conns().get(&conn).filter(|key| self.peers.contains(key))?;
         match decode(frame) {
             Ok(Frame::Gossip(bytes)) => Some((peer.node_id(), bytes)),
             _ => None,

@@ -32,6 +32,10 @@ impl Episode {
     pub fn next_edge(episodes: &[Self], at: Duration) -> Option<Duration> {
         episodes.iter().flat_map(|episode| [episode.from, episode.until]).filter(|&edge| edge > at).min()
     }
+
+    pub fn performs(episodes: &[Self], at: Duration, act: Act) -> bool {
+        in_force(episodes, at).any(|fault| matches!(fault, Fault::Hostile(acts) if acts.contains(&act)))
+    }
 }
 
 /// All that is wrong with a process at one moment. Overlapping events add up.

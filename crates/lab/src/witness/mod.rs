@@ -25,6 +25,7 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime, decode};
 
 use crate::hostile::{Brief, Tries};
+use crate::kind::Kind;
 use crate::layer::{Layer, Verdict, Wire};
 use crate::report::Histogram;
 use crate::scenario::Act;
@@ -32,6 +33,8 @@ use crate::scenario::Act;
 pub struct Witness {
     /// Where the node's hostile layers count what they try, until the round ends.
     pub new_tries: Tries,
+    /// The audit holds a hostile node to nothing that it sends, and it sends floods.
+    ignores_sent: bool,
     peers: Vec<Peer>,
     parties: BTreeMap<PublicKey, Party>,
     conns: BTreeMap<Conn, Party>,
@@ -68,6 +71,7 @@ impl Witness {
         }
         Self {
             new_tries: Tries::default(),
+            ignores_sent: !brief.acts.is_empty(),
             peers,
             parties,
             conns: BTreeMap::new(),
@@ -136,6 +140,10 @@ impl Witness {
     }
 
     fn on_peer_frame(&mut self, now: Time, peer: usize, way: Way, frame: &[u8]) {
+        let of_sent: &[_] = if way == Way::Out { &[Kind::Prepare] } else { &[Kind::Fulfill, Kind::Reject] };
+        if self.ignores_sent && Kind::is_among(of_sent, frame) {
+            return;
+        }
         let key = |way, id| Key { peer, way, id };
         // An answer travels against its bundle.
         let back = if way == Way::In { Way::Out } else { Way::In };
