@@ -28,7 +28,13 @@ impl Node {
     pub(crate) fn step_payments(&mut self, cx: &mut Context<'_>) {
         while let Some(key) = self.payments.retries.pop_due(cx.now.time) {
             let sending = self.payments.sending.remove(&key).expect("a payment that ends cancels its retry");
-            self.advance(cx, key, sending);
+            if let Phase::Flying { plan: Some(plan), .. } = &sending.phase {
+                // Until this bundle expired, every new payment would follow it into the same stall.
+                self.routes.report(cx.now, &plan.path, Outcome::Overdue);
+                self.await_answer(cx, key, sending);
+            } else {
+                self.advance(cx, key, sending);
+            }
         }
         self.end_waits(cx);
     }
@@ -77,6 +83,10 @@ impl Node {
         }
     }
 
+    fn await_answer(&mut self, cx: &Context<'_>, key: EntryKey, sending: Box<Sending>) {
+        self.park(key, sending, Some(cx.now.time + self.routes.patience()));
+    }
+
     pub(super) fn park(&mut self, key: EntryKey, mut sending: Box<Sending>, retry_at: Option<Time>) {
         self.payments.retries.reset(&mut sending.retry_at, retry_at, key);
         self.payments.sending.insert(key, sending);
@@ -113,7 +123,7 @@ impl Node {
             return self.park(key, sending, Some(retry_at));
         }
         match self.attempt(cx, key, &mut sending) {
-            Ok(()) => self.park(key, sending, None),
+            Ok(()) => self.await_answer(cx, key, sending),
             Err(stuck) => self.on_stuck(cx, key, sending, stuck),
         }
     }

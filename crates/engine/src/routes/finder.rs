@@ -1,6 +1,7 @@
 //! Offers paths to a payment, within a bounded share of the node's time.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tallow_wire::{Budget, NodeId, Time};
 
@@ -9,6 +10,7 @@ use super::effort::Effort;
 use super::forest::Forest;
 use super::graph::{Hop, VertexIndex};
 use super::search::Search;
+use super::survey::Survey;
 use super::table::Table;
 use super::tree::add;
 use super::view::View;
@@ -27,6 +29,8 @@ pub(super) struct Finder {
     home: NodeId,
     linked: BTreeSet<NodeId>,
     view: View,
+    /// The next view, while it is being built.
+    survey: Option<Survey>,
     routine_rebuilds: Budget,
     urgent_rebuilds: Budget,
     forest: Forest,
@@ -37,11 +41,11 @@ pub(super) struct Finder {
 
 impl Finder {
     pub fn new(home: NodeId) -> Self {
-        let (linked, view, forest, search, detour) = Default::default();
+        let (linked, view, survey, forest, search, detour) = Default::default();
         let routine_rebuilds = Budget::new(1, PROMPT_REBUILDS * REBUILD_GAP_S);
         let urgent_rebuilds = Budget::new(REBUILT_PER_SECOND, REBUILT_AT_ONCE);
         let effort = Effort::new();
-        Self { home, linked, view, routine_rebuilds, urgent_rebuilds, forest, search, effort, detour }
+        Self { home, linked, view, survey, routine_rebuilds, urgent_rebuilds, forest, search, effort, detour }
     }
 
     pub fn set_link(&mut self, peer: NodeId, up: bool) {
@@ -50,6 +54,10 @@ impl Finder {
             false => self.linked.remove(&peer),
         };
         self.view.set_link(peer, up);
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.view.reputation.patience()
     }
 
     pub fn report(&mut self, now: Time, path: &Path, outcome: Outcome) {
@@ -77,11 +85,24 @@ impl Finder {
         if found.is_ok() || self.view.head == table.head() {
             return found;
         }
-        if !self.urgent_rebuilds.take(now, REBUILT_AT_ONCE.min(table.len() as u32)) {
-            return Err(NoRoute::Refused);
+        if self.survey.is_none() && self.urgent_rebuilds.take(now, REBUILT_AT_ONCE.min(table.len() as u32)) {
+            self.rebuild(table);
         }
-        self.rebuild(table);
-        self.offer(now, want, usable)
+        if self.view.head == table.head() { self.offer(now, want, usable) } else { Err(NoRoute::Refused) }
+    }
+
+    pub fn is_rebuilding(&self) -> bool {
+        self.survey.is_some()
+    }
+
+    /// The old graph stays in use until the new one is whole.
+    pub fn go_on_rebuilding(&mut self) {
+        if let Some(graph) = self.survey.as_mut().and_then(Survey::step)
+            && let Some(survey) = self.survey.take()
+        {
+            self.forest = Forest::default();
+            self.view = std::mem::take(&mut self.view).rebuild(survey, graph, &self.linked);
+        }
     }
 
     /// Offers paths, each as far from those before as it can cheaply be, until one is taken.
@@ -130,14 +151,17 @@ impl Finder {
     }
 
     fn refresh(&mut self, now: Time, table: &Table) {
-        if self.view.head != table.head() && self.routine_rebuilds.take(now, REBUILD_GAP_S) {
+        if self.view.head != table.head()
+            && self.survey.is_none()
+            && self.routine_rebuilds.take(now, REBUILD_GAP_S)
+        {
             self.rebuild(table);
         }
     }
 
     fn rebuild(&mut self, table: &Table) {
-        self.forest = Forest::default();
-        self.view = std::mem::take(&mut self.view).rebuild(table, &self.linked);
+        self.survey = Some(Survey::new(table));
+        self.go_on_rebuilding();
     }
 
     /// It is an error if there was no time to look.

@@ -12,6 +12,7 @@ use tallow_wire::{Budget, Malformed, NodeId, Time, earliest};
 
 use super::message::{Message, Summary};
 use super::neighbour::{Neighbour, Session};
+use super::standing::Pruning;
 use super::table::{Position, Table};
 
 /// How long a pull runs alone before the next peer is asked as well.
@@ -34,6 +35,7 @@ pub(super) struct Gossip {
     pulls_started: u32,
     /// The head of the table when all peers were last told of it, when that was, and the gap before the next.
     told: (Position, Time, Duration),
+    pruning: Option<Pruning>,
     relist_at: Option<Time>,
     /// When the table last gained a node.
     pub last_learnt: Time,
@@ -47,6 +49,7 @@ impl Gossip {
             pulls: Budget::new(PULLS_PER_SECOND, PULLS_AT_ONCE),
             pulls_started: 0,
             told: (0, Time(0), Duration::ZERO),
+            pruning: None,
             relist_at: None,
             last_learnt: Time(0),
             deadline: None,
@@ -76,11 +79,7 @@ impl Gossip {
     ) -> Result<(), Malformed> {
         self.wake(now);
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return Ok(()) };
-        let learnt = neighbour.receive(now, bytes, table);
-        if table.prune() {
-            self.relist_at.get_or_insert(now + RELIST_AFTER);
-        }
-        if learnt? {
+        if neighbour.receive(now, bytes, table)? {
             self.last_learnt = now;
         }
         Ok(())
@@ -96,8 +95,9 @@ impl Gossip {
         count >= self.neighbours.len().clamp(1, 2)
     }
 
-    pub fn poll(&mut self, now: Time, table: &Table, send: &mut dyn FnMut(NodeId, &[u8])) {
-        if self.deadline.is_none_or(|deadline| now < deadline) {
+    pub fn poll(&mut self, now: Time, table: &mut Table, send: &mut dyn FnMut(NodeId, &[u8])) {
+        // The deadline stays due while room is being made, and nothing more is asked for.
+        if self.deadline.is_none_or(|deadline| now < deadline) || !self.make_room(now, table) {
             return;
         }
         if self.relist_at.take_if(|at| *at <= now).is_some() {
@@ -117,6 +117,15 @@ impl Gossip {
             false => session.pull.as_ref().map(|pull| pull.expires()),
         });
         self.deadline = earliest([earliest(waits), next_summary, next_pull, self.relist_at]);
+    }
+
+    /// Returns whether the table is within its bound.
+    fn make_room(&mut self, now: Time, table: &mut Table) -> bool {
+        if table.is_overfull() && self.pruning.get_or_insert_with(|| Pruning::new(table)).step(table) {
+            self.relist_at.get_or_insert(now + RELIST_AFTER);
+        }
+        self.pruning.take_if(|_| !table.is_overfull());
+        self.pruning.is_none()
     }
 
     /// Sends the summaries that are due, and returns when more will be.

@@ -21,6 +21,8 @@ mod pull;
 mod reputation;
 mod search;
 mod serve;
+mod standing;
+mod survey;
 mod table;
 mod terms;
 #[cfg(test)]
@@ -82,7 +84,6 @@ impl Routes {
     /// Takes all that another table in this process holds, as gossip would but at once.
     pub fn adopt(&mut self, now: Now, other: &Self) {
         other.table.announcements().for_each(|held| _ = self.table.admit(Announcement::clone(held)));
-        self.table.prune();
         self.gossip.wake(now.time);
     }
 
@@ -110,11 +111,12 @@ impl Routes {
     /// Call it every round: it returns at once when nothing is due. Payloads must arrive in order, and may be
     /// lost only with their link.
     pub fn poll(&mut self, now: Now, send: &mut dyn FnMut(NodeId, &[u8])) {
-        self.gossip.poll(now.time, &self.table, send);
+        self.finder.go_on_rebuilding();
+        self.gossip.poll(now.time, &mut self.table, send);
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.gossip.deadline
+        if self.finder.is_rebuilding() { Some(Time(0)) } else { self.gossip.deadline }
     }
 
     /// This node included.
@@ -147,6 +149,11 @@ impl Routes {
     /// Ways to up to `count` makers, each from a peer to the maker, and through as many peers as possible.
     pub fn nearest_makers(&mut self, now: Now, count: usize) -> Vec<Vec<NodeId>> {
         self.finder.nearest_makers(now.time, &self.table, count)
+    }
+
+    /// How long a try may go unanswered before it is [`Outcome::Overdue`].
+    pub fn patience(&self) -> Duration {
+        self.finder.patience()
     }
 
     /// Report every try, deliveries too: they are what clears a node that only passed a failure on.

@@ -62,6 +62,8 @@ pub enum Outcome {
         by: usize,
         kind: Refusal,
     },
+    /// The try has not ended, and has waited another [`super::Routes::patience`].
+    Overdue,
     /// `by` gave up waiting for the hop after it.
     TimedOut {
         by: Option<usize>,

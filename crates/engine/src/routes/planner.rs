@@ -4,7 +4,7 @@ use tallow_money::Method;
 use tallow_wire::NodeId;
 
 use super::detour::Detour;
-use super::graph::Graph;
+use super::graph::{Builder, Graph};
 use super::search::Search;
 use super::terms::Terms;
 use super::tree::Tree;
@@ -28,7 +28,9 @@ impl Planner {
         let mut announced: Vec<_> = profiles.into_iter().collect();
         announced.sort_by_key(|(id, _)| *id);
         announced.dedup_by_key(|(id, _)| *id);
-        Self { graph: Graph::new(announced.into_iter().map(|(id, profile)| (id, Terms::pack(profile)))) }
+        let terms = |node: usize| (announced[node].0, Terms::pack(announced[node].1));
+        let graph = Builder::default().step(announced.len(), terms, usize::MAX);
+        Self { graph: graph.expect("its work has no limit") }
     }
 
     /// Searches the whole network once, so keep the result for all of this source's destinations.

@@ -57,6 +57,7 @@ struct Record {
     strikes: u8,
     struck: Option<Time>,
     deliveries: u8,
+    delivered_at: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -99,7 +100,7 @@ impl Record {
     }
 
     fn deliver(&mut self, now: Time) {
-        self.refusals = Fading::default();
+        (self.refusals, self.delivered_at) = (Fading::default(), now);
         self.harm.change(now, self.half_life(), |harm| harm * 3 / 4);
         self.deliveries = (self.deliveries + 1).min(PROVEN);
         if self.deliveries == PROVEN {
@@ -136,11 +137,16 @@ impl Reputation {
         if toll < LEAST_TOLL { 0 } else { toll }
     }
 
+    pub fn patience(&self) -> Duration {
+        SLOW.max(self.usual_delay * 8)
+    }
+
     /// `nodes` is this node and then each step's, so that an outcome's `by` is a place in it.
     pub fn learn(&mut self, now: Time, nodes: &[NodeIndex], outcome: Outcome) {
         match outcome {
             Outcome::Delivered { shortfall, took } => self.delivered(now, nodes, shortfall, took),
             Outcome::Refused { by, kind } => self.refused(now, nodes, by, kind),
+            Outcome::Overdue => self.overdue(now, nodes),
             Outcome::Short => self.share_blame(now, nodes, HARM, |_| 1),
             Outcome::TimedOut { by: None } => self.share_blame(now, nodes, HARM, |_| 1),
             // An honest hop gives up in time to say so. The silent one is next, or one before it is lying.
@@ -155,7 +161,7 @@ impl Reputation {
     }
 
     fn delivered(&mut self, now: Time, nodes: &[NodeIndex], shortfall: Ppm, took: Duration) {
-        let slow = took > SLOW.max(self.usual_delay * 8);
+        let slow = took > self.patience();
         self.usual_delay = (self.usual_delay * 15 + took.min(SLOW * 4)) / 16;
         if shortfall > FAIR_SHORTFALL {
             self.share_blame(now, nodes, shortfall.0.saturating_mul(8).min(HARM), |_| 1);
@@ -163,6 +169,19 @@ impl Reputation {
             self.share_blame(now, nodes, SLOW_HARM, |_| 1);
         } else {
             nodes.iter().skip(1).for_each(|node| self.record(*node).deliver(now));
+        }
+    }
+
+    /// Any node on the path may be sitting on the bundle, unless it has delivered another meanwhile. Its good
+    /// record lapses too, or a trusted node that turns bad would leave the blame for its stalls to strangers.
+    fn overdue(&mut self, now: Time, nodes: &[NodeIndex]) {
+        let since = now - self.patience();
+        for node in nodes.iter().filter(|node| **node != nodes[0]) {
+            let record = self.record(*node);
+            if record.delivered_at <= since {
+                record.refusals.refuse(now, NODE_REFUSAL);
+                record.deliveries /= 2;
+            }
         }
     }
 

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use tallow_wire::NodeId;
 
 use super::announcement::{Announcement, Fingerprint};
-use super::graph::Graph;
 
 /// The bytes that a table may hold: room for about 40,000 nodes of 25 lanes.
 pub const TABLE_BYTES: usize = 32 << 20;
@@ -30,7 +29,7 @@ pub(super) enum Admission {
 }
 
 pub(super) struct Table {
-    home: NodeId,
+    pub home: NodeId,
     /// The fingerprint is repeated here so that a listing reads nothing else.
     log: BTreeMap<Position, (Fingerprint, Arc<Announcement>)>,
     by_node: HashMap<NodeId, Position>,
@@ -85,11 +84,12 @@ impl Table {
         self.log.values().map(|(_, held)| held).filter(|held| !held.is_known_forged())
     }
 
-    /// The graph, and the announcement behind each of its nodes.
-    pub fn graph(&self) -> (Graph, Vec<Arc<Announcement>>) {
-        let mut sources: Vec<_> = self.announcements().cloned().collect();
-        sources.sort_unstable_by_key(|held| held.node);
-        (Graph::new(sources.iter().map(|held| (held.node, held.terms()))), sources)
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        self.bytes > self.capacity
     }
 
     pub fn set_own(&mut self, own: Announcement) {
@@ -113,18 +113,12 @@ impl Table {
         Admission::Contested
     }
 
-    /// If the table is over its bound, drops the nodes of least standing and returns true.
-    pub fn prune(&mut self) -> bool {
-        if self.bytes <= self.capacity {
-            return false;
-        }
-        let (graph, _) = self.graph();
-        let standing = graph.standing(self.home);
-        let rank = |node| graph.node_index(node).map_or(0, |index| standing[index as usize]);
+    /// Drops the nodes of least standing, until there is room.
+    pub fn prune(&mut self, standing: impl Fn(NodeId) -> u64) {
         let others = self.log.values().filter(|(_, held)| held.node != self.home);
         // Among equals the newest go first, so that a flood does not wash out what was here before it.
         let mut order: Vec<_> = others.rev().map(|(_, held)| held.node).collect();
-        order.sort_by_cached_key(|node| rank(*node));
+        order.sort_by_cached_key(|node| standing(*node));
         for node in order {
             if self.bytes <= self.capacity / 8 * 7 {
                 break;
@@ -132,7 +126,6 @@ impl Table {
             self.remove(node);
         }
         self.head += 1;
-        true
     }
 
     fn put(&mut self, announcement: Announcement) {

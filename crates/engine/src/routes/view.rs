@@ -8,7 +8,8 @@ use tallow_wire::{NodeId, Time};
 use super::announcement::Announcement;
 use super::graph::{Graph, Hop, NodeIndex};
 use super::reputation::Reputation;
-use super::table::{Position, Table};
+use super::survey::Survey;
+use super::table::Position;
 use super::tree::Cost;
 
 /// The toll on a hop that cannot be used at all. It is above the announced cost of any path.
@@ -26,15 +27,14 @@ pub(super) struct View {
 }
 
 impl View {
-    pub fn rebuild(self, table: &Table, linked: &BTreeSet<NodeId>) -> Self {
-        let (graph, announcements) = table.graph();
+    pub fn rebuild(self, survey: Survey, graph: Graph, linked: &BTreeSet<NodeId>) -> Self {
         Self {
-            head: table.head(),
+            head: survey.head,
             linked: graph.nodes().iter().map(|node| linked.contains(&node.id)).collect(),
             forged: vec![false; graph.nodes().len()],
             reputation: self.reputation.carry_over(&self.graph, &graph),
             graph,
-            announcements,
+            announcements: survey.sources,
         }
     }
 

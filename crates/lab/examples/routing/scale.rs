@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use tallow_engine::routes::{Outcome, Path, Refusal, Routes};
+use tallow_engine::routes::{NoRoute, Outcome, Path, Refusal, Routes};
 use tallow_lab::plan::Plan;
 use tallow_money::Ppm;
 
@@ -18,7 +18,7 @@ pub fn run(plan: &Plan) {
     let world = World::new(plan);
     let mut library = world.library();
     let (mut nodes, mut bytes, mut fetching, mut building) = (Vec::new(), 0, Duration::ZERO, Duration::ZERO);
-    let mut resident = 0;
+    let (mut resident, mut pause) = (0, Duration::ZERO);
     // The first half soaks up the memory that building the library left free.
     for count in 0..2 * NODES_MEASURED {
         if count == NODES_MEASURED {
@@ -28,7 +28,7 @@ pub fn run(plan: &Plan) {
         let started = Instant::now();
         let (mut routes, fetched) = world.informed(node, &mut library);
         let informed = Instant::now();
-        black_box(routes.find(at(Duration::ZERO), &world.want(node, 0, &[]), &mut |_| true)).ok();
+        pause += first_find(&world, node, &mut routes);
         (bytes, fetching, building) =
             (fetched, fetching + (informed - started), building + informed.elapsed());
         nodes.push(routes);
@@ -37,12 +37,14 @@ pub fn run(plan: &Plan) {
     println!("table, as fetched         {} KiB", bytes / 1024);
     println!("fetching it, both ends    {:.1?}", fetching / (2 * NODES_MEASURED));
     println!("first find                {:.1?}", building / (2 * NODES_MEASURED));
+    println!("its longest step          {:.1?}", pause / (2 * NODES_MEASURED));
 
     let sends = &plan.demand.sends;
     let sender = (0..sends.len()).max_by(|a, b| sends[*a].total_cmp(&sends[*b])).expect("a plan has nodes");
     let mut rng = plan.rng("routing", sender);
     let receivers = (0..FINDS).map(|_| plan.demand.draw_receiver(sender, &mut rng)).collect();
-    let (routes, _) = world.informed(sender, &mut library);
+    let (mut routes, _) = world.informed(sender, &mut library);
+    first_find(&world, sender, &mut routes);
     let mut busiest = Busiest { world: &world, sender, receivers, routes, clock: Duration::ZERO };
     println!("find, checking signatures {:.2?}", busiest.time(|_, _| None));
     println!("find                      {:.2?}", busiest.time(|_, _| None));
@@ -54,6 +56,20 @@ pub fn run(plan: &Plan) {
     };
     println!("find and report, 5% fail  {:.2?}", busiest.time(one_in_twenty));
     println!("every offer refused       {:.2?}", busiest.time_overload());
+}
+
+/// Takes rounds until the graph is built and a path is found, and returns the longest.
+fn first_find(world: &World<'_>, node: usize, routes: &mut Routes) -> Duration {
+    let (now, want, mut longest) = (at(Duration::ZERO), world.want(node, 0, &[]), Duration::ZERO);
+    loop {
+        let started = Instant::now();
+        routes.poll(now, &mut |_, _| {});
+        let found = routes.find(now, &want, &mut |_| true);
+        longest = longest.max(started.elapsed());
+        if black_box(found) != Err(NoRoute::Refused) {
+            return longest;
+        }
+    }
 }
 
 const DELIVERED: Outcome = Outcome::Delivered { shortfall: Ppm(0), took: Duration::from_millis(20) };

@@ -150,6 +150,32 @@ fn invented_nodes_do_not_crowd_out_real_ones() {
     assert!(map.ids[..REAL].iter().all(|id| mesh.nodes[0].node(*id).is_some()));
 }
 
+#[test]
+fn a_large_table_is_pruned_and_made_a_graph_over_many_rounds_while_the_old_graph_serves() {
+    const ALL: usize = 160;
+    let mut map = Map::new(ALL);
+    map.chain(&[0, 1, 2], USD);
+    let (mut routes, now) = (Routes::with_capacity(&key(0), 5 << 20), after(0));
+    routes.announce(now, 1, map.profiles[0].clone());
+    routes.link_up(now, map.ids[1]);
+    (1..3).for_each(|node| _ = routes.table.admit(map.announcement(node, 1)));
+    assert_eq!(map.route(&mut routes, now, map.want(USD, 2, USD)), Ok(vec![1, 2]));
+
+    map.chain(&[2, 3], USD);
+    let (real, ids) = (map.profiles[2].lanes[0], 0..MOST_LANES as u128);
+    let invented = Vec::from_iter(ids.map(|id| Offer { peer: NodeId(id.to_le_bytes()), ..real }));
+    map.profiles[4..].iter_mut().for_each(|profile| profile.lanes = invented.clone());
+    (2..ALL).for_each(|node| _ = routes.table.admit(map.announcement(node, 2)));
+    let mut rounds = 0;
+    while routes.table.is_overfull() || map.route(&mut routes, now, map.want(USD, 3, USD)).is_err() {
+        assert_eq!(map.route(&mut routes, now, map.want(USD, 2, USD)), Ok(vec![1, 2]));
+        assert!(routes.deadline().is_some_and(|deadline| deadline <= now.time));
+        routes.poll(now, &mut |_, _| {});
+        rounds += 1;
+    }
+    assert!((8..40).contains(&rounds), "{rounds}");
+}
+
 /// Polls, and returns the tag of the pull that it began.
 fn pull_tag(routes: &mut Routes, now: Now) -> Option<u32> {
     let mut begun = None;

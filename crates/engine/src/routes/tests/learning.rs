@@ -44,6 +44,20 @@ fn a_dead_hub_is_left_after_one_refusal_and_used_again_within_seconds() {
 }
 
 #[test]
+fn a_trusted_hub_that_starts_to_stall_is_left_before_the_first_bundle_expires_and_takes_the_blame() {
+    let mut sender = fork();
+    (0..40).for_each(|_| _ = sender.pay(0, 4, DELIVERED));
+    let stalled = sender.path(0, 3);
+    for millis in (500..=4_500).step_by(500) {
+        sender.pay(millis, 5, DELIVERED);
+        sender.routes.report(after(millis), &stalled, Outcome::Overdue);
+        assert_eq!(sender.route(millis + 499, 4), [1, 6, 7, 4]);
+    }
+    sender.routes.report(after(5_000), &stalled, Outcome::TimedOut { by: Some(1) });
+    assert_eq!((sender.route(10_000, 4), sender.route(10_000, 5)), (vec![1, 6, 7, 4], vec![1, 5]));
+}
+
+#[test]
 fn a_long_outage_does_not_delay_the_return() {
     let mut sender = fork();
     for millis in (0..60_000).step_by(100) {

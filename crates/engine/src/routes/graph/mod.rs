@@ -1,0 +1,170 @@
+//! The lanes that both ends announce, laid out for searching.
+//!
+//! A vertex is a *port*, one method at one node, or a maker's *desk*. Lanes join ports of the same method,
+//! and a desk joins the ports that its maker converts. Every edge has its reverse. Nodes are in order of id,
+//! so the same announcements give the same graph wherever it is built.
+
+mod build;
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use tallow_money::{Method, Ppm};
+use tallow_wire::NodeId;
+
+pub(super) use self::build::Builder;
+use super::terms::Hint;
+use super::{Path, Step};
+
+pub(super) type NodeIndex = u32;
+pub(super) type VertexIndex = u32;
+
+/// Stands for the method of a desk.
+const DESK: u32 = u32::MAX;
+
+#[derive(Default)]
+pub(super) struct Graph {
+    nodes: Vec<Node>,
+    index: HashMap<NodeId, NodeIndex>,
+    methods: Vec<Method>,
+    vertices: Vec<Vertex>,
+    edges: Adjacency,
+}
+
+pub(super) struct Node {
+    pub id: NodeId,
+    pub fee: Ppm,
+    pub spread: Ppm,
+    /// Its ports in order of method, then its desk if it has one.
+    pub vertices: Range<VertexIndex>,
+}
+
+#[derive(Clone, Copy)]
+struct Vertex {
+    node: NodeIndex,
+    method: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Edge {
+    pub to: VertexIndex,
+    largest_packet: Hint,
+    largest_bundle: Hint,
+}
+
+/// An edge in the direction of travel. Those of a path are all lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Hop {
+    pub from: VertexIndex,
+    pub to: VertexIndex,
+}
+
+/// The edges of each vertex in turn, in order of where they lead.
+#[derive(Default)]
+struct Adjacency {
+    edges: Vec<Edge>,
+    ends: Vec<u32>,
+}
+
+impl Adjacency {
+    fn places(&self, vertex: VertexIndex) -> Range<usize> {
+        let start = vertex.checked_sub(1).map_or(0, |before| self.ends[before as usize]);
+        start as usize..self.ends[vertex as usize] as usize
+    }
+
+    fn of(&self, vertex: VertexIndex) -> &[Edge] {
+        &self.edges[self.places(vertex)]
+    }
+
+    fn between(&self, from: VertexIndex, to: VertexIndex) -> Option<&Edge> {
+        let edges = self.of(from);
+        edges.binary_search_by_key(&to, |edge| edge.to).ok().map(|at| &edges[at])
+    }
+}
+
+impl Graph {
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn node(&self, node: NodeIndex) -> &Node {
+        &self.nodes[node as usize]
+    }
+
+    pub fn node_index(&self, id: NodeId) -> Option<NodeIndex> {
+        self.index.get(&id).copied()
+    }
+
+    pub fn vertex_count(&self) -> usize {
+        self.vertices.len()
+    }
+
+    pub fn edge_count(&self) -> usize {
+        self.edges.edges.len()
+    }
+
+    pub fn owner(&self, vertex: VertexIndex) -> NodeIndex {
+        self.vertices[vertex as usize].node
+    }
+
+    pub fn is_desk(&self, vertex: VertexIndex) -> bool {
+        self.vertices[vertex as usize].method == DESK
+    }
+
+    /// Whether the edge joins two nodes, and not a port and a desk.
+    pub fn is_lane(&self, edge: Hop) -> bool {
+        self.owner(edge.from) != self.owner(edge.to)
+    }
+
+    pub fn edges(&self, vertex: VertexIndex) -> &[Edge] {
+        self.edges.of(vertex)
+    }
+
+    pub fn port(&self, id: NodeId, method: Method) -> Option<VertexIndex> {
+        self.vertex(self.node_index(id)?, self.methods.binary_search(&method).ok()? as u32)
+    }
+
+    fn vertex(&self, node: NodeIndex, method: u32) -> Option<VertexIndex> {
+        let Range { start, end } = self.node(node).vertices;
+        let own = &self.vertices[start as usize..end as usize];
+        own.binary_search_by_key(&method, |vertex| vertex.method).ok().map(|place| start + place as u32)
+    }
+
+    /// The other ports that the owner of `port` converts it to and from.
+    pub fn conversions(&self, port: VertexIndex) -> impl Iterator<Item = VertexIndex> {
+        let desk = self.node(self.owner(port)).vertices.end - 1;
+        let converted = self.is_desk(desk) && self.edges.between(desk, port).is_some();
+        let ports = if converted { self.edges(desk) } else { &[] };
+        ports.iter().map(|edge| edge.to).filter(move |other| *other != port)
+    }
+
+    /// If the hops come to some node twice, the ports by which they first enter it and last leave it.
+    pub fn repeat(&self, hops: &[Hop]) -> Option<[VertexIndex; 2]> {
+        hops.iter().enumerate().find_map(|(place, entry)| {
+            let exit =
+                hops.iter().skip(place + 2).rfind(|exit| self.owner(exit.from) == self.owner(entry.to))?;
+            Some([entry.to, exit.from])
+        })
+    }
+
+    pub fn path(&self, hops: &[Hop]) -> Path {
+        let steps = hops.iter().map(|hop| {
+            let edge = self.edges.between(hop.from, hop.to).expect("a hop is an edge");
+            let Vertex { node, method } = self.vertices[hop.to as usize];
+            Step {
+                node: self.node(node).id,
+                method: self.methods[method as usize],
+                fee: self.node(node).fee,
+                largest_packet: edge.largest_packet.amount(),
+                largest_bundle: edge.largest_bundle.amount(),
+            }
+        });
+        Path { steps: steps.collect() }
+    }
+
+    /// The far end of each of a node's lanes.
+    pub fn peers(&self, node: NodeIndex) -> impl Iterator<Item = NodeIndex> {
+        let edges = self.node(node).vertices.clone().flat_map(|vertex| self.edges(vertex));
+        edges.map(|edge| self.owner(edge.to)).filter(move |peer| *peer != node)
+    }
+}
