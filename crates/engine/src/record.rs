@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Method, Name};
-use tallow_wire::{PublicKey, with_encoded};
+use tallow_wire::{PublicKey, WallTime, with_encoded};
 
 use crate::books::{Counters, LaneId};
 use crate::frame::BundleId;
@@ -41,6 +41,8 @@ pub(crate) enum Record<'a> {
     Announced(u64, Cow<'a, Profile>),
     Prices(prices::Record),
     Funding(crate::funding::Record),
+    /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
+    ClosedUntil(WallTime),
 }
 
 /// Money that one fulfilled bundle moved through this node.

@@ -34,6 +34,7 @@ impl Node {
             }
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
+            Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
             Record::Change(change) => self.apply(change.into_owned()),
             Record::Filed(change) => self.filed.apply(change.into_owned()),
             Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
@@ -67,6 +68,7 @@ impl Node {
             .checkpoint()
             .map(|progress| Record::Payment(Cow::Borrowed(progress)))
             .for_each(&mut write);
+        write(Record::ClosedUntil(self.payments.dust.closed_until));
         self.prices.checkpoint().map(Record::Prices).for_each(&mut write);
         self.funding.checkpoint().map(Record::Funding).for_each(&mut write);
     }

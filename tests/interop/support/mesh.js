@@ -197,6 +197,7 @@ export class Mesh {
     await this.link(west, maker, USD, { hold: "10000", cap: "5000", largest_packet: "100" });
     await this.link(maker, east, KES, { hold: "1250000", cap: "625000", largest_packet: "12500" });
     await this.makePrices(maker);
+    for (const node of [west, east]) await node.call("PUT", "/v1/trusted-makers", { makers: [maker.id] });
 
     const ends = [await west.openAccount("probe", { method: USD }, "100")];
     ends.push(await east.openAccount("probe", { method: KES }, "100"));

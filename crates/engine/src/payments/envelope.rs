@@ -11,7 +11,7 @@ use siphasher::sip128::SipHasher24;
 use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_journal::EntryKey;
 use tallow_money::Amount;
-use tallow_wire::{ExchangeKey, NodeId, SecretKey, decode, encode, hmac};
+use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac};
 
 use crate::address::Address;
 
@@ -33,6 +33,8 @@ pub(super) struct Terms {
     pub least: Amount,
     /// Nothing follows this bundle.
     pub last: bool,
+    /// When the sender stops trying, by its own clock.
+    pub gives_up: WallTime,
     pub memo: String,
 }
 

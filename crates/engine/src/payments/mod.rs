@@ -8,6 +8,7 @@
 //! when the receiver has closed it and said what it took.
 
 mod blockages;
+mod dust;
 mod envelope;
 mod orders;
 mod outcome;
@@ -29,6 +30,7 @@ use tallow_journal::EntryKey;
 use tallow_wire::{NodeId, SecretKey, Time, earliest};
 
 use self::blockages::Blockages;
+use self::dust::Dust;
 use self::envelope::Secrets;
 pub(crate) use self::envelope::is_for_receiver;
 pub(crate) use self::outcome::{Outcome, lesson};
@@ -45,6 +47,7 @@ use crate::timers::Timers;
 #[derive(Debug)]
 pub(crate) struct Payments {
     pub outcomes: VecDeque<(EntryKey, Outcome)>,
+    pub dust: Dust,
     sending: HashMap<EntryKey, Box<Sending>>,
     retries: Timers<EntryKey>,
     /// Callers who would rather hear "pending" than wait longer.
@@ -62,6 +65,7 @@ impl Payments {
     pub fn new(key: &SecretKey) -> Self {
         Self {
             outcomes: VecDeque::new(),
+            dust: Dust::new(),
             sending: HashMap::new(),
             retries: Timers::default(),
             waits: Timers::default(),

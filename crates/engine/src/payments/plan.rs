@@ -12,6 +12,7 @@ use crate::node::Node;
 use crate::prices::{self, Prices, QuoteError, Quoted};
 use crate::record::Party;
 use crate::routes::{NoRoute, Path, Routes, Want};
+use crate::settings::Settings;
 use crate::switch::{Switch, no_lane};
 
 /// After a conversion, parts are sized this much under a hop's limit, because the price may move.
@@ -29,6 +30,8 @@ pub(super) struct Shipment<'a> {
     pub packet: Amount,
     /// The least that each unit sent must deliver.
     pub minimum: Option<Rate>,
+    /// The plan's quote will become the payment's minimum, and nobody will look at it first.
+    pub sets_minimum: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -65,7 +68,7 @@ struct Surveyor<'a, 'b> {
     cx: &'a Context<'b>,
     home: NodeId,
     prices: &'a mut Prices,
-    quote_band: Ppm,
+    settings: &'a Settings,
     links: &'a Links,
     books: &'a mut Books,
     switch: &'a Switch,
@@ -126,10 +129,7 @@ impl Node {
 
     fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
         let Self { id, prices, links, books, switch, routes, settings, .. } = self;
-        (
-            Surveyor { cx, home: *id, prices, quote_band: settings.quote_band_ppm, links, books, switch },
-            routes,
-        )
+        (Surveyor { cx, home: *id, prices, settings, links, books, switch }, routes)
     }
 }
 
@@ -203,10 +203,11 @@ impl Surveyor<'_, '_> {
             if from != to {
                 let (now, taken, unfit) = (self.cx.now, amount, |error| unfit(maker, error));
                 amount = self.prices.quote(now, maker, from, to, taken).map_err(unfit)?;
-                // Without a minimum, this quote is about to become one.
                 if shipment.minimum.is_none() {
-                    let quoted = Quoted { maker, from, to, taken, given: amount };
-                    self.prices.vet(now, &quoted, self.quote_band).map_err(unfit)?;
+                    let needs_backing =
+                        shipment.sets_minimum && !self.settings.trusted_makers.contains(&maker);
+                    let quoted = Quoted { maker, from, to, taken, given: amount, needs_backing };
+                    self.prices.vet(now, &quoted, self.settings.quote_band_ppm).map_err(unfit)?;
                 }
             }
             amounts.push(amount);
@@ -264,14 +265,14 @@ fn stops<'a>(
 }
 
 fn unfit(maker: NodeId, error: QuoteError) -> Unfit {
-    use prices::Refusal::{NoDepth, Nothing, Overflow, PositionLimit};
+    use prices::Refusal::{NoDepth, Nothing, Overflow, PositionLimit, SoleMaker};
     match error {
         QuoteError::Missing => Unfit::Unpriced(maker),
         QuoteError::Refused(refusal @ (NoDepth | PositionLimit)) => {
             Unfit::Size(Stuck::ForNow(refusal.into()))
         }
         QuoteError::Refused(refusal @ Overflow) => Unfit::Size(Stuck::ForGood(refusal.into())),
-        QuoteError::Refused(refusal @ Nothing) => Unfit::Other(Stuck::ForGood(refusal.into())),
+        QuoteError::Refused(refusal @ (Nothing | SoleMaker)) => Unfit::Other(Stuck::ForGood(refusal.into())),
         QuoteError::Refused(refusal) => Unfit::Other(Stuck::ForNow(refusal.into())),
     }
 }
@@ -291,13 +292,15 @@ impl From<prices::Refusal> for Rejection {
     /// Only a T code makes ILP clients try again.
     fn from(refusal: prices::Refusal) -> Self {
         use prices::Refusal::{
-            LossLimit, NoDepth, Nothing, OffMarket, Overflow, PositionLimit, Stale, UnknownPair,
+            LossLimit, NoDepth, Nothing, OffMarket, Overflow, PositionLimit, SoleMaker, Stale, Unconfirmed,
+            UnknownPair,
         };
         let code = match refusal {
             Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
             Overflow => Code::F08_AMOUNT_TOO_LARGE,
             NoDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
-            Stale | LossLimit | OffMarket | UnknownPair => Code::T99_APPLICATION_ERROR,
+            Stale | LossLimit | OffMarket | Unconfirmed | UnknownPair => Code::T99_APPLICATION_ERROR,
+            SoleMaker => Code::F99_APPLICATION_ERROR,
         };
         Self::new(code, refusal.to_string())
     }

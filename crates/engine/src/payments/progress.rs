@@ -1,5 +1,7 @@
 //! What is journalled of a payment that has not ended, and the bundles that follow from it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Round};
 use tallow_wire::{ExchangeKey, NodeId, WallTime};
@@ -118,6 +120,7 @@ impl Progress {
             parts: attempt.parts,
             least: self.least(attempt.end(), Round::Up),
             last: attempt.end() == order.amount,
+            gives_up: self.payment.at + Duration::from_secs(order.timeout_s.into()),
             memo: order.memo.clone(),
         };
         let parts = u64::from(attempt.parts);

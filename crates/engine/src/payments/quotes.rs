@@ -64,6 +64,7 @@ impl Node {
             divisible: true,
             packet: Amount::MAX,
             minimum: None,
+            sets_minimum: false,
         };
         let quote = match self.plan(cx, &shipment) {
             Ok(plan) => quote(&plan, from, to, amount)

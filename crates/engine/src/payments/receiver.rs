@@ -33,18 +33,9 @@ impl Node {
         bundle: &Bundle<'_>,
     ) -> Result<(), Rejection> {
         let (envelope, opened) = self.unseal(cx, passage.upstream, bundle)?;
-        let (key, mut receipt) = Receipt::open(cx, &to, bundle.destination);
-        let was_closed = receipt.closed;
-        let verdict =
-            take(&mut receipt, &opened, passage.given, self.settings.accounts.contains_key(&to.account));
-        let Receipt { taken, delivered, packets, closed, .. } = receipt;
-        if verdict == Verdict::Taken || closed != was_closed {
-            Activity::Received(receipt).archive(cx, key);
-        }
-
-        let tally = Tally { verdict, taken, delivered, packets, closed };
+        let tally = self.account_for(cx, &passage, &to, bundle.destination, &opened)?;
         let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
-        if verdict == Verdict::Taken {
+        if tally.verdict == Verdict::Taken {
             let reply = reply(Kind::Fulfill);
             let mut proofs: Vec<_> =
                 opened.preimages.iter().map(|&preimage| Proof { preimage, data: &[] }).collect();
@@ -61,6 +52,34 @@ impl Node {
             self.gate.hold(cx.journal.flush(), Held::Reject(Box::new((passage.upstream, reject.into()))));
         }
         Ok(())
+    }
+
+    /// Brings the payment's receipt up to date.
+    fn account_for(
+        &mut self,
+        cx: &mut Context<'_>,
+        passage: &Passage,
+        to: &Address,
+        destination: &str,
+        opened: &Opened,
+    ) -> Result<Tally, Rejection> {
+        let (key, mut receipt) = Receipt::open(cx, to, destination);
+        let is_unseen = receipt.delivered == Amount::ZERO;
+        receipt.closed |= is_unseen && opened.terms.gives_up <= self.payments.dust.closed_until;
+        let was_closed = receipt.closed;
+        let verdict =
+            take(&mut receipt, opened, passage.given, self.settings.accounts.contains_key(&to.account));
+        let Receipt { taken, delivered, packets, closed, .. } = receipt;
+        let is_news = if verdict == Verdict::Taken {
+            self.afford_receipt(cx, passage, to.method)?;
+            true
+        } else {
+            closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.gives_up)?)
+        };
+        if is_news {
+            Activity::Received(receipt).archive(cx, key);
+        }
+        Ok(Tally { verdict, taken, delivered, packets, closed })
     }
 
     fn unseal(
@@ -111,7 +130,7 @@ fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
 
 /// P3 is kept here: under the sender's minimum, the preimages stay with the receiver.
 fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bool) -> Verdict {
-    let Terms { offset, value, parts, least, last, ref memo } = opened.terms;
+    let Terms { offset, value, parts, least, last, ref memo, .. } = opened.terms;
     if value == Amount::ZERO {
         receipt.closed = true;
     }

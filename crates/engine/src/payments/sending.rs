@@ -205,6 +205,7 @@ impl Sending {
             value,
             divisible,
             packet: self.packet,
+            sets_minimum: payment.minimum.is_none(),
             minimum: (payment.minimum.filter(|_| self.progress.is_quoted()))
                 .and_then(|minimum| Rate::new(minimum.0, order.amount.0)),
         }

@@ -49,7 +49,7 @@ pub struct Sides {
     pub ask: Amount,
 }
 
-/// Why a swap is not made. The first five pass with time.
+/// Why a swap is not made. The first six pass with time.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error, ToSchema,
 )]
@@ -66,6 +66,10 @@ pub enum Refusal {
     LossLimit,
     #[error("the maker's price is far from other makers': state a minimum, or widen quote_band_ppm")]
     OffMarket,
+    #[error("too few other makers confirm the price just now: state a minimum")]
+    Unconfirmed,
+    #[error("only one maker prices this pair: state a minimum, or have the node's operator trust that maker")]
+    SoleMaker,
     #[error("the maker does not convert between these methods")]
     UnknownPair,
     #[error("the amount converts to nothing")]

@@ -11,7 +11,7 @@ use tallow_wire::{Budget, NodeId, Now, Time, earliest, encode};
 
 use super::asks::{Ask, Asks, Waiter};
 use super::cache::{Cache, Offer, Rejection};
-use super::panel::{PANEL_SEATS, Panel};
+use super::panel::Panel;
 use super::refresh::{ASK_GAP, Refresh};
 use super::snapshot::{Held, Message, Parcel, millis};
 use super::unsynced::Released;
@@ -148,8 +148,8 @@ impl Exchange {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let at_once =
-            (!self.effects.is_empty() || !self.lost.is_empty() || self.panel.is_due()).then_some(Time(0));
+        let at_once = (!self.effects.is_empty() || !self.lost.is_empty() || self.panel.due().is_some())
+            .then_some(Time(0));
         let unsynced = self.cache.unsynced.deadline();
         earliest([at_once, self.asks.deadline(), self.refresh.deadline(), self.repeat_at, unsynced])
     }
@@ -182,8 +182,8 @@ impl Exchange {
         while let Some(maker) = self.refresh.due(now) {
             self.renew(now, maker, port);
         }
-        if self.panel.is_due() {
-            self.consult(now, port.nearest_makers(PANEL_SEATS));
+        if let Some(seats) = self.panel.due() {
+            self.consult(now, port.nearest_makers(seats));
         }
         for effect in self.effects.drain(..) {
             match effect {

@@ -204,8 +204,9 @@ impl Prices {
         Ok(held.snapshot.board.quote(from, to, amount)?)
     }
 
-    /// Refuses a quote that most other makers find more than `band` away from their own. After
-    /// [`QuoteError::Missing`] they are being asked, and [`PriceEvent::Arrived`] follows for the quote's maker.
+    /// Refuses a quote that most other makers find more than `band` away from their own, or that lacks the
+    /// backing that it needs. After [`QuoteError::Missing`] they are being asked, and [`PriceEvent::Arrived`]
+    /// follows for the quote's maker.
     pub fn vet(&mut self, now: Now, quoted: &Quoted, band: Ppm) -> Result<(), QuoteError> {
         if quoted.maker == self.id || quoted.taken == Amount::ZERO {
             return Ok(());

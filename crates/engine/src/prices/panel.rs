@@ -13,7 +13,9 @@ use super::board::MILLION;
 use super::cache::Cache;
 use super::{Price, QuoteError, Refusal};
 
-pub const PANEL_SEATS: usize = 5;
+const SEATS: usize = 5;
+/// When the nearest makers are silent, split or ignorant of a pair, this many are asked.
+const WIDE_SEATS: usize = 16;
 /// With this many opinions in, nobody waits for the rest.
 const ENOUGH: usize = 3;
 /// The panel is asked again, with nobody waiting, when its opinions are this old, or sooner if they are few.
@@ -31,6 +33,8 @@ pub struct Quoted {
     pub to: Method,
     pub taken: Amount,
     pub given: Amount,
+    /// Money will move on this quote alone, so a maker that nobody contradicts is not enough.
+    pub needs_backing: bool,
 }
 
 struct Opinion {
@@ -44,7 +48,10 @@ struct Opinion {
 pub(super) struct Panel {
     opinions: Vec<Opinion>,
     heard: Option<Time>,
-    is_wanted: bool,
+    /// How many makers to ask next, if any. Then the same for the last asking, and for the opinions in hand.
+    seats_wanted: usize,
+    seats_asked: usize,
+    seats_heard: usize,
     members: Vec<NodeId>,
     unanswered: usize,
     /// The makers whose quotes wait for the panel.
@@ -64,30 +71,50 @@ impl Opinion {
 
 impl Panel {
     pub fn vet(&mut self, now: Time, quoted: &Quoted, band: Ppm) -> Result<(), QuoteError> {
-        let assets = (quoted.from.asset(), quoted.to.asset());
-        let others = self.opinions.iter().filter(|opinion| opinion.maker != quoted.maker);
-        let votes = others.filter_map(|opinion| opinion.agrees(quoted, assets, band));
-        // The maker has a vote too, and wins a tie.
-        let is_outvoted = votes.fold(1, |lead, agrees| if agrees { lead + 1 } else { lead - 1 }) < 0;
+        let verdict = self.judge(quoted, band);
+        let lacks_backing = matches!(verdict, Err(Refusal::Unconfirmed | Refusal::SoleMaker));
+        let seats = if lacks_backing { WIDE_SEATS } else { SEATS };
 
         let age = self.heard.map_or(Duration::MAX, |heard| now.since(heard));
-        let must_wait = age >= if is_outvoted { CONDEMNS_FOR } else { CLEARS_FOR };
+        let must_wait =
+            self.seats_heard < seats || age >= if verdict.is_ok() { CLEARS_FOR } else { CONDEMNS_FOR };
         let is_ageing = age >= if self.opinions.len() < ENOUGH { RENEWAL_OF_FEW } else { RENEWAL };
-        self.is_wanted |= must_wait || (is_ageing && self.unanswered == 0);
+        if must_wait || (is_ageing && self.unanswered == 0) {
+            // Before any have been heard, the nearest may well be enough.
+            self.seats_wanted = self.seats_wanted.max(if self.heard.is_some() { seats } else { SEATS });
+        }
         if must_wait {
             self.waiting.insert(quoted.maker);
             return Err(QuoteError::Missing);
         }
-        if is_outvoted { Err(Refusal::OffMarket.into()) } else { Ok(()) }
+        Ok(verdict?)
     }
 
-    pub fn is_due(&self) -> bool {
-        self.is_wanted && self.unanswered == 0
+    fn judge(&self, quoted: &Quoted, band: Ppm) -> Result<(), Refusal> {
+        let assets = (quoted.from.asset(), quoted.to.asset());
+        let others = self.opinions.iter().filter(|opinion| opinion.maker != quoted.maker);
+        let mut votes = [0; 2];
+        others
+            .filter_map(|opinion| opinion.agrees(quoted, assets, band))
+            .for_each(|agrees| votes[usize::from(agrees)] += 1);
+        // The maker has a vote too.
+        match votes {
+            [against, backers] if against > backers + 1 => Err(Refusal::OffMarket),
+            _ if !quoted.needs_backing => Ok(()),
+            [against, backers] if backers >= against.max(1) => Ok(()),
+            [0, 0] if self.opinions.len() == self.members.len() => Err(Refusal::SoleMaker),
+            _ => Err(Refusal::Unconfirmed),
+        }
+    }
+
+    /// How many makers to ask now, if it is time to.
+    pub fn due(&self) -> Option<usize> {
+        (self.seats_wanted > 0 && self.unanswered == 0).then_some(self.seats_wanted)
     }
 
     /// Each member is about to be asked.
     pub fn convene(&mut self, members: Vec<NodeId>) {
-        self.unanswered = members.len();
+        (self.unanswered, self.seats_asked) = (members.len(), self.seats_wanted);
         self.members = members;
     }
 
@@ -108,7 +135,8 @@ impl Panel {
         if self.unanswered > 0 && opinions.len() < ENOUGH {
             return BTreeSet::new();
         }
-        (self.opinions, self.heard, self.is_wanted) = (opinions, Some(now), false);
+        (self.opinions, self.heard) = (opinions, Some(now));
+        (self.seats_heard, self.seats_wanted) = (self.seats_asked, 0);
         std::mem::take(&mut self.waiting)
     }
 }

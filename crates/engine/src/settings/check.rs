@@ -8,6 +8,8 @@ use tallow_money::{Method, Name, Ppm};
 use super::{Change, Gateway, Interledger, Limits, Peer, Settings};
 use crate::prices::MOST_SUBSCRIPTIONS;
 
+/// Trusted makers, and assets with their own dust.
+const MOST_LISTED: usize = 1_024;
 const MOST_PEERS: usize = 1024;
 const MOST_LANES_PER_PEER: usize = 64;
 const MOST_ACCOUNTS: usize = 1_000_000;
@@ -59,6 +61,12 @@ impl Settings {
             }
             Change::Route(prefix, Some(gateway)) => self.check_route(prefix, gateway),
             Change::Maker(Some(maker)) => maker.check(),
+            Change::TrustedMakers(makers) if makers.len() > MOST_LISTED => {
+                Err(format!("trust at most {MOST_LISTED} makers"))
+            }
+            Change::Dust(assets) if assets.len() > MOST_LISTED => {
+                Err(format!("set the dust of at most {MOST_LISTED} assets"))
+            }
             Change::Subscribe(makers) if makers.len() > MOST_SUBSCRIPTIONS => {
                 Err(format!("subscribe to at most {MOST_SUBSCRIPTIONS} makers"))
             }

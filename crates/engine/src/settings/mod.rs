@@ -29,6 +29,10 @@ pub struct Settings {
     pub maker: Option<MakerSettings>,
     /// Makers whose prices are kept fresh even when no payment uses them.
     pub subscribe: BTreeSet<NodeId>,
+    /// Makers whose quotes may set a payment's minimum when no other maker confirms them.
+    pub trusted_makers: BTreeSet<NodeId>,
+    /// By asset: payments of less than this are received only at a limited rate. Any other asset has 0.001.
+    pub dust: BTreeMap<Name, Amount>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -121,6 +125,8 @@ pub enum Change {
     Route(String, Option<Gateway>),
     Maker(Option<MakerSettings>),
     Subscribe(BTreeSet<NodeId>),
+    TrustedMakers(BTreeSet<NodeId>),
+    Dust(BTreeMap<Name, Amount>),
 }
 
 const fn default_count() -> u32 {
@@ -138,6 +144,8 @@ impl Default for Settings {
             routes: BTreeMap::new(),
             maker: None,
             subscribe: BTreeSet::new(),
+            trusted_makers: BTreeSet::new(),
+            dust: BTreeMap::new(),
         }
     }
 }
@@ -187,6 +195,10 @@ impl Account {
 }
 
 impl Settings {
+    pub fn dust_of(&self, asset: Name) -> Amount {
+        self.dust.get(&asset).copied().unwrap_or(Amount(Amount::whole(1).0 / 1_000))
+    }
+
     /// The changes that turn `old` into `self`, in an order in which each is valid. A file that was not
     /// edited gives none, so a restart never undoes a limit that was lowered through the API.
     pub(crate) fn changes_since(&self, old: &Self) -> Vec<Change> {
@@ -217,6 +229,9 @@ impl Settings {
         changes.extend(routes.map(|(prefix, gateway)| Change::Route(prefix, Some(gateway))));
         changes.extend((self.maker != old.maker).then(|| Change::Maker(self.maker.clone())));
         changes.extend((self.subscribe != old.subscribe).then(|| Change::Subscribe(self.subscribe.clone())));
+        let trusted = &self.trusted_makers;
+        changes.extend((*trusted != old.trusted_makers).then(|| Change::TrustedMakers(trusted.clone())));
+        changes.extend((self.dust != old.dust).then(|| Change::Dust(self.dust.clone())));
         changes.extend(hubs_gone.map(|name| Change::Hub(name, None)));
         changes
     }
@@ -242,6 +257,8 @@ impl Settings {
             Change::Route(prefix, gateway) => set(&mut self.routes, prefix, gateway),
             Change::Maker(maker) => self.maker = maker,
             Change::Subscribe(makers) => self.subscribe = makers,
+            Change::TrustedMakers(makers) => self.trusted_makers = makers,
+            Change::Dust(dust) => self.dust = dust,
         }
     }
 

@@ -20,22 +20,29 @@ fn panel(feeds: &[&'static str]) -> Mesh {
 }
 
 /// Maker 1 offers this many USD for 100 EUR.
-fn vet_at_once(mesh: &mut Mesh, usd_given: u32) -> Result<(), QuoteError> {
+fn offer(usd_given: u32) -> Quoted {
     let (taken, given) = (Amount::whole(100), Amount::whole(usd_given));
+    Quoted { maker: id(1), from: eur(), to: usd(), taken, given, needs_backing: true }
+}
+
+fn vet_at_once(mesh: &mut Mesh, quoted: Quoted) -> Result<(), QuoteError> {
     let now = mesh.now(SENDER);
-    mesh.nodes[SENDER].prices.vet(
-        now,
-        &Quoted { maker: id(1), from: eur(), to: usd(), taken, given },
-        Ppm(20_000),
-    )
+    mesh.nodes[SENDER].prices.vet(now, &quoted, Ppm(20_000))
+}
+
+/// Waits for the panel, and then for a wider one.
+fn vet_offer(mesh: &mut Mesh, quoted: Quoted) -> Result<(), QuoteError> {
+    for _ in 0..2 {
+        if vet_at_once(mesh, quoted) == Err(QuoteError::Missing) {
+            mesh.settle_down();
+            assert_eq!(mesh.nodes[SENDER].wiring.events.pop(), Some(PriceEvent::Arrived { maker: id(1) }));
+        }
+    }
+    vet_at_once(mesh, quoted)
 }
 
 fn vet(mesh: &mut Mesh, usd_given: u32) -> Result<(), QuoteError> {
-    if vet_at_once(mesh, usd_given) == Err(QuoteError::Missing) {
-        mesh.settle_down();
-        assert_eq!(mesh.nodes[SENDER].wiring.events.pop(), Some(PriceEvent::Arrived { maker: id(1) }));
-    }
-    vet_at_once(mesh, usd_given)
+    vet_offer(mesh, offer(usd_given))
 }
 
 #[test]
@@ -47,9 +54,29 @@ fn a_quote_far_from_the_others_is_refused_even_with_an_accomplice() {
 }
 
 #[test]
-fn a_lone_maker_is_believed_and_one_dissenter_blocks_nobody() {
-    assert_eq!(vet(&mut panel(&[]), 100), Ok(()));
-    assert_eq!(vet(&mut panel(&["2", "9"]), 200), Ok(()));
+fn a_quote_that_will_set_a_minimum_needs_a_majority_and_one_backer() {
+    assert_eq!(vet(&mut panel(&["1"]), 100), Err(Refusal::SoleMaker.into()));
+    assert_eq!(vet(&mut panel(&["1", "2"]), 100), Err(Refusal::Unconfirmed.into()));
+    assert_eq!(vet(&mut panel(&["1", "1", "2", "2"]), 100), Err(Refusal::Unconfirmed.into()));
+    assert_eq!(vet(&mut panel(&["2", "2", "9"]), 200), Ok(()));
+}
+
+#[test]
+fn any_other_quote_stands_unless_it_is_outvoted() {
+    let unbacked = Quoted { needs_backing: false, ..offer(200) };
+    assert_eq!(vet_offer(&mut panel(&[]), unbacked), Ok(()));
+    assert_eq!(vet_offer(&mut panel(&["2", "9"]), unbacked), Ok(()));
+    assert_eq!(vet_offer(&mut panel(&["2", "9", "9"]), unbacked), OFF_MARKET);
+}
+
+#[test]
+fn when_the_nearest_makers_have_no_prices_more_are_asked() {
+    let mut mesh = panel(&["2"; 12]);
+    let nearest = Vec::from_iter(mesh.nodes[SENDER].wiring.routes.keys().take(5).copied());
+    (1..=12).filter(|maker| nearest.contains(&id(*maker))).for_each(|maker| mesh.nodes[maker].feed = None);
+    mesh.run(5_000);
+    assert_eq!(vet(&mut mesh, 200), Ok(()));
+    assert_eq!(vet(&mut mesh, 100), OFF_MARKET);
 }
 
 #[test]
@@ -58,7 +85,7 @@ fn old_opinions_clear_a_quote_but_are_renewed_before_they_condemn_one() {
     assert_eq!(vet(&mut mesh, 200), Ok(()));
     mesh.nodes[1..].iter_mut().for_each(|maker| maker.feed = Some("3"));
     mesh.run(30_000);
-    assert_eq!(vet_at_once(&mut mesh, 200), Ok(()));
+    assert_eq!(vet_at_once(&mut mesh, offer(200)), Ok(()));
     assert_eq!(mesh.view(SENDER).counters.asks_sent, 4);
     assert_eq!(vet(&mut mesh, 300), Ok(()));
     assert_eq!(vet(&mut mesh, 200), OFF_MARKET);

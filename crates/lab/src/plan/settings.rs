@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallow_engine::prices::{LONGEST_VALIDITY, MOST_PRICES, MakerSettings, SHORTEST_REPRICE_MS};
 use tallow_engine::{Account, Address, Limits, Peer, Settings};
-use tallow_money::{Name, Ppm, Total};
+use tallow_money::{Amount, Name, Ppm, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
 use super::{DOLLAR, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
@@ -19,6 +19,8 @@ const DEPTH_SLACK: f64 = 4.0;
 const DEPTH_PAYMENTS: f64 = 100.0;
 /// A position may build up for this long beyond the treasury's period.
 const POSITION_S: f64 = 15.0;
+/// With no more makers than this, one or two faults leave a quote with nobody to confirm it.
+const FEW_MAKERS: usize = 3;
 /// A maker's loss budget over its largest position limit.
 const LOSS_SHARE: f64 = 0.2;
 
@@ -94,15 +96,26 @@ impl Plan {
         let account =
             Account { largest_packet: largest_packet.saturating_amount(), ..Account::new(home.name, token) };
         let makers = self.nodes.iter().filter(|node| node.is_maker());
+        let has_few_makers = makers.clone().count() <= FEW_MAKERS;
         Settings {
             fee_ppm: fee(&self.nodes[node]),
             hubs: self.hubs_of(node).into_iter().map(hub).collect(),
             peers,
             accounts: [(customer(), account)].into(),
             maker: self.maker_settings(node),
+            trusted_makers: makers.clone().filter(|_| has_few_makers).map(|maker| maker.id).collect(),
+            dust: self.dust(node),
             subscribe: makers.take(self.scenario.prices.subscriptions.into()).map(|maker| maker.id).collect(),
             ..Settings::default()
         }
+    }
+
+    /// Empty, unless the scenario's smallest packets would be dust by default.
+    fn dust(&self, node: usize) -> BTreeMap<Name, Amount> {
+        let home = self.home(node);
+        let smallest = home.worth(self.scenario.traffic.packet_usd[0] / 2.0).saturating_amount();
+        let is_dust = smallest < Settings::default().dust_of(home.name.asset());
+        is_dust.then_some((home.name.asset(), smallest)).into_iter().collect()
     }
 
     /// The limits that `node` sets on one of its lanes.

@@ -33,6 +33,7 @@ fn market_layout() -> Layout {
         positions,
     );
     layout.settings[1].maker = Some(maker);
+    layout.settings[0].trusted_makers.insert(Rig::address(1).node);
     layout
 }
 
@@ -93,6 +94,19 @@ fn a_swap_is_refused_when_the_price_moves_under_its_minimum() {
     let refused = pay(&mut rig, 0, second);
     assert_eq!((refused.state, code(&refused)), (PaymentState::Failed, "F04"));
     assert_eq!(gain(&mut rig, 0), -i128::from(units(100).0));
+}
+
+#[test]
+fn the_only_maker_of_a_pair_does_not_set_the_minimum_unless_it_is_trusted() {
+    let mut rig = market(7);
+    rig.ask(0, Request::Change(Change::TrustedMakers([].into()))).unwrap();
+    price_the_euro(&mut rig, "1000");
+    let by_slippage = in_euros(&mut rig, 2, units(100));
+    let refused = pay(&mut rig, 0, by_slippage);
+    assert_eq!((refused.state, code(&refused), refused.attempts), (PaymentState::Failed, "F99", 0));
+
+    let stated = Order { minimum: Minimum::Amount(Amount(1)), ..in_euros(&mut rig, 2, units(100)) };
+    assert_eq!(pay(&mut rig, 0, stated).state, PaymentState::Complete);
 }
 
 #[test]

@@ -51,6 +51,7 @@ fn a_maker_with_no_price_pays_through_another_maker_however_far_away() {
     let maker =
         MakerSettings::new(Rig::method().asset(), methods.into(), Amount::whole(1_000), limit, positions);
     (layout.settings[0].maker, layout.settings[6].maker) = (Some(maker.clone()), Some(maker));
+    layout.settings[0].trusted_makers.insert(Rig::address(6).node);
     let mut rig = layout.start(1);
 
     let prices = [(euros.asset(), "1.25".parse().unwrap())].into();

@@ -1,6 +1,6 @@
 //! What the operator sees and changes while the node runs. A change is durable before it is answered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
 use tallow_journal::JournalStatus;
-use tallow_money::{Method, Name, Ppm, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -37,6 +37,8 @@ pub fn routes() -> Routes {
         .routes(routes!(set_fee))
         .routes(routes!(set_quote_band))
         .routes(routes!(subscribe))
+        .routes(routes!(trust_makers))
+        .routes(routes!(set_dust))
         .routes(routes!(set_maker, stop_making))
         .routes(routes!(prices))
         .routes(routes!(adjust))
@@ -71,7 +73,14 @@ struct QuoteBand {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Subscriptions {
+struct Dust {
+    /// By asset.
+    dust: BTreeMap<Name, Amount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Makers {
     makers: BTreeSet<NodeId>,
 }
 
@@ -225,9 +234,21 @@ async fn set_quote_band(_: Operator, State(api): Shared, Json(band): Json<QuoteB
 }
 
 /// Set the makers whose snapshots this node subscribes to
-#[utoipa::path(put, path = "/v1/subscriptions", request_body = Subscriptions, responses((status = NO_CONTENT)))]
-async fn subscribe(_: Operator, State(api): Shared, Json(wanted): Json<Subscriptions>) -> Done {
+#[utoipa::path(put, path = "/v1/subscriptions", request_body = Makers, responses((status = NO_CONTENT)))]
+async fn subscribe(_: Operator, State(api): Shared, Json(wanted): Json<Makers>) -> Done {
     api.order(Request::Change(Change::Subscribe(wanted.makers))).await
+}
+
+/// Set the makers whose quotes need no other maker to confirm them
+#[utoipa::path(put, path = "/v1/trusted-makers", request_body = Makers, responses((status = NO_CONTENT)))]
+async fn trust_makers(_: Operator, State(api): Shared, Json(trusted): Json<Makers>) -> Done {
+    api.order(Request::Change(Change::TrustedMakers(trusted.makers))).await
+}
+
+/// Set the amounts under which payments are received only at a limited rate
+#[utoipa::path(put, path = "/v1/dust", request_body = Dust, responses((status = NO_CONTENT)))]
+async fn set_dust(_: Operator, State(api): Shared, Json(Dust { dust }): Json<Dust>) -> Done {
+    api.order(Request::Change(Change::Dust(dust))).await
 }
 
 /// Convert between methods, on these terms

@@ -25,6 +25,8 @@ impl Fault {
             Change::Route(prefix, _) => &["node", "routes", prefix],
             Change::Maker(_) => &["node", "maker"],
             Change::Subscribe(_) => &["node", "subscribe"],
+            Change::TrustedMakers(_) => &["node", "trusted_makers"],
+            Change::Dust(_) => &["node", "dust"],
             Change::QuoteBand(_) => &["node", "quote_band_ppm"],
         };
         Self::new(place, cause)

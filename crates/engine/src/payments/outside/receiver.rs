@@ -78,6 +78,9 @@ impl Node {
             return Err(Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") }.into());
         };
 
+        if amount > Amount::ZERO {
+            self.afford_receipt(cx, &passage, to.method)?;
+        }
         self.note_arrival(cx, key, receipt, total, closes(&request));
         self.fulfill(
             cx,
