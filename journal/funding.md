@@ -160,6 +160,18 @@ longer expiries would save more, but a swap that is held is a free option.
 Payouts were paid strictly in order, so one that was larger than the balance stopped every customer's. Letting all others pass would starve it
 in turn. They may now take its amount ahead of it, which is more than the whole balance, and after that half of what payouts are granted.
 
+## A deposit for nobody
+
+A transfer whose memo named no account stayed in the node's balance, and nothing said so. Holding it for the operator to assign
+needs a list, an API and a person, and the sender hears nothing meanwhile. Sending it back needs only the outbox, which already pays
+exactly once. The refund commits with the statement's line number.
+
+One payout for each stray transfer would have been a way to jam the outbox at no cost: an account can make 1,000 transfers a second
+and gets its money back, while a node pays at most 256 in a batch. So 16 are in the outbox and the rest are added up by sender.
+
+A transfer with no memo cannot be told from an operator's own top-up, or from another node's refund, so it is kept. It is written
+to the history, where the operator can find it.
+
 ## Telling that the books are old
 
 Comparing the hub's hold counters with the books is the obvious test, and it is fragile. `captured` on an outgoing

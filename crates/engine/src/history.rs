@@ -119,6 +119,11 @@ pub enum PayoutState {
     Returned(String),
 }
 
+/// Stands in the history for the node itself. No customer can have this name.
+pub(crate) fn own_account() -> Name {
+    "_node".parse().expect("it is a name")
+}
+
 /// Each kind of request has its own keys, and so has each account.
 pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
     let hash = with_encoded(&(kind, account, key), sha256);

@@ -11,6 +11,7 @@ pub mod allocator;
 pub mod need;
 mod outbox;
 mod purse;
+mod refunds;
 mod reserve;
 mod session;
 mod teller;
@@ -40,6 +41,8 @@ use crate::view::{HubAccountView, PayoutWait};
 pub(crate) enum Record {
     Progress(Name, Progress),
     Payout(Payout),
+    /// All that waits to go back to one sender, and is not yet in the outbox.
+    Refund(Payout),
 }
 
 /// What funding touches of the rest of the node.
@@ -75,12 +78,16 @@ impl Funding {
                 self.teller(payout.method.hub())
                     .with_purse(payout.method, |purse| purse.outbox.replay(payout));
             }
+            Record::Refund(refund) => {
+                self.teller(refund.method.hub())
+                    .with_purse(refund.method, |purse| purse.outbox.refunds.replay(refund));
+            }
         }
     }
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
         let progress = self.tellers.iter().map(|(hub, teller)| Record::Progress(*hub, teller.progress));
-        progress.chain(self.purses().flat_map(|purse| purse.outbox.iter().cloned().map(Record::Payout)))
+        progress.chain(self.purses().flat_map(|purse| purse.outbox.checkpoint()))
     }
 
     pub fn start(&mut self, cx: &mut Context<'_>, own: PublicKey) {

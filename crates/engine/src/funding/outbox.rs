@@ -11,6 +11,7 @@ use tallow_ledger::{Movement, MovementKey, Order, Outcome, Refusal};
 use tallow_money::Total;
 use tallow_wire::PublicKey;
 
+use super::refunds::Refunds;
 use super::{Parts, Record};
 use crate::history::{Activity, Payout, PayoutState, entry_key};
 use crate::view::PayoutWait;
@@ -30,6 +31,7 @@ pub struct Outbox {
     set_aside: Total,
     /// What has gone ahead of the oldest payout while it waits for money, less half of the grants since.
     passed: Total,
+    pub refunds: Refunds,
 }
 
 /// Names the payout both in the node's history and at the hub.
@@ -46,17 +48,22 @@ impl Outbox {
         self.pending.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Payout> {
+    fn iter(&self) -> impl Iterator<Item = &Payout> {
         self.pending.iter().map(|(_, payout)| payout)
     }
 
     pub fn total(&self) -> Total {
-        self.iter().map(|payout| payout.amount).sum()
+        self.iter().chain(self.refunds.iter()).map(|payout| payout.amount).sum()
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
+        self.iter().cloned().map(Record::Payout).chain(self.refunds.iter().cloned().map(Record::Refund))
     }
 
     /// A payout enters while it is pending, and leaves in any other state.
     pub fn replay(&mut self, payout: Payout) {
         let key = key_of(&payout);
+        self.refunds.follow(&payout);
         if payout.state == PayoutState::Pending {
             self.pending.push_back((key, payout));
         } else if let Some(index) = self.pending.iter().position(|(pending, _)| *pending == key) {
@@ -71,6 +78,19 @@ impl Outbox {
         Record::Payout(payout.clone()).append(cx, Urgency::Now);
         Activity::Payout(payout.clone()).archive(cx, key_of(payout));
         self.replay(payout.clone());
+    }
+
+    pub fn refund(&mut self, cx: &mut Context<'_>, refund: Payout) {
+        let refund = self.refunds.added_up(refund);
+        Record::Refund(refund.clone()).append(cx, Urgency::Now);
+        self.refunds.replay(refund);
+        self.take_refund(cx);
+    }
+
+    fn take_refund(&mut self, cx: &mut Context<'_>) {
+        if let Some(refund) = self.refunds.next() {
+            self.write(cx, &refund);
+        }
     }
 
     /// What is left of the hub balance for new grants.
@@ -153,12 +173,14 @@ impl Outbox {
         };
         let payout = Payout { state, ..payout.clone() };
         self.write(cx, &payout);
+        self.take_refund(cx);
     }
 }
 
 fn order(own: PublicKey, key: MovementKey, payout: &Payout) -> Order {
     let (asset, amount) = (payout.method.asset(), payout.amount);
     let movement = match payout.to {
+        // A node never refunds a transfer without a memo, so two cannot pass money back and forth.
         Some(to) => Movement::Transfer { to, asset, amount, memo: None },
         None => Movement::Withdraw { account: own, asset, amount },
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
-    Frame, FromHub, LARGEST_BATCH, Line, Movement, Order, Outcome, Refusal, Reply, Request, Update,
+    Frame, FromHub, LARGEST_BATCH, Line, Movement, Order, Outcome, Posting, Refusal, Reply, Request, Update,
 };
 use tallow_money::{Method, Name, SCALE};
 use tallow_wire::{Conn, PublicKey, Time, earliest};
@@ -16,7 +16,7 @@ use super::session::Session;
 use super::{Parts, Record};
 use crate::books::LaneId;
 use crate::event::Event;
-use crate::history::{Activity, Credit, entry_key};
+use crate::history::{Activity, Credit, Payout, PayoutState, entry_key, own_account};
 
 /// The least time between two batches.
 const PACE: Duration = Duration::from_millis(200);
@@ -262,7 +262,7 @@ impl Teller {
         lane.into_iter().for_each(|lane| parts.books.touch(lane));
     }
 
-    /// Credits each transfer whose memo names a customer. The credits commit with the line number.
+    /// What each line leads to commits with the line number, so it happens once.
     fn on_statement(
         &mut self,
         cx: &mut Context<'_>,
@@ -274,21 +274,36 @@ impl Teller {
         if lines.is_empty() || !in_order {
             return Err("its statement has a gap".into());
         }
-        for Line { number, posting, memo, .. } in lines {
-            let account =
-                memo.filter(|account| posting.to == Some(own) && parts.customers.contains_key(account));
-            let method = Method::new(posting.asset.as_str(), self.hub.as_str()).ok();
-            let Some((account, method)) = account.zip(method) else { continue };
-            parts.accounts.credit(cx, account, method, posting.amount);
-            let key = format!("{}/{number}", self.hub);
-            let entry = entry_key("deposit", account, &key);
-            let credit =
-                Activity::Credit(Credit { account, key, method, amount: posting.amount, at: cx.now.wall });
-            credit.archive(cx, entry);
+        for line in lines.iter().filter(|line| line.posting.to == Some(own)) {
+            self.on_receipt(cx, line, parts);
         }
         self.progress.line += lines.len() as u64;
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
         Ok(())
+    }
+
+    /// A transfer goes to the customer that its memo names, or back to its sender if there is none such.
+    /// Without a memo it is the node's own.
+    fn on_receipt(&mut self, cx: &mut Context<'_>, line: &Line, parts: &mut Parts<'_>) {
+        let Posting { from, asset, amount, .. } = line.posting;
+        let (Some(_), Ok(method)) = (from, Method::new(asset.as_str(), self.hub.as_str())) else { return };
+        let (key, at) = (format!("{}/{}", self.hub, line.number), cx.now.wall);
+        match line.memo {
+            Some(account) if parts.customers.contains_key(&account) => {
+                parts.accounts.credit(cx, account, method, amount);
+            }
+            Some(_) => {
+                let (account, state) = (own_account(), PayoutState::Pending);
+                return self.with_purse(method, |purse| {
+                    purse.outbox.refund(cx, Payout { account, key, method, amount, to: from, at, state });
+                    purse.reconsider(cx.now.time);
+                });
+            }
+            None => {}
+        }
+        let account = line.memo.unwrap_or_else(own_account);
+        let entry = entry_key("deposit", account, &key);
+        Activity::Credit(Credit { account, key, method, amount, at }).archive(cx, entry);
     }
 
     /// Orders were lost or refused. Whatever is still to do is found again from the books.

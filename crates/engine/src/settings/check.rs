@@ -6,6 +6,7 @@ use tallow_ilp::address;
 use tallow_money::{Method, Name, Ppm};
 
 use super::{Change, Gateway, Interledger, Limits, Peer, Settings};
+use crate::history::own_account;
 use crate::prices::MOST_SUBSCRIPTIONS;
 
 /// Trusted makers, and assets with their own dust.
@@ -54,6 +55,9 @@ impl Settings {
                 let peer = self.peers.get(name).ok_or_else(|| format!("there is no peer named {name}"))?;
                 has_room(&peer.lanes, method, MOST_LANES_PER_PEER, "lanes with one peer")?;
                 self.check_lane(*name, *method, limits)
+            }
+            Change::Account(name, Some(_)) if *name == own_account() => {
+                Err(format!("the name {name} is kept for the node's own money"))
             }
             Change::Account(name, Some(account)) => {
                 has_room(&self.accounts, name, MOST_ACCOUNTS, "accounts")?;

@@ -1,4 +1,5 @@
 mod payouts;
+mod refunds;
 mod shortage;
 mod world;
 

@@ -85,7 +85,8 @@ fn transfers_made_while_the_node_was_away_are_credited_to_the_customer_that_they
     assert_eq!(world.customer_balance(), Total::ZERO);
     world.connect();
     world.run(1.0);
-    assert_eq!((world.customer_balance(), world.available(NODE)), (usd("200"), usd("600")));
+    assert_eq!((world.customer_balance(), world.available(NODE)), (usd("200"), usd("400")));
+    assert_eq!(world.available(WALLET), usd("9600"), "what was meant for nobody has gone back");
 }
 
 #[test]
