@@ -46,7 +46,8 @@ impl PacketSizes {
     pub fn within(&self, limit: Total) -> Packets {
         let (limit, seen) = (limit.0, self.largest.0);
         let unseen = limit / (1 + u128::from(self.samples) / SAMPLES_TO_HALVE);
-        let large = (seen + seen / 32 + unseen).clamp(limit / 8, limit); // A 32nd more, since prices move.
+        // An eighth more, since prices move and the packets of one payment are all alike.
+        let large = (seen + seen / 8 + unseen).clamp(limit / 8, limit);
         let twice_the_mean = (2 * self.value.0).checked_div(self.count.into()).unwrap_or(limit);
         Packets { ordinary: Total(twice_the_mean.clamp(limit / 8, large)), large: Total(large) }
     }
@@ -153,6 +154,6 @@ mod tests {
         sizes.add(Total::whole(64), 2);
         assert_eq!(sizes.within(limit).large, limit);
         (0..1583).for_each(|_| sizes.add(Total::whole(1), 1));
-        assert_eq!(sizes.within(limit).large, Total::whole(34));
+        assert_eq!(sizes.within(limit).large, Total::whole(37));
     }
 }
