@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use tallow_lab::plan::Plan;
 use tallow_lab::scenario::Scenario;
-use tallow_lab::sim::{self, Draw, Options, Outcome};
+use tallow_lab::sim::{self, Draw, Hardware, Options, Outcome};
 use tracing::Level;
 
 use crate::lab::ReportFiles;
@@ -25,6 +26,9 @@ pub struct Sim {
     /// Run this many random scenarios, on all cores
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["file", "report", "html", "log"])]
     seeds: Option<u64>,
+    /// Make each frame cost the node that reads it this long, so that nodes can be overloaded
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0, requires = "file")]
+    frame_us: u16,
     #[command(flatten)]
     files: ReportFiles,
     /// Log the simulated processes: `debug` adds faults and failed payments, `trace` every frame
@@ -42,7 +46,7 @@ impl Sim {
         }
         let Outcome { report, fingerprint, rounds, in_flight_at_kills_usd: in_flight, .. } = match &self.file
         {
-            Some(file) => play(file, self.seed)?,
+            Some(file) => play(file, self.seed, Duration::from_micros(self.frame_us.into()))?,
             None => {
                 let draw = Draw::new(self.seed.unwrap_or(1));
                 print(format_args!("{}\n# {:?}\n", draw.scenario, draw.options))?;
@@ -66,11 +70,12 @@ impl Sim {
     }
 }
 
-fn play(file: &Path, seed: Option<u64>) -> anyhow::Result<Outcome> {
+fn play(file: &Path, seed: Option<u64>, frame: Duration) -> anyhow::Result<Outcome> {
     let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     let mut scenario: Scenario = text.parse().with_context(|| format!("in {}", file.display()))?;
     scenario.seed = seed.unwrap_or(scenario.seed);
-    sim::run(&Plan::new(scenario, 1), Options::default()).map_err(|cause| anyhow!(cause))
+    let options = Options { hardware: Hardware { frame, ..Hardware::default() }, ..Options::default() };
+    sim::run(&Plan::new(scenario, 1), options).map_err(|cause| anyhow!(cause))
 }
 
 fn sweep(first: u64, count: u64) -> anyhow::Result<()> {

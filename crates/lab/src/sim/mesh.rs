@@ -34,6 +34,8 @@ pub struct Hardware {
     pub sync: Duration,
     /// The least time from one of a process's rounds to the next.
     pub round: Duration,
+    /// What each frame that a node reads adds to its round. Without it, no load is too much.
+    pub frame: Duration,
     pub sizes: Sizes,
     pub eager: Eager,
 }
@@ -45,6 +47,7 @@ impl Default for Hardware {
             delay: micros(200),
             sync: micros(500),
             round: micros(1000),
+            frame: Duration::ZERO,
             sizes: Sizes::SMALL,
             eager: Eager::default(),
         }
@@ -349,15 +352,18 @@ impl Mesh {
             return;
         }
         self.rounds += 1;
-        life.free_at = self.now + self.hardware.round;
 
         let _span = tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered();
         let now = Now { time: Time(0) + self.now.since(life.born), wall };
+        let mut frames = 0;
         self.net.read(id, |net, event| {
+            frames += 1;
             running.service().on_net(&mut Io { now, net, disk: &mut disk.memory }, event)
         });
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
+        life.free_at = self.now + self.hardware.round;
         if let Running::Node(process) = running {
+            life.free_at = life.free_at.max(self.now + self.hardware.frame * frames);
             for (ticket, request) in life.requests.drain(..) {
                 process.call(io, |node, cx| node.request(cx, ticket, request));
             }
