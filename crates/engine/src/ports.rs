@@ -48,10 +48,12 @@ impl Node {
         result
     }
 
-    /// No path begins on a silent link, and no price is awaited from one.
+    /// No path begins on a silent link, and no price is awaited from one. One that is only behind is left
+    /// to refuse bundles as busy, which slows their senders.
     pub(crate) fn note_silences(&mut self) {
         for link in std::mem::take(&mut self.links.turned) {
-            let (peer, is_silent) = (self.links[link].node, !self.links[link].is_alive());
+            let link = &self.links[link];
+            let (peer, is_silent) = (link.node, !link.is_alive() && !link.is_behind());
             self.routes.set_silent(peer, is_silent);
             self.prices.set_silent(peer, is_silent);
         }

@@ -77,6 +77,11 @@ impl Link {
         self.open_session().is_some_and(|session| !session.is_silent)
     }
 
+    /// Its last Pong was late. If it is silent as well, it is more likely busy than gone.
+    pub fn is_behind(&self) -> bool {
+        self.open_session().is_some_and(|session| session.is_behind)
+    }
+
     pub fn is_backed_up(&self, cx: &Context<'_>) -> bool {
         self.conn().is_some_and(|conn| cx.net.unsent(conn) > MOST_UNSENT)
     }
@@ -92,11 +97,11 @@ impl Link {
 
     /// Whether the link takes new bundles.
     pub fn check(&self, cx: &Context<'_>) -> Result<(), Rejection> {
+        if self.is_behind() || (self.is_alive() && self.is_backed_up(cx)) {
+            return Err(Rejection::new(Code::T02_PEER_BUSY, "the next hop is not keeping up"));
+        }
         if !self.is_alive() {
             return Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the next hop is not answering"));
-        }
-        if self.is_backed_up(cx) {
-            return Err(Rejection::new(Code::T02_PEER_BUSY, "the next hop is not keeping up"));
         }
         Ok(())
     }

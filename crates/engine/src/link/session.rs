@@ -29,6 +29,8 @@ pub(crate) struct Session {
     round_trip: Duration,
     /// The last Pong was so slow that the clock in it may be far behind.
     held_up: bool,
+    /// The last Pong was late: the peer is there, but slow to read.
+    pub is_behind: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +52,7 @@ impl Session {
             is_asked: false,
             round_trip: Duration::ZERO,
             held_up: false,
+            is_behind: false,
         }
     }
 
@@ -83,9 +86,12 @@ impl Session {
     }
 
     pub fn ponged(&mut self, now: Time) {
+        self.is_behind = !self.round_trip.is_zero() && now.since(self.last_ping) > self.patience();
         self.held_up = now.since(self.last_ping) > LONGEST_ROUND_TRIP * 2;
         let sample = now.since(self.last_ping).min(LONGEST_ROUND_TRIP);
-        self.round_trip = if self.round_trip.is_zero() { sample } else { (self.round_trip * 3 + sample) / 4 };
+        // It stands for the distance, so a peer's backlog raises it only slowly.
+        let raised = if self.round_trip.is_zero() { sample } else { (self.round_trip * 15 + sample) / 16 };
+        self.round_trip = raised.min(sample);
     }
 
     /// Keeps the reading that was delayed least.
@@ -116,6 +122,9 @@ impl Session {
     /// However busy the link, the peer's clock is read again: an old or delayed reading shortens every deadline.
     fn stale_at(&self) -> Time {
         let read_at = self.reading.map_or(Time(0), |(_, read_at)| read_at);
+        if self.is_behind {
+            return self.last_ping + PATIENCE;
+        }
         read_at.max(self.last_ping) + if self.held_up { PATIENCE } else { IDLE }
     }
 

@@ -56,7 +56,7 @@ struct Blockage {
     failed_at: Time,
     /// A smaller bundle may still fit.
     least_failed: Amount,
-    /// The last failure was for load, which is the throttle's business.
+    /// The last failure was for load, which is the throttle's business at first.
     is_busy: bool,
     /// Payments that have not been tried take turns of their own: what stops the others may not stop them.
     retried_at: Time,
@@ -89,10 +89,10 @@ impl Blockages {
 
     /// Whether busy hops have let nothing through for long, and still do.
     pub fn is_overloaded(&self, now: Time, corridor: &Corridor) -> bool {
-        self.by_corridor.get(corridor).is_some_and(|blockage| {
-            let has_lasted = blockage.failures >= FAILURES && blockage.failed_at >= blockage.since + LASTING;
-            blockage.is_busy && has_lasted && now < blockage.failed_at + LONGEST_GAP
-        })
+        let is_overloaded = |blockage: &Blockage| {
+            blockage.is_busy && blockage.has_lasted() && now < blockage.failed_at + LONGEST_GAP
+        };
+        self.by_corridor.get(corridor).is_some_and(is_overloaded)
     }
 
     /// Whether a bundle of `value` may be tried now.
@@ -136,8 +136,13 @@ impl Blockage {
         now < self.failed_at + FORGOTTEN
     }
 
+    fn has_lasted(&self) -> bool {
+        self.failures >= FAILURES && self.failed_at >= self.since + LASTING
+    }
+
     fn stops(&self, now: Time, value: Amount) -> bool {
-        self.failures >= FAILURES && !self.is_busy && value >= self.least_failed && self.is_current(now)
+        let is_blocked = if self.is_busy { self.has_lasted() } else { self.failures >= FAILURES };
+        is_blocked && value >= self.least_failed && self.is_current(now)
     }
 }
 

@@ -146,6 +146,7 @@ impl Node {
         state: PaymentState,
     ) {
         self.payments.retries.reset(&mut sending.retry_at, None, key);
+        self.give_up_place(cx.now.time, &mut sending);
         let unspent = sending.progress.remaining();
         let mut payment = Box::new(sending.progress.payment);
         let balance = self.accounts.balance(payment.order.account, payment.order.from);

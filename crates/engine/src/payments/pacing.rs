@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use tallow_ilp::Code;
-use tallow_journal::Context;
+use tallow_journal::{Context, EntryKey};
 use tallow_wire::Time;
 
-use super::blockages::Turn;
-use super::sending::Sending;
+use super::Throttle;
+use super::blockages::{Corridor, Turn};
+use super::sending::{Phase, Sending};
 use crate::frame::Rejection;
 use crate::node::Node;
 use crate::request::Refusal;
@@ -20,7 +21,7 @@ impl Node {
     /// Refuses a new payment that would only add to a backlog.
     pub(super) fn check_load(&mut self, cx: &Context<'_>, sending: &Sending) -> Result<(), Refusal> {
         let (now, corridor) = (cx.now.time, sending.progress.corridor());
-        let cause = if !self.accounts.balance(corridor.account, corridor.from).throttle.admits(now) {
+        let cause = if !self.throttle(&corridor).admits() {
             "the mesh is overloaded"
         } else if self.payments.strain.is_behind(now, cx.journal.lag(now)) {
             "the node's journal is behind"
@@ -32,35 +33,73 @@ impl Node {
         Err(Refusal::Busy(cause))
     }
 
-    /// Begins the payment's next try, or says about how long it must wait.
-    pub(super) fn begin_try(&mut self, now: Time, sending: &mut Sending) -> Result<(), Duration> {
+    /// Begins the payment's next try, unless it must wait: until the time given, or else until it is called.
+    pub(super) fn begin_try(
+        &mut self,
+        now: Time,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) -> Result<(), Option<Time>> {
+        self.give_up_place(now, sending);
         let (corridor, value) = (sending.progress.corridor(), sending.shipment(now).value);
         let (is_retry, strain) = (sending.setbacks > 0, &mut self.payments.strain);
-        let must_be_earned = is_retry && now < sending.tried_at + LONGEST_HOLD_BACK;
-        match self.payments.blockages.turn(now, &corridor, value, is_retry, &mut strain.scouts) {
-            Turn::Wait(gap) => return Err(gap),
-            Turn::Open if must_be_earned && !strain.retries.take(now) => return Err(HOLD_BACK),
-            Turn::Open | Turn::Scout => (sending.tried_at, sending.tried_value) = (now, value),
+        // Retries after a busy answer are the throttle's to pace.
+        let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + LONGEST_HOLD_BACK;
+        let wait = match self.payments.blockages.turn(now, &corridor, value, is_retry, &mut strain.scouts) {
+            Turn::Wait(gap) => Some(gap),
+            Turn::Open if must_be_earned && !strain.retries.take(now) => Some(HOLD_BACK),
+            Turn::Open | Turn::Scout => None,
+        };
+        if let Some(wait) = wait {
+            return Err(Some(now + sending.spread(wait, &key)));
         }
-        let balance = self.accounts.balance(corridor.account, corridor.from);
-        balance.throttle.tried(balance.payments);
-        Ok(())
+        (sending.tried_at, sending.tried_value) = (now, value);
+        sending.has_place = self.throttle(&corridor).enter(key);
+        if sending.has_place { Ok(()) } else { Err(None) }
     }
 
     /// `rejection` is why the try did not reach the receiver, if it did not.
     pub(super) fn end_try(&mut self, now: Time, sending: &mut Sending, rejection: Option<&Rejection>) {
         let corridor = sending.progress.corridor();
+        sending.met_busy = rejection.is_some_and(is_for_load);
         let balance = self.accounts.balance(corridor.account, corridor.from);
-        let Some(rejection) = rejection else {
-            balance.throttle.delivered(now, balance.payments);
-            return self.payments.blockages.delivered(&corridor);
-        };
-        let is_busy = matches!(rejection.reject.code, Code::T02_PEER_BUSY | Code::T03_CONNECTOR_BUSY);
-        if !is_busy {
-            balance.throttle.refund(balance.payments);
-        } else if !std::mem::replace(&mut sending.has_met_busy, true) {
-            balance.throttle.met_busy(now);
+        if sending.met_busy {
+            balance.throttle.met_busy(now, balance.payments);
         }
-        self.payments.blockages.failed(now, corridor, sending.tried_value, is_busy);
+        if rejection.is_some() {
+            self.payments.blockages.failed(now, corridor, sending.tried_value, sending.met_busy);
+        } else {
+            balance.throttle.delivered(now);
+            self.payments.blockages.delivered(&corridor);
+        }
+        self.give_up_place(now, sending);
     }
+
+    /// Passes the payment's place in its throttle, if it has one, to those in line.
+    pub(super) fn give_up_place(&mut self, now: Time, sending: &mut Sending) {
+        if !std::mem::take(&mut sending.has_place) {
+            return;
+        }
+        let order = &sending.progress.payment.order;
+        let throttle = &mut self.accounts.balance(order.account, order.from).throttle;
+        throttle.leave();
+        while let Some(key) = throttle.call_next() {
+            // The operator may have abandoned it meanwhile.
+            let Some(next) = self.payments.sending.get_mut(&key) else {
+                throttle.leave();
+                continue;
+            };
+            (next.has_place, next.phase) = (true, Phase::Trying);
+            self.payments.retries.reset(&mut next.retry_at, Some(now), key);
+        }
+    }
+
+    fn throttle(&mut self, corridor: &Corridor) -> &mut Throttle {
+        &mut self.accounts.balance(corridor.account, corridor.from).throttle
+    }
+}
+
+/// A node that is down or a lane that is dry says nothing about load.
+fn is_for_load(rejection: &Rejection) -> bool {
+    matches!(rejection.reject.code, Code::T02_PEER_BUSY | Code::T03_CONNECTOR_BUSY)
 }

@@ -60,8 +60,12 @@ impl Node {
         for key in self.payments.unpriced.remove(&maker).unwrap_or_default() {
             let Some(mut sending) = self.payments.sending.remove(&key) else { continue };
             let (Phase::Unpriced(path), false) =
-                (std::mem::replace(&mut sending.phase, Phase::Priced), arrived)
+                (std::mem::replace(&mut sending.phase, Phase::Ready), arrived)
             else {
+                // The first fetches are part of one try. More mean that it is wandering from maker to maker.
+                if sending.fetches <= FREE_FETCHES {
+                    sending.phase = Phase::Trying;
+                }
                 self.advance(cx, key, sending);
                 continue;
             };
@@ -70,7 +74,6 @@ impl Node {
             let rejection = prices::Refusal::Stale.into();
             self.end_try(cx.now.time, &mut sending, Some(&rejection));
             sending.set_back(cx.now.time, Some(path), &rejection);
-            sending.phase = Phase::Ready;
             self.carry_on(cx, key, sending);
         }
     }
@@ -114,13 +117,9 @@ impl Node {
             return self.park(key, sending, None);
         }
 
-        // The first fetches are part of one try. More mean that it is wandering from maker to maker.
-        let is_priced = matches!(std::mem::replace(&mut sending.phase, Phase::Ready), Phase::Priced);
-        if !(is_priced && sending.fetches <= FREE_FETCHES)
-            && let Err(wait) = self.begin_try(now, &mut sending)
-        {
-            let retry_at = now + sending.spread(wait, &key);
-            return self.park(key, sending, Some(retry_at));
+        let has_begun = matches!(std::mem::replace(&mut sending.phase, Phase::Ready), Phase::Trying);
+        if !has_begun && let Err(retry_at) = self.begin_try(now, key, &mut sending) {
+            return self.park(key, sending, retry_at);
         }
         match self.attempt(cx, key, &mut sending) {
             Ok(()) => self.await_answer(cx, key, sending),

@@ -45,7 +45,10 @@ pub(super) struct Sending {
     pub closed: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
-    pub has_met_busy: bool,
+    /// The last try met a busy hop.
+    pub met_busy: bool,
+    /// In its balance's throttle.
+    pub has_place: bool,
     pub avoid: Vec<Path>,
     /// The largest bundle and the largest part that the routes have not refused.
     pub window: Amount,
@@ -61,8 +64,8 @@ pub(super) enum Phase {
         until: Time,
     },
     Unpriced(Path),
-    /// The snapshot has come, and the same try goes on.
-    Priced,
+    /// Its try has begun, and what it waited for has come: a place in the throttle, or a snapshot.
+    Trying,
     /// A recovered attempt has no plan.
     Flying {
         since: Time,
@@ -86,7 +89,8 @@ impl Sending {
             give_up_at: Time(0),
             closed: false,
             setbacks: 0,
-            has_met_busy: false,
+            met_busy: false,
+            has_place: false,
             avoid: Vec::new(),
             window: Amount::MAX,
             narrowest: Amount::ZERO,

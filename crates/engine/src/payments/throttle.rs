@@ -1,121 +1,181 @@
-//! Slows one balance's new payments to the pace at which the mesh delivers them, while the mesh is overloaded.
+//! Bounds how many tries one balance has under way, once the mesh has been overloaded for a while.
 //!
-//! Each delivery then pays for a little more than one try, so the tries settle where about a fifth meet a busy hop.
-//! Retries come first, and a new payment that finds nothing left is refused at once.
+//! The window shrinks with each try that meets a busy hop and grows with each delivery, so it settles where about one
+//! in nine meets one. Tries that find it full wait in line. A new payment is refused while the line is as long as the
+//! window, so no backlog forms.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tallow_wire::{Budget, Time};
+use tallow_journal::EntryKey;
+use tallow_wire::Time;
 
 use super::patience::Patience;
 
-/// In credits.
-const TRY: i64 = 4;
-const DELIVERY: i64 = 5;
-/// Tries beyond those of the payments that are pending, for which credit may be saved or owed.
-const SPARE_TRIES: i64 = 4;
-/// New payments that pass without credit, to find out whether the overload is over.
-const PROBES: Budget = Budget::new(1, 1);
+/// The window counts in these parts of a try.
+const PLACE: usize = 16;
+const GROWTH: usize = 1;
+const SHRINKAGE: usize = 8;
+/// So a quiet sender is not refused, and a busy one always finds out when the overload is over.
+const SMALLEST_WINDOW: usize = 8 * PLACE;
+/// A window that has not been needed for this long has no bound again.
+const LIFTED_AFTER: Duration = Duration::from_secs(3);
 const WHOLE: u32 = 1 << 10;
-/// The mesh is in trouble while this share of the last few payments has met a busy hop.
+/// The mesh is in trouble while this share of the last few tries has met a busy hop.
 const TROUBLING_SHARE: u32 = WHOLE / 5;
 const RECENT: u32 = 8;
 /// A hop is not busy until it is 125 ms behind, so this rides out a stall of over 400 ms.
 const LONGEST_TROUBLE: Duration = Duration::from_millis(300);
-/// One answer speaks for no more of the time before it than this.
-const LONGEST_SAMPLE: Duration = Duration::from_millis(250);
+/// One spell of refusals hits every try, so the window halves only once in this long.
+const SPELL: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub(crate) struct Throttle {
     busy_share: u32,
     patience: Patience,
-    credit: i64,
-    probes: Budget,
+    window: usize,
+    /// When the mesh was last in trouble for too long, or a try last waited in line.
+    needed_at: Time,
+    /// The least that the window may shrink to, and until when.
+    floor: (usize, Time),
+    under_way: usize,
+    line: VecDeque<EntryKey>,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { busy_share: 0, patience: Patience::new(LONGEST_TROUBLE), credit: 0, probes: PROBES }
+        Self {
+            busy_share: 0,
+            patience: Patience::new(LONGEST_TROUBLE),
+            window: usize::MAX,
+            needed_at: Time(0),
+            floor: (SMALLEST_WINDOW, Time(0)),
+            under_way: 0,
+            line: VecDeque::new(),
+        }
     }
 }
 
 impl Throttle {
-    pub fn admits(&mut self, now: Time) -> bool {
-        !self.patience.is_lost(now) || self.credit >= TRY || self.probes.take(now, 1)
+    pub fn admits(&self) -> bool {
+        self.line.len() < self.places()
     }
 
-    pub fn tried(&mut self, pending: usize) {
-        self.credit = (self.credit - TRY).max(-most_credit(pending));
+    /// Gives the payment a place in the window, or else one in the line.
+    pub fn enter(&mut self, key: EntryKey) -> bool {
+        let has_room = self.under_way < self.places() && self.line.is_empty();
+        if has_room {
+            self.under_way += 1
+        } else {
+            self.line.push_back(key)
+        }
+        has_room
     }
 
-    /// A try that found a node down or a lane dry says nothing about load. Charging for it would make an outage
-    /// an overload.
-    pub fn refund(&mut self, pending: usize) {
-        self.credit = (self.credit + TRY).min(most_credit(pending));
+    pub fn leave(&mut self) {
+        self.under_way -= 1;
     }
 
-    pub fn delivered(&mut self, now: Time, pending: usize) {
+    /// Gives the first in line a place, if there is one.
+    pub fn call_next(&mut self) -> Option<EntryKey> {
+        let has_room = self.under_way < self.places();
+        self.line.pop_front_if(|_| has_room).inspect(|_| self.under_way += 1)
+    }
+
+    pub fn delivered(&mut self, now: Time) {
         self.look_back(now);
         self.busy_share -= self.busy_share.div_ceil(RECENT);
-        self.credit = (self.credit + DELIVERY).min(most_credit(pending));
+        if !self.line.is_empty() {
+            self.needed_at = now;
+        }
+        let is_lifted = now >= self.needed_at + LIFTED_AFTER;
+        self.window = if is_lifted { usize::MAX } else { self.window.saturating_add(GROWTH) };
     }
 
-    /// A payment has met a busy hop. Its later tries do not count, or one slow receiver would close the throttle.
-    pub fn met_busy(&mut self, now: Time) {
+    /// `pending` is how many payments the balance has.
+    pub fn met_busy(&mut self, now: Time, pending: usize) {
         self.look_back(now);
         self.busy_share += (WHOLE - self.busy_share) / RECENT;
+        if self.patience.is_lost(now) {
+            (self.window, self.needed_at) = (self.window.min(pending * PLACE), now);
+        }
+        if now >= self.floor.1 || self.window < self.floor.0 {
+            self.floor = ((self.window / 2).max(SMALLEST_WINDOW), now + SPELL);
+        }
+        self.window = self.window.saturating_sub(SHRINKAGE).max(self.floor.0);
+    }
+
+    fn places(&self) -> usize {
+        self.window / PLACE
     }
 
     fn look_back(&mut self, now: Time) {
-        if !self.patience.is_lost(now) {
-            // What was let in freely is no debt.
-            self.credit = self.credit.max(0);
-        }
-        let trouble = if self.busy_share >= TROUBLING_SHARE { LONGEST_SAMPLE } else { Duration::ZERO };
+        let trouble = if self.busy_share >= TROUBLING_SHARE { Duration::MAX } else { Duration::ZERO };
         self.patience.wear(now, trouble);
     }
-}
-
-fn most_credit(pending: usize) -> i64 {
-    (pending as i64 + SPARE_TRIES) * TRY
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Each tenth of a second offers 200 payments to a mesh that can deliver `capacity`. Returns how many were let in.
-    fn step(throttle: &mut Throttle, tenth: u64, capacity: u32) -> u32 {
-        let now = Time(tenth * 100_000);
-        let admitted =
-            (0..200).filter(|_| throttle.admits(now).then(|| throttle.tried(200)).is_some()).count() as u32;
-        (0..admitted.min(capacity)).for_each(|_| throttle.delivered(now, 200));
-        (capacity..admitted).for_each(|_| throttle.met_busy(now));
-        admitted
+    /// Each tenth of a second offers 200 payments, and answers every try that is under way.
+    #[derive(Default)]
+    struct Sender {
+        throttle: Throttle,
+        pending: usize,
+        now: Time,
+    }
+
+    impl Sender {
+        /// The mesh delivers `capacity` tries, and the rest are made again. Returns how many payments were let in.
+        fn step(&mut self, capacity: usize) -> usize {
+            let Self { throttle, pending, now } = self;
+            let admitted =
+                (0..200).filter(|_| throttle.admits().then(|| throttle.enter([0; 16])).is_some()).count();
+            (*pending, *now) = (*pending + admitted, *now + Duration::from_millis(100));
+            for answer in 0..throttle.under_way {
+                throttle.leave();
+                if answer < capacity {
+                    throttle.delivered(*now);
+                    *pending -= 1;
+                } else {
+                    throttle.met_busy(*now, *pending);
+                    throttle.line.push_back([0; 16]);
+                }
+            }
+            while throttle.call_next().is_some() {}
+            admitted
+        }
+
+        fn run(&mut self, tenths: usize, capacity: usize) -> Vec<usize> {
+            (0..tenths).map(|_| self.step(capacity)).collect()
+        }
     }
 
     #[test]
-    fn an_overload_is_held_to_a_little_over_what_gets_through_and_then_let_go() {
-        let mut throttle = Throttle::default();
-        let overloaded: Vec<_> = (0..50).map(|tenth| step(&mut throttle, tenth, 80)).collect();
-        assert!(overloaded[5..].iter().all(|admitted| (80..=102).contains(admitted)), "{overloaded:?}");
-        let afterwards: Vec<_> = (50..70).map(|tenth| step(&mut throttle, tenth, 1_000)).collect();
-        assert!(afterwards[5..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
+    fn an_overload_is_held_to_what_gets_through_with_no_backlog_and_then_let_go() {
+        let mut sender = Sender::default();
+        let overloaded = sender.run(50, 80);
+        assert!(overloaded[20..].iter().all(|admitted| (76..=84).contains(admitted)), "{overloaded:?}");
+        assert!(sender.pending < 200, "{}", sender.pending);
+        let afterwards = sender.run(30, 1_000);
+        assert!(afterwards[15..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
     }
 
     #[test]
     fn a_stall_of_300_ms_every_two_seconds_refuses_nothing() {
-        let mut throttle = Throttle::default();
-        assert!(
-            (0..200).all(|tenth| step(&mut throttle, tenth, if tenth % 20 < 3 { 0 } else { 200 }) == 200)
-        );
+        let mut sender = Sender::default();
+        for _ in 0..10 {
+            assert_eq!([sender.run(3, 0), sender.run(17, 1_000)].concat(), [200; 20]);
+        }
     }
 
     #[test]
-    fn a_trickle_of_busy_answers_does_not_keep_the_throttle_closed() {
-        let mut throttle = Throttle::default();
-        (0..20).for_each(|tenth| _ = step(&mut throttle, tenth, 80));
-        (20..50).for_each(|tenth| _ = step(&mut throttle, tenth, 199));
-        assert!((50..53).all(|tenth| step(&mut throttle, tenth, 0) == 200));
+    fn a_trickle_of_busy_answers_does_not_keep_the_window_bounded() {
+        let mut sender = Sender::default();
+        sender.run(20, 80);
+        (0..100).for_each(|_| _ = sender.step(sender.throttle.under_way + 199));
+        assert_eq!(sender.run(3, 0), [200; 3]);
     }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod found;
+mod overload;
 mod prices;
 mod seeds;
 mod shortage;

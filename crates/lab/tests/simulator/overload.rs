@@ -1,0 +1,37 @@
+//! A relay that its senders cannot go round, when it stalls and when it is offered too much.
+
+use std::time::Duration;
+
+use tallow_lab::plan::Plan;
+use tallow_lab::report::{Report, Second};
+use tallow_lab::sim::{Hardware, Options, run};
+
+const STAR: &str = "
+    traffic = { seconds = 16, packets_per_s = 3000, sender_zipf = 0, corridor_zipf = 0 }
+    network = { nodes = 9, hubs = 1, methods = 3, countries = 3, peers = [1, 8], maker_share = 0.1 }
+";
+
+fn clean_run(events: &str, frame: Duration) -> Report {
+    let plan = Plan::new(format!("event = [{events}]{STAR}").parse().unwrap(), 1);
+    let options = Options { hardware: Hardware { frame, ..Hardware::default() }, ..Options::default() };
+    let report = run(&plan, options).unwrap().report;
+    assert_eq!(report.audit.violations, [""; 0]);
+    assert_eq!(report.audit.lanes_with_drift, Some(0));
+    report
+}
+
+#[test]
+fn brief_stalls_refuse_nothing() {
+    let stall = |at| format!(r#"{{ at_s = {at}, kind = "mirror-pause", count = 2, for_s = 0.4 }},"#);
+    let report = clean_run(&[1, 3, 5, 7, 9, 11].map(stall).concat(), Duration::ZERO);
+    assert_eq!(report.fulfilled, report.offered, "{:?}", report.rejected);
+}
+
+#[test]
+fn a_surge_is_refused_in_part_and_leaves_no_slump() {
+    let report =
+        clean_run(r#"{ at_s = 1, kind = "surge", times = 5, for_s = 10 }"#, Duration::from_micros(400));
+    assert!(report.rejected.keys().eq(["T03"]), "{:?}", report.rejected);
+    let is_well = |second: &Second| second.fulfilled == second.offered && second.p99_ms < Some(250.0);
+    assert!(report.timeline[13..].iter().all(is_well), "{:?}", report.timeline);
+}
