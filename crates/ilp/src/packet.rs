@@ -1,7 +1,7 @@
 //! ILPv4 packets (RFC 27).
 
-use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::oer::{self, Malformed, Reader, Write};
 use crate::{Code, address, timestamp};
@@ -62,7 +62,7 @@ pub struct Reject {
 pub type Answer = Result<Fulfill, Reject>;
 
 pub fn condition_of(preimage: &[u8; 32]) -> [u8; 32] {
-    digest(&SHA256, preimage).as_ref().try_into().expect("SHA-256 is 32 bytes")
+    Sha256::digest(preimage).into()
 }
 
 impl Prepare {

@@ -23,7 +23,7 @@ use serve::Serve;
 
 /// The system allocator took a quarter of a busy node's logic thread.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Parser)]
 #[command(version, about, after_help = exit::HELP)]

@@ -4,10 +4,12 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
+use aws_lc_rs::agreement;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use aws_lc_rs::{agreement, digest};
 use data_encoding::{Encoding, Specification};
+use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use sha2::{Digest, Sha256};
 
 static BASE32: LazyLock<Encoding> = LazyLock::new(|| {
     let mut lower_case = Specification::new();
@@ -160,12 +162,12 @@ fn signed_text(purpose: &str, message: &[u8]) -> Vec<u8> {
 }
 
 pub fn sha256(bytes: &[u8]) -> [u8; 32] {
-    digest::digest(&digest::SHA256, bytes).as_ref().try_into().expect("SHA-256 is 32 bytes")
+    Sha256::digest(bytes).into()
 }
 
 pub fn hmac(key: &[u8], message: &[u8]) -> [u8; 32] {
-    let key = aws_lc_rs::hmac::Key::new(aws_lc_rs::hmac::HMAC_SHA256, key);
-    aws_lc_rs::hmac::sign(&key, message).as_ref().try_into().expect("SHA-256 is 32 bytes")
+    let keyed = Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
+    keyed.chain_update(message).finalize().into_bytes().into()
 }
 
 #[cfg(test)]

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use aws_lc_rs::hmac;
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
 
 use super::{Kind, Packet};
 
@@ -13,18 +14,16 @@ const TAG: usize = 16;
 /// What derives from a shared secret, expanded once.
 pub struct Keys {
     encryption: LessSafeKey,
-    fulfillment: hmac::Key,
+    fulfillment: Hmac<Sha256>,
 }
 
 impl Keys {
     pub fn new(shared_secret: &[u8; 32]) -> Self {
-        let secret = hmac::Key::new(hmac::HMAC_SHA256, shared_secret);
-        let encryption =
-            UnboundKey::new(&AES_256_GCM, hmac::sign(&secret, b"ilp_stream_encryption").as_ref());
-        let fulfillment = hmac::sign(&secret, b"ilp_stream_fulfillment");
+        let secret = keyed(shared_secret);
+        let encryption = UnboundKey::new(&AES_256_GCM, &sign(&secret, b"ilp_stream_encryption"));
         Self {
             encryption: LessSafeKey::new(encryption.expect("SHA-256 gives an AES-256 key")),
-            fulfillment: hmac::Key::new(hmac::HMAC_SHA256, fulfillment.as_ref()),
+            fulfillment: keyed(&sign(&secret, b"ilp_stream_fulfillment")),
         }
     }
 
@@ -65,8 +64,16 @@ impl Keys {
 
     /// What fulfills the Prepare that carries `sealed`.
     pub fn preimage(&self, sealed: &[u8]) -> [u8; 32] {
-        hmac::sign(&self.fulfillment, sealed).as_ref().try_into().expect("SHA-256 is 32 bytes")
+        sign(&self.fulfillment, sealed)
     }
+}
+
+fn keyed(key: &[u8; 32]) -> Hmac<Sha256> {
+    Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
+}
+
+fn sign(key: &Hmac<Sha256>, message: &[u8]) -> [u8; 32] {
+    key.clone().chain_update(message).finalize().into_bytes().into()
 }
 
 impl fmt::Debug for Keys {
