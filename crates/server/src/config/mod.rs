@@ -99,7 +99,7 @@ impl ProcessConfig {
     }
 
     const fn default_longest_round_ms() -> u8 {
-        5
+        10
     }
 }
 

@@ -12,6 +12,7 @@ use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey, Time, WallTime, earliest};
 
 use super::Harness;
+use super::crowding::Crowding;
 use super::pace::Pace;
 use crate::storage::{DataFolder, ThreadedDisk};
 
@@ -22,6 +23,7 @@ pub struct Driver<'a> {
     waker: Waker,
     started: Instant,
     pace: Pace,
+    crowding: Crowding,
     ready: bool,
 }
 
@@ -45,6 +47,7 @@ impl<'a> Driver<'a> {
             disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
             started: Instant::now(),
             pace: Pace::new(longest_round),
+            crowding: Crowding::new(Time(0)),
             ready: false,
         })
     }
@@ -71,7 +74,7 @@ impl<'a> Driver<'a> {
     /// Waits until a round is due, at `latest` if that is set, and steps through all that has arrived.
     pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<()> {
         let now = self.now().time;
-        let pause = self.pace.pause(now);
+        let pause = self.pace.pause(now, self.crowding.share(now));
         // A caller with a backlog has nothing to gain by letting more gather.
         thread::sleep(latest.map_or(pause, |latest| pause.min(latest.since(now))));
         let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));

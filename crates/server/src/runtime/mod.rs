@@ -3,6 +3,7 @@
 //! The calling thread runs the logic and its sockets, in rounds. Disk writes have threads of their own, and one
 //! side thread takes signals and serves HTTP.
 
+mod crowding;
 mod desk;
 mod driver;
 mod node;

@@ -1,14 +1,18 @@
 //! When the next round may begin.
 //!
 //! A round costs a sync and a write for each link, however little it carries. So rounds are immediate while they
-//! take a small share of the time, and beyond that they are spaced out, so that each carries more.
+//! take a small share of the time, and beyond that they are spaced out, so that each carries more. The
+//! busier the machine, the smaller that share, and the further apart they go.
 
 use std::time::Duration;
 
 use tallow_wire::Time;
 
-/// Rounds are spaced out once they take more than one part in this many of the time.
-const SHARE: u32 = 20;
+/// On a crowded machine, rounds are spaced out once they take more than one part in this many of the time.
+const SHARE: u32 = 50;
+/// The share of its cores at which a machine is crowded. On a quieter one, spacing shrinks in proportion.
+const CROWDED: f64 = 0.6;
+const LEAST_STRETCH: f64 = 0.1;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
 const SAVED: Duration = Duration::from_millis(50);
 
@@ -30,8 +34,9 @@ impl Pace {
     }
 
     /// How long to leave input to gather, after a round that ended at `now`.
-    pub fn pause(&mut self, now: Time) -> Duration {
-        let cost = (now.since(self.began) * SHARE).min(self.longest);
+    pub fn pause(&mut self, now: Time, crowding: f64) -> Duration {
+        let stretch = (crowding / CROWDED).clamp(LEAST_STRETCH, 1.0);
+        let cost = (now.since(self.began) * SHARE).min(self.longest).mul_f64(stretch);
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
         self.paid_at.since(now)
@@ -43,28 +48,34 @@ mod tests {
     use super::*;
 
     /// The pauses between rounds of `work`, with input always waiting.
-    fn pauses(work: Duration) -> Vec<Duration> {
+    fn pauses(work: Duration, crowding: f64) -> Vec<Duration> {
         let (mut pace, mut now) = (Pace::new(Duration::from_millis(5)), Time(1_000_000));
         let round = |_| {
             pace.begin_round(now);
-            let pause = pace.pause(now + work);
+            let pause = pace.pause(now + work, crowding);
             now = now + work + pause;
             pause
         };
-        (0..100).map(round).collect()
+        (0..1_000).map(round).collect()
     }
 
     #[test]
     fn rounds_are_immediate_after_a_rest_and_stretch_under_load() {
-        let light = pauses(Duration::from_micros(100));
+        let light = pauses(Duration::from_micros(40), 1.0);
         assert_eq!(light[..20], [Duration::ZERO; 20]);
-        assert_eq!(light[99], Duration::from_micros(1900));
+        assert_eq!(light[99], Duration::from_micros(1960));
+    }
+
+    #[test]
+    fn a_quiet_machine_hardly_holds_rounds_back() {
+        let spacing = |crowding| pauses(Duration::from_micros(40), crowding)[999].as_micros() + 40;
+        assert_eq!([0.0, 0.3, 0.6].map(spacing), [200, 1000, 2000]);
     }
 
     #[test]
     fn a_round_is_never_stretched_past_the_longest() {
-        assert_eq!(pauses(Duration::from_millis(2))[99], Duration::from_millis(3));
-        assert_eq!(pauses(Duration::from_millis(6))[99], Duration::ZERO);
+        assert_eq!(pauses(Duration::from_millis(2), 1.0)[99], Duration::from_millis(3));
+        assert_eq!(pauses(Duration::from_millis(6), 1.0)[99], Duration::ZERO);
     }
 
     #[test]
@@ -73,7 +84,7 @@ mod tests {
         let mut pace = Pace::new(longest);
         for began in (0..1_000).map(|round| Time(0) + work * round) {
             pace.begin_round(began);
-            assert!(work + pace.pause(began + work) <= longest);
+            assert!(work + pace.pause(began + work, 1.0) <= longest);
         }
     }
 }
