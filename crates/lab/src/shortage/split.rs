@@ -6,7 +6,7 @@
 //! Its fair share is what it would have had if each grant in its method had been split, as it was made, by
 //! weighted max-min among the lanes whose demand was then above their share.
 //!
-//! A lane is starved while its credit is under the largest packet that the scenario offers.
+//! A lane is starved while its credit, less its reserve, is under the largest packet that the scenario offers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -162,8 +162,9 @@ impl Samples {
         let Some(limits) = lane.open_limits() else { return };
         let (hold, owed, credit) = (lane.counters().hold_out, lane.counters().owed, lane.exposure());
         let grant = hold.funded - self.funded;
+        let [peak, open] = [self.credit + grant, credit].map(|credit| credit.saturating_sub(lane.reserved));
         for (wait, packet) in [(&mut self.starved, packets.largest), (&mut self.dry, packets.mean)] {
-            wait.look(now, packet.min(limits.largest_packet.total()), self.credit + grant, credit);
+            wait.look(now, packet.min(limits.largest_packet.total()), peak, open);
         }
         self.lent += hold.released - self.released;
         let repaid = grant.min(self.lent);
