@@ -47,7 +47,7 @@ impl<'a> Driver<'a> {
             disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
             started: Instant::now(),
             pace: Pace::new(longest_round),
-            crowding: Crowding::new(Time(0)),
+            crowding: Crowding::default(),
             ready: false,
         })
     }
