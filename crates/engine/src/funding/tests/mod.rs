@@ -7,8 +7,10 @@ use tallow_ledger::{Movement, Order};
 use tallow_money::Total;
 
 use self::world::*;
+use super::outbox::MOST_PENDING;
 use crate::books::Load;
 use crate::event::Event;
+use crate::request::Refusal;
 
 fn captures_all(world: &mut World, peer: u8) {
     let total = world.hold(NODE, peer).credit();
@@ -137,6 +139,33 @@ fn p6_a_node_starts_and_forwards_without_its_hub_and_settles_when_it_returns() {
     world.connect();
     world.run(0.1);
     assert_eq!((world.hold(NODE, 0).funded, world.hold(0, NODE).captured), (usd("200"), usd("20")));
+}
+
+#[test]
+fn p6_a_hub_that_stays_away_costs_no_work_and_no_more_than_a_full_outbox() {
+    let mut world = World::new(1, "100");
+    world.credit_customer("20000");
+    assert!(world.relay(0, "30"));
+    world.run(1.0);
+    world.crash_hub();
+    let mut payout = |number: usize| world.payout(&number.to_string(), "1", None);
+    assert!((0..MOST_PENDING).all(|number| payout(number).is_ok()));
+    assert!(matches!(payout(MOST_PENDING), Err(Refusal::Busy(_))));
+
+    world.run(1.0);
+    let rounds = world.node_rounds;
+    world.run(3600.0);
+    assert_eq!(world.node_rounds, rounds);
+    for _ in 0..60 {
+        world.relay(0, "10");
+        world.run(1.0);
+    }
+    assert_eq!(world.lane(0).sendable(), Total::ZERO, "its reserve is let out without the hub");
+
+    world.deposit(NODE, usd("10100"));
+    world.connect();
+    world.run(30.0);
+    assert_eq!((world.node.machine.funding.pending_payouts(), world.lane(0).sendable()), (0, usd("100")));
 }
 
 #[test]
