@@ -141,7 +141,11 @@ impl Lane {
     /// Rule 2, for a packet that came from another peer.
     pub fn can_relay(&self, load: Load) -> Result<(), Full> {
         self.can_send(load)?;
-        if load.value <= self.sendable().saturating_sub(self.reserved) { Ok(()) } else { Err(Full::Credit) }
+        if self.needs_reserve(load.value) { Err(Full::Credit) } else { Ok(()) }
+    }
+
+    pub fn needs_reserve(&self, value: Total) -> bool {
+        self.reserved > Total::ZERO && value > self.sendable().saturating_sub(self.reserved)
     }
 
     /// Credit that the peer can still spend: the hub's word for `funded`, and our own for releases.

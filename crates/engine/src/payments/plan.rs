@@ -89,6 +89,17 @@ impl Node {
             }
             settles
         });
+        // A lane's reserve is for a bundle that has no other way.
+        if best.as_ref().is_some_and(|best| surveyor.needs_reserve(best)) {
+            _ = routes.find(cx.now, &shipment.want, &mut |path| {
+                let fitted = surveyor.fit(path, shipment);
+                let spares = fitted.is_ok() && !surveyor.needs_reserve(&fitted);
+                if spares {
+                    best = Some(fitted);
+                }
+                spares
+            });
+        }
         best.unwrap_or_else(|| Err(self.no_route(cx, found.err().unwrap_or(NoRoute::Refused))))
     }
 
@@ -229,6 +240,16 @@ impl Surveyor<'_, '_> {
                 self.prices.fetch(self.cx.now, &via[..index]);
             }
         }
+    }
+
+    fn needs_reserve(&self, fitted: &Result<Plan, Stuck>) -> bool {
+        let first_lane = || {
+            let plan = fitted.as_ref().ok()?;
+            let step = plan.path.steps.first()?;
+            let lane = self.links[self.links.find(step.node)?].lane(step.method)?;
+            Some((&self.books[lane], *plan.amounts.first()?))
+        };
+        first_lane().is_some_and(|(lane, amount)| lane.needs_reserve(amount.total()))
     }
 
     fn check_first_lane(&mut self, path: &Path, from: Party, load: Load) -> Result<(), Rejection> {

@@ -6,6 +6,7 @@ mod outages;
 mod outside;
 mod packets;
 mod payments;
+mod reserves;
 mod restarts;
 mod streams;
 mod support;
