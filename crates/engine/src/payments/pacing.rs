@@ -61,9 +61,10 @@ impl Node {
     /// `rejection` is why the try did not reach the receiver, if it did not.
     pub(super) fn end_try(&mut self, now: Time, sending: &mut Sending, rejection: Option<&Rejection>) {
         let corridor = sending.progress.corridor();
-        sending.met_busy = rejection.is_some_and(is_for_load);
+        let was_busy = std::mem::replace(&mut sending.met_busy, rejection.is_some_and(is_for_load));
         let balance = self.accounts.balance(corridor.account, corridor.from);
-        if sending.met_busy {
+        // A hop that one retry gets past has only hiccuped, and sending less would not have helped.
+        if was_busy && sending.met_busy {
             balance.throttle.met_busy(now, balance.payments);
         }
         if rejection.is_some() {

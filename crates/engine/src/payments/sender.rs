@@ -27,10 +27,13 @@ const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 impl Node {
     pub(crate) fn step_payments(&mut self, cx: &mut Context<'_>) {
         while let Some(key) = self.payments.retries.pop_due(cx.now.time) {
-            let sending = self.payments.sending.remove(&key).expect("a payment that ends cancels its retry");
+            let mut sending =
+                self.payments.sending.remove(&key).expect("a payment that ends cancels its retry");
             if let Phase::Flying { plan: Some(plan), .. } = &sending.phase {
                 // Until this bundle expired, every new payment would follow it into the same stall.
                 self.routes.report(cx.now, &plan.path, Outcome::Overdue);
+                // Or a few peers that sit on bundles would keep the whole window.
+                self.give_up_place(cx.now.time, &mut sending);
                 self.await_answer(cx, key, sending);
             } else {
                 self.advance(cx, key, sending);

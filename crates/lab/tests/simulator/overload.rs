@@ -35,3 +35,27 @@ fn a_surge_is_refused_in_part_and_leaves_no_slump() {
     let is_well = |second: &Second| second.fulfilled == second.offered && second.p99_ms < Some(250.0);
     assert!(report.timeline[13..].iter().all(is_well), "{:?}", report.timeline);
 }
+
+#[test]
+fn hops_that_hiccup_and_peers_that_stall_do_not_get_other_payments_refused() {
+    let hiccup = |tenth| {
+        format!(
+            r#"{{ at_s = {}, kind = "disk-slow", count = 3, ms = 150, for_s = 0.3 }},"#,
+            f64::from(tenth) / 10.0
+        )
+    };
+    let scenario = format!(
+        r#"
+        event = [
+            {}
+            {{ at_s = 0, kind = "disk-slow", count = 30, ms = 40 }},
+            {{ at_s = 0, kind = "hostile", count = 3, acts = ["stall"] }},
+        ]
+        traffic = {{ seconds = 10, packets_per_s = 6000 }}
+        network = {{ nodes = 30, hubs = 1, methods = 3, mirrors = 0, countries = 3, peers = [5, 20], maker_share = 0.2 }}
+        "#,
+        (10..100).step_by(3).map(hiccup).collect::<String>()
+    );
+    let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
+    assert!(report.fulfilled * 100 >= report.offered * 95, "{:?} of {}", report.rejected, report.offered);
+}
