@@ -76,7 +76,11 @@ impl<'a> Driver<'a> {
         let now = self.now().time;
         let pause = self.pace.pause(now, self.crowding.share(now));
         // A caller with a backlog has nothing to gain by letting more gather.
-        thread::sleep(latest.map_or(pause, |latest| pause.min(latest.since(now))));
+        let pause = latest.map_or(pause, |latest| pause.min(latest.since(now)));
+        if !pause.is_zero() {
+            thread::sleep(pause);
+            self.pace.woke_late(self.now().time.since(now + pause));
+        }
         let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));
         self.net.wait(timeout).context("cannot wait for the network")?;
         let (now, disk) = (self.now(), &mut self.disk);

@@ -15,30 +15,42 @@ const CROWDED: f64 = 0.6;
 const LEAST_STRETCH: f64 = 0.1;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
 const SAVED: Duration = Duration::from_millis(50);
+/// Processes that wait for a core make each other's commits late, until they refuse packets. Fewer rounds end the
+/// wait, so the longest spacing grows to this many times the wait, and to at most so many times its setting.
+const PER_WAIT: u32 = 8;
+const MOST_STARVED: u32 = 4;
+const RECENT: u32 = 16;
 
 pub struct Pace {
     longest: Duration,
+    /// By how much the last few pauses overran.
+    wait: Duration,
     began: Time,
     /// When the rounds so far will have been paid for.
     paid_at: Time,
 }
 
 impl Pace {
-    /// No round is held back further than `longest` from the start of the one before.
+    /// No round is held back further than `longest` from the start of the one before, unless cores are short.
     pub fn new(longest: Duration) -> Self {
-        Self { longest, began: Time(0), paid_at: Time(0) }
+        Self { longest, wait: Duration::ZERO, began: Time(0), paid_at: Time(0) }
     }
 
     pub fn begin_round(&mut self, now: Time) {
         self.began = now;
     }
 
+    pub fn woke_late(&mut self, by: Duration) {
+        self.wait = (self.wait * (RECENT - 1) + by.min(self.longest * MOST_STARVED)) / RECENT;
+    }
+
     /// How long to leave input to gather, after a round that ended at `now`.
     pub fn pause(&mut self, now: Time, crowding: f64) -> Duration {
         let stretch = (crowding / CROWDED).clamp(LEAST_STRETCH, 1.0);
-        let cost = (now.since(self.began) * SHARE).min(self.longest).mul_f64(stretch);
+        let longest = (self.wait * PER_WAIT).clamp(self.longest, self.longest * MOST_STARVED);
+        let cost = (now.since(self.began) * SHARE).min(longest).mul_f64(stretch);
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
-        self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
+        self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + longest);
         self.paid_at.since(now)
     }
 }
@@ -70,6 +82,22 @@ mod tests {
     fn a_quiet_machine_hardly_holds_rounds_back() {
         let spacing = |crowding| pauses(Duration::from_micros(40), crowding)[999].as_micros() + 40;
         assert_eq!([0.0, 0.3, 0.6].map(spacing), [200, 1000, 2000]);
+    }
+
+    #[test]
+    fn rounds_go_further_apart_only_while_the_process_waits_for_a_core() {
+        let (mut pace, mut now) = (Pace::new(Duration::from_millis(5)), Time(0));
+        let mut spacing_ms = |late| {
+            let round = |_| {
+                pace.woke_late(Duration::from_micros(late));
+                pace.begin_round(now);
+                let spacing = Duration::from_millis(1) + pace.pause(now + Duration::from_millis(1), 1.0);
+                now = now + spacing;
+                spacing.as_millis()
+            };
+            (0..200).map(round).collect::<Vec<_>>()[199]
+        };
+        assert_eq!([300, 1_550, 90_000, 300].map(&mut spacing_ms), [5, 12, 20, 5]);
     }
 
     #[test]
