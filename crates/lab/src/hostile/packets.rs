@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tallow_engine::Engine;
 use tallow_engine::frame::{Bundle, BundleId, Frame};
 use tallow_money::{Amount, Method, Ppm};
-use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode, with_encoded};
+use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, decode, encode, with_encoded};
 
 use super::{Cue, Part};
 use crate::kind::Kind;
@@ -19,6 +20,9 @@ const LATEST: Duration = Duration::from_millis(1000);
 const ECHO_AFTER: Duration = Duration::from_millis(100);
 /// What an overspender adds to each of its node's bundles.
 const COPIES: u64 = 100;
+/// It floods a connection only while less than this waits on it. With much more the connection would break, and all
+/// would be sent again on the next.
+const FULLEST: usize = 2 << 20;
 /// A skimmer takes up to this much, so that some thefts fit inside the sender's slippage.
 const GREEDIEST_PPM: u64 = 30_000;
 
@@ -31,6 +35,8 @@ pub struct Meddler {
     /// Each lane's largest packet.
     lanes: BTreeMap<PublicKey, BTreeMap<Method, Amount>>,
     accomplices: BTreeSet<PublicKey>,
+    /// In this round, which no connection counts as unsent yet.
+    flooded_bytes: BTreeMap<Conn, usize>,
     deadlines: BTreeMap<(Conn, BundleId), Time>,
     delayed: BTreeMap<(Time, Conn, BundleId), Vec<u8>>,
 }
@@ -48,6 +54,7 @@ impl Meddler {
             share: place.map_or((0, 1), |place| (place as u64, rivals.len() as u64)),
             lanes: part.settings.peers.values().map(largest).collect(),
             accomplices: part.brief.hostile.clone(),
+            flooded_bytes: BTreeMap::new(),
             deadlines: BTreeMap::new(),
             delayed: BTreeMap::new(),
         }
@@ -65,19 +72,23 @@ impl Meddler {
     }
 
     /// An accomplice gets a bundle's copies once. Copying all that it has stalled again at each reconnection
-    /// overflows the connection, and then the two do nothing but reconnect.
+    /// would keep the two busy with each other.
     fn is_worth_flooding(&self, wire: &Wire<'_>, conn: Conn, bundle: &Bundle<'_>) -> bool {
         !bundle.resent || !self.accomplices.contains(&wire.conns()[&conn])
     }
 
     /// Sends copies that nobody can fulfil, of the largest packets, whatever the credit and the caps.
-    fn flood(&self, wire: &mut Wire<'_>, conn: Conn, mut bundle: Bundle<'_>) {
+    fn flood(&mut self, wire: &mut Wire<'_>, conn: Conn, mut bundle: Bundle<'_>) {
         let Some(&largest) = self.lanes[&wire.conns()[&conn]].get(&bundle.method) else { return };
         bundle.parts.iter_mut().for_each(|part| (part.amount, part.condition) = (largest, [0; 32]));
+        let (first, flooded) = (bundle.id.0, self.flooded_bytes.entry(conn).or_default());
+        let (room, mut frame) = (FULLEST.saturating_sub(wire.net.unsent(conn)), Frame::Prepare(bundle));
         for copy in 1..=COPIES {
-            let id = BundleId(bundle.id.0.wrapping_add(copy));
-            with_encoded(&Frame::Prepare(Bundle { id, ..bundle.clone() }), |frame| {
-                wire.net.send(conn, frame)
+            let (Frame::Prepare(bundle), true) = (&mut frame, *flooded < room) else { return };
+            bundle.id = BundleId(first.wrapping_add(copy));
+            with_encoded(&frame, |bytes| {
+                *flooded += bytes.len();
+                wire.net.send(conn, bytes);
             });
         }
     }
@@ -145,6 +156,10 @@ impl Layer for Meddler {
             let ((_, conn, _), frame) = due.remove_entry();
             wire.net.send(conn, &frame);
         }
+    }
+
+    fn round_ended(&mut self, _: Now, _: &dyn Engine) {
+        self.flooded_bytes.clear();
     }
 
     fn deadline(&self) -> Option<Time> {
