@@ -88,6 +88,10 @@ impl Need {
             // Any grant is of use to it. Small ones keep it to its share, and larger ones spare the hub.
             return (packets.ordinary.min(Total(self.granted.0 / 8)), Duration::ZERO);
         }
+        if lack <= self.lent {
+            // It is the lane's own money, and a thin account could not soon find it again.
+            return (lack.max(packets.ordinary), overdue(self.cramped_since, Duration::ZERO) + CRAMPED);
+        }
         let leeway = packets.ordinary + Total(self.granted.0 / 4) + self.lent;
         if lead_after(lack) <= leeway {
             return (lack.max(packets.ordinary), overdue(self.cramped_since, CRAMPED));

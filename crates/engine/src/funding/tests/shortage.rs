@@ -91,6 +91,16 @@ fn f1_an_idle_lane_that_has_released_everything_does_not_wait_behind_heavy_ones(
     }
 }
 
+#[test]
+fn f1_a_lane_gets_a_packets_worth_of_what_it_released_before_the_others_take_it() {
+    let mut world = World::new(2, "200");
+    world.change(0, |books, id| books[id].weight = 1000);
+    press(&mut world, 1, "0", 2);
+    world.order(1, Order::Release { payer: key(NODE), asset: method().asset(), total: usd("100") }).unwrap();
+    press(&mut world, 1, "0", 1);
+    assert_eq!(world.lane(1).sendable(), usd("10"));
+}
+
 /// Relays packets of 10 until one is refused, and counts them.
 fn burst(world: &mut World, peer: u8) -> usize {
     (0..).take_while(|_| world.relay(peer, "10")).count()
