@@ -19,6 +19,7 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Events](events.md) | Telling a shop of every payment across crashes, and the console |
 | [Drills](drills.md) | Sizing holds, keeping money in circulation, and keeping machines in step |
 | [The simulator](simulator.md) | The bugs that it found, and breaking the rules on purpose to test the audit |
+| [Hostile peers](hostile-peers.md) | A simulation that never ended, stalls, saturated cores, lone makers, dust and full route tables |
 | [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |

@@ -58,8 +58,7 @@ no such failure.
 
 ## Left open
 
-- History grows with every payment, and a payment can be nearly free: one billionth, or a closing at 2,000 a second on each link.
-  Nothing bounds that but the disk.
+- History grows with every payment of a node's own customers, failed ones too. Only strangers' [dust](hostile-peers.md#dust) is limited.
 - On a new connection, all unanswered bundles are sent in one round. If they come to more than 8 MiB, the connection closes again
   until enough have expired. This was read, and not reproduced.
 - Just after a restart, a replay marked as re-sent can still be counted by the payer alone. That [costs only the replayer](../docs/bound.md#why-it-holds), and a test shows it.
