@@ -15,6 +15,7 @@ from machine import Machine
 from plan import Plan
 from record import Record, read_events
 from run import Load, Run
+from trials import TRIAL_NODES, Trials
 from verdict import judge
 
 FIRST_PORT = 9000
@@ -54,9 +55,13 @@ def _free_ports(count: int) -> int:
         return first
 
 
+def _loopback(nodes: int) -> list[str]:
+    return [f"127.0.0.1:{_free_ports(nodes * PORTS_PER_NODE)}"]
+
+
 def _hosts(options: argparse.Namespace) -> list[str]:
     if not options.hosts:
-        return [f"127.0.0.1:{_free_ports(options.nodes * PORTS_PER_NODE)}"]
+        return _loopback(options.nodes)
     parts = [host.partition(":") for host in options.hosts.split(",")]
     return [f"{socket.gethostbyname(name)}:{port or FIRST_PORT}" for name, _, port in parts]
 
@@ -71,6 +76,10 @@ def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     record.add("start", index=options.index, **network)
     machine = Machine(Plan(**network), options.index, options.tallow.resolve(), root, record)
     asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap)).run())
+    if options.index == 0:
+        shutil.rmtree(root / "trials", ignore_errors=True)
+        plan = Plan(options.seed, TRIAL_NODES, _loopback(TRIAL_NODES))
+        asyncio.run(Trials(Machine(plan, 0, options.tallow.resolve(), root / "trials", record)).run())
 
 
 def _check(paths: list[Path], doctor: bool) -> bool:

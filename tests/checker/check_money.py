@@ -10,6 +10,7 @@ from plan import (
     CENT,
     LOSS_BUDGET,
     METHODS,
+    NOBODY,
     POSITION_LIMIT,
     USD_PRICE,
     Node,
@@ -23,8 +24,13 @@ def _total(rows: Iterable[Event], field: str = "amount") -> Decimal:
     return sum((Decimal(row[field]) for row in rows), ZERO)
 
 
-def _deposits(evidence: Evidence, node: Node, method: str) -> list[Event]:
-    return [p for p in evidence.postings(node.key.public, method) if p["memo"] == ACCOUNT]
+def _deposits(evidence: Evidence, node: Node, method: str, memo: str = ACCOUNT) -> list[Event]:
+    return [p for p in evidence.postings(node.key.public, method) if p["memo"] == memo]
+
+
+def _deposits_asked(evidence: Evidence, node: Node, method: str, memo: str) -> list[Event]:
+    bodies = [case.body for case in evidence.cases_of("deposit") if case.node is node]
+    return [body for body in bodies if (body["method"], body["memo"]) == (method, memo)]
 
 
 def _payouts(evidence: Evidence, node: Node, method: str) -> list[Event]:
@@ -49,8 +55,7 @@ def _mismatch(ours: Iterable[Event], theirs: Iterable[Event]) -> dict[str, int]:
 
 def a_deposit_is_credited_once(evidence: Evidence) -> Iterator[str]:
     for node, method in _accounts(evidence):
-        cases = [case for case in evidence.cases_of("deposit") if case.node is node]
-        asked = [case.body for case in cases if case.body["method"] == method]
+        asked = _deposits_asked(evidence, node, method, ACCOUNT)
         credits = [c for c in evidence.history(node.name, "credit") if c["method"] == method]
         for where, rows in (
             ("hub", _deposits(evidence, node, method)),
@@ -58,6 +63,20 @@ def a_deposit_is_credited_once(evidence: Evidence) -> Iterator[str]:
         ):
             if wrong := _mismatch(asked, rows):
                 yield f"deposits of {method} for {node.name}: the {where} is out by {wrong}"
+
+
+def a_deposit_for_nobody_goes_back_once(evidence: Evidence) -> Iterator[str]:
+    """The hub's operator sent each. Refunds may be added up, but never split."""
+    for node, method in _accounts(evidence):
+        asked = _deposits_asked(evidence, node, method, NOBODY)
+        if wrong := _mismatch(asked, _deposits(evidence, node, method, NOBODY)):
+            yield f"deposits of {method} for nobody at {node.name}: the hub is out by {wrong}"
+        lines = evidence.postings(node.key.public, method)
+        refunds = [line for line in lines if line["to"] == evidence.plan.operator.public]
+        if _total(refunds) != _total(asked) or len(refunds) > len(asked):
+            yield f"refunds of {method} by {node.name} are out by {_mismatch(asked, refunds)}"
+        if any(refund["memo"] for refund in refunds):
+            yield f"a refund of {method} by {node.name} has a memo, so a node could send it back"
 
 
 def a_payout_is_paid_once(evidence: Evidence) -> Iterator[str]:

@@ -111,7 +111,7 @@ class Customers:
         if order["type"] == "deposit":
             await self._machine.ledger.deposit(
                 *(node.key.public, body["amount"], body["method"], body["key"]),
-                *("--customer", ACCOUNT),
+                *("--customer", body["memo"]),
             )
             return self._note(order, asked, {"state": "deposited"})
         reply = await call(node, REQUESTS[order["type"]], body, ACCOUNT, patience)

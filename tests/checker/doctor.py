@@ -8,10 +8,12 @@ import check_lanes
 import check_money
 import check_orders
 import check_prices
+import check_trials
 from evidence import Case, Evidence
 from orders import BILLIONTH
 from plan import asset_of, hub_of
 from record import Event
+from trials import DUST_ALLOWANCE
 from verdict import Check
 
 
@@ -99,6 +101,41 @@ def a_debt_that_a_node_forgot(evidence: Evidence) -> Check:
     return check_lanes.nodes_never_forget
 
 
+def _refund(evidence: Evidence) -> tuple[list[Event], Event]:
+    node, operator = evidence.plan.honest[0], evidence.plan.operator.public
+    lines = evidence.ledgers[hub_of(node.home)]["statements"][node.key.public]
+    return lines, next(line for line in lines if line["posting"]["to"] == operator)
+
+
+def a_deposit_for_nobody_that_was_kept(evidence: Evidence) -> Check:
+    lines, refund = _refund(evidence)
+    lines.remove(refund)
+    return check_money.a_deposit_for_nobody_goes_back_once
+
+
+def a_refund_that_was_paid_twice(evidence: Evidence) -> Check:
+    lines, refund = _refund(evidence)
+    lines.append(refund)
+    return check_money.a_deposit_for_nobody_goes_back_once
+
+
+def a_swap_on_the_word_of_one_maker(evidence: Evidence) -> Check:
+    swaps = evidence.of("makers")[-1]["swaps"]
+    swaps["alone"] = swaps["trusted"]
+    return check_trials.slippage_needs_a_second_maker
+
+
+def dust_just_over_the_allowance(evidence: Evidence) -> Check:
+    flood = evidence.of("dust")[-1]
+    flood["kept"] = DUST_ALLOWANCE + int(flood["seconds"]) + flood["larger"] + 1
+    return check_trials.dust_is_limited
+
+
+def a_start_on_two_old_copies(evidence: Evidence) -> Check:
+    evidence.of("old copies")[-1]["exit"] = None
+    return check_trials.two_old_copies_stop_a_start
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -109,6 +146,11 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_loss_just_over_the_bound,
     a_payout_that_was_paid_twice,
     a_debt_that_a_node_forgot,
+    a_deposit_for_nobody_that_was_kept,
+    a_refund_that_was_paid_twice,
+    a_swap_on_the_word_of_one_maker,
+    dust_just_over_the_allowance,
+    a_start_on_two_old_copies,
 ]
 
 

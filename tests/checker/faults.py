@@ -140,13 +140,12 @@ class Faults:
             await self._processes.back_up(target)
             await asyncio.sleep(2)
         await self._processes.stop(target)
-        data = self._processes.disk(target)
         if disk == "damaged":
             self._damage(target)
+        elif disk == "old":
+            self._processes.put_back(target)
         else:
-            shutil.rmtree(data, ignore_errors=True)
-        if disk == "old":
-            self._processes.disk(target, "backup").rename(data)
+            shutil.rmtree(self._processes.disk(target), ignore_errors=True)
         await asyncio.sleep(seconds)
         await self._restore(target)
 

@@ -79,7 +79,7 @@ async def try_wrong_tokens(machine: Machine, node: Node) -> None:
         machine.record.add("trespass", what=what, let_in=status not in (401, 403))
 
 
-async def _history(node: Node) -> AsyncIterator[Any]:
+async def history(node: Node) -> AsyncIterator[Any]:
     path = first = f"{CUSTOMER}/history?limit=1000"
     while True:
         page = await get(node, path)
@@ -94,7 +94,7 @@ async def read_books(machine: Machine, node: Node) -> None:
     machine.record.add(
         "books",
         node=node.name,
-        history=[entry async for entry in _history(node)],
+        history=[entry async for entry in history(node)],
         balances=(await get(node, CUSTOMER))["balances"],
         lanes=lane_rows(await get(node, "/v1/peers")),
     )

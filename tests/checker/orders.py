@@ -7,7 +7,7 @@ from decimal import Decimal
 from keys import Key
 from machine import Machine
 from market import true_prices
-from plan import ACCOUNT, Node, worth
+from plan import ACCOUNT, NOBODY, Node, worth
 from record import Event
 
 BILLIONTH = Decimal("1e-9")
@@ -40,7 +40,9 @@ class Orders:
         """One order, or the payments of one batch."""
         node, kind = self._pick(self._senders), self._rng.random()
         if kind < 0.01:
-            return [self._deposit(node)]
+            return [self.deposit(node, ACCOUNT)]
+        if kind > 0.99:
+            return [self.deposit(node, NOBODY)]
         if kind < 0.05:
             to = NO_ACCOUNT if self._rng.random() < 0.1 else node.wallet
             amount = worth(self._dollars(1, 200), node.home)
@@ -55,9 +57,9 @@ class Orders:
             "body": {"key": next(self._keys), **body},
         }
 
-    def _deposit(self, node: Node) -> Event:
+    def deposit(self, node: Node, memo: str) -> Event:
         amount = worth(self._dollars(1, 500), node.home)
-        return self._order("deposit", node, {"amount": amount, "method": node.home})
+        return self._order("deposit", node, {"amount": amount, "method": node.home, "memo": memo})
 
     def payout(self, node: Node, amount: Decimal, method: str, to: Key) -> Event:
         body = {"amount": amount, "method": method, "to": to.public}

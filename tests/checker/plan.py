@@ -20,6 +20,7 @@ MAKERS = 2
 NODES_PER_MIRROR_PAIR = 3
 ACCOUNT = "customer"
 SINK = "sink"
+NOBODY = "nobody"
 
 # In dollars. Holds are small beside the traffic, so that lanes are topped up all the time.
 HOLD, CAP, LARGEST_PACKET = 2_000, 500, 100

@@ -41,6 +41,12 @@ class Processes:
     def start_on_backup(self, process: Process) -> None:
         self._running[process] = self._spawn(process, self._variant(process, "backup"))
 
+    def start_accepting_loss(self, process: Process) -> None:
+        folder = self.root / process.name
+        config = (folder / "tallow.toml").read_text().replace("[process]", "[process]\naccept_loss = true")
+        _write_private(folder / "loss.toml", config)
+        self._running[process] = self._spawn(process, "loss.toml")
+
     def _variant(self, process: Process, disk: str, listen: str | None = None) -> str:
         """Writes a config that names another data folder, and gives the file's name."""
         folder = self.root / process.name
@@ -72,6 +78,12 @@ class Processes:
             for child in copies:
                 child.kill()
                 child.wait()
+
+    def exit_code(self, process: Process) -> int | None:
+        """Takes an exit that was expected, if it has come."""
+        if (code := self._running[process].poll()) is not None:
+            del self._running[process]
+        return code
 
     def send(self, process: Process, number: signal.Signals) -> None:
         self._running[process].send_signal(number)
@@ -115,6 +127,11 @@ class Processes:
         if self.disk(process).exists():
             await asyncio.to_thread(shutil.copytree, self.disk(process), backup, dirs_exist_ok=True)
         self.send(process, signal.SIGCONT)
+
+    def put_back(self, process: Process) -> None:
+        """Replaces the data folder of a stopped process with its backup."""
+        shutil.rmtree(self.disk(process), ignore_errors=True)
+        self.disk(process, "backup").rename(self.disk(process))
 
 
 def _write_private(path: Path, text: str) -> None:

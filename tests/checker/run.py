@@ -14,7 +14,7 @@ from faults import Faults
 from machine import Machine
 from market import Market
 from orders import Orders
-from plan import CAPITAL, CENT, OPENING_BALANCE, Node, worth
+from plan import ACCOUNT, CAPITAL, CENT, NOBODY, OPENING_BALANCE, Node, worth
 from steps import Steps
 from web import CUSTOMER, RETRY_S, get
 
@@ -100,7 +100,7 @@ class Run:
             key = f"{node.name} wallet {method}"
             await ledger.deposit(node.wallet.public, Decimal(0), method, key)
         amount, key = worth(OPENING_BALANCE, node.home), f"{node.name}-opening"
-        body = {"key": key, "amount": amount, "method": node.home}
+        body = {"key": key, "amount": amount, "method": node.home, "memo": ACCOUNT}
         await self._customers.place([[{"type": "deposit", "node": node.name, "body": body}]])
 
     async def _add_capital(self, node: Node, occasion: str) -> None:
@@ -131,6 +131,8 @@ class Run:
         until = began[0] + load.seconds
         faults = Faults(self._machine, self._market)
         self._market.stalling = True
+        # So that even a short run has refunds to check.
+        await self._customers.place([[self._orders.deposit(node, NOBODY)] for node in self._machine.honest])
         await asyncio.gather(
             self._customers.offer(load.rate, until),
             faults.deal(load.fault_gap_s * len(self._machine.plan.hosts), until),

@@ -7,6 +7,7 @@ import check_lanes
 import check_money
 import check_orders
 import check_prices
+import check_trials
 from evidence import Evidence
 
 Check = Callable[[Evidence], Iterator[str]]
@@ -19,10 +20,12 @@ CHECKS: dict[Check, str] = {
     check_lanes.nodes_never_forget: "P2",
     check_lanes.payees_remember_what_they_answered: "P2",
     check_orders.the_minimum_holds: "P3",
+    check_trials.slippage_needs_a_second_maker: "P3",
     check_prices.swaps_use_only_live_prices: "P4",
     check_prices.snapshots_only_move_forward: "P4",
     check_lanes.traffic_over_a_cap_is_refused_at_once: "P5",
     check_money.a_deposit_is_credited_once: "P6",
+    check_money.a_deposit_for_nobody_goes_back_once: "P6",
     check_money.a_payout_is_paid_once: "P6",
     check_orders.payouts_are_paid_or_returned: "P6",
     check_money.what_is_earned_is_settled: "P6",
@@ -30,6 +33,7 @@ CHECKS: dict[Check, str] = {
     check_orders.every_order_ends: "P7",
     check_lanes.hubs_never_forget: "P7",
     check_orders.faults_never_make_a_receiver_unknown: "P7",
+    check_trials.two_old_copies_stop_a_start: "P7",
     check_orders.the_network_recovers: "P7",
     check_orders.no_process_dies_of_itself: "P7",
     check_orders.a_key_has_one_result: "API",
@@ -38,6 +42,7 @@ CHECKS: dict[Check, str] = {
     check_orders.the_receiver_has_what_the_sender_was_told: "API",
     check_money.customers_have_what_they_are_due: "API",
     check_orders.keys_and_tokens_open_only_their_own: "API",
+    check_trials.dust_is_limited: "API",
     check_money.hubs_conserve_money: "hub",
 }
 SHOWN = 5

@@ -55,6 +55,15 @@ async def get(node: Node, path: str) -> Any:
     return reply.json()
 
 
+async def insist(node: Node, request: str, body: object) -> Any:
+    """Repeats a request while the node is down or busy. Any other refusal is an error."""
+    while (reply := await call(node, request, body)).status in (NO_ANSWER, 429, 503):
+        await asyncio.sleep(RETRY_S)
+    if reply.status >= 400:
+        raise RuntimeError(f"{node.name}: {request} got {reply.content!r}")
+    return reply.json() if reply.content else None
+
+
 def json_line(value: object) -> bytes:
     return json.dumps(value, default=str).encode() + b"\n"
 

@@ -1,0 +1,159 @@
+"""Trials that need a network in one exact state. They get a small, quiet one of their own."""
+
+import asyncio
+import itertools
+import json
+import time
+from decimal import Decimal
+
+from machine import Machine
+from market import Market
+from observer import history
+from plan import ACCOUNT, CAPITAL, OPENING_BALANCE, Node, Process, worth
+from record import Event
+from web import CUSTOMER, RETRY_S, call, get, insist, json_line
+
+TRIAL_NODES = 6
+TRIAL_S = 120
+PAYMENT_S = 30
+# How long a payment that must not get through is given to do so.
+REFUSAL_S = 2
+
+SWAP_DOLLARS = 10
+LIE = Decimal("1.1")
+
+DUST, DUST_ALLOWANCE, DUST_BATCH = "0.0009", 10_000, 500
+
+# A copy may lag by a second, and a batch tells of it only after the next commit.
+AGEING_S = 4
+
+
+class Trials:
+    def __init__(self, machine: Machine) -> None:
+        self._machine, self._processes = machine, machine.processes
+        self._market = Market(machine)
+        self._keys = (f"trial-{number}" for number in itertools.count())
+        nodes = {node.name: node for node in machine.nodes}
+        self._makers = [node for node in machine.nodes if node.maker]
+        # The first two are peers that hold shillings. The third is left out of their way.
+        self._sender, self._receiver, self._loner = nodes["node2"], nodes["node5"], nodes["node3"]
+        self._began = time.time()
+
+    async def run(self) -> None:
+        machine = self._machine
+        print(time.strftime("%H:%M:%S"), "trials", flush=True)
+        self._processes.write_files(machine.plan)
+        await machine.proxies.listen(machine.plan, machine.index)
+        self._market.lies[self._makers[1]] = LIE
+        feeds = [asyncio.create_task(self._market.feed(maker)) for maker in self._makers]
+        try:
+            await machine.within(TRIAL_S, "the opening of the trials", self._open())
+            await asyncio.gather(
+                machine.within(TRIAL_S, "the trial of makers", self._makers_join()),
+                machine.within(TRIAL_S, "the trial of old copies", self._old_copies()),
+            )
+            await machine.within(TRIAL_S, "the trial of dust", self._dust())
+        finally:
+            for feed in feeds:
+                feed.cancel()
+            self._processes.kill_all()
+
+    async def _open(self) -> None:
+        for process in self._machine.own:
+            if process.role != "node":
+                self._processes.start(process)
+        await asyncio.gather(*map(self._fund, self._machine.nodes))
+        for node in (self._makers[0], self._sender, self._receiver, self._loner):
+            self._processes.start(node)
+        await self._credit(self._sender, OPENING_BALANCE)
+
+    async def _fund(self, node: Node) -> None:
+        for method in node.methods:
+            await self._machine.ledger.deposit(node.key.public, worth(CAPITAL, method), method, next(self._keys))
+
+    async def _credit(self, node: Node, amount: int) -> None:
+        await insist(node, f"POST {CUSTOMER}/credits", {"key": next(self._keys), "amount": str(amount)})
+
+    async def _pay(self, node: Node, body: Event) -> Event:
+        body = {"key": next(self._keys), "timeout_s": PAYMENT_S} | body
+        asked = time.time()
+        while (answer := await insist(node, f"POST {CUSTOMER}/payments?wait_s=2", body))["state"] == "pending":
+            pass
+        return dict(answer, seconds=time.time() - asked)
+
+    async def _makers_join(self) -> None:
+        """One maker, then a liar beside it, then a third that agrees with the first."""
+        first, liar, third = self._makers
+        sender, swaps = self._sender, {}
+        swap = {"to": sender.methods[1], "amount": worth(SWAP_DOLLARS, sender.home)}
+        swaps["with a minimum"] = await self._pay(sender, swap | {"minimum": worth(1, sender.methods[1])})
+        swaps["alone"] = await self._pay(sender, swap)
+        await self._trust([first.key.node_id])
+        await self._processes.stop(sender)
+        self._processes.start(sender)
+        swaps["trusted"] = await self._pay(sender, swap)
+        await self._trust([])
+        await self._join(liar)
+        swaps["contradicted"] = await self._pay(sender, swap | {"timeout_s": REFUSAL_S})
+        await self._join(third)
+        swaps["confirmed"] = await self._pay(sender, swap)
+        self._machine.record.add("makers", swaps=swaps)
+
+    async def _trust(self, makers: list[str]) -> None:
+        await insist(self._sender, "PUT /v1/trusted-makers", {"makers": makers})
+
+    async def _join(self, maker: Node) -> None:
+        """Starts a maker, and waits until the sender holds its prices."""
+        self._processes.start(maker)
+        await insist(self._sender, "PUT /v1/subscriptions", {"makers": [maker.key.node_id]})
+        while all(s["maker"] != maker.key.node_id for s in (await get(self._sender, "/v1/prices"))["snapshots"]):
+            await asyncio.sleep(RETRY_S)
+
+    async def _old_copies(self) -> None:
+        """Puts a node's disk and one mirror's back, while the other mirror has moved on."""
+        node, processes = self._loner, self._processes
+        copies: list[Process] = [node, node.mirrors[0]]
+        await self._credit(node, 1)
+        for copy in copies:
+            await processes.back_up(copy)
+        confirmed = 1
+        for _ in range(int(AGEING_S / RETRY_S)):
+            await self._credit(node, 1)
+            confirmed += 1
+            await asyncio.sleep(RETRY_S)
+        # With `accept_loss`, only the last second may go.
+        await asyncio.sleep(1)
+        for copy in copies:
+            await processes.stop(copy)
+            processes.put_back(copy)
+        for copy in copies:
+            processes.start(copy)
+        while (code := processes.exit_code(node)) is None and (await call(node, "GET /ready")).status != 204:
+            await asyncio.sleep(RETRY_S)
+        if code is not None:
+            processes.start_accepting_loss(node)
+        kept = sum(Decimal(row["balance"]) for row in (await get(node, CUSTOMER))["balances"])
+        self._machine.record.add("old copies", exit=code, confirmed=confirmed, kept=kept)
+
+    async def _dust(self) -> None:
+        """Spends a receiver's allowance and sends more. Then another node pays it a larger sum."""
+        receiver, arrived = self._receiver, 0
+        while arrived < DUST_ALLOWANCE:
+            arrived += await self._send_dust(min(DUST_BATCH, DUST_ALLOWANCE - arrived), PAYMENT_S)
+        await self._send_dust(DUST_BATCH, REFUSAL_S)
+        other = self._makers[0]
+        await self._credit(other, SWAP_DOLLARS)
+        body = {"to": receiver.address(), "amount": "1", "minimum": worth(0.5, receiver.home)}
+        payment = await self._pay(other, body)
+        amounts = [Decimal(entry["received"]["delivered"]) async for entry in history(receiver)]
+        kept = sum(amount <= Decimal(DUST) for amount in amounts)
+        seconds = time.time() - self._began
+        self._machine.record.add("dust", kept=kept, larger=len(amounts) - kept, seconds=seconds, payment=payment)
+
+    async def _send_dust(self, count: int, patience: float) -> int:
+        """Gives how many payments of one batch were complete in time."""
+        body = {"to": self._receiver.address(), "amount": DUST}
+        lines = b"".join(json_line(body | {"key": next(self._keys)}) for _ in range(count))
+        reply = await call(self._sender, f"POST {CUSTOMER}/batches", lines, ACCOUNT, patience)
+        outcomes = map(json.loads, reply.content.split(b"\n")[:-1])
+        return sum(outcome.get("payment", {}).get("state") == "complete" for outcome in outcomes)
