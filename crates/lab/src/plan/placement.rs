@@ -6,8 +6,12 @@ use super::{Lane, Plan, Process, ranked};
 
 /// About this many journals share a mirror.
 const JOURNALS_PER_MIRROR: usize = 80;
-/// However light its traffic, a node commits in rounds of its own. That costs about as much as this
-/// share of the average node's packets.
+/// A process costs about the square root of the packets a second on its lanes, since a busier one puts more in each
+/// round. Sending adds one unit for this many packets a second, for the API and for the load's own threads.
+const SENT_PER_UNIT: f64 = 120.0;
+/// A hub's cost, over that of a node with as many packets on its lanes.
+const HUB_COST: f64 = 0.2;
+/// What a process costs at rest.
 const BASE_COST: f64 = 1.0;
 
 #[derive(Clone, Debug, Default)]
@@ -54,12 +58,13 @@ impl Placement {
     /// Fills the machines in turn, country by country and each node beside its main maker. So a machine stands
     /// for a place, and much of a country's own traffic stays on it.
     fn spread(&mut self, plan: &Plan) {
-        let mean = plan.nodes.iter().map(|node| node.load).sum::<f64>() / plan.nodes.len() as f64;
-        let base = (mean * BASE_COST).max(1.0);
-        let hubs = (plan.hubs.iter().enumerate())
-            .map(|(index, hub)| ((hub.country, 0), Process::Hub(index), 2.0 * base));
+        let hubs = (plan.hubs.iter().enumerate()).map(|(index, hub)| {
+            ((hub.country, 0), Process::Hub(index), BASE_COST + HUB_COST * hub.load.sqrt())
+        });
         let nodes = (plan.nodes.iter().enumerate()).map(|(index, node)| {
-            ((node.country, main_maker(plan, index)), Process::Node(index), base + node.load)
+            let sent = plan.demand.sends[index] * plan.scenario.traffic.packets_per_s;
+            let cost = BASE_COST + node.load.sqrt() + sent / SENT_PER_UNIT;
+            ((node.country, main_maker(plan, index)), Process::Node(index), cost)
         });
         let mut queue: Vec<_> = hubs.chain(nodes).collect();
         queue.sort_by_key(|&(place, process, _)| (place, process));
