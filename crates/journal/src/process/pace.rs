@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_wire::{Time, earliest};
 
 /// A copy that has taken this long over a write loses its place to the next.
-const LATE: Duration = Duration::from_millis(50);
+const LATE: Duration = Duration::from_millis(25);
 /// A copy that no commit waits for is written to this often, or once this much has gathered.
 const LAZY: Duration = Duration::from_secs(1);
 const LAZY_BYTES: usize = 256 << 10;

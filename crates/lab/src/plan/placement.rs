@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Lane, Plan, Process, ranked};
 
 /// About this many journals share a mirror.
-const JOURNALS_PER_MIRROR: usize = 80;
+const JOURNALS_PER_MIRROR: usize = 200;
 /// A process costs about the square root of the packets a second on its lanes, since a busier one puts more in each
 /// round. Sending adds one unit for this many packets a second, for the API and for the load's own threads.
 const SENT_PER_UNIT: f64 = 120.0;

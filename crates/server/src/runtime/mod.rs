@@ -28,7 +28,7 @@ pub use node::run_node;
 use side::{Side, Signal};
 
 /// A mirror's delay adds to its clients', and its syncs batch its work already.
-const MIRROR_ROUND: Duration = Duration::from_millis(1);
+const MIRROR_ROUND: Duration = Duration::ZERO;
 
 /// Stands between a process and the world, so that a test can disturb either.
 pub trait Harness {
