@@ -10,6 +10,7 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Connections](connections.md) | Keeping one connection for each key when both ends dial |
 | [Commits](commits.md) | Which copies a commit waits for, and which kind of write it uses |
 | [Replication](replication.md) | Recovering from copies that disagree, without truncating a log |
+| [Restarts](restarts.md) | Starting quickly under load, a stall between rounds, and what resident memory is made of |
 | [The history's index](history-index.md) | Idempotency for ever at one lookup a payment, compared with SQLite |
 | [Funding](funding.md) | Splitting a short account between lanes; old books; payouts whose answer was lost |
 | [Routes](routes.md) | Source routes against path vectors, pulled gossip, stalls, and 30,000 nodes |
