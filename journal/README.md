@@ -12,7 +12,7 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Replication](replication.md) | Recovering from copies that disagree, without truncating a log |
 | [Restarts](restarts.md) | Starting quickly under load, a stall between rounds, and what resident memory is made of |
 | [The history's index](history-index.md) | Idempotency for ever at one lookup a payment, compared with SQLite |
-| [Funding](funding.md) | Splitting a short account between lanes; old books; payouts whose answer was lost |
+| [Funding](funding.md) | Splitting a short account between lanes; reserves; deposits for nobody; old books; payouts whose answer was lost |
 | [Routes](routes.md) | Source routes against path vectors, pulled gossip, stalls, and 30,000 nodes |
 | [Prices](prices.md) | How snapshots travel and survive restarts, and what limits a maker's risk |
 | [Plain STREAM](outside-stream.md) | Paying and being paid by other Interledger software |

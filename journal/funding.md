@@ -8,7 +8,7 @@ stalled, must not starve core peers, and must give a greedy peer nothing.
 `cargo run --release -p tallow-engine --example allocators` runs five policies on one seeded model: Zipf traffic
 worth 20,000 a second, packets of 0.05 to 20, holds of 200 plus 4 s of traffic, a round every 200 ms, 300 s in all.
 Core is the 10 busiest lanes and small is the 99 quietest. One small peer offers 100 times its usual 34 a second.
-A lane is starved while it cannot carry a packet of 20. Jain's index is against max-min shares weighted by hold limit.
+A lane is starved while it cannot carry a packet of 20. Jain's index is against max-min shares weighted by hold limit. The model has no reserves.
 
 With 0.33 of the money that the lanes could use:
 
@@ -17,8 +17,8 @@ With 0.33 of the money that the lanes could use:
 | FirstCome | 0.995 | 26.8% | 15200 ms | 60.5% | 15000 ms | 18 | 6619 |
 | EqualSplit | 0.918 | 4.4% | 295600 ms | 100.0% | 0 ms | 44 | 6600 |
 | ProportionalToRequest | 0.999 | 23.5% | 10600 ms | 66.4% | 36600 ms | 19 | 6600 |
-| MaxMinWithoutOverdue | 0.994 | 23.7% | 200 ms | 65.9% | 1600 ms | 36 | 6599 |
-| MaxMin | 0.994 | 23.7% | 200 ms | 66.1% | 1200 ms | 36 | 6599 |
+| MaxMinWithoutOverdue | 0.994 | 23.7% | 200 ms | 66.0% | 1600 ms | 36 | 6599 |
+| MaxMin | 0.994 | 23.7% | 200 ms | 66.0% | 1200 ms | 36 | 6599 |
 
 With 0.1 of the money that the lanes could use:
 
@@ -27,15 +27,15 @@ With 0.1 of the money that the lanes could use:
 | FirstCome | 0.005 | 20.1% | 295800 ms | 0.0% | 293800 ms | 0 | 2000 |
 | EqualSplit | 0.889 | 1.0% | 295800 ms | 42.7% | 285600 ms | 10 | 2000 |
 | ProportionalToRequest | 1.000 | 7.0% | 295400 ms | 20.7% | 292600 ms | 6 | 2000 |
-| MaxMinWithoutOverdue | 0.999 | 7.1% | 800 ms | 20.6% | 4800 ms | 7 | 2000 |
-| MaxMin | 0.985 | 5.5% | 2200 ms | 23.9% | 14000 ms | 14 | 2001 |
+| MaxMinWithoutOverdue | 0.999 | 7.0% | 800 ms | 20.8% | 4600 ms | 7 | 2000 |
+| MaxMin | 0.985 | 5.3% | 1600 ms | 24.5% | 6800 ms | 13 | 2001 |
 
 - Every policy delivers the same value, because money is what binds. They differ in who waits.
 - First-come looks fair over five minutes and stalls lanes for 15 s. Jain's index alone would not show it. With a tenth
   of the money it collapses onto one lane.
 - Proportional-to-request serves as much as max-min, since the hold limit caps a request. But its grants are crumbs, which small
   packets use up before a large one fits.
-- At a tenth, plain turns beat the overdue rule on this figure (4.8 s against 14 s). Keeping a lane alive with small grants
+- At a tenth, plain turns beat the overdue rule on this figure (4.6 s against 6.8 s). Keeping a lane alive with small grants
   spends the share that would have bought it a large one.
 - Equal split leaves the core 4% of its demand.
 - Under max-min the flooder gets its weighted share, 36 a second: twice what first-come gives it, and about what it
@@ -118,7 +118,7 @@ wrong guess that small lanes' shares would grow with it, and gave 8.7 s. With 0.
 The traces also showed a bug. A peer that was asked to release in its first 15 s did so afterwards, though the lane was in use by then.
 Such a request is now dropped.
 
-### Results
+### Results before reserves
 
 At 17592eb. Seeds 1, 12, 13 and 21 were used in tuning. Seeds 31 to 33 were not. Every run delivers all its packets, with a clean audit.
 
@@ -137,6 +137,66 @@ At 17592eb. Seeds 1, 12, 13 and 21 were used in tuning. Seeds 31 to 33 were not.
 Each miss is one lane in a thin account. On seed 31 the account has 0.9 USD a second for two lanes, so an empty lane needs 22 s of all of it.
 On seed 21 it has 4.8 for one lane, which needs 4.2 s. The rest of that wait is the allocator's: it has seen few packets in that method,
 and saves up for one near the lane's limit of 52.
+
+## Reserves: the money was gone before the allocator saw it
+
+The two misses above were put down to thin accounts. A trace of every lane showed more. On seed 31 the lane spent 231 of its 298 USD
+in one second, and 53 more three seconds later. In the next 29 s it carried 18. It had money enough for the shortage, at the wrong time.
+
+| Option | Why not |
+|---|---|
+| Favour the starved lane more | The whole account had 0.9 USD a second |
+| Take credit back from other lanes | On seed 21 there is no other lane, and peers release nothing in their first 15 s |
+| Save income at the hub | The first burst came 3 s into the shortage |
+| A floor that is never spent | It would pass the measure and carry nothing |
+
+So the last of a lane's credit is rationed (`funding/reserve.rs`). The measure counted that credit as usable and gave 0.2 to 1.8 s, which
+flattered the change. It now subtracts the reserve, which only makes it stricter, and gives 2.6 s: the 2.4 s to a draw, and a batch.
+
+These steps were tried on the 16-node network, with a third of the money. "Starved" is the mean over seeds, by the stricter measure.
+
+| Step | Seeds | Worst Jain | Starved, s |
+|---|---|---|---|
+| Before | 1 to 60 | 0.192 | 7.1 |
+| Reserves | 1 to 12 | 0.792 | 4.7 |
+| A lane with ample credit gets its share, and not a packet's worth | 1 to 30 | 0.935 | 4.3 |
+| A turn comes when half of it is earned | 1 to 30 | 0.974 | 4.4 |
+| Small grants are saved in the reserve | 1 to 60 | 0.975 | 2.8 |
+| Only thinly funded lanes keep one, and leads are kept in money | 1 to 60 | 0.960 | 3.3 |
+
+**Wrong guess: a reserve on every lane is harmless.** It had the best figures above. But with 0.9 of the money it raised p99 from 0.57 s
+to 5.4 s (geometric mean of seeds 1 to 20), because well funded lanes lost half their cushion. With reserves only on lanes whose share
+is thin it is 0.70 s. A reserve of a third of the hold gave a worst index of 0.925.
+
+Running more seeds found four more faults, each of which is now a test.
+
+- On 16-node seed 51 payouts took all of an account's money for 12 s. Their weight is 1 while no lane waits, and a deficit was kept for
+  each unit of weight, so a fraction of a cent grew with the weight.
+- On seed 2 a large packet was judged to be 19.94 USD, where they go up to 20, and a lane waited 3.2 s.
+- On seed 121 one burst emptied a lane in spite of its reserve, and it waited 5.3 s. The node's own customers were exempt. They now look for
+  another route first, and the wait is gone.
+- On seed 305 an idle lane released 247 USD, a busy one was given all of it, and the idle one waited 3.6 s.
+
+The last two were among 34 seeds that had not been tuned on. After their fixes, seeds 501 to 520 all pass. On 104, 109 and 125 the old allocator
+starved a lane for 9.0 to 11.7 s, so it missed more often than was thought. A few seeds leave a payment or so undelivered: on the six that were
+compared, the old allocator left the same share.
+
+| 16 nodes, seeds 101 to 140 | Worst Jain | Mean | Longest without a mean packet, s | p99, geometric mean, s |
+|---|---|---|---|---|
+| A third of the money, before | 0.357 | 0.928 | 3.9 | 8.4 |
+| After | 0.977 | 0.994 | 2.6 | 10.1 |
+| 0.9 of the money, before | 0.274 | 0.939 | 2.6 | 0.62 |
+| After | 0.944 | 0.997 | 2.6 | 0.73 |
+
+So fairness costs about a fifth more at p99 on a network with few other routes. On the 300-node scenario p99 is 52 to 55 ms on seeds 1, 21
+and 31, and was 52 to 56.
+
+## A hub that stays away
+
+A drill of 30 nodes and 4 hubs at 1,000 packets a second, with one hub killed after 5 s. After 600 s the median node had 5.6 MiB of its own,
+against 5.1 with no outage. In a 300 s run, near its end, lanes at that hub were empty and each of the 322 others had at least 75% of its hold
+limit. The audits were clean. Only 47% to 53% of packets were delivered, and p99 was 32 s: a lane refuses at once, but a payment keeps trying
+until its time is up. Funding needed no change.
 
 ## Drift after an outage follows latency
 
