@@ -77,6 +77,9 @@ rejected, since no peer may cost more than its limits. A payment by slippage now
 A silent panel used to mean belief too, so a neighbour could withhold the answers and then lie. It now means waiting, and the node
 asks 16 makers, so that five stalled feeds stop nobody. An attacker with several keys can still back itself where honest makers are few.
 
+The first version failed a payment at once when the sender knew of no other maker. The black-box checker showed that a sender which has just
+started, or whose links are down, cannot know that. Such a payment now waits out its timeout.
+
 ## Dust
 
 Each receipt stays in the history, and a stranger could add them for a billionth each, or for nothing by closing payments that never

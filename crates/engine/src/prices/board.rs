@@ -66,10 +66,8 @@ pub enum Refusal {
     LossLimit,
     #[error("the maker's price is far from other makers': state a minimum, or widen quote_band_ppm")]
     OffMarket,
-    #[error("too few other makers confirm the price just now: state a minimum")]
+    #[error("too few other makers confirm the price: state a minimum, or have the operator trust this maker")]
     Unconfirmed,
-    #[error("only one maker prices this pair: state a minimum, or have the node's operator trust that maker")]
-    SoleMaker,
     #[error("the maker does not convert between these methods")]
     UnknownPair,
     #[error("the amount converts to nothing")]

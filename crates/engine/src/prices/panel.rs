@@ -72,8 +72,7 @@ impl Opinion {
 impl Panel {
     pub fn vet(&mut self, now: Time, quoted: &Quoted, band: Ppm) -> Result<(), QuoteError> {
         let verdict = self.judge(quoted, band);
-        let lacks_backing = matches!(verdict, Err(Refusal::Unconfirmed | Refusal::SoleMaker));
-        let seats = if lacks_backing { WIDE_SEATS } else { SEATS };
+        let seats = if verdict == Err(Refusal::Unconfirmed) { WIDE_SEATS } else { SEATS };
 
         let age = self.heard.map_or(Duration::MAX, |heard| now.since(heard));
         let must_wait =
@@ -102,7 +101,6 @@ impl Panel {
             [against, backers] if against > backers + 1 => Err(Refusal::OffMarket),
             _ if !quoted.needs_backing => Ok(()),
             [against, backers] if backers >= against.max(1) => Ok(()),
-            [0, 0] if self.opinions.len() == self.members.len() => Err(Refusal::SoleMaker),
             _ => Err(Refusal::Unconfirmed),
         }
     }

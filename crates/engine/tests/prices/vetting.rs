@@ -55,7 +55,7 @@ fn a_quote_far_from_the_others_is_refused_even_with_an_accomplice() {
 
 #[test]
 fn a_quote_that_will_set_a_minimum_needs_a_majority_and_one_backer() {
-    assert_eq!(vet(&mut panel(&["1"]), 100), Err(Refusal::SoleMaker.into()));
+    assert_eq!(vet(&mut panel(&["1"]), 100), Err(Refusal::Unconfirmed.into()));
     assert_eq!(vet(&mut panel(&["1", "2"]), 100), Err(Refusal::Unconfirmed.into()));
     assert_eq!(vet(&mut panel(&["1", "1", "2", "2"]), 100), Err(Refusal::Unconfirmed.into()));
     assert_eq!(vet(&mut panel(&["2", "2", "9"]), 200), Ok(()));

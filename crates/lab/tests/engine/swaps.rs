@@ -42,10 +42,14 @@ fn market(seed: u64) -> Rig {
 }
 
 fn price_the_euro(rig: &mut Rig, dollars: &str) {
-    let prices = [(euros().asset(), dollars.parse().unwrap())].into();
-    let reading = Reading { prices, read_at: rig.mesh.wall(Process::Node(1)) };
-    rig.ask(1, Request::Feed(reading)).unwrap();
+    price_the_euro_at(rig, 1, dollars);
     rig.run(SECOND);
+}
+
+fn price_the_euro_at(rig: &mut Rig, maker: usize, dollars: &str) {
+    let prices = [(euros().asset(), dollars.parse().unwrap())].into();
+    let reading = Reading { prices, read_at: rig.mesh.wall(Process::Node(maker)) };
+    rig.ask(maker, Request::Feed(reading)).unwrap();
 }
 
 fn in_euros(rig: &mut Rig, to: usize, amount: Amount) -> Order {
@@ -103,10 +107,32 @@ fn the_only_maker_of_a_pair_does_not_set_the_minimum_unless_it_is_trusted() {
     price_the_euro(&mut rig, "1000");
     let by_slippage = in_euros(&mut rig, 2, units(100));
     let refused = pay(&mut rig, 0, by_slippage);
-    assert_eq!((refused.state, code(&refused), refused.attempts), (PaymentState::Failed, "F99", 0));
+    assert_eq!((refused.state, code(&refused), refused.attempts), (PaymentState::Failed, "T99", 0));
 
+    price_the_euro(&mut rig, "1000");
     let stated = Order { minimum: Minimum::Amount(Amount(1)), ..in_euros(&mut rig, 2, units(100)) };
     assert_eq!(pay(&mut rig, 0, stated).state, PaymentState::Complete);
+}
+
+#[test]
+fn a_payment_waits_for_a_second_maker_that_is_out_of_reach() {
+    let mut layout = market_layout();
+    layout.settings[0].trusted_makers.clear();
+    layout.settings[2].maker = layout.settings[1].maker.clone();
+    layout.settings[1].peers.remove(&Process::Node(2).name());
+    layout.settings[2].peers.remove(&Process::Node(1).name());
+    let mut rig = layout.start(8);
+    rig.kill(Process::Node(2), Disk::Kept);
+    price_the_euro(&mut rig, "1.25");
+    let order = Order { timeout_s: 30, ..in_euros(&mut rig, 1, units(100)) };
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND);
+    rig.heal(Process::Node(2));
+    for _ in 0..8 {
+        price_the_euro_at(&mut rig, 2, "1.25");
+        price_the_euro(&mut rig, "1.25");
+    }
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
 }
 
 #[test]
