@@ -23,4 +23,5 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Hostile peers](hostile-peers.md) | A simulation that never ended, stalls, saturated cores, lone makers, dust and full route tables |
 | [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
+| [Outages](outages.md) | A machine that never returns, brief stalls, and an overloaded sole relay |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
