@@ -86,8 +86,10 @@ impl Running {
             self.begin_commit(now, copies, writer);
         }
         self.plan_checkpoint(now, copies, writer, machine);
+        // The archive goes first. A mirror takes one message a round, and a busy log would always have taken it.
+        copies.write_archive(io, &self.archive)?;
         copies.write_log(io, writer.is_committing());
-        copies.write_archive(io, &self.archive)
+        Ok(())
     }
 
     /// Between checkpoints the archive moves on too, so that little is left to settle for the next.
