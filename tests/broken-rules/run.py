@@ -3,6 +3,7 @@
 
 The faults are patched into a copy of the tree under target/broken-rules, so no build of the product has them.
 All of them go into one build, and the variable TALLOW_BREAK chooses one. Name faults to run only those.
+With --check it builds nothing, and only makes sure that every patch still applies.
 """
 
 import os
@@ -25,6 +26,11 @@ def patched(name: str, text: str) -> str:
                 sys.exit(f"{name} has changed: update the patch of {old!r} in faults.py")
             text = text.replace(old, new.replace("$0", old))
     return text + PRELUDE if name == ENGINE + "lib.rs" else text
+
+
+def check() -> None:
+    for name in sorted({ENGINE + file for file, _, _ in PATCHES}):
+        patched(name, (ROOT / name).read_text())
 
 
 def build() -> None:
@@ -55,6 +61,9 @@ def findings(fault: str, arguments: tuple[str, ...]) -> list[str]:
 
 
 def main() -> int:
+    check()
+    if sys.argv[1:] == ["--check"]:
+        return 0
     names = sys.argv[1:] or list(FAULTS)
     if unknown := [name for name in names if name not in FAULTS]:
         sys.exit(f"there is no fault {unknown[0]!r}: choose from {', '.join(FAULTS)}")
