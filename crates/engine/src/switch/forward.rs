@@ -129,13 +129,12 @@ impl Node {
         let frame = match downstream {
             Downstream::Peer { link, lane } => {
                 self.links[link].check(cx)?;
-                self.switch.check_room(
-                    now,
-                    &mut self.books,
-                    passage.upstream.party(),
-                    lane,
-                    passage.load_out(),
-                )?;
+                let (from, load) = (passage.upstream.party(), passage.load_out());
+                // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
+                if matches!(from, Party::Lane(_)) && !bundle.resent {
+                    self.books[lane].can_relay(load).map_err(|full| self.books.refuse(lane, full))?;
+                }
+                self.switch.check_room(now, &mut self.books, from, lane, load)?;
                 bundle.deadline = self.links[link].on_peer_clock(deadline).expect("the link is alive");
                 let frame = encode(&Frame::Prepare(bundle));
                 if !held {
@@ -257,11 +256,7 @@ impl Switch {
         id: LaneId,
         load: Load,
     ) -> Result<(), Rejection> {
-        let fits = match from {
-            Party::Lane(_) => books[id].can_relay(load),
-            Party::Account(..) => books[id].can_send(load),
-        };
-        fits.map_err(|full| books.refuse(id, full))?;
+        books[id].can_send(load).map_err(|full| books.refuse(id, full))?;
         let limits = books[id].open_limits().ok_or(Full::Closed)?;
         if !self.shares.allows(now, (from, id), limits, books[id].flying_out, load) {
             return Err(Rejection::new(

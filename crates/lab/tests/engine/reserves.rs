@@ -2,6 +2,7 @@
 
 use tallow_engine::PaymentState;
 use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_ledger::Movement;
 use tallow_money::Total;
@@ -37,4 +38,23 @@ fn f1_a_burst_does_not_empty_a_relays_lane_but_gets_through_in_the_end() {
     rig.run(SECOND);
     assert!(rig.lane(1, 2).sendable >= Total::whole(500));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+}
+
+/// Before the sender is back, a payment of the relay's own makes it set a new reserve.
+#[test]
+fn a_reserve_does_not_refuse_a_bundle_that_the_relay_had_forwarded_before_a_crash() {
+    let mut rig = Rig::line(3).start(1);
+    empty_account(&mut rig, 1);
+    (0..5).for_each(|_| _ = rig.pay(1, 2, units(100)));
+    let order = rig.order(2, units(300));
+    let ticket = rig.begin(0, order);
+    rig.run_until(|rig| rig.tally(2, 1).unanswered > Total::ZERO);
+    rig.kill(Process::Node(1), Disk::UnsyncedLost);
+    pause(&mut rig, 0);
+    rig.heal(Process::Node(1));
+    rig.run(SECOND);
+    rig.pay(1, 2, units(1));
+    rig.heal(Process::Node(0));
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+    assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
 }
