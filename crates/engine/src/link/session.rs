@@ -22,6 +22,9 @@ pub(crate) struct Session {
     /// When a ping left, if nothing has been heard since.
     pinged: Option<Time>,
     last_ping: Time,
+    pongs_owed: u32,
+    /// When the ping left that the next Pong answers. Pings that leave while a Pong is owed are not timed.
+    timed: Option<Time>,
     /// The ping has gone unanswered for too long.
     pub is_silent: bool,
     /// Something other than a bundle waits for an answer, and nothing has been heard since it left.
@@ -48,6 +51,8 @@ impl Session {
             quiet_since: now,
             pinged: None,
             last_ping: now,
+            pongs_owed: 0,
+            timed: None,
             is_silent: false,
             is_asked: false,
             round_trip: Duration::ZERO,
@@ -83,15 +88,20 @@ impl Session {
 
     pub fn pinged(&mut self, now: Time) {
         (self.pinged, self.last_ping) = (Some(now), now);
+        if self.pongs_owed == 0 {
+            self.timed = Some(now);
+        }
+        self.pongs_owed = self.pongs_owed.saturating_add(1);
     }
 
     pub fn ponged(&mut self, now: Time) {
-        self.is_behind = !self.round_trip.is_zero() && now.since(self.last_ping) > self.patience();
-        self.held_up = now.since(self.last_ping) > LONGEST_ROUND_TRIP * 2;
-        let sample = now.since(self.last_ping).min(LONGEST_ROUND_TRIP);
+        self.pongs_owed = self.pongs_owed.saturating_sub(1);
+        let Some(took) = self.timed.take().map(|timed| now.since(timed)) else { return };
+        let usual = if self.round_trip.is_zero() { took } else { self.round_trip.min(took) };
+        self.is_behind = took > PATIENCE + usual * 2;
+        self.held_up = took > LONGEST_ROUND_TRIP * 2;
         // It stands for the distance, so a peer's backlog raises it only slowly.
-        let raised = if self.round_trip.is_zero() { sample } else { (self.round_trip * 15 + sample) / 16 };
-        self.round_trip = raised.min(sample);
+        self.round_trip = usual + took.min(LONGEST_ROUND_TRIP).saturating_sub(usual) / 16;
     }
 
     /// Keeps the reading that was delayed least.
@@ -122,19 +132,23 @@ impl Session {
     /// However busy the link, the peer's clock is read again: an old or delayed reading shortens every deadline.
     fn stale_at(&self) -> Time {
         let read_at = self.reading.map_or(Time(0), |(_, read_at)| read_at);
-        if self.is_behind {
-            return self.last_ping + PATIENCE;
+        match self.pongs_owed {
+            0 if self.is_behind => self.last_ping + PATIENCE,
+            0 if self.held_up => read_at.max(self.last_ping) + PATIENCE,
+            _ => read_at.max(self.last_ping) + IDLE,
         }
-        read_at.max(self.last_ping) + if self.held_up { PATIENCE } else { IDLE }
     }
 
     fn patience(&self) -> Duration {
-        PATIENCE + self.round_trip * 2
+        PATIENCE + self.round_trip.min(LONGEST_ROUND_TRIP) * 2
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+    use std::ops::Range;
+
     use super::*;
 
     #[test]
@@ -158,5 +172,33 @@ mod tests {
         assert_eq!(session.next_duty(true).1, Duty::Close);
         session.heard(Time(400_000));
         assert!(!session.is_silent);
+    }
+
+    /// The peer sends frames all the time, and answers each Ping a round trip later, but none while it stalls.
+    /// Returns the last moment in 20 s at which it counted as behind.
+    fn last_behind(round_trip_ms: u64, stall_ms: Range<u64>) -> Option<u64> {
+        let (mut session, mut pongs) = (Session::new(Conn(1), Time(0)), VecDeque::new());
+        let is_behind = |ms: &u64| {
+            let now = Time(ms * 1_000);
+            if *ms == 0 || *ms == stall_ms.start || session.next_duty(true).0 <= now {
+                session.pinged(now);
+                pongs.push_back(ms + round_trip_ms);
+            }
+            session.heard(now);
+            while pongs.pop_front_if(|at| *at <= *ms && !stall_ms.contains(ms)).is_some() {
+                session.ponged(now);
+                session.read_clock(now, now);
+            }
+            session.is_behind
+        };
+        (0..20_000).filter(is_behind).last()
+    }
+
+    #[test]
+    fn a_peer_is_behind_only_until_it_has_caught_up_however_far_away_it_is() {
+        for round_trip_ms in [1, 100, 200, 320, 400, 600, 800] {
+            let last = last_behind(round_trip_ms, 2_000..5_000);
+            assert!(last.is_some_and(|last| last <= 5_000 + round_trip_ms), "{round_trip_ms} ms: {last:?}");
+        }
     }
 }
