@@ -157,10 +157,13 @@ mod tests {
     fn an_overload_is_held_to_what_gets_through_with_no_backlog_and_then_let_go() {
         let mut sender = Sender::default();
         let overloaded = sender.run(50, 80);
-        assert!(overloaded[20..].iter().all(|admitted| (76..=84).contains(admitted)), "{overloaded:?}");
+        assert!(overloaded[5..].iter().all(|admitted| *admitted <= 84), "{overloaded:?}");
+        assert!(overloaded[13..].iter().all(|admitted| (76..=84).contains(admitted)), "{overloaded:?}");
+        let delivered = overloaded.iter().sum::<usize>() - sender.pending;
+        assert_eq!(delivered, 50 * 80, "the mesh is never short of tries");
         assert!(sender.pending < 200, "{}", sender.pending);
         let afterwards = sender.run(30, 1_000);
-        assert!(afterwards[15..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
+        assert!(afterwards[13..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
     }
 
     #[test]
