@@ -118,15 +118,25 @@ def the_network_recovers(evidence: Evidence) -> Iterator[str]:
         yield event["what"]
 
 
-def faults_never_make_a_receiver_unknown(evidence: Evidence) -> Iterator[str]:
-    """Every honest receiver has lanes, so a node that knows of none must keep trying."""
+def _gave_up_early(evidence: Evidence, code: str) -> Iterator[tuple[Case, str]]:
+    """Payments to honest nodes that ended with `code` before their timeout."""
     for case, result in evidence.payments():
         hostile = evidence.nodes[case.order["receiver"]].hostile
         told = [event["t"] for event in case.accepted if event["answer"] == result]
-        if hostile or not told or (result["failure"] or {}).get("code") != "F02":
+        if hostile or not told or (result["failure"] or {}).get("code") != code:
             continue
         if (tried := told[0] - result["at"] / 1000) < result["order"]["timeout_s"] - 0.5:
-            yield f"{case.label} gave up after {tried:.1f} s: {result['failure']}"
+            yield case, f"{case.label} gave up after {tried:.1f} s: {result['failure']}"
+
+
+def faults_never_make_a_receiver_unknown(evidence: Evidence) -> Iterator[str]:
+    """Every honest receiver has lanes, so a node that knows of none must keep trying."""
+    return (what for _, what in _gave_up_early(evidence, "F02"))
+
+
+def faults_never_make_a_maker_alone(evidence: Evidence) -> Iterator[str]:
+    """Three makers price every pair, so a node that hears of only one must keep trying."""
+    return (what for case, what in _gave_up_early(evidence, "F99") if "slippage_ppm" in case.body)
 
 
 def no_process_dies_of_itself(evidence: Evidence) -> Iterator[str]:

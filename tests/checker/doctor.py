@@ -125,6 +125,16 @@ def a_swap_on_the_word_of_one_maker(evidence: Evidence) -> Check:
     return check_trials.slippage_needs_a_second_maker
 
 
+def a_swap_given_up_while_makers_were_down(evidence: Evidence) -> Check:
+    case, result = next(
+        (case, result)
+        for case, result in evidence.payments()
+        if "slippage_ppm" in case.body and case.receipts and case.accepted
+    )
+    result |= {"failure": {"code": "F99"}, "at": case.accepted[-1]["t"] * 1000}
+    return check_orders.faults_never_make_a_maker_alone
+
+
 def dust_just_over_the_allowance(evidence: Evidence) -> Check:
     flood = evidence.of("dust")[-1]
     flood["kept"] = DUST_ALLOWANCE + int(flood["seconds"]) + flood["larger"] + 1
@@ -149,6 +159,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_deposit_for_nobody_that_was_kept,
     a_refund_that_was_paid_twice,
     a_swap_on_the_word_of_one_maker,
+    a_swap_given_up_while_makers_were_down,
     dust_just_over_the_allowance,
     a_start_on_two_old_copies,
 ]

@@ -33,6 +33,7 @@ CHECKS: dict[Check, str] = {
     check_orders.every_order_ends: "P7",
     check_lanes.hubs_never_forget: "P7",
     check_orders.faults_never_make_a_receiver_unknown: "P7",
+    check_orders.faults_never_make_a_maker_alone: "P7",
     check_trials.two_old_copies_stop_a_start: "P7",
     check_orders.the_network_recovers: "P7",
     check_orders.no_process_dies_of_itself: "P7",
