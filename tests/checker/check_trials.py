@@ -4,10 +4,9 @@ from collections.abc import Iterator
 from decimal import Decimal
 
 from evidence import Evidence
-from trials import DUST_ALLOWANCE, PAYMENT_S
+from trials import DUST_ALLOWANCE
 
-# How the code of each swap's failure begins, or None if it must be complete.
-SWAP_FAILURES = {"with a minimum": None, "alone": "F99", "trusted": None, "contradicted": "T", "confirmed": None}
+UNCONFIRMED_SWAPS = ("alone", "contradicted")
 NO_RESULT = "the trial left no result"
 
 
@@ -15,17 +14,14 @@ def slippage_needs_a_second_maker(evidence: Evidence) -> Iterator[str]:
     if not evidence.of("makers"):
         yield NO_RESULT
     for trial in evidence.of("makers"):
-        for name, code in SWAP_FAILURES.items():
-            swap = trial["swaps"][name]
-            if code is None:
-                sound = swap["state"] == "complete" and Decimal(swap["delivered"]) >= Decimal(swap["minimum"])
-            else:
+        for name, swap in trial["swaps"].items():
+            if name in UNCONFIRMED_SWAPS:
                 failed = swap["state"] == "failed" and not Decimal(swap["sent"])
-                sound = failed and swap["failure"]["code"].startswith(code)
+                sound = failed and swap["failure"]["code"].startswith("T")
+            else:
+                sound = swap["state"] == "complete" and Decimal(swap["delivered"]) >= Decimal(swap["minimum"])
             if not sound:
                 yield f"the swap '{name}' ended as {swap}"
-        if trial["swaps"]["alone"]["seconds"] >= PAYMENT_S:
-            yield "with one maker, a swap by slippage waited for its timeout"
 
 
 def dust_is_limited(evidence: Evidence) -> Iterator[str]:

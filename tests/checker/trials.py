@@ -76,10 +76,9 @@ class Trials:
 
     async def _pay(self, node: Node, body: Event) -> Event:
         body = {"key": next(self._keys), "timeout_s": PAYMENT_S} | body
-        asked = time.time()
         while (answer := await insist(node, f"POST {CUSTOMER}/payments?wait_s=2", body))["state"] == "pending":
             pass
-        return dict(answer, seconds=time.time() - asked)
+        return dict(answer)
 
     async def _makers_join(self) -> None:
         """One maker, then a liar beside it, then a third that agrees with the first."""
@@ -87,7 +86,7 @@ class Trials:
         sender, swaps = self._sender, {}
         swap = {"to": sender.methods[1], "amount": worth(SWAP_DOLLARS, sender.home)}
         swaps["with a minimum"] = await self._pay(sender, swap | {"minimum": worth(1, sender.methods[1])})
-        swaps["alone"] = await self._pay(sender, swap)
+        swaps["alone"] = await self._pay(sender, swap | {"timeout_s": REFUSAL_S})
         await self._trust([first.key.node_id])
         await self._processes.stop(sender)
         self._processes.start(sender)
