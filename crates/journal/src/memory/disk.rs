@@ -33,11 +33,14 @@ impl MemoryDisk {
         true
     }
 
-    /// Ends the process. `survives` is asked about each 32 bytes of each write in flight.
+    /// Ends the process. `survives` is asked about each write in flight: its truncation, then each 32 bytes.
     pub fn crash(&mut self, mut survives: impl FnMut() -> bool) {
         const PIECE: usize = 32;
         self.completed.clear();
         while let Some(write) = self.in_flight.pop_front() {
+            if write.truncates && survives() {
+                self.files.entry(write.file).or_default().truncate(write.offset as usize);
+            }
             for (index, piece) in write.bytes.chunks(PIECE).enumerate().filter(|_| survives()) {
                 self.put(write.file, write.offset as usize + index * PIECE, piece);
             }

@@ -101,21 +101,46 @@ fn mangled_files_give_a_state_that_once_was_or_none() {
     }
 }
 
+/// The log keeps its last ten batches.
+fn append_and_flush(store: &mut Store, disk: &mut MemoryDisk, batch_bytes: usize) {
+    let replica = store.change(KEYS[0]);
+    replica.append(vec![1; batch_bytes].into());
+    replica.trim(replica.summary().log.unwrap().tip.saturating_sub(10));
+    store.flush(disk);
+}
+
 #[test]
 fn the_files_shrink_again_after_a_long_log() {
     let random = &mut ChaCha8Rng::seed_from_u64(4);
     let (mut disk, mut store, _) = written(random);
-    let mut commit = |batch_bytes: usize, kept: u64| {
-        let replica = store.change(KEYS[0]);
-        replica.append(vec![1; batch_bytes].into());
-        replica.trim(replica.summary().log.unwrap().tip.saturating_sub(kept));
-        store.flush(&mut disk);
+    let mut commit = |batch_bytes| {
+        append_and_flush(&mut store, &mut disk, batch_bytes);
         disk.finish_write();
         store.complete(&mut disk).unwrap();
         assert_eq!(contents(&Store::open(&mut disk, Sizes::SMALL).unwrap()), contents(&store));
         disk.files.values().map(Vec::len).sum::<usize>()
     };
-    let peak = (0..100).map(|_| commit(10_000, 10)).max().unwrap();
-    let later: Vec<_> = (0..500).map(|_| commit(200, 10)).collect();
+    let peak = (0..100).map(|_| commit(10_000)).max().unwrap();
+    let later: Vec<_> = (0..500).map(|_| commit(200)).collect();
     assert!(peak > 500_000 && later[499] < 60_000, "{peak} bytes, then {}", later[499]);
+}
+
+#[test]
+fn a_crash_just_after_a_file_is_cut_to_nothing_loses_nothing() {
+    let (mut disk, mut store, _) = written(&mut ChaCha8Rng::seed_from_u64(5));
+    let mut cuts = 0;
+    for batch_bytes in [10_000; 100].into_iter().chain([200; 500]) {
+        let before = contents(&store);
+        append_and_flush(&mut store, &mut disk, batch_bytes);
+        let mut is_first = true;
+        disk.crash(|| std::mem::take(&mut is_first));
+        cuts += disk.files.values().filter(|bytes| bytes.is_empty()).count();
+        store = Store::open(&mut disk, Sizes::SMALL).unwrap();
+        assert!(!store.was_damaged && contents(&store) == before);
+
+        append_and_flush(&mut store, &mut disk, batch_bytes);
+        disk.finish_write();
+        store.complete(&mut disk).unwrap();
+    }
+    assert!(cuts > 0);
 }
