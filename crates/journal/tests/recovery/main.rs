@@ -384,3 +384,16 @@ fn a_mirror_stores_nothing_for_a_key_that_it_does_not_list() {
     world.run(SECOND);
     assert!(!world.is_ready(0) && world.mirrors[0].disk.files.is_empty());
 }
+
+#[test]
+fn a_journal_that_commits_in_every_round_still_gives_its_mirrors_the_archive() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.load = 1.0;
+    let archive = FileId::Archive(world.hosts[0].key);
+    let mut archived = || {
+        world.run(SECOND / 4);
+        world.mirrors[0].disk.files[&archive].len()
+    };
+    let sizes: Vec<_> = (0..80).map(|_| archived()).collect();
+    assert!(sizes.is_sorted_by(|earlier, later| earlier < later), "{sizes:?}");
+}
