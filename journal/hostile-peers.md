@@ -17,6 +17,7 @@ connection, which closed, came back and resumed again.
 The first fix spared accomplices the copies of re-sent bundles. Prepares from hostile to honest nodes stayed at 550,000 to 800,000 in
 each 4 s, against 6,900 before the attack. Then another seed looped in the same way against an honest peer, with 14 million frames in 4 s.
 An overspender now stops copying while 2 MiB wait on the connection.
+That made the first fix needless, and it was [taken out again](review-and-fuzzing.md#a-second-review), since it eased the workload.
 
 What is left is flat: decoding 19%, allocation 10%, the engine 9%, witnesses 7% and signatures 7%. Huge pages saved 12% and were left
 out. Running hosts in parallel was not built: a window of 200 µs holds about 20 rounds, and seeds already run side by side.

@@ -1,6 +1,6 @@
 //! Acts on the bundles that pass through a node, and on their answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_engine::Engine;
@@ -34,7 +34,6 @@ pub struct Meddler {
     share: (u64, u64),
     /// Each lane's largest packet.
     lanes: BTreeMap<PublicKey, BTreeMap<Method, Amount>>,
-    accomplices: BTreeSet<PublicKey>,
     /// In this round, which no connection counts as unsent yet.
     flooded_bytes: BTreeMap<Conn, usize>,
     deadlines: BTreeMap<(Conn, BundleId), Time>,
@@ -53,7 +52,6 @@ impl Meddler {
             cue: part.cue.clone(),
             share: place.map_or((0, 1), |place| (place as u64, rivals.len() as u64)),
             lanes: part.settings.peers.values().map(largest).collect(),
-            accomplices: part.brief.hostile.clone(),
             flooded_bytes: BTreeMap::new(),
             deadlines: BTreeMap::new(),
             delayed: BTreeMap::new(),
@@ -69,12 +67,6 @@ impl Meddler {
 
     fn takes(&self, id: BundleId) -> bool {
         id.0 % self.share.1 == self.share.0
-    }
-
-    /// An accomplice gets a bundle's copies once. Copying all that it has stalled again at each reconnection
-    /// would keep the two busy with each other.
-    fn is_worth_flooding(&self, wire: &Wire<'_>, conn: Conn, bundle: &Bundle<'_>) -> bool {
-        !bundle.resent || !self.accomplices.contains(&wire.conns()[&conn])
     }
 
     /// Sends copies that nobody can fulfil, of the largest packets, whatever the credit and the caps.
@@ -141,7 +133,7 @@ impl Layer for Meddler {
                 wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
                 return Verdict::Drop;
             }
-            (Act::Overspend, Some(Frame::Prepare(bundle))) if self.is_worth_flooding(wire, conn, &bundle) => {
+            (Act::Overspend, Some(Frame::Prepare(bundle))) => {
                 wire.net.send(conn, frame);
                 self.flood(wire, conn, bundle);
                 return Verdict::Drop;
