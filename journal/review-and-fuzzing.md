@@ -56,6 +56,29 @@ They ended up to 28 s later, because a sender keeps trying while some maker with
 exactly 20% under, which is a step that the lying makers use. Which of the two quotes was the lie was not traced, and a later run had
 no such failure.
 
+## A second review
+
+Another model, which had written none of them, read the changes from 76f37c8 to 773986d. Each fault has a test that failed first.
+
+| Fault | Fix |
+|---|---|
+| A short relay that restarted set its reserves afresh, and they refused a re-sent bundle that the next hop had counted. In the test it lost 299.97 USD | A re-sent bundle may use the reserve |
+| A Pong was timed from the latest Ping, and a peer that was behind got one every 150 ms. On a busy link of 320 ms, one stall left it counted as behind, off and on, 15 s later. A round trip over 750 ms was always late | One timed Ping at a time, and lateness is judged against the whole round trip |
+
+The second showed only in a test of one link. Three simulated meshes with round trips of 320 to 400 ms delivered the same with and without the fix.
+
+Three checks were weaker than they should be.
+
+- The simulated disk never crashed between a log file's truncation and its write, as the real one can. It does now, and nothing failed.
+- An overspender had stopped copying re-sent bundles to accomplices. It copies them again. With 100 nodes that made two to three times the tries,
+  and the simulation took 34 and 45 s against 27 and 32. With 300 nodes two fresh seeds delivered 100% and 99.97%, in 180 and 230 s,
+  and a drill delivered 100%. All had clean audits.
+- The window's test said nothing of an overload's first 2 s, where the allowance's had begun at 0.5 s. It now does too, but the window takes
+  1.3 s to let go, and the allowance took 0.5 s. Growing it eight times as fast whenever no spell of busy answers was under way made a sole relay
+  in a fivefold surge deliver 42 to 44% against 49 to 50%, so the slower growth stays.
+
+The audit caught all 19 broken rules at 6b4f352.
+
 ## Left open
 
 - History grows with every payment of a node's own customers, failed ones too. Only strangers' [dust](hostile-peers.md#dust) is limited.
