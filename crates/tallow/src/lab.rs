@@ -1,6 +1,7 @@
 //! Whole networks from one command: `up`, `down`, `demo`, `drill` and `merge`.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -144,6 +145,9 @@ struct Machines {
     /// The first of the ports to use [default: 7000 with --hosts, and otherwise any that are free]
     #[arg(long)]
     port: Option<u16>,
+    /// The hosts, in order, fall into this many equal groups that are far apart. Mirrors stay in their group
+    #[arg(long, requires = "hosts")]
+    regions: Option<NonZeroUsize>,
 }
 
 impl LabCommand {
@@ -235,7 +239,12 @@ impl Edits {
 
 impl Machines {
     fn site(self) -> Site {
-        Site { hosts: self.hosts, index: self.index.unwrap_or_default(), port: self.port }
+        Site {
+            hosts: self.hosts,
+            index: self.index.unwrap_or_default(),
+            port: self.port,
+            regions: self.regions,
+        }
     }
 }
 

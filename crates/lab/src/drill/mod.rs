@@ -26,7 +26,7 @@ use tallow_wire::WallTime;
 use tokio::time::sleep;
 
 use crate::mesh::{Folder, Mesh, Site, Stage, runtime, until_interrupted, wall_time};
-use crate::plan::{HEALING, Plan, Process, WARM_UP};
+use crate::plan::{HEALING, Process, WARM_UP};
 use crate::report::Report;
 use cast::Script;
 use faults::Faults;
@@ -58,7 +58,7 @@ fn conduct(
 ) -> anyhow::Result<(Record, Report)> {
     let began = Instant::now();
     site.check()?;
-    let plan = Plan::new(scenario.parse()?, site.machines());
+    let plan = site.plan(scenario.parse()?);
     let scratch = dir.is_none().then(scratch_folder).transpose()?;
     let dir = dir.or(scratch.as_ref().map(|scratch| scratch.path())).expect("one of the two is set");
     let mesh = Arc::new(Mesh::new(plan, scenario, site, Folder::lock(dir)?, cast::arguments)?);

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
 
 use crate::plan::{Plan, Process};
+use crate::scenario::Scenario;
 
 /// With several machines, each one's ports count up from here unless it is told otherwise.
 const FIRST_PORT: u16 = 7000;
@@ -23,6 +25,8 @@ pub struct Site {
     pub index: usize,
     /// The first port of a machine that names none.
     pub port: Option<u16>,
+    /// Into how many equal groups, far from each other, the hosts fall.
+    pub regions: Option<NonZeroUsize>,
 }
 
 impl Site {
@@ -30,9 +34,22 @@ impl Site {
         self.hosts.len().max(1)
     }
 
+    pub fn plan(&self, scenario: Scenario) -> Plan {
+        Plan::new(scenario, self.machines()).in_regions(self.regions())
+    }
+
+    fn regions(&self) -> usize {
+        self.regions.map_or(1, usize::from)
+    }
+
     pub fn check(&self) -> anyhow::Result<()> {
         let (index, machines) = (self.index, self.machines());
         ensure!(index < machines, "the index is {index}, and counts from 0 in a list of {machines} hosts");
+        let regions = self.regions();
+        ensure!(
+            machines.is_multiple_of(regions),
+            "{machines} hosts do not divide into {regions} equal regions"
+        );
         Ok(())
     }
 

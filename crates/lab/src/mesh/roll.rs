@@ -70,7 +70,7 @@ struct Machine {
 impl Roll {
     /// Machines hear each other only if they give the same scenario and hosts.
     pub fn call(site: &Site, scenario: &str, clock: RunClock) -> anyhow::Result<Self> {
-        let run = sha256(&encode(&(scenario, &site.hosts)));
+        let run = sha256(&encode(&(scenario, &site.hosts, site.regions)));
         let (machine, life) = (site.index, random_bytes());
         let own = Beacon { version: VERSION, run, machine, life, stage: Stage::Launching, start: None };
         let machines = vec![Machine::default(); site.machines()];

@@ -16,7 +16,7 @@ use tallow_server::config::write_private;
 use tallow_wire::{NodeId, PublicKey};
 
 use super::{Folder, Mesh, ProcessFolder, Site, carry_out, runtime, until_interrupted};
-use crate::plan::{Plan, Process, customer};
+use crate::plan::{Process, customer};
 use crate::scenario::Scenario;
 use crate::treasury::Treasury;
 
@@ -156,7 +156,7 @@ pub fn up(
     site.check()?;
     let folder = Folder::lock(dir)?;
     let (text, scenario) = choose_scenario(&folder, asked, usual)?;
-    let plan = Plan::new(Scenario { events: Vec::new(), ..scenario }, site.machines());
+    let plan = site.plan(Scenario { events: Vec::new(), ..scenario });
     let mesh = Arc::new(Mesh::new(plan, &text, site, folder, arguments)?);
     let (runtime, listing) = (runtime()?, Listing::path(mesh.folder.path()));
     fs::remove_file(&listing).ok();

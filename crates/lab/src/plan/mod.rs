@@ -145,7 +145,7 @@ impl Plan {
         };
         world::choose_followers(&mut plan);
         flows::estimate(&mut plan);
-        plan.placement = Placement::new(&plan, machines);
+        plan.placement = Placement::new(&plan, machines, 1);
         plan.schedule = Schedule::new(&plan);
         capital::size_holds(&mut plan);
         plan
@@ -219,10 +219,16 @@ impl Plan {
         }
     }
 
-    /// The delay added to a round trip between two processes.
+    /// Divides the machines, in their order, into equal groups that are really far apart.
+    pub fn in_regions(self, regions: usize) -> Self {
+        Self { placement: Placement::new(&self, self.placement.machines(), regions), ..self }
+    }
+
+    /// The delay added to a round trip between two processes. Between regions the real one takes its place.
     pub fn round_trip(&self, a: Process, b: Process) -> Duration {
+        let is_near = self.placement.region_of(a) == self.placement.region_of(b);
         match (self.country_of(a), self.country_of(b)) {
-            (Some(a), Some(b)) => world::round_trip(&self.scenario, a, b),
+            (Some(a), Some(b)) if is_near => world::round_trip(&self.scenario, a, b),
             _ => Duration::ZERO,
         }
     }

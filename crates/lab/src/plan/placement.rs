@@ -17,21 +17,24 @@ const BASE_COST: f64 = 1.0;
 #[derive(Clone, Debug, Default)]
 pub struct Placement {
     machines: usize,
+    /// How many machines in a row are near each other.
+    per_region: usize,
     mirrors: usize,
     machine_of: BTreeMap<Process, usize>,
     mirrors_of: BTreeMap<Process, Vec<usize>>,
 }
 
 impl Placement {
-    pub(super) fn new(plan: &Plan, machines: usize) -> Self {
+    pub(super) fn new(plan: &Plan, machines: usize, regions: usize) -> Self {
         // A journal has no mirrors, two or three.
         let asked = plan.scenario.network.mirrors;
         let copies = if asked == 0 { 0 } else { asked.clamp(2, 3) };
         let owners = plan.nodes.len() + plan.hubs.len();
         let for_room = (owners * copies).div_ceil(JOURNALS_PER_MIRROR).div_ceil(machines);
-        let for_distance = copies.div_ceil(machines.saturating_sub(1).max(1));
+        let per_region = machines / regions;
+        let for_distance = copies.div_ceil(per_region.saturating_sub(1).max(1));
         let mirrors = machines * for_room.max(for_distance);
-        let mut placement = Self { machines, mirrors, ..Self::default() };
+        let mut placement = Self { machines, per_region, mirrors, ..Self::default() };
         placement.spread(plan);
         placement.assign_mirrors(copies);
         placement.machine_of.extend((0..mirrors).map(|mirror| (Process::Mirror(mirror), mirror % machines)));
@@ -48,6 +51,10 @@ impl Placement {
 
     pub fn machine_of(&self, process: Process) -> usize {
         self.machine_of[&process]
+    }
+
+    pub fn region_of(&self, process: Process) -> usize {
+        self.machine_of(process) / self.per_region
     }
 
     /// Empty for a mirror.
@@ -80,13 +87,13 @@ impl Placement {
         }
     }
 
-    /// A machine's journals go to the machines that follow it, whose mirrors take turns.
+    /// A machine's journals go to the machines that follow it in its region, whose mirrors take turns.
     fn assign_mirrors(&mut self, copies: usize) {
-        let (machines, others) = (self.machines, (self.machines - 1).max(1));
+        let (machines, near, others) = (self.machines, self.per_region, (self.per_region - 1).max(1));
         let mut turns = vec![0; machines];
         for (&owner, &home) in &self.machine_of {
             let mirror = |copy| {
-                let machine = (home + 1 + copy % others) % machines;
+                let machine = home - home % near + (home + 1 + copy % others) % near;
                 turns[machine] += 1;
                 machine + turns[machine] % (self.mirrors / machines) * machines
             };

@@ -184,7 +184,7 @@ fn targets(plan: &Plan, event: &Event, index: usize) -> Vec<Target> {
 }
 
 fn tenants(plan: &Plan, machine: usize, machines: usize) -> Vec<Target> {
-    let placement = Placement::new(plan, machines);
+    let placement = Placement::new(plan, machines, 1);
     let owners = plan.processes().filter(|process| !matches!(process, Process::Mirror(_)));
     owners.filter(|owner| placement.machine_of(*owner) == machine).map(Target::Process).collect()
 }

@@ -98,6 +98,22 @@ fn mirrors_are_on_two_other_machines() {
 }
 
 #[test]
+fn in_regions_mirrors_stay_near_and_real_distance_replaces_the_added_delay() {
+    let mut plan = plan(MEDIUM, "", 6).in_regions(2);
+    plan.scenario.network.wan_ms = [100.0, 100.0];
+    let (placement, first) = (&plan.placement, Process::Node(0));
+    for (index, node) in (0..plan.nodes.len()).map(Process::Node).enumerate() {
+        let copies =
+            || placement.mirrors_of(node).iter().map(|&mirror| Process::Mirror(mirror)).chain([node]);
+        assert_eq!(BTreeSet::from_iter(copies().map(|copy| placement.machine_of(copy))).len(), 3);
+        assert!(copies().all(|copy| placement.region_of(copy) == placement.region_of(node)));
+        let is_added = placement.region_of(node) == placement.region_of(first)
+            && plan.nodes[index].country != plan.nodes[0].country;
+        assert_eq!(plan.round_trip(first, node).as_millis(), if is_added { 100 } else { 0 });
+    }
+}
+
+#[test]
 fn killing_the_dead_only_moves_the_undo() {
     let kill = |at_s, disk| {
         format!("[[event]]\nat_s = {at_s}\nfor_s = 2\nkind = 'kill'\npick = 'widest'\ndisk = '{disk}'\n")
