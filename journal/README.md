@@ -23,5 +23,6 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Hostile peers](hostile-peers.md) | A simulation that never ended, stalls, saturated cores, lone makers, dust and full route tables |
 | [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
+| [The tail](tail.md) | From a p99 of 623 ms to under 250: round spacing, placement, mirrors and two stalls |
 | [Outages](outages.md) | A machine that never returns, brief stalls, and an overloaded sole relay |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |

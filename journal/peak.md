@@ -83,19 +83,11 @@ balance, so a customer who pays a receiver that always says "busy" slows only it
 The same surge then carried 670,000 to 880,000/s with p99 under 2 s, failed no payment that it had accepted, and was back above 97%
 in the second second after it. The largest node took 81 MiB, against 405.
 
-## Where it stands
+## What the throttle cost
 
-One run of 25 s at 800,000 packets/s met every condition, with a p99 of 231 ms, on quieter hosts and before the throttle. No run
-since has, and the full 300 s missed by a wide margin, so that run is not the figure. At 800,000 the machines still have one to three
-cores idle: the tail comes from the busiest nodes and their commits, on whichever hosts are taking time from them.
+When five machines lost power, it refused up to 75% of new payments, since tries towards nodes that were down spent the credit of
+balances that also paid healthy ones. With one machine gone for good, delivery among the others fell to 82% in 20 s.
+[Outages](outages.md) has the causes, and the window that replaced this throttle.
 
-The throttle has a cost. When five machines lost power, it refused up to 75% of new payments, since tries towards nodes that were
-down spent the credit of balances that also paid healthy ones. A try that ends as unreachable is now given back. The real power loss
-was not run again after that.
-
-A machine that never returns is not solved. Delivery among the others fell from 99.8% to 82% over 20 s and was still falling,
-nearly all of it `busy` refusals at the senders. One guess is that holds at a hub on that machine ran dry, and that the throttle spread
-those failures to other payments. It was not checked.
-
-A patch that journals `Forget` cut a restart under load from 3 s to about 0.5 s, and the disk from 493 MiB to 77. It was left out:
-that run had unexplained failed payments, and the test of fair funding fell to a Jain index of 0.944 against its limit of 0.95.
+At this point one run of 25 s had met every condition, and no other. The full 300 s gave 96.9% with a p99 of 623 ms.
+[The tail](tail.md) goes on from there.
