@@ -16,7 +16,7 @@ quiet machine. The collapse needed a shortage of CPU, so neither dry holds nor t
 | Simulator | 100%, p99.9 639 ms | 100%, p99.9 60 ms (c034c3c, nearly) |
 | Drill held to 8 cores that others also used, load 65 to 170 | 67.4%, p99 4.1 s | 52.1%, p99 26 s (0427563) |
 
-The last row is worse after than before, and is not explained. It is an overload: the scenario takes more than 8 cores when it has them. Both
+The last row is worse after than before. It is [an overload](#a-long-overload): the scenario takes more than 8 cores when it has them. Both
 runs fell 5 s after the cut, when silent links close. In a drill, cut nodes go on running and finish TLS handshakes, which a dead
 machine would not, so part of that cost may be the drill's own.
 
@@ -67,7 +67,49 @@ outside the window, and came back together.
 | 400,000/s for 30 s | 53 to 86 | 632fe56 | 43,000 | 0 | 80 |
 | 600,000/s for 25 s | 23 to 66 | 0427563 | 110,000 | 0 | 117 |
 
-Both surges were back at 100% in the second second after. The two long runs miss the aim of 90% of the best rate by far. The guess is that
-stalls of the shared machine kept the windows at their floor, and it was not checked. Payments taken on in the first second or two of an
+Both surges were back at 100% in the second second after. The two long runs miss the aim of 90% of the best rate by far. They did not
+recur: see [below](#a-long-overload). Payments taken on in the first second or two of an
 overload wait about 6 s. One surge to 500,000/s at a load of 200, before a silent link that was behind counted as busy, collapsed
 with 717,000 USD of drift.
+
+## A long overload
+
+**The sole relay no longer collapsed** at 81db47f, which stopped a busy log from starving its archive. The machine was quieter too, so that
+fix is not proven to be why. In the simulator, the windows were not at their floor but too large: the median grew from 44 to 128,
+and a round trip to 1.2 s, because a payment's first busy answer did not count.
+
+**A mesh that is short of CPU everywhere did collapse, and stayed down.** A trace of every try in `lost-machine.toml` on 8 cores showed windows
+at their floor of 8, lines almost empty, and about 8,000 busy answers a second against 500 deliveries. There were three causes:
+
+- Admission looked only at the line. A payment that sleeps between tries is in neither line nor window, so the backlog grew unseen.
+- A refusal comes back at once, so a window does not bound the rate of retries.
+- Eight tries for each of 600 nodes is more than the cores can carry.
+
+So the throttle now turns strict when its window has been needed for 2 s. Waiting that long keeps stalls as they were: simulated pauses of
+both mirrors for 0.6, 1, 1.5, 2.5 and 6 s, and six of 0.6 s, fulfilled exactly as many packets before and after.
+
+| Sole relay, fulfilled a second | Before (81db47f) | Strict |
+|---|---|---|
+| Simulated as above with a 24 s surge, its last 17 s, seeds 1 to 3. It can carry about 38,000 | 33,500, 35,000, 31,700 | 36,000, 36,300, 33,700 |
+| Drill, 400,000/s for 30 s, load 30 | 311,000 | |
+| Drill, 700,000/s for 25 s, load 29 to 39 | 294,000, and 329,000 after the first 5 s | |
+| The same, one after the other, load 169 to 75 | 223,000, and 243,000 | 246,000, and 276,000 |
+| The same, load 435 to 256 | | 230,000, and 250,000 |
+
+In those drills there was no drift, and the largest node took 158 to 178 MiB.
+
+Others used the same cores in the drills below, so only the pairs, which ran at the same time on 8 cores each, can be compared.
+
+| 600 nodes on 8 cores | Before (81db47f) | Strict |
+|---|---|---|
+| Pair: 15,000/s, and 8 times that for 17 s | 1,000 to 3,000/s for all 12 s after the surge; p99 58 s; 292,000 packets failed late | 15,000/s again 5 s after; p99 16 s; none failed late |
+| Pair: `lost-machine.toml`, load 123 to 262 | 25.6%, p99 40 s | 26.5%, p99 13 s |
+| Pair: the same, cores swapped, load over 350 | 11.5%, p99 48 s | 10.4%, p99 28 s |
+| Alone | 57.6%, p99 20 s; traced, 51.2%, p99 31 s | 39.8%, p99 4.0 s |
+
+Drafts that did not wait 2 s gave 77.8% with p99 2.9 s; without the pause between retries, 46.6% and 2.8 s; and with the floor left at 8, 33.4% and 23 s.
+The noise is too large to rank them. On all 32 cores the strict throttle delivered all but 2 packets, with p99 82 ms.
+
+What it buys is recovery and early refusal, not throughput. **When all nodes share too few cores, the aim of 90% is still missed by far:** in that surge the mesh
+took on almost nothing for 10 s while it worked off what it had let in during the first two. That onset is untouched, and costs a sole relay about 3 s too.
+Recovery from 12 s of slow disks on every node is up to a second slower than before.

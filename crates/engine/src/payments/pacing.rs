@@ -16,12 +16,14 @@ use crate::request::Refusal;
 /// A retry that the node has not earned waits, but not for longer than the second of these in all.
 const HOLD_BACK: Duration = Duration::from_millis(400);
 const LONGEST_HOLD_BACK: Duration = Duration::from_secs(4);
+/// The longest time from one try to the next when the throttle is swamped.
+const REST: Duration = Duration::from_millis(1_500);
 
 impl Node {
     /// Refuses a new payment that would only add to a backlog.
     pub(super) fn check_load(&mut self, cx: &Context<'_>, sending: &Sending) -> Result<(), Refusal> {
         let (now, corridor) = (cx.now.time, sending.progress.corridor());
-        let cause = if !self.throttle(&corridor).admits() {
+        let cause = if !self.throttle(&corridor).admits(now) {
             "the mesh is overloaded"
         } else if self.payments.strain.is_behind(now, cx.journal.lag(now)) {
             "the node's journal is behind"
@@ -42,6 +44,12 @@ impl Node {
     ) -> Result<(), Option<Time>> {
         self.give_up_place(now, sending);
         let (corridor, value) = (sending.progress.corridor(), sending.shipment(now).value);
+        if sending.met_busy && self.throttle(&corridor).is_swamped(now) {
+            let rested_at = sending.tried_at + sending.spread(REST, &key);
+            if now < rested_at {
+                return Err(Some(rested_at));
+            }
+        }
         let (is_retry, strain) = (sending.setbacks > 0, &mut self.payments.strain);
         // Retries after a busy answer are the throttle's to pace.
         let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + LONGEST_HOLD_BACK;
@@ -63,8 +71,9 @@ impl Node {
         let corridor = sending.progress.corridor();
         let was_busy = std::mem::replace(&mut sending.met_busy, rejection.is_some_and(is_for_load));
         let balance = self.accounts.balance(corridor.account, corridor.from);
-        // A hop that one retry gets past has only hiccuped, and sending less would not have helped.
-        if was_busy && sending.met_busy {
+        balance.throttle.recount(was_busy, sending.met_busy);
+        // Outside an overload, a hop that one retry gets past has only hiccuped, and sending less would not help.
+        if sending.met_busy && (was_busy || balance.throttle.is_strict()) {
             balance.throttle.met_busy(now, balance.payments);
         }
         if rejection.is_some() {

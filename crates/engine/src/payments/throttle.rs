@@ -3,6 +3,9 @@
 //! The window shrinks with each try that meets a busy hop and grows with each delivery, so it settles where about one
 //! in nine meets one. Tries that find it full wait in line. A new payment is refused while the line is as long as the
 //! window, so no backlog forms.
+//!
+//! That much is lenient, because the trouble may be only a stall. Once the window has been needed for long it is an
+//! overload, and the throttle turns strict until the window is lifted.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +21,9 @@ const GROWTH: usize = 1;
 const SHRINKAGE: usize = 8;
 /// So a quiet sender is not refused, and a busy one always finds out when the overload is over.
 const SMALLEST_WINDOW: usize = 8 * PLACE;
+/// When every node is short of time, hundreds of quiet senders with the window above would keep it so.
+const SMALLEST_STRICT_WINDOW: usize = 2 * PLACE;
+const STRICT_AFTER: Duration = Duration::from_secs(2);
 /// A window that has not been needed for this long has no bound again.
 const LIFTED_AFTER: Duration = Duration::from_secs(3);
 const WHOLE: u32 = 1 << 10;
@@ -34,12 +40,15 @@ pub(crate) struct Throttle {
     busy_share: u32,
     patience: Patience,
     window: usize,
+    bounded_at: Option<Time>,
     /// When the mesh was last in trouble for too long, or a try last waited in line.
     needed_at: Time,
     /// The least that the window may shrink to, and until when.
     floor: (usize, Time),
     under_way: usize,
     line: VecDeque<EntryKey>,
+    /// Payments whose last try met a busy hop. Between tries they are neither under way nor in line.
+    turned_back: usize,
 }
 
 impl Default for Throttle {
@@ -48,17 +57,35 @@ impl Default for Throttle {
             busy_share: 0,
             patience: Patience::new(LONGEST_TROUBLE),
             window: usize::MAX,
+            bounded_at: None,
             needed_at: Time(0),
             floor: (SMALLEST_WINDOW, Time(0)),
             under_way: 0,
             line: VecDeque::new(),
+            turned_back: 0,
         }
     }
 }
 
 impl Throttle {
-    pub fn admits(&self) -> bool {
-        self.line.len() < self.places()
+    pub fn admits(&self, now: Time) -> bool {
+        let turned_back = if self.is_overloaded(now) { self.turned_back } else { 0 };
+        self.line.len().max(turned_back) < self.places()
+    }
+
+    /// Whether the window has been needed for too long for the cause to be a stall.
+    pub fn is_strict(&self) -> bool {
+        self.bounded_at.is_some_and(|at| self.needed_at >= at + STRICT_AFTER)
+    }
+
+    /// Whether even a small window is too much. Refusals come back at once, so it does not bound their rate.
+    pub fn is_swamped(&self, now: Time) -> bool {
+        self.is_overloaded(now) && self.window <= SMALLEST_WINDOW
+    }
+
+    /// Notes whether one payment counted as turned back, and whether it does now.
+    pub fn recount(&mut self, was_turned_back: bool, is_turned_back: bool) {
+        self.turned_back = self.turned_back + usize::from(is_turned_back) - usize::from(was_turned_back);
     }
 
     /// Gives the payment a place in the window, or else one in the line.
@@ -88,8 +115,10 @@ impl Throttle {
         if !self.line.is_empty() {
             self.needed_at = now;
         }
-        let is_lifted = now >= self.needed_at + LIFTED_AFTER;
-        self.window = if is_lifted { usize::MAX } else { self.window.saturating_add(GROWTH) };
+        self.window = self.window.saturating_add(GROWTH);
+        if now >= self.needed_at + LIFTED_AFTER {
+            (self.window, self.bounded_at) = (usize::MAX, None);
+        }
     }
 
     /// `pending` is how many payments the balance has.
@@ -98,11 +127,17 @@ impl Throttle {
         self.busy_share += (WHOLE - self.busy_share) / RECENT;
         if self.patience.is_lost(now) {
             (self.window, self.needed_at) = (self.window.min(pending * PLACE), now);
+            self.bounded_at.get_or_insert(now);
         }
         if now >= self.floor.1 || self.window < self.floor.0 {
-            self.floor = ((self.window / 2).max(SMALLEST_WINDOW), now + SPELL);
+            let smallest = if self.is_strict() { SMALLEST_STRICT_WINDOW } else { SMALLEST_WINDOW };
+            self.floor = ((self.window / 2).max(smallest), now + SPELL);
         }
         self.window = self.window.saturating_sub(SHRINKAGE).max(self.floor.0);
+    }
+
+    fn is_overloaded(&self, now: Time) -> bool {
+        self.is_strict() && self.patience.is_lost(now)
     }
 
     fn places(&self) -> usize {
@@ -132,7 +167,7 @@ mod tests {
         fn step(&mut self, capacity: usize) -> usize {
             let Self { throttle, pending, now } = self;
             let admitted =
-                (0..200).filter(|_| throttle.admits().then(|| throttle.enter([0; 16])).is_some()).count();
+                (0..200).filter(|_| throttle.admits(*now).then(|| throttle.enter([0; 16])).is_some()).count();
             (*pending, *now) = (*pending + admitted, *now + Duration::from_millis(100));
             for answer in 0..throttle.under_way {
                 throttle.leave();
@@ -172,6 +207,22 @@ mod tests {
         for _ in 0..10 {
             assert_eq!([sender.run(3, 0), sender.run(17, 1_000)].concat(), [200; 20]);
         }
+    }
+
+    #[test]
+    fn payments_that_wait_to_retry_shut_out_new_ones_only_while_an_overload_lasts() {
+        let (mut throttle, at) = (Throttle::default(), |ms| Time(0) + Duration::from_millis(ms));
+        (0..50).for_each(|_| throttle.recount(false, true));
+        for ms in (0..2_000).step_by(10) {
+            throttle.met_busy(at(ms), 50);
+            assert!(throttle.admits(at(ms)) && !throttle.is_swamped(at(ms)), "it may be a stall");
+        }
+        (2_000..4_000).step_by(10).for_each(|ms| throttle.met_busy(at(ms), 50));
+        assert!(!throttle.admits(at(4_000)) && throttle.is_swamped(at(4_000)));
+        assert_eq!(throttle.places(), 2);
+        assert!(throttle.admits(at(5_000)) && !throttle.is_swamped(at(5_000)));
+        throttle.delivered(at(7_000));
+        assert!(!throttle.is_strict());
     }
 
     #[test]

@@ -59,3 +59,16 @@ fn hops_that_hiccup_and_peers_that_stall_do_not_get_other_payments_refused() {
     let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
     assert!(report.fulfilled * 100 >= report.offered * 95, "{:?} of {}", report.rejected, report.offered);
 }
+
+#[test]
+fn a_mesh_that_is_behind_everywhere_takes_on_no_backlog() {
+    let scenario = r#"
+        event = [{ at_s = 1, kind = "disk-slow", count = 30, ms = 150, for_s = 12 }]
+        traffic = { seconds = 20, packets_per_s = 3000 }
+        network = { nodes = 30, hubs = 1, methods = 3, mirrors = 0, countries = 3, peers = [5, 20], maker_share = 0.2 }
+    "#;
+    let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
+    let (during, afterwards) = (&report.timeline[6..13], &report.timeline[16..]);
+    assert!(during.iter().all(|second| second.fulfilled * 50 < second.offered), "{during:?}");
+    assert!(afterwards.iter().all(|second| second.fulfilled == second.offered), "{afterwards:?}");
+}
