@@ -113,3 +113,7 @@ The noise is too large to rank them. On all 32 cores the strict throttle deliver
 What it buys is recovery and early refusal, not throughput. **When all nodes share too few cores, the aim of 90% is still missed by far:** in that surge the mesh
 took on almost nothing for 10 s while it worked off what it had let in during the first two. That onset is untouched, and costs a sole relay about 3 s too.
 Recovery from 12 s of slow disks on every node is up to a second slower than before.
+
+**A window regrew too slowly.** After 6 of 32 real machines came back from a power loss, 10 to 15% of payments were refused for 13 s. At one place for 16 deliveries,
+growing from 8 to 1,500 takes 86 round trips. So a window with a line now doubles with each round trip once there has been no trouble for a second. The simulated
+sole relay then carried 34,200, 35,300 and 35,100 a second, much as before. The power loss has not been repeated with this change, and the strict figures above are from before it.

@@ -18,6 +18,8 @@ use super::patience::Patience;
 /// The window counts in these parts of a try.
 const PLACE: usize = 16;
 const GROWTH: usize = 1;
+/// This long after the last trouble, a window that is in the way doubles with each round trip.
+const CALM: Duration = Duration::from_secs(1);
 const SHRINKAGE: usize = 8;
 /// So a quiet sender is not refused, and a busy one always finds out when the overload is over.
 const SMALLEST_WINDOW: usize = 8 * PLACE;
@@ -38,6 +40,7 @@ const SPELL: Duration = Duration::from_millis(200);
 #[derive(Debug)]
 pub(crate) struct Throttle {
     busy_share: u32,
+    troubled_at: Time,
     patience: Patience,
     window: usize,
     bounded_at: Option<Time>,
@@ -55,6 +58,7 @@ impl Default for Throttle {
     fn default() -> Self {
         Self {
             busy_share: 0,
+            troubled_at: Time(0),
             patience: Patience::new(LONGEST_TROUBLE),
             window: usize::MAX,
             bounded_at: None,
@@ -115,7 +119,8 @@ impl Throttle {
         if !self.line.is_empty() {
             self.needed_at = now;
         }
-        self.window = self.window.saturating_add(GROWTH);
+        let may_double = !self.line.is_empty() && now >= self.troubled_at + CALM;
+        self.window = self.window.saturating_add(if may_double { PLACE } else { GROWTH });
         if now >= self.needed_at + LIFTED_AFTER {
             (self.window, self.bounded_at) = (usize::MAX, None);
         }
@@ -145,8 +150,11 @@ impl Throttle {
     }
 
     fn look_back(&mut self, now: Time) {
-        let trouble = if self.busy_share >= TROUBLING_SHARE { Duration::MAX } else { Duration::ZERO };
-        self.patience.wear(now, trouble);
+        let is_troubled = self.busy_share >= TROUBLING_SHARE;
+        if is_troubled {
+            self.troubled_at = now;
+        }
+        self.patience.wear(now, if is_troubled { Duration::MAX } else { Duration::ZERO });
     }
 }
 
@@ -223,6 +231,14 @@ mod tests {
         assert!(throttle.admits(at(5_000)) && !throttle.is_swamped(at(5_000)));
         throttle.delivered(at(7_000));
         assert!(!throttle.is_strict());
+    }
+
+    #[test]
+    fn a_window_at_its_floor_soon_opens_again() {
+        let mut sender = Sender::default();
+        sender.run(50, 0);
+        let afterwards = sender.run(40, 1_000);
+        assert!(afterwards[25..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
     }
 
     #[test]
