@@ -20,3 +20,6 @@ The medians are 63,780 and 142,692, a ratio of 2.2, and the ranges do not overla
 seconds and then fails. The later commit completes all that it takes on, and refuses the rest.
 
 The host was contended, as the last column shows, so some of the spread is the host's.
+
+On a later day and a calmer host, the same baseline carried 195,000 to 200,000 a second with a p99 of 520 to 1,016 ms. So the
+ratio of 2.2 was mostly how each commit bore a starved host. [Performance](../docs/performance.md) has the current comparison.

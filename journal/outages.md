@@ -116,4 +116,7 @@ Recovery from 12 s of slow disks on every node is up to a second slower than bef
 
 **A window regrew too slowly.** After 6 of 32 real machines came back from a power loss, 10 to 15% of payments were refused for 13 s. At one place for 16 deliveries,
 growing from 8 to 1,500 takes 86 round trips. So a window with a line now doubles with each round trip once there has been no trouble for a second. The simulated
-sole relay then carried 34,200, 35,300 and 35,100 a second, much as before. The power loss has not been repeated with this change, and the strict figures above are from before it.
+sole relay then carried 34,200, 35,300 and 35,100 a second, much as before. The strict figures above are from before it.
+
+**That guess was wrong, or not the whole cause.** Repeated with the change, the same power loss still refused 6 to 22% for 15 s after the restart. The payments that
+had waited were all through after about 10 s. What refuses new ones for the other five is not known.

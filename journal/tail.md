@@ -68,7 +68,7 @@ of a payment's 4.8 commits. A mirror's sync already batches its work. Without sp
 11.4, and the mirrors used about the same CPU.
 
 A machine that is short of CPU also slows the two machines whose mirrors it holds. Standing in for a late mirror sooner confines
-that, for two to three times as many writes to own disks.
+that, for about twice as many writes to own disks.
 
 ## A stall every 21 seconds
 
@@ -99,3 +99,9 @@ to between 3 and 6. One arena and a quick purge saved 3 MiB a node at the peak, 
 
 Past 900,000 a second, the slowest machines run out of CPU. A quarter of each machine goes to the tunnel between them, and the
 nodes' own time has no function above 5%: with a hundred processes on 8 cores, every round starts with cold caches.
+
+## What it cost
+
+A node that is killed on a crowded machine now has more in flight, and an outage near the expiry seems to turn that into drift.
+The drill with lost disks drifted 343 to 495 USD on a busy machine, against under 5 before rounds were spaced further, and nothing
+on a quiet one. That cause is likely but not proven. Kills that end within 2 s still drift 0.005% of what was in flight, in the simulator.
