@@ -23,18 +23,20 @@ impl Node {
 
     /// Applies all that was edited in the file, or none of it.
     pub(crate) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
-        let changes = file.changes_since(&self.filed);
-        if changes.is_empty() {
+        let edits = file.changes_since(&self.filed);
+        if edits.is_empty() {
             return Ok(());
         }
+        let changes: Vec<_> =
+            edits.iter().map(|edit| self.settings.narrow_edit(&self.filed, edit.clone())).collect();
         let mut trial = self.settings.clone();
         for change in &changes {
             self.check_change(&trial, change)?;
             trial.apply(change.clone());
         }
-        for change in changes {
-            Record::Filed(Cow::Borrowed(&change)).append(cx, Urgency::Now);
-            self.filed.apply(change.clone());
+        for (edit, change) in edits.into_iter().zip(changes) {
+            Record::Filed(Cow::Borrowed(&edit)).append(cx, Urgency::Now);
+            self.filed.apply(edit);
             self.make(cx, change);
         }
         Ok(())

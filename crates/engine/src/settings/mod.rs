@@ -3,6 +3,7 @@
 //! These types are stored in the journal as well as read from TOML, so fields are only ever appended.
 
 mod check;
+mod edits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -158,10 +159,6 @@ impl Peer {
     const fn default_weight() -> u16 {
         1
     }
-
-    fn without_lanes(&self) -> Self {
-        Self { weight: self.weight, ..Self::new(self.key, self.address.clone()) }
-    }
 }
 
 impl Limits {
@@ -197,43 +194,6 @@ impl Account {
 impl Settings {
     pub fn dust_of(&self, asset: Name) -> Amount {
         self.dust.get(&asset).copied().unwrap_or(Amount(Amount::whole(1).0 / 1_000))
-    }
-
-    /// The changes that turn `old` into `self`, in an order in which each is valid. A file that was not
-    /// edited gives none, so a restart never undoes a limit that was lowered through the API.
-    pub(crate) fn changes_since(&self, old: &Self) -> Vec<Change> {
-        let (hubs_gone, hubs) = differences(&old.hubs, &self.hubs);
-        let (peers_gone, peers) = differences(&old.peers, &self.peers);
-        let (accounts_gone, accounts) = differences(&old.accounts, &self.accounts);
-        let (routes_gone, routes) = differences(&old.routes, &self.routes);
-
-        let mut changes: Vec<_> = routes_gone.map(|prefix| Change::Route(prefix, None)).collect();
-        changes.extend(accounts_gone.map(|name| Change::Account(name, None)));
-        changes.extend(peers_gone.map(|name| Change::Peer(name, None)));
-        changes.extend((self.fee_ppm != old.fee_ppm).then_some(Change::Fee(self.fee_ppm)));
-        changes.extend(
-            (self.quote_band_ppm != old.quote_band_ppm).then_some(Change::QuoteBand(self.quote_band_ppm)),
-        );
-        changes.extend(hubs.map(|(name, hub)| Change::Hub(name, Some(hub))));
-        for (name, peer) in peers {
-            let blank = peer.without_lanes();
-            let before = old.peers.get(&name);
-            if before.is_none_or(|before| before.without_lanes() != blank) {
-                changes.push(Change::Peer(name, Some(blank.clone())));
-            }
-            let (lanes_gone, lanes) = differences(&before.unwrap_or(&blank).lanes, &peer.lanes);
-            changes.extend(lanes_gone.map(|method| Change::Lane(name, method, None)));
-            changes.extend(lanes.map(|(method, limits)| Change::Lane(name, method, Some(limits))));
-        }
-        changes.extend(accounts.map(|(name, account)| Change::Account(name, Some(account))));
-        changes.extend(routes.map(|(prefix, gateway)| Change::Route(prefix, Some(gateway))));
-        changes.extend((self.maker != old.maker).then(|| Change::Maker(self.maker.clone())));
-        changes.extend((self.subscribe != old.subscribe).then(|| Change::Subscribe(self.subscribe.clone())));
-        let trusted = &self.trusted_makers;
-        changes.extend((*trusted != old.trusted_makers).then(|| Change::TrustedMakers(trusted.clone())));
-        changes.extend((self.dust != old.dust).then(|| Change::Dust(self.dust.clone())));
-        changes.extend(hubs_gone.map(|name| Change::Hub(name, None)));
-        changes
     }
 
     pub(crate) fn apply(&mut self, change: Change) {
@@ -273,14 +233,4 @@ fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
         Some(value) => map.insert(key, value),
         None => map.remove(&key),
     };
-}
-
-/// The keys that are gone, and the entries that are new or differ.
-fn differences<'a, K: Ord + Clone, V: PartialEq + Clone>(
-    old: &'a BTreeMap<K, V>,
-    new: &'a BTreeMap<K, V>,
-) -> (impl Iterator<Item = K> + 'a, impl Iterator<Item = (K, V)> + 'a) {
-    let gone = old.keys().filter(|key| !new.contains_key(key)).cloned();
-    let changed = new.iter().filter(|(key, value)| old.get(key) != Some(value));
-    (gone, changed.map(|(key, value)| (key.clone(), value.clone())))
 }

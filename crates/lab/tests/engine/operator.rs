@@ -1,7 +1,7 @@
 //! What an operator changes while a node runs, and what survives its restart.
 
 use tallow_engine::frame::Frame;
-use tallow_engine::{Change, Limits, Order, PaymentState, Refusal, Request};
+use tallow_engine::{Account, Change, Limits, Order, PaymentState, Refusal, Reply, Request};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
@@ -28,6 +28,26 @@ fn a_restart_does_not_raise_a_limit_that_was_lowered() {
     rig.ask(0, Request::Change(Change::Lane(PEER.name(), Rig::method(), Some(lower)))).unwrap();
     restart(&mut rig);
     assert_eq!(rig.lane(0, 1).limits, Some(lower));
+}
+
+#[test]
+fn an_edit_to_the_file_undoes_no_other_field_that_a_command_has_changed() {
+    let layout = Rig::line(2);
+    let mut file = layout.settings[0].clone();
+    let mut rig = layout.start(12);
+    let (lower, rotated) = (Limits::for_hold(Total::whole(100)), Account::new(Rig::method(), "a new token"));
+    rig.ask(0, Request::Change(Change::Lane(PEER.name(), Rig::method(), Some(lower)))).unwrap();
+    rig.ask(0, Request::Change(Change::Account(customer(), Some(rotated.clone())))).unwrap();
+
+    for count in [7, 8] {
+        file.peers.get_mut(&PEER.name()).unwrap().lanes.get_mut(&Rig::method()).unwrap().count = count;
+        file.accounts.get_mut(&customer()).unwrap().count = count;
+        rig.ask(0, Request::Reload(Box::new(file.clone()))).unwrap();
+
+        let Ok(Reply::Settings(live)) = rig.ask(0, Request::Settings) else { panic!("no settings") };
+        assert_eq!(rig.lane(0, 1).limits, Some(Limits { count, ..lower }));
+        assert_eq!(live.accounts[&customer()], Account { count, ..rotated.clone() });
+    }
 }
 
 #[test]
