@@ -165,7 +165,8 @@ impl Sending {
         let Progress { payment, told, outside, .. } = &self.progress;
         // An outside receiver keeps no tally that it could be asked for.
         let needs_closing = payment.attempts > 0 && outside.is_none();
-        if self.progress.remaining() == Amount::ZERO && (*told == payment.sent || self.closed) {
+        let is_short = outside.is_some() && Some(payment.delivered) < payment.minimum;
+        if self.progress.remaining() == Amount::ZERO && (*told == payment.sent || self.closed) && !is_short {
             Some(PaymentState::Complete)
         } else if self.closed || (!needs_closing && self.is_closing(now)) {
             Some(if payment.sent == Amount::ZERO { PaymentState::Failed } else { PaymentState::Partial })

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use tallow_engine::frame::Frame;
-use tallow_engine::{Invitations, Mode, Order, Output, Payee, PaymentState, Request, StreamDetails, Ticket};
+use tallow_engine::frame::{BundleId, Frame};
+use tallow_engine::{
+    Invitations, Minimum, Mode, Order, Output, Payee, PaymentState, Request, StreamDetails, Ticket,
+};
+use tallow_ilp::stream::{self, Keys, Kind, Packet};
+use tallow_ilp::{Fulfill, Prepare};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
-use tallow_money::Amount;
+use tallow_money::{Amount, SCALE};
 
 use crate::support::*;
 
@@ -87,4 +91,41 @@ fn no_packet_reaches_a_client_of_the_same_node_before_its_payment_is_durable() {
     assert!(!has_left(&rig));
     mirrors.iter().for_each(|mirror| rig.heal(*mirror));
     rig.run_until(|rig| has_left(rig));
+}
+
+#[test]
+fn a_receiver_that_takes_less_than_the_minimum_does_not_make_a_payment_complete() {
+    let mut rig = Rig::line(2).start(4);
+    let details = StreamDetails { destination: format!("{}.client", Rig::address(0)), secret: [0; 32] };
+    let order = Order {
+        mode: Mode::Streamed,
+        minimum: Minimum::Amount(units(10)),
+        ..Order::new(customer(), "key", Rig::method(), Payee::Outside("$wallet.example".into()), units(10))
+    };
+    let keys = Keys::new(&details.secret);
+    let ticket = rig.send(0, Request::PayOutside { order, details: details.into(), wait: SECOND * 60 });
+
+    for _greeting_then_money in 0..2 {
+        let (id, prepare) = next_delivery(&mut rig);
+        let request = keys.open_packet(Kind::Prepare, &prepare.data).unwrap();
+        let frames = vec![stream::Frame::ConnectionAssetDetails { code: "EUR".into(), scale: SCALE }];
+        let reply = Packet { kind: Kind::Fulfill, amount: prepare.amount / 2, frames, ..request };
+        let fulfill =
+            Fulfill { preimage: keys.preimage(&prepare.data), data: keys.seal_packet([0; 12], &reply) };
+        rig.send(0, Request::Answer { id, answer: Ok(fulfill) });
+    }
+    let payment = rig.payment(ticket);
+    assert_eq!((payment.state, payment.delivered, code(&payment)), (PaymentState::Partial, units(5), "F04"));
+}
+
+fn next_delivery(rig: &mut Rig) -> (BundleId, Prepare) {
+    rig.outputs.clear();
+    let delivery = |rig: &Rig| {
+        rig.outputs.iter().find_map(|(_, output)| match output {
+            Output::Deliver { id, prepare, .. } => Some((*id, prepare.clone())),
+            _ => None,
+        })
+    };
+    rig.run_until(|rig| delivery(rig).is_some());
+    delivery(rig).expect("it was just found")
 }
