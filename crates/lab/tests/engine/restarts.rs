@@ -121,6 +121,20 @@ fn a_restart_does_not_bring_back_the_answers_that_a_peer_has_counted() {
     }
 }
 
+#[test]
+fn what_a_checkpoint_and_a_start_must_handle_does_not_grow_with_history() {
+    let mut rig = Rig::line(3).start(4);
+    let mut records_after_200_more = || {
+        (0..200).for_each(|_| assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete));
+        rig.run(SECOND * 60);
+        let mut count = 0;
+        (0..3).for_each(|node| rig.mesh.node(node).checkpoint(&mut |_| count += 1));
+        count
+    };
+    let first = records_after_200_more();
+    assert_eq!(records_after_200_more(), first);
+}
+
 /// Sends its first Prepare once more on the peer's next connection, as if that had never been answered.
 #[derive(Default)]
 struct Replayer {
