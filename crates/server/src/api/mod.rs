@@ -23,8 +23,9 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::StatusCode;
-use tallow_engine::{Invitations, Output, Request};
+use tallow_engine::{Account, Invitations, Output, Request};
 use tallow_journal::JournalStatus;
+use tallow_money::Name;
 use tallow_wire::{NodeId, SecretKey};
 use tokio::sync::mpsc::UnboundedReceiver;
 use utoipa_axum::router::OpenApiRouter;
@@ -85,15 +86,21 @@ impl Api {
         Ok(StatusCode::NO_CONTENT)
     }
 
+    fn set_account(self: &Arc<Self>, name: Name, account: Option<Account>) {
+        let token = account.as_ref().map(|account| account.token_sha256);
+        if self.directory.get(name).is_some_and(|known| Some(known.token_sha256) != token) {
+            self.links.stop_delivering_over_btp(name);
+        }
+        interledger::follow_account(self, name, account.as_ref());
+        self.directory.set(name, account);
+    }
+
     async fn follow(self: &Arc<Self>, mut rounds: UnboundedReceiver<Round>) {
         while let Some(Round { outputs, replies }) = rounds.recv().await {
             // These go first, so that a new account's token works by the time its owner is told of it.
             for output in outputs {
                 match output {
-                    Output::Account(name, account) => {
-                        interledger::follow_account(self, name, account.as_ref());
-                        self.directory.set(name, account);
-                    }
+                    Output::Account(name, account) => self.set_account(name, account),
                     Output::Deliver { id, account, prepare } => {
                         interledger::send(self, account, prepare, Some(id))
                     }

@@ -1,7 +1,7 @@
 //! The ways to reach each account's own ILP client, and the choice between them.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tallow_engine::Request;
 use tallow_engine::frame::BundleId;
@@ -29,17 +29,20 @@ pub(super) struct Link {
 impl Links {
     /// Only for an account that exists, since its link is kept.
     pub(super) fn with<T>(&self, account: Name, act: impl FnOnce(&mut Link) -> T) -> T {
-        act(self
-            .accounts
-            .lock()
-            .expect("nothing panics while it holds the links")
-            .entry(account)
-            .or_default())
+        act(self.accounts().entry(account).or_default())
+    }
+
+    /// For connections whose token is no longer good. Each is closed when it next says anything.
+    pub fn stop_delivering_over_btp(&self, account: Name) {
+        self.accounts().entry(account).and_modify(|link| link.sessions.clear());
     }
 
     pub(super) fn end_broadcast(&self, account: Name) {
-        let mut accounts = self.accounts.lock().expect("nothing panics while it holds the links");
-        accounts.entry(account).and_modify(|link| link.broadcast = None);
+        self.accounts().entry(account).and_modify(|link| link.broadcast = None);
+    }
+
+    fn accounts(&self) -> MutexGuard<'_, HashMap<Name, Link>> {
+        self.accounts.lock().expect("nothing panics while it holds the links")
     }
 }
 
