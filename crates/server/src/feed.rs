@@ -8,6 +8,7 @@ use std::io::Read;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use reqwest::Response;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tallow_engine::Request;
@@ -18,6 +19,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::NodeHandle;
 use crate::config::FeedConfig;
+use crate::fetch::{client_builder, read_up_to};
 
 const LARGEST_FEED: usize = 256 * 1024;
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -69,9 +71,7 @@ impl Source {
         }
         let url = reqwest::Url::parse(&source).context("feed.source is not a URL")?;
         ensure!(matches!(url.scheme(), "http" | "https"), "feed.source must be a path, or an http(s) URL");
-        // Prices come only from where the operator said.
-        let client = reqwest::Client::builder().timeout(TIMEOUT).redirect(reqwest::redirect::Policy::none());
-        Ok(Self::Url(client.build()?, url))
+        Ok(Self::Url(client_builder().timeout(TIMEOUT).build()?, url))
     }
 
     async fn read(&self) -> anyhow::Result<Reading> {
@@ -83,8 +83,8 @@ impl Source {
             }
             Self::Url(client, url) => {
                 // A feed's URL often holds its key, so errors leave it out.
-                let body = download(client, url).await.map_err(reqwest::Error::without_url)?;
-                parse(&body, None)
+                let response = client.get(url.clone()).send().await.and_then(Response::error_for_status);
+                parse(&read_up_to(response.map_err(reqwest::Error::without_url)?, LARGEST_FEED).await?, None)
             }
         }
     }
@@ -96,18 +96,6 @@ fn read_file(path: &str) -> anyhow::Result<Reading> {
     let mut bytes = Vec::new();
     file.take(LARGEST_FEED as u64 + 1).read_to_end(&mut bytes)?;
     parse(&bytes, Some(modified))
-}
-
-/// Stops reading once the body is over the limit.
-async fn download(client: &reqwest::Client, url: &reqwest::Url) -> reqwest::Result<Vec<u8>> {
-    let mut response = client.get(url.clone()).send().await?.error_for_status()?;
-    let mut body = Vec::new();
-    while body.len() <= LARGEST_FEED
-        && let Some(chunk) = response.chunk().await?
-    {
-        body.extend_from_slice(&chunk);
-    }
-    Ok(body)
 }
 
 fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<Reading> {
