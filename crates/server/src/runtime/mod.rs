@@ -96,6 +96,11 @@ fn journalled<M: Machine>(
     config: &ProcessConfig,
     history: HistoryIndex,
 ) -> Process<M> {
+    if config.accept_loss {
+        tracing::warn!(
+            "accept_loss is set, so this start may drop confirmed records: unset it before the next"
+        );
+    }
     let settings = JournalSettings {
         eager: config.eager,
         accept_loss: config.accept_loss,
