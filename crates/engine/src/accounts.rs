@@ -42,7 +42,16 @@ impl Accounts {
 
     /// How many of the account's payments have not ended, in all methods.
     pub fn payments(&self, account: Name) -> usize {
-        self.0.get(&account).into_iter().flat_map(BTreeMap::values).map(|balance| balance.payments).sum()
+        self.balances(account).map(|balance| balance.payments).sum()
+    }
+
+    /// Whether any money has ever entered or left the account.
+    pub fn has_books(&self, account: Name) -> bool {
+        self.balances(account).any(|balance| balance.credited + balance.debited > Total::ZERO)
+    }
+
+    fn balances(&self, account: Name) -> impl Iterator<Item = &Balance> {
+        self.0.get(&account).into_iter().flat_map(BTreeMap::values)
     }
 
     pub fn balance(&mut self, account: Name, method: Method) -> &mut Balance {

@@ -221,6 +221,7 @@ impl Engine for Node {
                 self.payout(cx, account, key, method, amount, to).map(Some)
             }
             Request::Change(change) => self.change(cx, change).map(done),
+            Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
             Request::Reload(settings) => self.reload(cx, &settings).map(done),
             Request::Freeze { peer, frozen } => self.freeze(cx, peer, frozen).map(done),
             Request::WriteOff { peer, method, amount } => self.write_off(cx, peer, method, amount).map(done),

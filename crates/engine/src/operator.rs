@@ -16,6 +16,29 @@ use crate::view::PayoutView;
 
 impl Node {
     pub(crate) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
+        if let Change::Account(name, Some(_)) = change
+            && !self.settings.accounts.contains_key(&name)
+            && self.accounts.has_books(name)
+        {
+            return Err(Refusal::Invalid(format!(
+                "a closed account named {name} still has its balances and history: \
+                 choose another name, or reopen it for its owner"
+            )));
+        }
+        self.check_and_make(cx, change)
+    }
+
+    /// The account gets back the balances, the history and the keys that it had when it was closed.
+    pub(crate) fn reopen(
+        &mut self,
+        cx: &mut Context<'_>,
+        name: Name,
+        account: Account,
+    ) -> Result<(), Refusal> {
+        self.check_and_make(cx, Change::Account(name, Some(account)))
+    }
+
+    fn check_and_make(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
         self.check_change(&self.settings, &change)?;
         self.make(cx, change);
         Ok(())
@@ -201,7 +224,10 @@ impl Node {
             let same = (first.method, first.amount) == (method, amount);
             return if same { Ok(Reply::Credit(first)) } else { Err(Refusal::KeyReused(key)) };
         }
-        self.account(account)?;
+        // Nothing takes a credit back, and one at a misspelt hub could never be spent or paid out.
+        if method != self.account(account)?.method && !self.settings.hubs.contains_key(&method.hub()) {
+            return Err(Refusal::Invalid(format!("this node has no hub named {}", method.hub())));
+        }
         if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
             return Err(Refusal::Invalid(format!(
                 "a credit is above zero, and an account's add up to at most {}",

@@ -125,6 +125,8 @@ pub enum Request {
     },
 
     Change(Change),
+    /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.
+    Reopen(Name, Account),
     /// Applies what was edited in the settings file since it was last read.
     Reload(Box<Settings>),
     Freeze {

@@ -146,6 +146,11 @@ impl Interledger {
         if !self.url.iter().all(is_url) {
             return Err("interledger.url must be an http:// or https:// URL".into());
         }
+        // The settings show the URL to whoever has the read token.
+        let mut hosts = self.url.iter().filter_map(|url| url.split(['/', '?', '#']).nth(2));
+        if hosts.any(|host| host.contains('@')) {
+            return Err("interledger.url must not hold a user or a password: use interledger.token".into());
+        }
         if !self.token.iter().all(is_short_word) {
             return Err(format!(
                 "interledger.token is at most {LONGEST_URL} ASCII characters, without spaces"

@@ -111,6 +111,39 @@ fn a_file_with_one_bad_edit_changes_nothing() {
 }
 
 #[test]
+fn a_new_customer_does_not_get_a_closed_accounts_money() {
+    let mut rig = Rig::line(2).start(14);
+    let account = Account::new(Rig::method(), "another token");
+    rig.ask(0, Request::Change(Change::Account(customer(), None))).unwrap();
+    restart(&mut rig);
+    let refusal = rig.ask(0, Request::Change(Change::Account(customer(), Some(account.clone()))));
+    assert!(matches!(refusal, Err(Refusal::Invalid(_))));
+
+    rig.ask(0, Request::Reopen(customer(), account)).unwrap();
+    assert_eq!(rig.balance(0), Rig::FUNDS);
+}
+
+#[test]
+fn a_credit_at_an_unknown_hub_is_refused() {
+    let mut rig = Rig::line(2).start(15);
+    let (method, amount) = ("USD@slip".parse().unwrap(), Total::whole(5));
+    let credit = Request::Credit { account: customer(), key: "k".into(), method, amount };
+    assert!(matches!(rig.ask(0, credit), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn a_connectors_url_holds_no_password_for_the_read_token_to_see() {
+    let mut rig = Rig::line(2).start(16);
+    let mut set_url = |url: &str| {
+        let mut account = Account::new(Rig::method(), "a token");
+        account.interledger.url = Some(url.into());
+        rig.ask(0, Request::Change(Change::Account(customer(), Some(account))))
+    };
+    assert!(matches!(set_url("https://tallow:secret@acme.example/ilp"), Err(Refusal::Invalid(_))));
+    set_url("https://acme.example/ilp/@tallow").unwrap();
+}
+
+#[test]
 fn a_credit_is_made_once_for_each_key() {
     let mut rig = Rig::line(2).start(6);
     let credit = |units| Request::Credit {

@@ -45,6 +45,9 @@ pub struct AccountTerms {
     pub count: Option<u32>,
     #[serde(default)]
     pub interledger: Interledger,
+    /// Needed if a closed account has this name. Its owner gets back its balances and history.
+    #[serde(default)]
+    pub reopen: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -103,6 +106,7 @@ impl AccountTerms {
             largest_packet: None,
             count: None,
             interledger: Interledger::default(),
+            reopen: false,
         }
     }
 
@@ -158,9 +162,15 @@ async fn set_account(
     Json(terms): Json<AccountTerms>,
 ) -> Result<Json<OpenedAccount>, ApiError> {
     api.node.ready()?;
+    let reopens = terms.reopen;
     let (account, token) = terms.apply(api.directory.get(name).as_deref());
     let address = Address { node: api.id, method: account.method, account: name };
-    api.order(Request::Change(Change::Account(name, Some(account)))).await?;
+    let request = if reopens {
+        Request::Reopen(name, account)
+    } else {
+        Request::Change(Change::Account(name, Some(account)))
+    };
+    api.order(request).await?;
     Ok(Json(OpenedAccount { address, token }))
 }
 

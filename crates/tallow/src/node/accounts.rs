@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use tallow_engine::{AccountView, Credit, PayoutState, PayoutView, PayoutWait, Settings};
+use tallow_engine::{AccountView, Credit, PayoutState, PayoutView, PayoutWait};
 use tallow_money::Name;
 use tallow_server::api::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
 use tallow_server::config::Token;
@@ -25,6 +25,9 @@ pub enum AccountAction {
         name: Name,
         /// Its home method, such as KES or KES@nairobi
         asset: Currency,
+        /// Give the owner of a closed account with this name its balances and history back
+        #[arg(long)]
+        reopen: bool,
     },
     /// Replace an account's token
     Token { name: Name },
@@ -52,11 +55,11 @@ pub struct Payout {
 
 impl AccountAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let settings: Settings = node.get("/v1/settings").await?;
+        let settings = node.settings().await?;
         let (name, terms) = match self {
-            Self::Add { name, asset } => {
+            Self::Add { name, asset, reopen } => {
                 ensure!(!settings.accounts.contains_key(&name), "there is already an account named {name}");
-                (name, AccountTerms::new(node.method(asset).await?))
+                (name, AccountTerms { reopen, ..AccountTerms::new(node.method(asset).await?) })
             }
             Self::Token { name } => {
                 let known = settings
@@ -71,11 +74,13 @@ impl AccountAction {
                     count: Some(known.count),
                     method: known.method,
                     interledger: (*known.interledger).clone(),
+                    reopen: false,
                 };
                 (name, terms)
             }
             Self::Remove { name } => {
-                return node.delete(&format!("/v1/accounts/{name}"), format!("Closed {name}")).await;
+                let (what, path) = (format!("account {name}"), format!("/v1/accounts/{name}"));
+                return node.remove(what, &path, |all| all.accounts.contains_key(&name)).await;
             }
         };
         let opened = node.client.put(&format!("/v1/accounts/{name}"), &terms).await.map_err(explain)?;

@@ -87,11 +87,12 @@ impl PeerAction {
             Self::Unfreeze { peer } => freeze(node, peer, false).await,
             Self::Close { peer, asset } => {
                 let method = node.method(asset).await?;
-                node.delete(
-                    &format!("/v1/peers/{peer}/lanes/{method}"),
-                    format!("Closed {method} with {peer}"),
-                )
-                .await
+                let (what, path) =
+                    (format!("{method} lane with {peer}"), format!("/v1/peers/{peer}/lanes/{method}"));
+                let is_open = |all: &Settings| {
+                    all.peers.get(&peer).is_some_and(|peer| peer.lanes.contains_key(&method))
+                };
+                node.remove(what, &path, is_open).await
             }
             Self::WriteOff { peer, sum } => {
                 let Sum { total: amount, currency } = sum.sum()?;
@@ -101,7 +102,8 @@ impl PeerAction {
                 node.say(format!("Wrote off {amount} {method} with {peer}"))
             }
             Self::Remove { peer } => {
-                node.delete(&format!("/v1/peers/{peer}"), format!("Removed {peer}")).await
+                let (what, path) = (format!("peer {peer}"), format!("/v1/peers/{peer}"));
+                node.remove(what, &path, |all| all.peers.contains_key(&peer)).await
             }
         }
     }
@@ -125,7 +127,7 @@ async fn freeze(node: &Node, peer: Name, frozen: bool) -> anyhow::Result<()> {
 impl LaneLimits {
     async fn run(self, node: &Node) -> anyhow::Result<()> {
         let (peer, method) = (self.peer, node.method(self.asset).await?);
-        let settings: Settings = node.get("/v1/settings").await?;
+        let settings = node.settings().await?;
         let known = settings.peers.get(&peer).with_context(|| format!("there is no peer named {peer}"))?;
         let old = known.lanes.get(&method).copied().or(self.hold.map(Limits::for_hold));
         let old =
@@ -146,7 +148,7 @@ impl LaneLimits {
 impl Join {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let Invite { name, endpoint, assets, .. } = self.invite;
-        let settings: Settings = node.get("/v1/settings").await?;
+        let settings = node.settings().await?;
         let is_same = settings.hubs.get(&name).is_none_or(|known| known.key == endpoint.key);
         ensure!(is_same, "this node already uses a hub named {name}, which has another key");
         let done =

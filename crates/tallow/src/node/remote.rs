@@ -116,9 +116,23 @@ impl Node {
         self.say(done)
     }
 
-    pub async fn delete(&self, path: &str, done: String) -> anyhow::Result<()> {
+    /// The API takes the removal of what is not there for a repeat. From a person it is more likely a slip, which
+    /// must not pass for done.
+    pub async fn remove(
+        &self,
+        what: String,
+        path: &str,
+        exists: impl FnOnce(&Settings) -> bool,
+    ) -> anyhow::Result<()> {
+        if !exists(&self.settings().await?) {
+            return Err(Exit::Refused.because(format!("the node has no {what}")));
+        }
         self.client.delete(path).await.map_err(explain)?;
-        self.say(done)
+        self.say(format!("Removed the {what}"))
+    }
+
+    pub async fn settings(&self) -> anyhow::Result<Settings> {
+        self.get("/v1/settings").await
     }
 
     pub fn say(&self, done: String) -> anyhow::Result<()> {
@@ -140,7 +154,7 @@ impl Node {
         if currency.hub.is_some() {
             return currency.among(&BTreeSet::new());
         }
-        let known = match self.client.get::<Settings>("/v1/settings").await {
+        let known = match self.settings().await {
             Ok(settings) => (settings.peers.values().flat_map(|peer| peer.lanes.keys().copied()))
                 .chain(settings.accounts.values().map(|account| account.method))
                 .collect(),
@@ -150,9 +164,10 @@ impl Node {
     }
 }
 
-/// Whether the request certainly changed nothing.
+/// Whether the node has turned the request down. A busy one may not have looked at its key, which an earlier run
+/// may have paid under.
 pub fn is_refusal(error: &ClientError) -> bool {
-    matches!(error, ClientError::Refused(problem) if problem.code != Cause::Unavailable)
+    matches!(error, ClientError::Refused(problem) if !matches!(problem.code, Cause::Unavailable | Cause::Busy))
 }
 
 pub fn explain(error: ClientError) -> anyhow::Error {
@@ -170,4 +185,20 @@ pub fn spinner(message: impl Into<String>) -> ProgressBar {
     let spinner = ProgressBar::new_spinner().with_message(message.into());
     spinner.enable_steady_tick(Duration::from_millis(120));
     spinner
+}
+
+#[cfg(test)]
+mod tests {
+    use tallow_server::api::Problem;
+
+    use super::*;
+
+    #[test]
+    fn a_busy_node_does_not_say_that_no_money_moved() {
+        let exit = |code| {
+            let refusal = ClientError::Refused(Problem { code, message: String::new() });
+            Exit::code(&explain_with_key(refusal, "rent"))
+        };
+        assert_eq!([Cause::Busy, Cause::Unavailable, Cause::InsufficientBalance].map(exit), [4, 4, 3]);
+    }
 }

@@ -51,7 +51,8 @@ impl RouteAction {
                     .await
             }
             Self::Remove { prefix } => {
-                node.delete(&format!("/v1/routes/{prefix}"), format!("Removed the route for {prefix}")).await
+                let (what, path) = (format!("route for {prefix}"), format!("/v1/routes/{prefix}"));
+                node.remove(what, &path, |all| all.routes.contains_key(&prefix)).await
             }
         }
     }
@@ -59,7 +60,7 @@ impl RouteAction {
 
 pub async fn list(node: &Node) -> anyhow::Result<()> {
     let Status { known_nodes, .. } = node.get("/v1/status").await?;
-    let Settings { routes, .. } = node.get("/v1/settings").await?;
+    let Settings { routes, .. } = node.settings().await?;
     let mesh =
         row!["g.tallow", format!("a mesh of {known_nodes} nodes: `tallow quote` shows the route to one")];
     let others = routes.iter().map(|(prefix, gateway)| match gateway {

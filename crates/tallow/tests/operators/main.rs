@@ -79,6 +79,20 @@ fn exit_codes_say_whether_money_moved() {
 }
 
 #[test]
+fn a_slip_in_a_name_does_not_pass_for_a_removal() {
+    let world = World::after_the_guide();
+    for slip in ["peer remove bbo", "peer close bbo KES", "account remove mian", "route remove g.acme"] {
+        assert!(world.fail("alice", &format!("tallow {slip}"), 3).contains("the node has no"));
+    }
+    for removal in ["peer close bob KES", "peer remove bob", "account remove main"] {
+        world.run("alice", &format!("tallow {removal}"));
+    }
+    assert!(world.fail("alice", "tallow account add main KES@nairobi", 3).contains("reopen"));
+    world.run("alice", "tallow account add main KES@nairobi --reopen");
+    assert_eq!(world.balance("alice"), "4972.50");
+}
+
+#[test]
 fn limits_change_without_a_restart_and_outlive_one() {
     let mut world = World::after_the_guide();
     world.run("alice", "tallow peer limits bob KES --hold 100");
