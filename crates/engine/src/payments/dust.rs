@@ -10,6 +10,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::Method;
 use tallow_wire::{Budget, Time, WallTime};
 
+use super::allowance::Allowance;
 use crate::frame::Rejection;
 use crate::node::Node;
 use crate::record::Record;
@@ -22,19 +23,14 @@ const SKEW: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(crate) struct Dust {
-    free: Budget,
-    earned: u32,
+    allowance: Allowance,
     /// A payment that has no receipt is closed if its sender gives up by then.
     pub closed_until: WallTime,
 }
 
 impl Dust {
     pub fn new() -> Self {
-        Self { free: FREE, earned: 0, closed_until: WallTime(0) }
-    }
-
-    fn take(&mut self, now: Time) -> bool {
-        self.earned.checked_sub(1).inspect(|left| self.earned = *left).is_some() || self.free.take(now, 1)
+        Self { allowance: Allowance::new(FREE, 1, MOST_EARNED), closed_until: WallTime(0) }
     }
 }
 
@@ -46,14 +42,14 @@ impl Node {
         passage: &Passage,
         method: Method,
     ) -> Result<(), Rejection> {
-        let dust = &mut self.payments.dust;
+        let allowance = &mut self.payments.dust.allowance;
         if passage.given >= self.settings.dust_of(method.asset()) {
-            dust.earned = (dust.earned + 1).min(MOST_EARNED);
+            allowance.earn(1);
             return Ok(());
         }
         // This node has written more for its own customer's payment already.
         let is_own = matches!(passage.upstream, Upstream::Payment { .. });
-        if is_own || dust.take(cx.now.time) { Ok(()) } else { Err(no_room()) }
+        if is_own || allowance.take(cx.now.time) { Ok(()) } else { Err(no_room()) }
     }
 
     /// Closes a payment that has no receipt, and returns whether that takes one. Once the allowance is spent, all
@@ -63,7 +59,7 @@ impl Node {
         cx: &mut Context<'_>,
         gives_up: WallTime,
     ) -> Result<bool, Rejection> {
-        if self.payments.dust.take(cx.now.time) {
+        if self.payments.dust.allowance.take(cx.now.time) {
             return Ok(true);
         }
         if cx.now.wall.since(gives_up) < SKEW {

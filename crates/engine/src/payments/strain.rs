@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tallow_wire::{Budget, Time};
 
+use super::allowance::Allowance;
 use super::patience::Patience;
 use crate::switch::MOST_LAG;
 
@@ -13,7 +14,7 @@ const LONGEST_STALL: Duration = Duration::from_millis(500);
 const FREE_TRIES: Budget = Budget::new(5, 50);
 /// In the units that deliveries earn.
 const TRY: u32 = 16;
-const MOST_EARNED: u32 = 2_000 * TRY;
+const MOST_SAVED_TRIES: u32 = 2_000;
 
 #[derive(Debug)]
 pub(super) struct Strain {
@@ -25,22 +26,10 @@ pub(super) struct Strain {
     patience: Patience,
 }
 
-/// A few tries are free, and the rest are earned by bundles that get through.
-#[derive(Debug)]
-pub(super) struct Allowance {
-    free: Budget,
-    earned: u32,
-    per_delivery: u32,
-}
-
 impl Strain {
     pub fn new() -> Self {
-        let allowance = |per_delivery| Allowance { free: FREE_TRIES, earned: 0, per_delivery };
-        Self {
-            retries: allowance(2 * TRY),
-            scouts: allowance(TRY / 16),
-            patience: Patience::new(LONGEST_STALL),
-        }
+        let tries = || Allowance::new(FREE_TRIES, TRY, MOST_SAVED_TRIES);
+        Self { retries: tries(), scouts: tries(), patience: Patience::new(LONGEST_STALL) }
     }
 
     /// Whether the journal is behind, and has been for too long.
@@ -50,16 +39,10 @@ impl Strain {
         self.patience.is_lost(now)
     }
 
+    /// A bundle has got through.
     pub fn earn_tries(&mut self) {
-        for allowance in [&mut self.retries, &mut self.scouts] {
-            allowance.earned = (allowance.earned + allowance.per_delivery).min(MOST_EARNED);
-        }
-    }
-}
-
-impl Allowance {
-    pub fn take(&mut self, now: Time) -> bool {
-        self.free.take(now, 1) || self.earned.checked_sub(TRY).inspect(|left| self.earned = *left).is_some()
+        self.retries.earn(2 * TRY);
+        self.scouts.earn(TRY / 16);
     }
 }
 
