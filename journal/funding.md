@@ -232,6 +232,10 @@ and gets its money back, while a node pays at most 256 in a batch. So 16 are in 
 A transfer with no memo cannot be told from an operator's own top-up, or from another node's refund, so it is kept. It is written
 to the history, where the operator can find it.
 
+A hub could still grow a node by its statement alone, since only balances were held to the limit on assets, and nothing limited the
+senders. Two huge refunds also added up to a record that a start could not read. A line past a limit is now left unread and asked for
+again. Skipping it would lose an honest deposit, and closing the connection would stop the top-ups.
+
 ## Telling that the books are old
 
 Comparing the hub's hold counters with the books is the obvious test, and it is fragile. `captured` on an outgoing

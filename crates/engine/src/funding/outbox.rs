@@ -80,8 +80,8 @@ impl Outbox {
         self.replay(payout.clone());
     }
 
+    /// `refund` is all that waits for its sender, from [`Refunds::added_up`].
     pub fn refund(&mut self, cx: &mut Context<'_>, refund: Payout) {
-        let refund = self.refunds.added_up(refund);
         Record::Refund(refund.clone()).append(cx, Urgency::Now);
         self.refunds.replay(refund);
         self.take_refund(cx);

@@ -6,13 +6,16 @@
 
 use std::collections::VecDeque;
 
+use tallow_money::Total;
+
 use crate::history::{Payout, PayoutState, own_account};
 
 const MOST_IN_OUTBOX: usize = 16;
+pub const MOST_WAITING: usize = 4_096;
 
 #[derive(Default)]
 pub struct Refunds {
-    /// Oldest first, and one for each sender. Only the hub's operator can add to those.
+    /// Oldest first, and one for each sender.
     waiting: VecDeque<Payout>,
     in_outbox: usize,
 }
@@ -22,11 +25,14 @@ impl Refunds {
         self.waiting.iter()
     }
 
-    /// What will be waiting for the sender, with this refund.
-    pub fn added_up(&self, refund: Payout) -> Payout {
+    /// What will be waiting for the sender, with this refund. `None` if there is no room for it.
+    pub fn added_up(&self, refund: Payout) -> Option<Payout> {
         match self.iter().find(|earlier| earlier.to == refund.to) {
-            Some(earlier) => Payout { amount: earlier.amount + refund.amount, ..earlier.clone() },
-            None => refund,
+            Some(earlier) => {
+                let amount = earlier.amount + refund.amount;
+                (amount <= Total::MAX).then(|| Payout { amount, ..earlier.clone() })
+            }
+            None => (self.waiting.len() < MOST_WAITING).then_some(refund),
         }
     }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
-    Frame, FromHub, LARGEST_BATCH, Line, Movement, Order, Outcome, Posting, Refusal, Reply, Request, Update,
+    Frame, FromHub, LARGEST_BATCH, Line, MOST_ASSETS, Movement, Order, Outcome, Posting, Refusal, Reply,
+    Request, Update,
 };
 use tallow_money::{Method, Name, SCALE};
 use tallow_wire::{Conn, PublicKey, Time, earliest};
@@ -22,6 +23,8 @@ use crate::history::{Activity, Credit, Payout, PayoutState, entry_key, own_accou
 const PACE: Duration = Duration::from_millis(200);
 /// The wait after the hub refuses a whole request.
 const BACK_OFF: Duration = Duration::from_millis(500);
+/// The wait after a statement line that the node has no room for.
+const REREAD_AFTER: Duration = Duration::from_secs(2);
 
 /// How far the node has got with one hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +42,9 @@ pub struct Identity {
     /// Until then peers may send again packets that were admitted before a restart, so nothing is released.
     pub settled_in_at: Time,
 }
+
+/// A statement line would take the node past one of its limits.
+struct NoRoom;
 
 pub struct Teller {
     hub: Name,
@@ -60,6 +66,7 @@ pub struct Teller {
     due: Option<Time>,
     next_batch: Time,
     next_request: Time,
+    next_statement: Time,
 }
 
 impl Teller {
@@ -79,6 +86,7 @@ impl Teller {
             due: None,
             next_batch: Time(0),
             next_request: Time(0),
+            next_statement: Time(0),
         }
     }
 
@@ -94,6 +102,20 @@ impl Teller {
         });
         work(purse);
         self.due = earliest([self.due, purse.due()]);
+    }
+
+    /// `None` if the two names together are too long.
+    fn method_of(&self, asset: Name) -> Option<Method> {
+        Method::new(asset.as_str(), self.hub.as_str()).ok()
+    }
+
+    /// For a method that the hub has named. The operator's lanes need no room.
+    fn open_purse(&mut self, method: Method) -> Result<(), NoRoom> {
+        if self.purses.len() >= MOST_ASSETS && !self.purses.contains_key(&method.asset()) {
+            return Err(NoRoom);
+        }
+        self.with_purse(method, |_| {});
+        Ok(())
     }
 
     pub fn review(&mut self, now: Time, id: LaneId, parts: &mut Parts<'_>) {
@@ -144,17 +166,17 @@ impl Teller {
     }
 
     fn on_update(&mut self, cx: &mut Context<'_>, own: PublicKey, update: Update, parts: &mut Parts<'_>) {
-        let hub = self.hub;
-        let method_of = |asset: Name| Method::new(asset.as_str(), hub.as_str()).ok();
         self.last_receipt = self.last_receipt.max(update.last_receipt);
         for (asset, balance) in update.balances {
-            let room = self.purses.len() < tallow_ledger::MOST_ASSETS || self.purses.contains_key(&asset);
-            let Some(method) = method_of(asset).filter(|_| room) else { continue };
-            self.with_purse(method, |purse| purse.on_balance(cx.now.time, balance));
+            if let Some(method) = self.method_of(asset)
+                && self.open_purse(method).is_ok()
+            {
+                self.with_purse(method, |purse| purse.on_balance(cx.now.time, balance));
+            }
         }
         for (id, hold) in update.holds {
             let peer = if id.payer == own { id.payee } else { id.payer };
-            match method_of(id.asset).and_then(|method| parts.books.find(peer, method)) {
+            match self.method_of(id.asset).and_then(|method| parts.books.find(peer, method)) {
                 Some(lane) if id.payer == own => parts.books.observe_out(cx, lane, hold),
                 Some(lane) if id.payee == own => parts.books.observe_in(cx, lane, hold),
                 _ => {}
@@ -274,19 +296,27 @@ impl Teller {
         if lines.is_empty() || !in_order {
             return Err("its statement has a gap".into());
         }
-        for line in lines.iter().filter(|line| line.posting.to == Some(own)) {
-            self.on_receipt(cx, line, parts);
+        for line in lines {
+            if line.posting.to == Some(own)
+                && let Err(NoRoom) = self.on_receipt(cx, line, parts)
+            {
+                // To skip the line would lose a deposit, and to hang up would stop the lanes' top-ups.
+                tracing::warn!(hub = %self.hub, line = line.number, "deposits wait: too many assets or refunds");
+                self.next_statement = cx.now.time + REREAD_AFTER;
+                break;
+            }
+            self.progress.line = line.number;
         }
-        self.progress.line += lines.len() as u64;
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
         Ok(())
     }
 
     /// A transfer goes to the customer that its memo names, or back to its sender if there is none such.
     /// Without a memo it is the node's own.
-    fn on_receipt(&mut self, cx: &mut Context<'_>, line: &Line, parts: &mut Parts<'_>) {
+    fn on_receipt(&mut self, cx: &mut Context<'_>, line: &Line, parts: &mut Parts<'_>) -> Result<(), NoRoom> {
         let Posting { from, asset, amount, .. } = line.posting;
-        let (Some(_), Ok(method)) = (from, Method::new(asset.as_str(), self.hub.as_str())) else { return };
+        let (Some(_), Some(method)) = (from, self.method_of(asset)) else { return Ok(()) };
+        self.open_purse(method)?;
         let (key, at) = (format!("{}/{}", self.hub, line.number), cx.now.wall);
         match line.memo {
             Some(account) if parts.customers.contains_key(&account) => {
@@ -294,16 +324,20 @@ impl Teller {
             }
             Some(_) => {
                 let (account, state) = (own_account(), PayoutState::Pending);
-                return self.with_purse(method, |purse| {
-                    purse.outbox.refund(cx, Payout { account, key, method, amount, to: from, at, state });
+                let refund = Payout { account, key, method, amount, to: from, at, state };
+                let refund = self.purses[&asset].outbox.refunds.added_up(refund).ok_or(NoRoom)?;
+                self.with_purse(method, |purse| {
+                    purse.outbox.refund(cx, refund);
                     purse.reconsider(cx.now.time);
                 });
+                return Ok(());
             }
             None => {}
         }
         let account = line.memo.unwrap_or_else(own_account);
         let entry = entry_key("deposit", account, &key);
         Activity::Credit(Credit { account, key, method, amount, at }).archive(cx, entry);
+        Ok(())
     }
 
     /// Orders were lost or refused. Whatever is still to do is found again from the books.
@@ -331,9 +365,13 @@ impl Teller {
 
     fn next_request_at(&self) -> Option<Time> {
         self.session.as_ref().filter(|session| session.is_idle() && self.halted.is_none())?;
-        let pressing = !self.subscribed || !self.planned.is_empty() || self.last_receipt > self.progress.line;
-        let at = if pressing { Time(0) } else { self.due?.max(self.next_batch) };
-        Some(at.max(self.next_request))
+        let pressing = (!self.subscribed || !self.planned.is_empty()).then_some(Time(0));
+        let batch = self.due.map(|due| due.max(self.next_batch));
+        Some(earliest([pressing, batch, self.statement_due()])?.max(self.next_request))
+    }
+
+    fn statement_due(&self) -> Option<Time> {
+        (self.last_receipt > self.progress.line).then_some(self.next_statement)
     }
 
     fn ask_next(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
@@ -342,6 +380,7 @@ impl Teller {
         if self.subscribed && self.planned.is_empty() && batch_is_due {
             self.plan(cx, identity, parts);
         }
+        let statement_is_due = self.statement_due().is_some_and(|due| due <= now);
         let Some(session) = &mut self.session else { return };
         if !self.subscribed {
             self.subscribed = true;
@@ -351,7 +390,7 @@ impl Teller {
             self.progress.sequence += 1;
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
             session.ask_when_durable(cx, Request::Batch { sequence: self.progress.sequence, orders });
-        } else if self.last_receipt > self.progress.line {
+        } else if statement_is_due {
             session.ask(cx, Request::Statement { account: identity.key, after: self.progress.line });
         }
     }

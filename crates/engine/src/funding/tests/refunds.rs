@@ -1,9 +1,11 @@
 //! Transfers that are for no customer.
 
-use tallow_ledger::{Movement, Order};
+use tallow_ledger::{MOST_ASSETS, Movement, Order};
 use tallow_money::Total;
+use tallow_wire::{PublicKey, sha256};
 
 use super::world::*;
+use crate::funding::refunds::MOST_WAITING;
 use crate::history::{Activity, PayoutState, entry_key, own_account};
 use crate::settings::{Account, Change, Settings};
 
@@ -84,6 +86,60 @@ fn refunds_that_wait_for_money_take_little_room_and_hold_up_no_customer() {
     world.deposit(NODE, usd("1180"));
     world.run(1.0);
     assert_eq!([0, 1, NODE].map(|who| world.available(who)), ["10000", "10000", "0"].map(usd));
+}
+
+/// Slowly enough for the hub's budget.
+fn transfer_many(world: &mut World, count: usize, memo: &str) {
+    for _ in 0..count / 5 {
+        (0..5).for_each(|_| transfer(world, WALLET, "1", Some(memo)));
+        world.run(0.01);
+    }
+    world.run(1.0);
+}
+
+#[test]
+fn a_hub_that_invents_assets_opens_no_more_than_the_limit_and_lanes_are_still_funded() {
+    for memo in ["nobody", "customer"] {
+        let mut world = World::new(1, "1000");
+        world.forge = |line| line.posting.asset = format!("A{}", line.number).parse().unwrap();
+        transfer_many(&mut world, 2 * MOST_ASSETS, memo);
+        assert_eq!(world.node.machine.funding.view().len(), MOST_ASSETS);
+        assert!(world.node.machine.accounts.checkpoint().count() <= MOST_ASSETS);
+
+        assert!(world.send(0, "50"));
+        let rounds = world.node_rounds;
+        world.run(5.0);
+        assert_eq!(world.lane(0).sendable(), usd("100"));
+        assert!(world.node_rounds - rounds < 50, "the node does not spin on the line");
+    }
+}
+
+#[test]
+fn a_deposit_behind_too_many_refunds_waits_and_is_not_lost() {
+    let mut world = World::new(0, "100");
+    world.forge = |line| {
+        line.posting.from = line.posting.from.map(|_| PublicKey(sha256(&line.number.to_le_bytes())));
+        line.posting.amount = usd("1000000"); // More than the node has, so none is paid.
+    };
+    transfer_many(&mut world, MOST_WAITING + 100, "nobody");
+    transfer(&mut world, WALLET, "7", Some("customer"));
+    world.run(5.0);
+    assert_eq!(world.node.machine.funding.view()[0].owed_in_payouts, Total::whole(1_000_000 * (4_096 + 16)));
+    assert_eq!(world.customer_balance(), Total::ZERO);
+
+    world.forge = |_| {};
+    world.deposit(NODE, usd("1000000"));
+    world.run(10.0);
+    assert_eq!(world.customer_balance(), usd("7"));
+}
+
+#[test]
+fn refunds_never_add_up_to_more_than_the_journal_can_read_back() {
+    let mut world = World::new(0, "100");
+    world.forge = |line| line.posting.amount = Total::MAX;
+    transfer_many(&mut world, 20, "nobody");
+    world.crash_node();
+    assert_eq!(world.node.machine.funding.pending_payouts(), 16);
 }
 
 #[test]

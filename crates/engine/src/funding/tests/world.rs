@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tallow_journal::memory::Bench;
 use tallow_journal::{Checkpoint, Context, Machine, Urgency};
-use tallow_ledger::{Frame, FromHub, Hold, HoldId, Hub, Movement, Order, Outcome, Reply, Request, ToHub};
+use tallow_ledger::{
+    Frame, FromHub, Hold, HoldId, Hub, Line, Movement, Order, Outcome, Reply, Request, ToHub,
+};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime, decode, encode};
 
@@ -116,6 +118,8 @@ pub struct World {
     /// The hub's frames to the node vanish, and the connection stays up.
     pub node_is_deaf: bool,
     pub node_rounds: usize,
+    /// Changes each statement line on its way to the node.
+    pub forge: fn(&mut Line),
     /// Every batch that reached the hub.
     pub batches: Vec<Vec<Order>>,
     conn: Option<Conn>,
@@ -137,6 +141,7 @@ impl World {
             node_disk_works: true,
             node_is_deaf: false,
             node_rounds: 0,
+            forge: |_| {},
             batches: Vec::new(),
             conn: None,
             peers,
@@ -196,7 +201,7 @@ impl World {
             self.hub.settle();
             let mut frames = self.hub.take_sent();
             frames.retain(|(conn, _)| Some(*conn) == self.conn && !self.node_is_deaf);
-            frames.iter().for_each(|(conn, frame)| self.node.on_net(NetEvent::Frame(*conn, frame)));
+            frames.iter().for_each(|(conn, frame)| self.deliver(*conn, frame));
             let commits = self.node_disk_works && self.node.journal.is_urgent();
             if commits {
                 self.node.journal.commit();
@@ -209,6 +214,14 @@ impl World {
                 self.node.end_round();
             }
         }
+    }
+
+    fn deliver(&mut self, conn: Conn, frame: &[u8]) {
+        let mut frame = FromHub::from_bytes(frame).unwrap();
+        if let FromHub::Answer { reply: Reply::Statement(lines), .. } = &mut frame {
+            lines.iter_mut().for_each(self.forge);
+        }
+        self.node.on_net(NetEvent::Frame(conn, &frame.to_bytes()));
     }
 
     /// An order from anyone but the node.
