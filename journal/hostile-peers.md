@@ -88,6 +88,19 @@ began. A smallest payment would have ended micropayments and left the closings. 
 failed payments pending for ever. So there is an allowance, and beyond it overdue payments are closed by one date, which takes no room.
 That needed the sender's timeout in each bundle's sealed terms. [Limits](../docs/limits.md#dust) has the rules.
 
+At first a closed date was final for any payment under it. A receiver whose clock was ahead during a flood could close a date in
+the future, and then refused every payment until it came.
+
+| Option | Why not |
+|---|---|
+| Lower the date when the clock falls back | A hop that kept a bundle could deliver it after its sender was told that nothing arrived |
+| Advance the date only by the monotonic clock | A start with the wrong clock sets the first date all the same |
+| A date for each sender, or a set of closed spans | Keys are free, so a flood fills any bounded table |
+
+Safety needs only that a payment's dates never fall, and not that they are true. So the receiver now answers a closed date with a later
+one, which a live sender adopts and a kept bundle cannot. That also serves senders whose clocks are behind, who were refused before.
+The test used such a sender to stand in for a kept bundle, and now has a hop that really keeps them.
+
 ## Full route tables
 
 Invented nodes can fill a table, and each pruning or new graph of a full one stopped forwarding for about 200 ms. Dropping nodes of low

@@ -2,13 +2,16 @@
 //!
 //! Every receipt is kept for good, and so is the closing of a payment that brought nothing. Those that are worth
 //! less than their asset's `dust` come out of one allowance, which mostly grows with the receipts that are not.
+//!
+//! Beyond the allowance, payments are closed by date. The date only grows, so a bundle from before a closing is
+//! never taken after it. A sender that still wants to pay is given a later date, so no clock can shut it out.
 
 use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, Urgency};
 use tallow_money::Method;
-use tallow_wire::{Budget, Time, WallTime};
+use tallow_wire::{Budget, Now, Time, WallTime};
 
 use super::allowance::Allowance;
 use crate::frame::Rejection;
@@ -18,19 +21,33 @@ use crate::switch::{Passage, Upstream};
 
 const FREE: Budget = Budget::new(1, 10_000);
 const MOST_EARNED: u32 = 100_000;
-/// A sender's clock may be this far behind before the closing of others' payments can close its own.
-const SKEW: Duration = Duration::from_secs(30);
+/// How long a payment's date stays open, so that few senders need a new one.
+const GRACE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(crate) struct Dust {
     allowance: Allowance,
-    /// A payment that has no receipt is closed if its sender gives up by then.
+    /// No bundle with this date or an earlier one can begin a receipt.
     pub closed_until: WallTime,
+    /// When that last moved, or was first asked to.
+    moved_at: Option<Time>,
 }
 
 impl Dust {
     pub fn new() -> Self {
-        Self { allowance: Allowance::new(FREE, 1, MOST_EARNED), closed_until: WallTime(0) }
+        Self { allowance: Allowance::new(FREE, 1, MOST_EARNED), closed_until: WallTime(0), moved_at: None }
+    }
+
+    /// The date to use instead, if this one is closed.
+    pub(super) fn later_date(&self, date: WallTime) -> Option<WallTime> {
+        (date <= self.closed_until).then(|| self.closed_until + GRACE)
+    }
+
+    /// A clock that was wrong may have left `closed_until` in the future. The payments that were dated after it must
+    /// close too, so it still moves on, but slowly enough for the clock to catch up.
+    fn latest_closable(&mut self, now: Now) -> WallTime {
+        let moved_at = *self.moved_at.get_or_insert(now.time);
+        (now.wall - GRACE).max(self.closed_until + now.time.since(moved_at) / 2)
     }
 }
 
@@ -54,23 +71,39 @@ impl Node {
 
     /// Closes a payment that has no receipt, and returns whether that takes one. Once the allowance is spent, all
     /// that are long overdue are closed at a stroke, so a flood can delay an honest closing but not prevent it.
-    pub(super) fn close_unseen(
-        &mut self,
-        cx: &mut Context<'_>,
-        gives_up: WallTime,
-    ) -> Result<bool, Rejection> {
-        if self.payments.dust.allowance.take(cx.now.time) {
+    pub(super) fn close_unseen(&mut self, cx: &mut Context<'_>, date: WallTime) -> Result<bool, Rejection> {
+        let dust = &mut self.payments.dust;
+        if date <= dust.closed_until {
+            return Ok(false);
+        }
+        if dust.allowance.take(cx.now.time) {
             return Ok(true);
         }
-        if cx.now.wall.since(gives_up) < SKEW {
+        if date > dust.latest_closable(cx.now) {
             return Err(no_room());
         }
-        self.payments.dust.closed_until = gives_up;
-        Record::ClosedUntil(gives_up).append(cx, Urgency::Now);
+        (dust.closed_until, dust.moved_at) = (date, Some(cx.now.time));
+        Record::ClosedUntil(date).append(cx, Urgency::Now);
         Ok(false)
     }
 }
 
 fn no_room() -> Rejection {
     Rejection::new(Code::T05_RATE_LIMITED, "the receiver has had too many payments of next to nothing")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_in_the_future_moves_on_more_slowly_than_the_clock() {
+        let mut dust = Dust { closed_until: WallTime(1_000_000), ..Dust::new() };
+        let later = dust.later_date(WallTime(0)).expect("it is closed");
+        let mut latest = |seconds| {
+            let span = Duration::from_secs(seconds);
+            dust.latest_closable(Now { time: Time(7_000_000) + span, wall: WallTime(0) + span })
+        };
+        assert_eq!([0, 60, 4_000].map(&mut latest), [WallTime(1_000_000), later, WallTime(3_970_000)]);
+    }
 }

@@ -33,8 +33,9 @@ pub(super) struct Terms {
     pub least: Amount,
     /// Nothing follows this bundle.
     pub last: bool,
-    /// When the sender stops trying, by its own clock.
-    pub gives_up: WallTime,
+    /// When the sender stops trying, by its own clock, unless the receiver has asked for a later date. It never
+    /// falls within a payment, so to close this date is to close every earlier bundle's too.
+    pub date: WallTime,
     pub memo: String,
 }
 
@@ -55,6 +56,8 @@ pub(super) enum Verdict {
     Spent,
     UnderMinimum,
     NoAccount,
+    /// The receiver has closed the bundle's date. The payment may go on under this one.
+    Outdated(WallTime),
 }
 
 /// The keys of one payment.

@@ -4,7 +4,7 @@ use tallow_ilp::Code;
 use tallow_ilp::stream::Kind;
 use tallow_journal::Context;
 use tallow_money::{Amount, Ppm, Round};
-use tallow_wire::Time;
+use tallow_wire::{Time, WallTime};
 
 use super::envelope::{Tally, Verdict};
 use super::plan::Plan;
@@ -153,11 +153,21 @@ impl Sending {
     /// The receiver itself has answered, and took nothing.
     fn turned_away(&mut self, now: Time, verdict: Option<Verdict>) {
         let cause = match verdict {
+            Some(Verdict::Outdated(date)) => return self.redate(now, date),
             Some(Verdict::NoAccount) => "the receiver has no such account",
             _ => "the payment was closed before all of it arrived",
         };
         self.set_back(now, None, &Rejection::new(Code::F07_CANNOT_RECEIVE, cause));
         self.give_up(now);
+    }
+
+    /// The first time is no setback, so it need not wait its turn among retries. A receiver that keeps asking is one.
+    fn redate(&mut self, now: Time, date: WallTime) {
+        self.progress.date = self.progress.date.max(date);
+        if std::mem::replace(&mut self.redated, true) {
+            let cause = "the receiver keeps closing the payment's date";
+            self.set_back(now, None, &Rejection::new(Code::T05_RATE_LIMITED, cause));
+        }
     }
 }
 

@@ -26,6 +26,8 @@ pub(crate) struct Progress {
     pub(super) reached: Amount,
     /// How much of `payment.sent` the receiver has accounted for in `payment.delivered`.
     pub(super) told: Amount,
+    /// For [`Terms::date`].
+    pub(super) date: WallTime,
     pub(super) outside: Option<Box<Outside>>,
 }
 
@@ -45,6 +47,7 @@ impl Progress {
             Minimum::Amount(minimum) => Some(minimum),
             Minimum::Slippage(_) => None,
         };
+        let date = at + Duration::from_secs(order.timeout_s.into());
         let payment = Payment {
             order,
             at,
@@ -58,7 +61,8 @@ impl Progress {
             failure: None,
             outside_asset: None,
         };
-        Self { payment, receiver: None, attempt: None, reached: Amount::ZERO, told: Amount::ZERO, outside }
+        let (reached, told) = (Amount::ZERO, Amount::ZERO);
+        Self { payment, receiver: None, attempt: None, reached, told, date, outside }
     }
 
     /// The last node on the payment's routes, and the method in which that node passes it on.
@@ -120,7 +124,7 @@ impl Progress {
             parts: attempt.parts,
             least: self.least(attempt.end(), Round::Up),
             last: attempt.end() == order.amount,
-            gives_up: self.payment.at + Duration::from_secs(order.timeout_s.into()),
+            date: self.date,
             memo: order.memo.clone(),
         };
         let parts = u64::from(attempt.parts);

@@ -64,17 +64,19 @@ impl Node {
         opened: &Opened,
     ) -> Result<Tally, Rejection> {
         let (key, mut receipt) = Receipt::open(cx, to, destination);
-        let is_unseen = receipt.delivered == Amount::ZERO;
-        receipt.closed |= is_unseen && opened.terms.gives_up <= self.payments.dust.closed_until;
-        let was_closed = receipt.closed;
-        let verdict =
-            take(&mut receipt, opened, passage.given, self.settings.accounts.contains_key(&to.account));
+        let (is_unseen, was_closed) = (receipt.delivered == Amount::ZERO, receipt.closed);
+        let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
+        let has_account = self.settings.accounts.contains_key(&to.account);
+        let verdict = match self.payments.dust.later_date(opened.terms.date) {
+            Some(date) if would_begin => Verdict::Outdated(date),
+            _ => take(&mut receipt, opened, passage.given, has_account),
+        };
         let Receipt { taken, delivered, packets, closed, .. } = receipt;
         let is_news = if verdict == Verdict::Taken {
             self.afford_receipt(cx, passage, to.method)?;
             true
         } else {
-            closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.gives_up)?)
+            closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
         };
         if is_news {
             Activity::Received(receipt).archive(cx, key);

@@ -43,6 +43,8 @@ pub(super) struct Sending {
     pub give_up_at: Time,
     /// The receiver will take nothing more.
     pub closed: bool,
+    /// The receiver has asked for a later date.
+    pub redated: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
     /// The last try met a busy hop.
@@ -88,6 +90,7 @@ impl Sending {
             fetches: 0,
             give_up_at: Time(0),
             closed: false,
+            redated: false,
             setbacks: 0,
             met_busy: false,
             has_place: false,

@@ -1,15 +1,22 @@
 //! A stranger cannot fill a receiver's history for next to nothing.
 
-use tallow_engine::frame::Frame;
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tallow_engine::frame::{Bundle, Frame};
 use tallow_engine::{Change, Order, PaymentState, Request};
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::Amount;
+use tallow_wire::{Conn, decode, encode};
 
 use crate::support::*;
 
 const ALLOWANCE: usize = 10_000;
+const DAY_MS: i64 = 86_400_000;
 const DUST: Amount = Amount(999_999);
 
 /// Node 0 pays node 1 dust until it is refused, and keeps some waiting. Returns how many payments got through.
@@ -36,26 +43,85 @@ fn dust_is_received_only_at_a_limited_rate_and_other_payments_are_not_held_up() 
     assert_eq!(rig.pay(2, 1, DUST).attempts, 1);
 }
 
-/// Node 2 sits on the bundles of node 3 that carry money.
-#[test]
-fn closings_beyond_the_allowance_only_wait_and_still_hold_after_a_crash() {
-    let stall = |frame: &mut Frame<'_>| !matches!(frame, Frame::Prepare(bundle) if bundle.value() != Ok(Amount::ZERO));
-    let mut rig = Layout::new(&[(0, 1), (1, 2), (2, 3)]).layer(2, move || Tamper(stall)).start(2);
+/// Sits on the bundles that carry money, and sends them all in place of the first one after `release` is set.
+struct Hoarder {
+    kept: Vec<Vec<u8>>,
+    release: Rc<Cell<bool>>,
+}
+
+impl Layer for Hoarder {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        let Ok(Frame::Prepare(bundle)) = decode(bytes) else { return Verdict::Pass };
+        if bundle.value() == Ok(Amount::ZERO) {
+            return Verdict::Pass;
+        }
+        self.kept.push(bytes.into());
+        for kept in self.kept.extract_if(.., |_| self.release.get()) {
+            let Ok(Frame::Prepare(old)) = decode(&kept) else { unreachable!() };
+            wire.net.send(conn, &encode(&Frame::Prepare(Bundle { deadline: bundle.deadline, ..old })));
+        }
+        Verdict::Drop
+    }
+}
+
+/// Node 1 has spent its allowance, and node 2 hoards what node 3 sends it.
+fn flooded_behind_a_hoarder() -> (Rig, Rc<Cell<bool>>) {
+    let release = Rc::new(Cell::new(false));
+    let switch = release.clone();
+    let hoarder = move || Hoarder { kept: Vec::new(), release: switch.clone() };
+    let mut rig = Layout::new(&[(0, 1), (1, 2), (2, 3)]).layer(2, hoarder).start(2);
     flood(&mut rig);
+    (rig, release)
+}
+
+/// Node 3 makes 100 payments that can only fail. Returns how long it took to close them.
+fn close_many(rig: &mut Rig) -> Duration {
     let (began, mut tickets) = (rig.mesh.now(), Vec::new());
     for _ in 0..100 {
         let order = Order { timeout_s: 1, ..rig.order(1, units(1)) };
         tickets.push(rig.begin(3, order));
     }
     assert!(tickets.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Failed));
-    let took = rig.mesh.now().since(began);
+    rig.mesh.now().since(began)
+}
+
+/// One new payment of 7 sets off the hoard, and must be all that node 1 takes from it.
+fn assert_hoard_is_refused(rig: &mut Rig, release: &Cell<bool>) {
+    release.set(true);
+    let payment = rig.pay(3, 1, units(7));
+    assert_eq!(payment.state, PaymentState::Complete);
+    assert_eq!(rig.lane(1, 2).counters.earned, payment.delivered.total());
+}
+
+fn set_skew(rig: &mut Rig, node: usize, skew_ms: i64) {
+    rig.mesh.set_condition(Process::Node(node), Condition { skew_ms, ..Condition::default() });
+}
+
+#[test]
+fn closings_beyond_the_allowance_only_wait_and_still_hold_after_a_crash() {
+    let (mut rig, release) = flooded_behind_a_hoarder();
+    let took = close_many(&mut rig);
     assert!(SECOND * 30 < took && took < SECOND * 45, "{took:?}");
 
     rig.kill(Process::Node(1), Disk::UnsyncedLost);
     rig.heal(Process::Node(1));
-    // A sender whose clock is far behind stands in for a bundle that a hop has kept since before the closing.
-    for (skew_ms, state) in [(-300_000, PaymentState::Failed), (0, PaymentState::Complete)] {
-        rig.mesh.set_condition(Process::Node(0), Condition { skew_ms, ..Condition::default() });
-        assert_eq!(rig.pay(0, 1, units(5)).state, state);
+    for skew_ms in [-300_000, 0] {
+        set_skew(&mut rig, 0, skew_ms);
+        assert_eq!(rig.pay(0, 1, units(5)).state, PaymentState::Complete);
     }
+    assert_hoard_is_refused(&mut rig, &release);
+}
+
+#[test]
+fn a_date_that_a_wrong_clock_has_closed_stops_neither_payments_nor_closings() {
+    let (mut rig, release) = flooded_behind_a_hoarder();
+    set_skew(&mut rig, 1, 2 * DAY_MS);
+    set_skew(&mut rig, 3, DAY_MS);
+    close_many(&mut rig);
+    [1, 3].into_iter().for_each(|node| set_skew(&mut rig, node, 0));
+
+    let payment = rig.pay(0, 1, units(5));
+    assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
+    close_many(&mut rig);
+    assert_hoard_is_refused(&mut rig, &release);
 }
