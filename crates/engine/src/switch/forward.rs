@@ -1,5 +1,7 @@
 //! An admitted bundle: where does it go next, for how much, and does rule 2 let it leave?
 
+use std::time::Duration;
+
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Round};
@@ -103,7 +105,9 @@ impl Node {
         let (now, id) = (cx.now.time, bundle.id);
         let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
         let deadline = (bundle.deadline - MARGIN).min(now + longest);
-        if deadline <= now + MARGIN {
+        // A next hop that has fulfilled a re-sent bundle already needs no time to say so again.
+        let next_margin = if bundle.resent { Duration::ZERO } else { MARGIN };
+        if deadline <= now + next_margin {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
         }
         let limit = match downstream {

@@ -60,6 +60,21 @@ fn a_whole_route_that_crashes_together_makes_no_drift() {
 }
 
 #[test]
+fn a_relay_that_is_back_just_within_the_last_hops_expiry_makes_no_drift() {
+    let mut rig = Rig::line(3).start(1);
+    let order = rig.order(2, units(20));
+    let ticket = rig.begin(0, order);
+    while rig.tally(2, 1).answered == Total::ZERO {
+        rig.run(Duration::from_micros(50));
+    }
+    rig.kill(Process::Node(1), Disk::UnsyncedLost);
+    rig.run(Duration::from_millis(3_700));
+    rig.heal(Process::Node(1));
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+    assert_eq!((drift(&mut rig, 0, 1), drift(&mut rig, 1, 2)), (Total::ZERO, Total::ZERO));
+}
+
+#[test]
 fn a_connection_that_breaks_makes_no_drift() {
     let mut rig = Rig::line(3).start(1);
     for moment in 0..200 {
