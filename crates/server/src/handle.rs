@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
 
 /// Requests that may wait for the next round. More are refused.
-pub const MOST_QUEUED: usize = 32_768;
+const MOST_QUEUED: usize = 32_768;
 /// Once a request has waited this long, the logic is overloaded, and more are refused.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
@@ -130,11 +130,6 @@ impl<Q, R> Handle<Q, R> {
         self.post(letters, Claim::IfRoom).map(|()| pending)
     }
 
-    /// Queues a request whose reply nobody needs.
-    pub fn tell(&self, request: Q) -> Result<(), Unavailable> {
-        self.post([(request, None)], Claim::IfRoom)
-    }
-
     /// Queues requests that end work in flight, however long the queue is. That work bounds them.
     pub fn insist(&self, requests: impl IntoIterator<Item = Q>) {
         let letters: Vec<_> = requests.into_iter().map(|request| (request, None)).collect();
@@ -207,12 +202,12 @@ mod tests {
     fn a_batch_that_does_not_fit_is_refused_whole() {
         let inbox = Inbox::<(), ()>::new(Waker::noop().clone());
         let handle = inbox.handle();
-        assert_eq!(handle.tell(()), Err(Unavailable::Starting));
+        assert_eq!(handle.submit(vec![()]).err(), Some(Unavailable::Starting));
         handle.open();
-        handle.tell(()).unwrap();
+        handle.submit(vec![()]).unwrap();
         assert_eq!(handle.submit(vec![(); MOST_QUEUED]).err(), Some(Unavailable::Busy));
         assert_eq!(inbox.take().len(), 1);
         drop(inbox);
-        assert_eq!(handle.tell(()), Err(Unavailable::Stopping));
+        assert_eq!(handle.submit(vec![()]).err(), Some(Unavailable::Stopping));
     }
 }

@@ -13,10 +13,9 @@ mod runtime;
 pub mod storage;
 pub mod web;
 
-pub use handle::{Handle, Inbox, Labelled, MOST_QUEUED, Pending, Unavailable};
+pub(crate) use handle::{Handle, Labelled, Unavailable};
 pub use hub_client::{HubClient, HubError};
 pub use logs::start_logs;
-pub use runtime::{
-    Direct, Harness, NodeAccess, NodeHandle, Round, raise_open_file_limit, run_hub, run_mirror, run_node,
-};
+pub use runtime::{Direct, Harness, raise_open_file_limit, run_hub, run_mirror, run_node};
+pub(crate) use runtime::{NodeAccess, NodeHandle, Round};
 pub use tallow_journal::is_fenced;

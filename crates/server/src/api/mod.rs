@@ -12,6 +12,7 @@ mod history;
 mod lines;
 mod listener;
 mod metrics;
+mod new_payment;
 mod openapi;
 mod operator;
 mod payments;
@@ -41,8 +42,8 @@ pub use error::{Cause, Problem};
 pub(crate) use extract::{Json, Path, read_body};
 pub use history::HistoryPage;
 pub(crate) use listener::most_connections;
+pub use new_payment::{Destination, NewPayment};
 pub use operator::{Fee, Freeze, WriteOff};
-pub use payments::{Destination, NewPayment};
 
 use crate::config::ApiConfig;
 use crate::events::Events;
@@ -128,7 +129,7 @@ fn routes() -> Routes {
 }
 
 /// Returns only if it cannot start.
-pub async fn serve(
+pub(crate) async fn serve(
     listener: TcpListener,
     config: ApiConfig,
     key: SecretKey,

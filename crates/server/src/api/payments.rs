@@ -1,21 +1,19 @@
-//! Quotes, payments and swaps.
+//! The routes for quotes, payments and swaps.
 
-use std::fmt;
-use std::str::FromStr;
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Address, Minimum, Mode, Order, Payee, Payment, PaymentState, Quote, Request};
-use tallow_money::{Amount, Method, Name, Ppm};
-use utoipa::{IntoParams, ToSchema};
+use tallow_engine::{Order, Payee, Payment, PaymentState, Quote, Request};
+use tallow_money::{Amount, Method, Name};
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::auth::{Customer, Operator};
 use super::extract::{Json, KeyHeader, Path, Query};
-use super::{Api, ApiError, Routes, Shared, ask};
-use crate::interledger::{is_pointer, resolve, stream_details};
+use super::{Api, ApiError, Destination, NewPayment, Routes, Shared, ask};
+use crate::interledger::resolve;
 
 const USUAL_WAIT_S: u32 = 40;
 const LONGEST_WAIT_S: u32 = 3660;
@@ -26,51 +24,6 @@ pub fn routes() -> Routes {
         .routes(routes!(pay))
         .routes(routes!(payment))
         .routes(routes!(abandon))
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub enum Destination {
-    Address(Address),
-    /// The sender's own account in this method: a swap.
-    Own(Method),
-    /// Any other STREAM receiver: a payment pointer, or an ILP address.
-    Outside(String),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct NewPayment {
-    /// The idempotency key, unless it is in the header. It names this payment for ever.
-    #[serde(default)]
-    pub key: String,
-    /// Defaults to the account's home method.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub from: Option<Method>,
-    /// A Tallow address, a method such as `EUR@frankfurt` for a swap, a payment pointer, or any ILP address.
-    #[schema(value_type = String)]
-    pub to: Destination,
-    /// With an ILP address that is not a Tallow account's: the receiver's STREAM secret, in base64.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub shared_secret: Option<String>,
-    /// What the account pays, fees included.
-    pub amount: Amount,
-    /// The least that must arrive, in the receiver's method.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub minimum: Option<Amount>,
-    /// Instead of a minimum: how far under the node's quote it lies. Defaults to 10,000, which is 1%.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub slippage_ppm: Option<Ppm>,
-    #[serde(default)]
-    pub mode: Mode,
-    /// The largest packet. Defaults to the largest that the route allows.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub packet: Option<Amount>,
-    #[serde(default, skip_serializing_if = "String::is_empty")]
-    pub memo: String,
-    /// How long the node keeps trying. Defaults to 30.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub timeout_s: Option<u32>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -91,140 +44,6 @@ pub struct Enquiry {
     #[param(value_type = String)]
     pub to: Destination,
     pub amount: Amount,
-}
-
-impl FromStr for Destination {
-    type Err = String;
-    fn from_str(text: &str) -> Result<Self, String> {
-        if is_pointer(text) {
-            return Ok(Self::Outside(text.into()));
-        }
-        if text.contains('@') {
-            return text.parse().map(Self::Own).map_err(|error| error.to_string());
-        }
-        match text.parse() {
-            Ok(address) => Ok(Self::Address(address)),
-            Err(_) if tallow_ilp::address::is_valid(text) => Ok(Self::Outside(text.into())),
-            Err(error) => Err(error.to_string()),
-        }
-    }
-}
-
-impl fmt::Display for Destination {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Address(address) => address.fmt(f),
-            Self::Own(method) => method.fmt(f),
-            Self::Outside(name) => name.fmt(f),
-        }
-    }
-}
-
-impl TryFrom<String> for Destination {
-    type Error = String;
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-impl From<Destination> for String {
-    fn from(destination: Destination) -> Self {
-        destination.to_string()
-    }
-}
-
-impl Destination {
-    fn payee(self, api: &Api, sender: Name) -> Payee {
-        match self {
-            Self::Address(address) => address.into(),
-            Self::Own(method) => Address { node: api.id, method, account: sender }.into(),
-            Self::Outside(name) => Payee::Outside(name),
-        }
-    }
-}
-
-impl NewPayment {
-    /// A whole payment from the home method, with the default slippage and timeout.
-    pub fn new(key: impl Into<String>, to: Destination, amount: Amount) -> Self {
-        Self {
-            key: key.into(),
-            from: None,
-            to,
-            shared_secret: None,
-            amount,
-            minimum: None,
-            slippage_ppm: None,
-            mode: Mode::default(),
-            packet: None,
-            memo: String::new(),
-            timeout_s: None,
-        }
-    }
-
-    /// For any receiver but a payment pointer, which has to be asked first.
-    pub(super) fn into_request(
-        mut self,
-        api: &Api,
-        sender: &Customer,
-        wait: Duration,
-    ) -> Result<Request, ApiError> {
-        let (secret, order) = (self.shared_secret.take(), self.into_order(api, sender)?);
-        match (&order.to, secret) {
-            (Payee::Mesh(_), None) => Ok(Request::Pay { order, wait }),
-            (Payee::Mesh(_), Some(_)) => Err(ApiError::invalid("a Tallow address takes no shared_secret")),
-            (Payee::Outside(name), _) if is_pointer(name) => Err(ApiError::invalid(
-                "a payment pointer takes no shared_secret, and cannot be paid in a batch",
-            )),
-            (Payee::Outside(name), None) => Err(ApiError::invalid(format!(
-                "{name} is not a Tallow account's address, so it needs a shared_secret"
-            ))),
-            (Payee::Outside(name), Some(secret)) => {
-                let details = stream_details(name.clone(), &secret).map_err(ApiError::invalid)?.into();
-                Ok(Request::PayOutside { order, details, wait })
-            }
-        }
-    }
-
-    fn is_to_pointer(&self) -> bool {
-        self.shared_secret.is_none() && matches!(&self.to, Destination::Outside(name) if is_pointer(name))
-    }
-
-    fn into_order(self, api: &Api, sender: &Customer) -> Result<Order, ApiError> {
-        let (from, to) = (self.from.unwrap_or(sender.account.method), self.to.payee(api, sender.name));
-        let usual = Order::new(sender.name, self.key, from, to, self.amount);
-        let minimum = match (self.minimum, self.slippage_ppm) {
-            (Some(_), Some(_)) => return Err(ApiError::invalid("give minimum or slippage_ppm, not both")),
-            (Some(amount), None) => Minimum::Amount(amount),
-            (None, slippage) => slippage.map_or(usual.minimum, Minimum::Slippage),
-        };
-        let timeout_s = self.timeout_s.unwrap_or(usual.timeout_s);
-        Ok(Order { minimum, mode: self.mode, packet: self.packet, memo: self.memo, timeout_s, ..usual })
-    }
-}
-
-impl From<Order> for NewPayment {
-    fn from(order: Order) -> Self {
-        let (minimum, slippage_ppm) = match order.minimum {
-            Minimum::Amount(amount) => (Some(amount), None),
-            Minimum::Slippage(slippage) => (None, Some(slippage)),
-        };
-        Self {
-            key: order.key,
-            from: Some(order.from),
-            to: match order.to {
-                Payee::Mesh(address) => Destination::Address(address),
-                Payee::Outside(name) => Destination::Outside(name),
-            },
-            shared_secret: None,
-            amount: order.amount,
-            minimum,
-            slippage_ppm,
-            mode: order.mode,
-            packet: order.packet,
-            memo: order.memo,
-            timeout_s: Some(order.timeout_s),
-        }
-    }
 }
 
 impl Wait {

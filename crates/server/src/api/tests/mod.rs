@@ -17,8 +17,9 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use super::{ApiError, Cause, Client, NewPayment, serve};
 use crate::config::{ApiConfig, TlsConfig};
 use crate::events::Events;
+use crate::handle::Inbox;
 use crate::storage::HistoryIndex;
-use crate::{Inbox, NodeAccess, Round};
+use crate::{NodeAccess, Round};
 
 const ADMIN: &str = "token-of-the-admin";
 const READER: &str = "token-of-the-reader";
