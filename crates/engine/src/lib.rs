@@ -7,6 +7,7 @@ mod accounts;
 mod address;
 mod announcer;
 pub mod books;
+mod cashier;
 mod event;
 pub mod frame;
 pub mod funding;

@@ -7,12 +7,10 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
 use crate::books::{Counters, Lane, LaneId};
-use crate::history::{Activity, Credit, Payout, PayoutState, entry_key};
 use crate::node::Node;
 use crate::record::Record;
-use crate::request::{Output, Refusal, Reply, check_key};
+use crate::request::{Output, Refusal};
 use crate::settings::{Account, Change, Peer, Settings};
-use crate::view::PayoutView;
 
 impl Node {
     pub(crate) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
@@ -78,13 +76,7 @@ impl Node {
             Change::Hub(name, None) if self.lanes_at(*name).next().is_some() => {
                 format!("hub {name} has lanes, so it cannot be removed")
             }
-            Change::Hub(name, hub)
-                if settings
-                    .hubs
-                    .get(name)
-                    .is_some_and(|old| hub.as_ref().is_none_or(|new| new.key != old.key))
-                    && self.has_money_at(*name) =>
-            {
+            Change::Hub(name, hub) if settings.loses_hub(*name, hub.as_ref()) && self.has_money_at(*name) => {
                 format!("hub {name} keeps this node's money, so only its address can change")
             }
             _ => return Ok(()),
@@ -208,53 +200,6 @@ impl Node {
         }
         self.books.write_off(cx, lane, amount);
         Ok(())
-    }
-
-    pub(crate) fn credit(
-        &mut self,
-        cx: &mut Context<'_>,
-        account: Name,
-        key: String,
-        method: Method,
-        amount: Total,
-    ) -> Result<Reply, Refusal> {
-        check_key(&key)?;
-        let entry = entry_key("credit", account, &key);
-        if let Some(Activity::Credit(first)) = Activity::find(cx, &entry) {
-            let same = (first.method, first.amount) == (method, amount);
-            return if same { Ok(Reply::Credit(first)) } else { Err(Refusal::KeyReused(key)) };
-        }
-        // Nothing takes a credit back, and one at a misspelt hub could never be spent or paid out.
-        if method != self.account(account)?.method && !self.settings.hubs.contains_key(&method.hub()) {
-            return Err(Refusal::Invalid(format!("this node has no hub named {}", method.hub())));
-        }
-        if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
-            return Err(Refusal::Invalid(format!(
-                "a credit is above zero, and an account's add up to at most {}",
-                Total::MAX
-            )));
-        }
-        self.accounts.credit(cx, account, method, amount);
-        let credit = Credit { account, key, method, amount, at: cx.now.wall };
-        Activity::Credit(credit.clone()).archive(cx, entry);
-        Ok(Reply::Credit(credit))
-    }
-
-    pub(crate) fn payout(
-        &mut self,
-        cx: &mut Context<'_>,
-        account: Name,
-        key: String,
-        method: Method,
-        amount: Total,
-        to: Option<PublicKey>,
-    ) -> Result<Reply, Refusal> {
-        check_key(&key)?;
-        self.account(account)?;
-        let payout =
-            Payout { account, key, method, amount, to, at: cx.now.wall, state: PayoutState::Pending };
-        let payout = self.with_funding(cx, |funding, cx, parts| funding.payout(cx, parts, payout))?;
-        Ok(Reply::Payout(PayoutView { waits_for: self.funding.wait_of(&payout), payout }))
     }
 
     pub(crate) fn account(&self, name: Name) -> Result<&Account, Refusal> {

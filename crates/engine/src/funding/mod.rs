@@ -178,18 +178,24 @@ impl Funding {
         Ok(payout)
     }
 
-    fn check_payout(&self, method: Method, amount: Total) -> Result<(), Refusal> {
+    /// The decimals to which the method's hub keeps it, once the hub has said.
+    pub fn decimals_of(&self, method: Method) -> Result<Option<u8>, Refusal> {
         let (hub, asset) = (method.hub(), method.asset());
         let Some(teller) = self.tellers.get(&hub).filter(|teller| teller.key.is_some()) else {
             return Err(Refusal::Invalid(format!("this node has no hub named {hub}")));
         };
+        let not_kept = || Refusal::Invalid(format!("hub {hub} does not keep {asset}"));
+        teller.decimals.as_ref().map(|kept| kept.get(&asset).copied().ok_or_else(not_kept)).transpose()
+    }
+
+    fn check_payout(&self, method: Method, amount: Total) -> Result<(), Refusal> {
+        let (hub, asset, decimals) = (method.hub(), method.asset(), self.decimals_of(method)?);
         if self.purse(method).is_some_and(|purse| purse.outbox.len() >= outbox::MOST_PENDING) {
             return Err(Refusal::Busy("too many payouts are waiting for the hub"));
         }
-        let cause = match teller.decimals.as_ref().map(|decimals| decimals.get(&asset)) {
+        let cause = match decimals {
             _ if amount == Total::ZERO => "the amount must be above zero".into(),
-            Some(None) => format!("hub {hub} does not keep {asset}"),
-            Some(Some(&decimals)) if amount.round_to(decimals, Round::Down) != amount => {
+            Some(decimals) if amount.round_to(decimals, Round::Down) != amount => {
                 format!("hub {hub} keeps {asset} to {decimals} decimals, and amounts are never rounded")
             }
             _ => return Ok(()),

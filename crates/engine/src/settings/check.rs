@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use tallow_ilp::address;
 use tallow_money::{Method, Name, Ppm};
+use tallow_wire::Endpoint;
 
 use super::{Change, Gateway, Interledger, Limits, Peer, Settings};
 use crate::history::own_account;
@@ -76,6 +77,11 @@ impl Settings {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether setting `name` to `hub` would remove the hub that has the name, or put another in its place.
+    pub(crate) fn loses_hub(&self, name: Name, hub: Option<&Endpoint>) -> bool {
+        self.hubs.get(&name).is_some_and(|old| hub.is_none_or(|new| new.key != old.key))
     }
 
     fn check_peer(&self, name: Name, peer: &Peer) -> Result<(), String> {

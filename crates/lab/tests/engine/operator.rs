@@ -124,11 +124,14 @@ fn a_new_customer_does_not_get_a_closed_accounts_money() {
 }
 
 #[test]
-fn a_credit_at_an_unknown_hub_is_refused() {
+fn a_credit_in_a_misspelt_method_is_refused() {
     let mut rig = Rig::line(2).start(15);
-    let (method, amount) = ("USD@slip".parse().unwrap(), Total::whole(5));
-    let credit = Request::Credit { account: customer(), key: "k".into(), method, amount };
-    assert!(matches!(rig.ask(0, credit), Err(Refusal::Invalid(_))));
+    let (asset, hub) = (Rig::method().asset(), Rig::method().hub());
+    for method in [format!("{asset}@slip"), format!("SLIP@{hub}")].map(|text| text.parse().unwrap()) {
+        let credit =
+            Request::Credit { account: customer(), key: "k".into(), method, amount: Total::whole(5) };
+        assert!(matches!(rig.ask(0, credit), Err(Refusal::Invalid(_))), "{method}");
+    }
 }
 
 #[test]

@@ -1,0 +1,59 @@
+//! Money that enters or leaves a customer's account other than by payment: credits and payouts, once for each key.
+
+use tallow_journal::Context;
+use tallow_money::{Method, Name, Total};
+use tallow_wire::PublicKey;
+
+use crate::history::{Activity, Credit, Payout, PayoutState, entry_key};
+use crate::node::Node;
+use crate::request::{Refusal, Reply, check_key};
+use crate::view::PayoutView;
+
+impl Node {
+    pub(crate) fn credit(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+    ) -> Result<Reply, Refusal> {
+        check_key(&key)?;
+        let entry = entry_key("credit", account, &key);
+        if let Some(Activity::Credit(first)) = Activity::find(cx, &entry) {
+            let same = (first.method, first.amount) == (method, amount);
+            return if same { Ok(Reply::Credit(first)) } else { Err(Refusal::KeyReused(key)) };
+        }
+        // Nothing takes a credit back, and one in a misspelt method could never be spent or paid out.
+        if method != self.account(account)?.method {
+            self.funding.decimals_of(method)?;
+        }
+        if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
+            return Err(Refusal::Invalid(format!(
+                "a credit is above zero, and an account's add up to at most {}",
+                Total::MAX
+            )));
+        }
+        self.accounts.credit(cx, account, method, amount);
+        let credit = Credit { account, key, method, amount, at: cx.now.wall };
+        Activity::Credit(credit.clone()).archive(cx, entry);
+        Ok(Reply::Credit(credit))
+    }
+
+    pub(crate) fn payout(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+        to: Option<PublicKey>,
+    ) -> Result<Reply, Refusal> {
+        check_key(&key)?;
+        self.account(account)?;
+        let payout =
+            Payout { account, key, method, amount, to, at: cx.now.wall, state: PayoutState::Pending };
+        let payout = self.with_funding(cx, |funding, cx, parts| funding.payout(cx, parts, payout))?;
+        Ok(Reply::Payout(PayoutView { waits_for: self.funding.wait_of(&payout), payout }))
+    }
+}
