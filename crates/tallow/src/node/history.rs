@@ -2,7 +2,7 @@
 
 use clap::Args;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tallow_engine::{Activity, PayoutState};
+use tallow_engine::{Activity, Credit, Order, Payment, Payout, PayoutState, Receipt};
 use tallow_server::api::HistoryPage;
 
 use super::pay;
@@ -69,61 +69,33 @@ pub async fn read(
     Ok(())
 }
 
-/// `amount` is what left or entered the account.
+/// One row under [`HEADER`]. `amount` is what left or entered the account.
 pub fn cells(activity: &Activity) -> [String; 10] {
     match activity {
-        Activity::Sent(sent) => {
-            let (at, state, order) =
-                (timestamp(sent.at), format!("{:?}", sent.state).to_lowercase(), &sent.order);
-            row![
-                at,
-                "sent",
-                state,
-                sent.sent,
-                order.from,
-                order.to,
-                sent.delivered,
-                sent.delivered_in(),
-                order.key,
-                order.memo
-            ]
+        Activity::Sent(payment) => payment_cells(payment),
+        Activity::Received(Receipt { at, closed, delivered, method, memo, .. }) => {
+            let state = if *closed { "complete" } else { "open" };
+            row![timestamp(*at), "received", state, delivered, method, "", "", "", "", memo]
         }
-        Activity::Received(receipt) => {
-            let (at, state) = (timestamp(receipt.at), if receipt.closed { "complete" } else { "open" });
-            row![at, "received", state, receipt.delivered, receipt.method, "", "", "", "", receipt.memo]
+        Activity::Credit(Credit { at, amount, method, key, .. }) => {
+            row![timestamp(*at), "deposit", "complete", amount, method, "", "", "", key, ""]
         }
-        Activity::Credit(credit) => {
-            row![
-                timestamp(credit.at),
-                "deposit",
-                "complete",
-                credit.amount,
-                credit.method,
-                "",
-                "",
-                "",
-                credit.key,
-                ""
-            ]
-        }
-        Activity::Payout(payout) => {
-            let (state, cause) = match &payout.state {
-                PayoutState::Pending => ("pending", ""),
-                PayoutState::Paid => ("complete", ""),
-                PayoutState::Returned(cause) => ("returned", cause.as_str()),
-            };
-            row![
-                timestamp(payout.at),
-                "payout",
-                state,
-                payout.amount,
-                payout.method,
-                payout.to.map_or_else(|| "outside the hub".into(), |to| to.to_string()),
-                "",
-                "",
-                payout.key,
-                cause
-            ]
-        }
+        Activity::Payout(payout) => payout_cells(payout),
     }
+}
+
+fn payment_cells(payment: &Payment) -> [String; 10] {
+    let Payment { order: Order { from, to, key, memo, .. }, at, state, sent, delivered, .. } = payment;
+    let state = format!("{state:?}").to_lowercase();
+    row![timestamp(*at), "sent", state, sent, from, to, delivered, payment.delivered_in(), key, memo]
+}
+
+fn payout_cells(Payout { at, state, amount, method, to, key, .. }: &Payout) -> [String; 10] {
+    let (state, cause) = match state {
+        PayoutState::Pending => ("pending", ""),
+        PayoutState::Paid => ("complete", ""),
+        PayoutState::Returned(cause) => ("returned", cause.as_str()),
+    };
+    let to = to.map_or_else(|| "outside the hub".into(), |to| to.to_string());
+    row![timestamp(*at), "payout", state, amount, method, to, "", "", key, cause]
 }

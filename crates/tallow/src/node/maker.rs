@@ -1,10 +1,11 @@
 //! Lets a maker that has reached one of its limits go on.
 
 use clap::Subcommand;
-use tallow_engine::prices::Adjustment;
+use tallow_engine::prices::{Adjustment, PricesView};
 use tallow_money::Name;
 
 use super::remote::{Node, explain};
+use crate::exit::Exit;
 
 #[derive(Subcommand)]
 pub enum MakerAction {
@@ -16,8 +17,15 @@ pub enum MakerAction {
 
 impl MakerAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let risk = node.get::<PricesView>("/v1/prices").await?.risk;
+        let risk = risk.ok_or_else(|| Exit::Refused.because("the node is not a maker"))?;
         let (adjustment, done) = match self {
             Self::ResetLoss => (Adjustment::ResetLoss, "The loss budget starts again".into()),
+            Self::ClearPosition { asset }
+                if risk.positions.iter().all(|position| position.asset != asset) =>
+            {
+                return Err(Exit::Refused.because(format!("the maker has no position in {asset}")));
+            }
             Self::ClearPosition { asset } => {
                 (Adjustment::ClearPosition(asset), format!("Cleared the position in {asset}"))
             }

@@ -113,8 +113,11 @@ async fn add(node: &Node, name: Name, mut peer: Peer, holds: Vec<Sum>) -> anyhow
     for hold in holds {
         peer.lanes.insert(node.method(hold.currency).await?, Limits::for_hold(hold.total));
     }
+    // A peer that is added again keeps the lanes that are not named, and they count too.
+    let mut lanes = node.settings().await?.peers.remove(&name).map(|known| known.lanes).unwrap_or_default();
+    lanes.extend(&peer.lanes);
     let bounds: Vec<_> =
-        peer.lanes.iter().map(|(method, limits)| format!("{} {method}", limits.bound())).collect();
+        lanes.iter().map(|(method, limits)| format!("{} {method}", limits.bound())).collect();
     let done = format!("Added {name}, who can cost you at most {}", bounds.join(" and "));
     node.put(&format!("/v1/peers/{name}"), &peer, done).await
 }

@@ -84,6 +84,7 @@ fn a_slip_in_a_name_does_not_pass_for_a_removal() {
     for slip in ["peer remove bbo", "peer close bbo KES", "account remove mian", "route remove g.acme"] {
         assert!(world.fail("alice", &format!("tallow {slip}"), 3).contains("the node has no"));
     }
+    assert!(world.fail("alice", "tallow maker reset-loss", 3).contains("not a maker"));
     for removal in ["peer close bob KES", "peer remove bob", "account remove main"] {
         world.run("alice", &format!("tallow {removal}"));
     }
