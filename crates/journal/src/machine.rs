@@ -57,6 +57,9 @@ pub trait Journal {
 
     /// How long the oldest urgent record that is not yet durable has waited.
     fn lag(&self, now: Time) -> Duration;
+
+    /// Whether commits have stopped, and are not merely slow. Less work would not help then.
+    fn is_stalled(&self, now: Time) -> bool;
 }
 
 /// All that a machine may touch in a round.

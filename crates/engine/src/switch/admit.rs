@@ -136,14 +136,17 @@ impl Node {
     }
 
     pub(super) fn check_pace(&self, cx: &Context<'_>) -> Result<(), Rejection> {
-        let cause = if self.draining.is_some() {
-            "the node is shutting down"
+        let (code, cause) = if self.draining.is_some() {
+            (Code::T03_CONNECTOR_BUSY, "the node is shutting down")
+        } else if cx.journal.is_stalled(cx.now.time) {
+            // Not T03, which makes senders send less.
+            (Code::T00_INTERNAL_ERROR, "the node's journal has stalled")
         } else if cx.journal.lag(cx.now.time) > MOST_LAG {
-            "the node's journal is behind"
+            (Code::T03_CONNECTOR_BUSY, "the node's journal is behind")
         } else {
             return Ok(());
         };
-        Err(Rejection::new(Code::T03_CONNECTOR_BUSY, cause))
+        Err(Rejection::new(code, cause))
     }
 
     pub(crate) fn retry_deferred(&mut self, cx: &mut Context<'_>) {

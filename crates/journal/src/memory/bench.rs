@@ -64,6 +64,10 @@ impl Journal for MemoryJournal {
     fn lag(&self, _: Time) -> Duration {
         self.lag
     }
+
+    fn is_stalled(&self, _: Time) -> bool {
+        false
+    }
 }
 
 /// A network that only notes what it was asked to do.

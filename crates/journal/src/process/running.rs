@@ -57,6 +57,7 @@ impl Running {
 
     /// Takes in what the copies have made durable.
     pub fn before_machine(&mut self, copies: &Copies, writer: &mut Writer) -> Result<(), Failure> {
+        writer.lacks_copies = copies.safe(|_| Some(())).is_none();
         if writer.is_committing()
             && let Some(safe) = self.safe_tip(copies)
         {

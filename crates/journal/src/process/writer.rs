@@ -13,12 +13,16 @@ use crate::{Entry, EntryKey, History, Journal, Position, Urgency};
 const SOON: Duration = Duration::from_secs(1);
 /// With only one, a record would first wait half a round trip to the mirrors, on average, for its turn.
 const MOST_IN_FLIGHT: usize = 8;
+/// A mirror that has fallen silent, or a stuck disk, shows only as a commit that waits this long.
+const STALL: Duration = Duration::from_secs(1);
 
 pub struct Writer {
     pub now: Time,
     pub history: Box<dyn History + Send>,
     /// A lookup failed, so what the machine did after it must never commit.
     pub failure: Option<Failure>,
+    /// Too few copies can be reached for anything to commit.
+    pub lacks_copies: bool,
     gathering: Batch,
     in_flight: VecDeque<Commit>,
     /// The newest entry under each key that is not committed: the batch's place in this run, and its own in that.
@@ -52,6 +56,7 @@ impl Writer {
             now: Time(0),
             history,
             failure: None,
+            lacks_copies: false,
             gathering,
             in_flight,
             uncommitted,
@@ -154,5 +159,9 @@ impl Journal for Writer {
         let oldest =
             self.in_flight.iter().find_map(|commit| commit.urgent_since).or(self.gathering.urgent_since);
         oldest.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
+    fn is_stalled(&self, now: Time) -> bool {
+        self.lacks_copies || self.lag(now) > STALL
     }
 }

@@ -72,3 +72,16 @@ fn a_mesh_that_is_behind_everywhere_takes_on_no_backlog() {
     assert!(during.iter().all(|second| second.fulfilled * 50 < second.offered), "{during:?}");
     assert!(afterwards.iter().all(|second| second.fulfilled == second.offered), "{afterwards:?}");
 }
+
+#[test]
+fn nodes_whose_journals_have_stalled_do_not_get_other_payments_refused() {
+    let scenario = r#"
+        event = [{ at_s = 1, kind = "disk-slow", count = 6, ms = 12000, for_s = 12 }]
+        traffic = { seconds = 16, packets_per_s = 6000, sender_zipf = 0, corridor_zipf = 0 }
+        network = { nodes = 30, hubs = 1, methods = 3, mirrors = 0, countries = 3, peers = [5, 20], maker_share = 0.2 }
+    "#;
+    let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
+    // The stalled nodes are a fifth of the senders, and refuse their own customers.
+    let stalled = &report.timeline[5..12];
+    assert!(stalled.iter().all(|second| second.fulfilled * 4 >= second.offered * 3), "{stalled:?}");
+}
