@@ -12,6 +12,7 @@ use utoipa_axum::routes;
 use super::auth::Customer;
 use super::extract::{Json, Query};
 use super::{ApiError, Cause, Routes, Shared};
+use crate::events::Veil;
 use crate::storage::Page;
 
 const USUAL_PAGE: usize = 100;
@@ -56,8 +57,11 @@ async fn history(
     if !(1..=LARGEST_PAGE).contains(&limit) {
         return Err(ApiError::invalid(format!("limit must be from 1 to {LARGEST_PAGE}")));
     }
+    let veil = api.events.veil;
+    let before = before.map(|hidden| veil.reveal(hidden));
     let read = tokio::task::spawn_blocking(move || api.history.page(customer.name.as_str(), before, limit));
-    read.await.map_err(io::Error::other).flatten().and_then(decode_page).map(Json).map_err(unreadable)
+    let page = read.await.map_err(io::Error::other).flatten();
+    page.and_then(|page| decode_page(page, &veil)).map(Json).map_err(unreadable)
 }
 
 pub fn unreadable(error: io::Error) -> ApiError {
@@ -68,7 +72,10 @@ pub fn unreadable(error: io::Error) -> ApiError {
     ApiError::new(Cause::Unavailable, "the history cannot be read: see the node's log")
 }
 
-fn decode_page(Page { entries, next }: Page) -> io::Result<HistoryPage> {
+fn decode_page(Page { entries, next }: Page, veil: &Veil) -> io::Result<HistoryPage> {
     let entries = entries.iter().map(|entry| decode(&entry.value)).collect::<Result<_, _>>();
-    Ok(HistoryPage { entries: entries.map_err(io::Error::other)?, next: next.map(|next| next.to_string()) })
+    Ok(HistoryPage {
+        entries: entries.map_err(io::Error::other)?,
+        next: next.map(|next| veil.hide(next).to_string()),
+    })
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Cursor {
-    /// In the history.
+    /// In the history, behind the node's [`Veil`](super::Veil).
     pub place: u64,
     /// The number of the last notice.
     pub notice: u64,

@@ -6,6 +6,7 @@
 
 mod cursor;
 mod notices;
+mod veil;
 mod webhooks;
 
 use std::io;
@@ -17,10 +18,11 @@ use serde::Serialize;
 use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
 use tallow_journal::Entry;
 use tallow_money::Name;
-use tallow_wire::{WallTime, decode};
+use tallow_wire::{SecretKey, WallTime, decode};
 
 pub use cursor::Cursor;
 pub use notices::{Notice, Notices};
+pub use veil::Veil;
 pub use webhooks::Webhooks;
 
 use crate::storage::HistoryReader;
@@ -58,6 +60,7 @@ pub enum Body {
 #[derive(Clone)]
 pub struct Events {
     history: HistoryReader,
+    pub veil: Veil,
     pub notices: Arc<Notices>,
 }
 
@@ -70,14 +73,14 @@ pub struct Follower {
 }
 
 impl Events {
-    pub fn new(history: HistoryReader) -> Self {
-        Self { history, notices: Arc::default() }
+    pub fn new(history: HistoryReader, key: &SecretKey) -> Self {
+        Self { history, veil: Veil::new(key), notices: Arc::default() }
     }
 
     /// Starts from now, unless it is given a cursor.
     pub fn follow(&self, account: Option<Name>, after: Option<Cursor>) -> Follower {
         let notice = if account.is_none() { self.notices.last() } else { 0 };
-        let cursor = after.unwrap_or_else(|| Cursor { place: self.history.end(), notice });
+        let cursor = after.unwrap_or_else(|| Cursor { place: self.veil.hide(self.history.end()), notice });
         Follower { events: self.clone(), account, cursor, caught_up: false }
     }
 
@@ -88,11 +91,12 @@ impl Events {
             cursor.notice = notice.number;
             events.push(Event::of_notice(notice, cursor));
         }
-        let stretch = self.history.after(cursor.place, account.as_ref().map(Name::as_str))?;
+        let stretch =
+            self.history.after(self.veil.reveal(cursor.place), account.as_ref().map(Name::as_str))?;
         for (entry, place) in stretch.entries.iter().filter(|(entry, _)| !entry.owner.is_empty()) {
-            events.push(Event::of_entry(entry, Cursor { place: *place, ..cursor })?);
+            events.push(Event::of_entry(entry, Cursor { place: self.veil.hide(*place), ..cursor })?);
         }
-        Ok((events, Cursor { place: stretch.next, ..cursor }))
+        Ok((events, Cursor { place: self.veil.hide(stretch.next), ..cursor }))
     }
 }
 
@@ -102,13 +106,18 @@ impl Follower {
         self.cursor
     }
 
+    fn place(&self) -> u64 {
+        self.events.veil.reveal(self.cursor.place)
+    }
+
     /// The next batch, which may be empty. A cursor that the history never gave is
     /// [`io::ErrorKind::InvalidInput`]. Nothing is skipped if the call is dropped or fails.
     pub async fn read(&mut self) -> io::Result<Vec<Event>> {
         let (source, account, cursor) = (self.events.clone(), self.account, self.cursor);
         let end = self.events.history.end();
         let (events, cursor) = tokio::task::spawn_blocking(move || source.read(account, cursor)).await??;
-        (self.cursor, self.caught_up) = (cursor, cursor.place >= end);
+        self.cursor = cursor;
+        self.caught_up = self.place() >= end;
         Ok(events)
     }
 
@@ -118,7 +127,7 @@ impl Follower {
             tokio::time::sleep(GATHER).await;
         }
         tokio::select! {
-            () = self.events.history.grown_past(self.cursor.place) => {}
+            () = self.events.history.grown_past(self.place()) => {}
             () = self.events.notices.given_after(self.cursor.notice), if self.account.is_none() => {}
         }
     }

@@ -7,6 +7,7 @@ use std::vec;
 
 use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
+use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
@@ -65,11 +66,11 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn new(driver: &Driver<'_>, history: HistoryReader) -> (Self, NodeAccess) {
+    pub fn new(driver: &Driver<'_>, history: HistoryReader, key: &SecretKey) -> (Self, NodeAccess) {
         let (requests, journal) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
         journal.handle().open();
         let (sender, rounds) = mpsc::unbounded_channel();
-        let events = Events::new(history.clone());
+        let events = Events::new(history.clone(), key);
         let notices = events.notices.clone();
         let access =
             NodeAccess { node: requests.handle(), journal: journal.handle(), events, history, rounds };

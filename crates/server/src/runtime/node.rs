@@ -38,7 +38,7 @@ pub fn run_node<E: Engine>(
     let listener =
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
     let history = data.history()?;
-    let (mut desk, access) = Desk::new(&driver, history.reader());
+    let (mut desk, access) = Desk::new(&driver, history.reader(), &key);
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
     let first_answer = desk.started();

@@ -142,6 +142,8 @@ fn a_customer_sees_only_its_own_events_and_only_while_its_token_lasts() {
     world.run("bob", &pay_amina);
     let (_, event) = stream.event().unwrap();
     assert_eq!([&event["type"], &event["data"]["account"]], ["payment_received", "amina"]);
+    let place: u64 = event["id"].as_str().unwrap()[1..].parse().unwrap();
+    assert!(place > 1 << 24, "an id shows how long the node's history is");
     assert_eq!(all.first_of("payment_received").1, event);
 
     world.run("bob", "tallow account token amina");

@@ -64,14 +64,15 @@ impl Rig {
         let (bell, (rounds, received)) = (Arc::new(Bell::default()), mpsc::unbounded_channel());
         let requests = Inbox::new(bell.clone().into());
         let history = HistoryIndex::open(folder.path()).unwrap().reader();
+        let key = SecretKey::from_seed([1; 32]);
         let access = NodeAccess {
             node: requests.handle(),
             journal: Inbox::new(Waker::noop().clone()).handle(),
-            events: Events::new(history.clone()),
+            events: Events::new(history.clone(), &key),
             history,
             rounds: received,
         };
-        tokio::spawn(serve(listener, config, SecretKey::from_seed([1; 32]), access));
+        tokio::spawn(serve(listener, config, key, access));
         let http = crate::fetch::client_builder().tls_certs_only([]).build().unwrap();
         Self { url: format!("http://{listen}"), http, bell, requests, rounds, _folder: folder }
     }
