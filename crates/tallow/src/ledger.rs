@@ -14,7 +14,7 @@ use tallow_wire::{Endpoint, PublicKey, sha256};
 
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{Format, columns, or_dash, row, table, timestamp};
+use crate::output::{Format, columns, or_dash, row, spinner_with_key, table, timestamp};
 use crate::setup::{ConfigFile, Invite, OPERATOR_KEY_FILE};
 use crate::sum::SumWords;
 
@@ -153,6 +153,7 @@ impl Operator {
         let (sum, key) = (args.sum.sum()?, args.key.or_new());
         let asset = sum.currency.asset;
         ensure!(sum.currency.hub.is_none() || sum.currency.hub == self.name, "that method is on another hub");
+        let waiting = spinner_with_key("Recording", &key);
         for (step, movement) in steps(args.owner, asset, sum.total).into_iter().enumerate() {
             let hash = sha256(format!("{step} {key}").as_bytes());
             self.hub.make(*hash.first_chunk().context("a short hash")?, movement).map_err(
@@ -162,6 +163,7 @@ impl Operator {
                 },
             )?;
         }
+        drop(waiting);
         let done = json!({"key": key, "account": args.owner, "asset": asset, "amount": sum.total});
         self.format.show(&done, |_| format!("{verb} {} {asset} for {}", sum.total, args.owner))
     }

@@ -2,11 +2,15 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::time::Duration;
 
 use clap::Args;
 use comfy_table::{Table, presets};
+use indicatif::ProgressBar;
 use serde::Serialize;
 use tallow_wire::WallTime;
+
+use crate::exit::Exit;
 
 #[derive(Args)]
 pub struct Format {
@@ -25,8 +29,10 @@ impl Format {
     }
 }
 
+/// Money may have moved by now, so a failure must not give the exit code that says that nothing was sent.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
-    writeln!(io::stdout(), "{text}").or_else(|error| unless_reader_left(error.into()))
+    let written = writeln!(io::stdout(), "{text}").or_else(|error| unless_reader_left(error.into()));
+    written.map_err(|error| Exit::Unknown.because(format!("cannot write the result: {error}")))
 }
 
 /// A reader that has had enough, such as `head`, is no error.
@@ -34,6 +40,18 @@ pub fn unless_reader_left(error: anyhow::Error) -> anyhow::Result<()> {
     let left =
         error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
     if left { Ok(()) } else { Err(error) }
+}
+
+/// Shown on a terminal only, until it is dropped.
+pub fn spinner(message: impl Into<String>) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(message.into());
+    spinner.enable_steady_tick(Duration::from_millis(120));
+    spinner
+}
+
+/// Puts the key on the screen before any money moves, in case the command is interrupted.
+pub fn spinner_with_key(doing: &str, key: &str) -> ProgressBar {
+    spinner(format!("{doing} under the key {}", printable(key)))
 }
 
 /// One row of a [`table`], from anything that can be displayed.

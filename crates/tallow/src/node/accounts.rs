@@ -10,10 +10,10 @@ use tallow_server::api::{AccountPage, AccountTerms, NewCredit, NewPayout, Opened
 use tallow_server::config::Token;
 use tallow_wire::PublicKey;
 
-use super::remote::{Node, explain, explain_with_key, spinner};
+use super::remote::{Node, explain, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{columns, or_dash, printable, row, table};
+use crate::output::{columns, or_dash, row, spinner_with_key, table};
 use crate::sum::{Currency, SumWords};
 
 const LONGEST_PAYOUT: Duration = Duration::from_secs(10);
@@ -98,7 +98,9 @@ impl Deposit {
             method: Some(node.method(sum.currency).await?),
             amount: sum.total,
         };
+        let waiting = spinner_with_key("Crediting", &new.key);
         let credit = node.client.post(&node.account_path("/credits"), &new).await;
+        drop(waiting);
         node.format.show(&credit.map_err(|error| explain_with_key(error, &new.key))?, |credit: &Credit| {
             format!("Credited {} {} to {}", credit.amount, credit.method, credit.account)
         })
@@ -110,7 +112,7 @@ impl Payout {
         let sum = self.sum.sum()?;
         let method = sum.currency.among(&node.account_methods().await?)?;
         let new = NewPayout { key: self.key.or_new(), method: Some(method), amount: sum.total, to: self.to };
-        let waiting = spinner(format!("Paying out under the key {}", printable(&new.key)));
+        let waiting = spinner_with_key("Paying out", &new.key);
         let give_up = Instant::now() + LONGEST_PAYOUT;
         let view = loop {
             let asked = node.client.post(&node.account_path("/payouts"), &new).await;

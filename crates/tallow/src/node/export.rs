@@ -5,9 +5,9 @@ use std::io::{self, Write};
 use clap::{Args, ValueEnum};
 use tallow_engine::PeerView;
 
-use super::remote::{Node, spinner};
+use super::remote::Node;
 use super::{accounts, history, views};
-use crate::output::{row, unless_reader_left};
+use crate::output::{row, spinner, unless_reader_left};
 
 #[derive(Args)]
 pub struct Export {

@@ -10,10 +10,10 @@ use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_server::api::{ClientError, Destination, NewPayment};
 
 use super::batch::{self, FileOptions};
-use super::remote::{Node, explain, explain_with_key, spinner};
+use super::remote::{Node, explain, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{printable, row, table};
+use crate::output::{printable, row, spinner_with_key, table};
 use crate::sum::{Currency, Sum, SumWords};
 
 /// How long past its timeout a payment is waited for, while the node asks the receiver what arrived.
@@ -175,8 +175,7 @@ impl Single {
             memo: self.memo.unwrap_or_default(),
             ..NewPayment::new(&key, to, sum.amount()?)
         };
-        // The key is on the screen before any money moves, in case this command is interrupted.
-        let waiting = spinner(format!("Paying under the key {}", printable(&key)));
+        let waiting = spinner_with_key("Paying", &key);
         let sent = self.terms.send(node, payment).await;
         drop(waiting);
         report(node, &sent.map_err(|error| explain_with_key(error, &key))?)

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use indicatif::ProgressBar;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_engine::{AccountView, Settings};
@@ -17,7 +16,7 @@ use tallow_server::config::{Config, NodeConfig};
 
 use crate::exit::Exit;
 use crate::ledger::Ledger;
-use crate::output::{Format, print, printable};
+use crate::output::{Format, print, printable, spinner};
 use crate::setup::{ConfigFile, OWN_ACCOUNT, describes_hub};
 use crate::sum::Currency;
 
@@ -178,13 +177,6 @@ pub fn explain(error: ClientError) -> anyhow::Error {
 /// For a request that moves money under `key`.
 pub fn explain_with_key(error: ClientError, key: &str) -> anyhow::Error {
     if is_refusal(&error) { explain(error) } else { Exit::unknown(explain(error), key) }
-}
-
-/// Shown on a terminal only, until it is dropped.
-pub fn spinner(message: impl Into<String>) -> ProgressBar {
-    let spinner = ProgressBar::new_spinner().with_message(message.into());
-    spinner.enable_steady_tick(Duration::from_millis(120));
-    spinner
 }
 
 #[cfg(test)]
