@@ -79,6 +79,26 @@ Three checks were weaker than they should be.
 
 The audit caught all 19 broken rules at 6b4f352.
 
+## Reading as an operator
+
+A third model read the journal, the hub, the server, the command line and the engine's accounts and settings, and followed the guide
+to running a node. It found no fault in the books. The faults were at the edges, where a slip or an odd moment got a wrong answer.
+
+| Fault | Fix |
+|---|---|
+| Editing one field of an entry in the config applied the whole entry. That raised a hold that a command had lowered, and revived a replaced token | Only the edited fields are applied |
+| A new account with a closed one's name got its money, history and keys | It takes `reopen`. Refusing to close an account with money was rejected: any stranger could then keep one open |
+| An outside receiver that fulfilled the last packet for less than the minimum left the payment `complete` | It is `partial` |
+| A busy node gave exit code 3, and a result that could not be printed gave 1. Both say that no money moved | Both give 4 |
+| Removing a misspelt peer, lane, account or route said that it was done | The command checks the name first |
+| A credit in a misspelt method made a balance that nothing could spend or take back | It is refused |
+| A BTP connection went on getting packets for up to 20 s after its token was replaced | It gets none |
+| The read token showed a password in a connector's URL | Such a URL is refused |
+| Cursors and event ids were byte counts, from which a customer could measure the node's business | They are enciphered. The price is that ids no longer sort |
+
+The check on names went into the engine first. The simulator then failed on seed 15, rightly: its operator repeats a request whose answer
+a crash has lost, and the repeat of a removal must succeed. So the API stays as it was.
+
 ## Left open
 
 - History grows with every payment of a node's own customers, failed ones too. Only strangers' [dust](hostile-peers.md#dust) is limited.

@@ -4,7 +4,7 @@
 //! 2. Send only within the peer's credit and the cap ([`Lane::can_send`]).
 //! 3. Admit only within the credit that the hub has reported, and the cap ([`Lane::can_admit`]).
 //! 4. Count a Fulfill once, and let nothing that depends on it out before it is durable (`switch`).
-//! 5. Capture up to `earned`; release only what is unused, and journal it first ([`Books::release`]).
+//! 5. Capture up to `earned`; release only what is unused, and journal it first (`Books::release`).
 //!
 //! The counters here run ahead of the disk. Whoever acts on one holds the act until
 //! `Journal::flush` has committed.

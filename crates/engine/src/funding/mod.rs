@@ -4,7 +4,7 @@
 //! behind it are durable, and that a settlement may be late but happens exactly once. It assumes that a hub
 //! keeps what it has confirmed.
 //!
-//! [`Funding`] has a `Teller` for each hub, which has a `Purse` for each asset, which has a `Watch` for
+//! `Funding` has a `Teller` for each hub, which has a `Purse` for each asset, which has a `Watch` for
 //! each lane. When money is short the purse asks the [`allocator`], and thinly funded lanes keep a `Reserve`.
 
 pub mod allocator;

@@ -1,6 +1,6 @@
 //! The deterministic simulator: the real nodes, hubs, mirrors and journals, on a seeded network, disk and clock.
 //!
-//! [`Mesh`] is the simulated world. [`run`] plays a scenario in it, and [`Rig`] lends it to a test.
+//! [`Mesh`] is the simulated world. [`run()`] plays a scenario in it, and [`Rig`] lends it to a test.
 
 mod agenda;
 mod cast;

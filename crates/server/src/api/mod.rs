@@ -69,7 +69,7 @@ pub(crate) struct Api {
 pub(crate) type Shared = axum::extract::State<Arc<Api>>;
 pub(crate) type Routes = OpenApiRouter<Arc<Api>>;
 
-/// Puts a request to the engine, and gives what the named kind of [`Reply`] holds.
+/// Puts a request to the engine, and gives what the named kind of `Reply` holds.
 macro_rules! ask {
     ($api:expr, $request:expr => $kind:ident) => {
         match $api.node.ask($request).await?? {
