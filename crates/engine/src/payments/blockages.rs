@@ -17,7 +17,7 @@ const FAILURES: u32 = 4;
 const GAPS_PER_AGE: u32 = 8;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
 const LONGEST_GAP: Duration = Duration::from_secs(1);
-/// From this age, scouts come out of an allowance, and a corridor that is busy takes no new payments.
+/// From this age, a corridor that is busy takes no new payments.
 const LASTING: Duration = Duration::from_secs(1);
 /// A corridor gets a scout this often whatever the allowance.
 const LONGEST_UNSCOUTED: Duration = Duration::from_secs(4);
@@ -111,11 +111,11 @@ impl Blockages {
         let age = now.since(blockage.since);
         let gap = (age / GAPS_PER_AGE).clamp(SHORTEST_GAP, LONGEST_GAP);
         let last = if is_retry { &mut blockage.retried_at } else { &mut blockage.first_tried_at };
-        if now < *last + gap || (age >= LASTING && now < *last + LONGEST_UNSCOUTED && !scouts.take(now)) {
+        if now < *last + gap || (now < *last + LONGEST_UNSCOUTED && !scouts.take(now)) {
             return Turn::Wait(gap);
         }
         *last = now;
-        if age >= LASTING { Turn::Scout } else { Turn::Open }
+        Turn::Scout
     }
 }
 

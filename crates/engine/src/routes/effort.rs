@@ -1,18 +1,27 @@
 //! How much searching a node may do, counted in edges looked at.
 //!
 //! When an outage leaves no path, every node's every retry would search the whole graph, just when the
-//! machines have least to spare. So a node gets about a hundredth of a core for nothing, and earns the rest
+//! machines have least to spare. So a node gets well under a hundredth of a core for nothing, and earns the rest
 //! by delivering. Beyond that it offers only its trees' branches.
 
 use tallow_wire::{Budget, Time};
 
-const FREE_PER_SECOND: u32 = 300_000;
-const FREE_AT_ONCE: u32 = 1_000_000;
+/// A payment that has tried more paths than this is probably hopeless, and each of its searches costs more.
+const FEW_PATHS: usize = 2;
+const FREE_AT_ONCE: u32 = 250_000;
+const FREE_AFTER_FEW: Budget = Budget::new(100_000, FREE_AT_ONCE);
+const FREE_AFTER_MANY: Budget = Budget::new(20_000, FREE_AT_ONCE);
 /// About a third of what a second choice takes among 3,000 nodes.
 const EARNED_PER_DELIVERY: u32 = 300;
 const MOST_EARNED: u32 = 8_000_000;
 
+/// Hopeless payments have a quota of their own, so that the others can still go round what is broken.
 pub(super) struct Effort {
+    after_few: Quota,
+    after_many: Quota,
+}
+
+pub(super) struct Quota {
     free: Budget,
     earned: u32,
     /// A search's size is known only afterwards, so it is paid for before the next.
@@ -21,13 +30,22 @@ pub(super) struct Effort {
 
 impl Effort {
     pub fn new() -> Self {
-        Self { free: Budget::new(FREE_PER_SECOND, FREE_AT_ONCE), earned: 0, unpaid: 0 }
+        let quota = |free| Quota { free, earned: 0, unpaid: 0 };
+        Self { after_few: quota(FREE_AFTER_FEW), after_many: quota(FREE_AFTER_MANY) }
     }
 
     pub fn earn(&mut self) {
-        self.earned = (self.earned + EARNED_PER_DELIVERY).min(MOST_EARNED);
+        for quota in [&mut self.after_few, &mut self.after_many] {
+            quota.earned = (quota.earned + EARNED_PER_DELIVERY).min(MOST_EARNED);
+        }
     }
 
+    pub fn quota(&mut self, paths_tried: usize) -> &mut Quota {
+        if paths_tried <= FEW_PATHS { &mut self.after_few } else { &mut self.after_many }
+    }
+}
+
+impl Quota {
     pub fn spend(&mut self, edges: usize) {
         self.unpaid = edges.min(FREE_AT_ONCE as usize) as u32;
     }

@@ -70,10 +70,12 @@ impl Finder {
         }
     }
 
+    /// A table that `is_filling` is not worth a graph yet, beyond the routine ones.
     pub fn find(
         &mut self,
         now: Time,
         table: &Table,
+        is_filling: bool,
         want: &Want<'_>,
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
@@ -85,7 +87,8 @@ impl Finder {
         if found.is_ok() || self.view.head == table.head() {
             return found;
         }
-        if self.survey.is_none() && self.urgent_rebuilds.take(now, REBUILT_AT_ONCE.min(table.len() as u32)) {
+        let nodes = REBUILT_AT_ONCE.min(table.len() as u32);
+        if !is_filling && self.survey.is_none() && self.urgent_rebuilds.take(now, nodes) {
             self.rebuild(table);
         }
         if self.view.head == table.head() { self.offer(now, want, usable) } else { Err(NoRoute::Refused) }
@@ -119,7 +122,7 @@ impl Finder {
         self.detour.reset(&self.view.graph, want.avoid);
         let mut refused = Vec::new();
         for _ in 0..MOST_OFFERS {
-            let Some(hops) = self.cheapest(now, source, target)? else {
+            let Some(hops) = self.cheapest(now, source, target, want.avoid.len() + refused.len())? else {
                 return Err(if refused.is_empty() { NoRoute::Unknown } else { NoRoute::Refused });
             };
             if hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
@@ -170,6 +173,7 @@ impl Finder {
         now: Time,
         source: VertexIndex,
         target: VertexIndex,
+        paths_tried: usize,
     ) -> Result<Option<Vec<Hop>>, NoRoute> {
         let Self { view, forest, search, detour, .. } = self;
         let (graph, home) = (&view.graph, view.graph.owner(source));
@@ -186,12 +190,13 @@ impl Finder {
                 return Ok(branch);
             }
         }
-        if !self.effort.allows_search(now) {
+        let quota = self.effort.quota(paths_tried);
+        if !quota.allows_search(now) {
             return branch.map(Some).ok_or(NoRoute::Refused);
         }
         let (found, work) = search.cheapest(graph, &kept.tree, target, &tolls);
         kept.work += work;
-        self.effort.spend(work);
+        quota.spend(work);
         Ok(found)
     }
 }

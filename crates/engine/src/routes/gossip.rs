@@ -39,6 +39,8 @@ pub(super) struct Gossip {
     relist_at: Option<Time>,
     /// When the table last gained a node.
     pub last_learnt: Time,
+    /// The table has not yet caught up, and more of it is on its way.
+    pub is_filling: bool,
     pub deadline: Option<Time>,
 }
 
@@ -52,6 +54,7 @@ impl Gossip {
             pruning: None,
             relist_at: None,
             last_learnt: Time(0),
+            is_filling: false,
             deadline: None,
         }
     }
@@ -112,6 +115,7 @@ impl Gossip {
             neighbour.advance(now, table, send);
         }
         let (next_summary, next_pull) = (self.tell(now, table, send), self.pull(now, send));
+        self.is_filling = !self.caught_up() && self.sessions().any(|(_, session)| session.pull.is_some());
         let waits = self.sessions().map(|(_, session)| match session.has_work() {
             true => Some(now),
             false => session.pull.as_ref().map(|pull| pull.expires()),

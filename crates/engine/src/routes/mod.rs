@@ -143,7 +143,7 @@ impl Routes {
         want: &Want<'_>,
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
-        self.finder.find(now.time, &self.table, want, usable)
+        self.finder.find(now.time, &self.table, self.gossip.is_filling, want, usable)
     }
 
     /// Ways to up to `count` makers, each from a peer to the maker, and through as many peers as possible.

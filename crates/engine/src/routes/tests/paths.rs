@@ -239,3 +239,15 @@ fn a_node_that_delivers_nothing_stops_searching_but_still_offers_first_choices()
     assert_eq!((0..5_000).map(|_| offers(after(0))).last(), Some(1));
     assert!(offers(after(1_000)) > 3);
 }
+
+#[test]
+fn hopeless_payments_leave_the_others_their_second_choices() {
+    let map = Map::random(300, 4, 1);
+    let (mut routes, want) = (map.informed(0), map.want(USD, 150, USD));
+    let first = routes.find(after(0), &want, &mut |_| true).unwrap();
+    let tried = vec![first.clone(); 5];
+    for _ in 0..5_000 {
+        routes.find(after(0), &Want { avoid: &tried, ..want }, &mut |_| false).unwrap_err();
+    }
+    assert!(routes.find(after(0), &want, &mut |path| *path != first).is_ok());
+}
