@@ -19,12 +19,9 @@ use tallow_lab::mesh::Listing;
 use tallow_server::api::Client;
 use tokio::time::sleep;
 
-use process::{Started, Usage, mib_in, pin};
+use process::{Cpus, Started, Usage, mib_in, pin};
 use senders::{Senders, Shape};
 
-const NODE_CPU: &str = "0";
-/// CPU 1 is left idle, since it may be the other half of the node's core.
-const FIRST_OTHER_CPU: usize = 2;
 const WARM_UP: Duration = Duration::from_secs(2);
 const LINE_EVERY: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
@@ -50,6 +47,7 @@ struct Subject {
     config: PathBuf,
     api: Client,
     pid: u32,
+    cpu: String,
     /// Once it has been restarted, it is no longer the launcher's to stop.
     restarted: Option<Started>,
     /// Packets that it forwarded in earlier lives.
@@ -95,7 +93,7 @@ impl Subject {
         // Its ports and its lock are free once it has gone.
         sleep(POLL).await;
         let (since, mut node) = (Instant::now(), Command::new("taskset"));
-        node.args(["-c", NODE_CPU])
+        node.args(["-c", &self.cpu])
             .arg(&self.tallow)
             .args(["node", "--log=error", "--config"])
             .arg(&self.config);
@@ -137,9 +135,8 @@ async fn up(tallow: &Path, scenario: &Path, dir: &Path) -> anyhow::Result<(Start
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<()> {
-    let (options, cpus) = (Options::parse(), std::thread::available_parallelism()?.get());
-    ensure!(cpus > FIRST_OTHER_CPU, "this needs more than {FIRST_OTHER_CPU} CPUs");
-    pin(std::process::id(), &format!("{FIRST_OTHER_CPU}-{}", cpus - 1))?;
+    let (options, cpus) = (Options::parse(), Cpus::divide()?);
+    pin(std::process::id(), &cpus.others)?;
     let scratch = tempfile::tempdir_in(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()))?;
     let tallow = std::env::current_exe()?.with_file_name("../tallow");
     let (_launcher, listing) = up(&tallow, &options.scenario, scratch.path()).await?;
@@ -147,8 +144,8 @@ async fn main() -> anyhow::Result<()> {
     let widest = &listing.nodes[0];
     let (config, pid) = (widest.process.config.clone(), widest.process.pid.context("the node has stopped")?);
     let api = Client::new(&widest.api, &widest.admin_token)?;
-    let mut node = Subject { tallow, config, api, pid, restarted: None, earlier: 0 };
-    pin(pid, NODE_CPU)?;
+    let mut node = Subject { tallow, config, api, pid, cpu: cpus.node, restarted: None, earlier: 0 };
+    pin(pid, &node.cpu)?;
 
     let senders = Senders::start(&listing, options.shape)?;
     for packets in options.restart_after {

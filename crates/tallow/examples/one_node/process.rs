@@ -4,9 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -18,6 +19,26 @@ impl Drop for Started {
         if let Ok(None) = self.0.try_wait() {
             kill_process(Pid::from_child(&self.0), Signal::TERM).ok();
             self.0.wait().ok();
+        }
+    }
+}
+
+/// The CPUs that this process may use, as lists for `taskset`.
+pub struct Cpus {
+    pub node: String,
+    pub others: String,
+}
+
+impl Cpus {
+    /// The first is the node's. The second is left idle, since it may be the other half of that core.
+    pub fn divide() -> anyhow::Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        let cpus = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).map(|cpu| cpu.to_string());
+        match &cpus.collect::<Vec<_>>()[..] {
+            [node, _idle, others @ ..] if !others.is_empty() => {
+                Ok(Self { node: node.clone(), others: others.join(",") })
+            }
+            _ => bail!("this needs at least 3 CPUs"),
         }
     }
 }
