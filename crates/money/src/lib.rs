@@ -6,6 +6,7 @@
 mod amount;
 mod name;
 mod rate;
+mod text;
 
 pub use amount::{Amount, AmountError, SCALE, Total};
 pub use name::{Method, Name, NameError};

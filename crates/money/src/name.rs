@@ -4,21 +4,20 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::str::FromStr;
 
-use arrayvec::ArrayString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
-const LONGEST: usize = 32;
+use crate::text::{LONGEST, Text};
 
 /// The name of an account, a peer, a hub or an asset.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
 #[schema(value_type = String, example = "amina")]
-pub struct Name(ArrayString<LONGEST>);
+pub struct Name(Text);
 
 /// One asset on one hub: `KES@nairobi`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
 #[schema(value_type = String, example = "KES@nairobi")]
-pub struct Method(ArrayString<LONGEST>);
+pub struct Method(Text);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NameError {
@@ -28,60 +27,62 @@ pub enum NameError {
     Method(String),
 }
 
-fn is_name(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(is_name_byte)
+/// Read from bytes, since whatever passes is ASCII and needs no other check.
+trait FromBytes: Sized {
+    fn from_bytes(bytes: &[u8]) -> Result<Self, NameError>;
 }
 
-fn is_name_byte(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_'
+fn is_name(bytes: &[u8]) -> bool {
+    !bytes.is_empty() && bytes.iter().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_'))
 }
 
-impl FromStr for Name {
-    type Err = NameError;
-    fn from_str(text: &str) -> Result<Self, NameError> {
-        let name = ArrayString::from(text).ok().filter(|_| is_name(text));
-        name.map(Self).ok_or_else(|| NameError::Name(text.into()))
+/// What comes before and after the first `@`.
+fn halves(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let at = bytes.iter().position(|byte| *byte == b'@')?;
+    Some((&bytes[..at], &bytes[at + 1..]))
+}
+
+impl FromBytes for Name {
+    fn from_bytes(bytes: &[u8]) -> Result<Self, NameError> {
+        let text = Text::new(bytes).filter(|_| is_name(bytes));
+        text.map(Self).ok_or_else(|| NameError::Name(String::from_utf8_lossy(bytes).into()))
     }
 }
 
-impl FromStr for Method {
-    type Err = NameError;
-    fn from_str(text: &str) -> Result<Self, NameError> {
-        // Every hop of every bundle comes through here, so it makes one pass and one copy.
-        let is_method = text
-            .bytes()
-            .position(|b| !is_name_byte(b))
-            .is_some_and(|at| at > 0 && text.as_bytes()[at] == b'@' && is_name(&text[at + 1..]));
-        let method = ArrayString::from(text).ok().filter(|_| is_method);
-        method.map(Self).ok_or_else(|| NameError::Method(text.into()))
+impl FromBytes for Method {
+    fn from_bytes(bytes: &[u8]) -> Result<Self, NameError> {
+        let text = Text::new(bytes)
+            .filter(|_| halves(bytes).is_some_and(|(asset, hub)| is_name(asset) && is_name(hub)));
+        text.map(Self).ok_or_else(|| NameError::Method(String::from_utf8_lossy(bytes).into()))
     }
 }
 
 impl Method {
     pub fn new(asset: &str, hub: &str) -> Result<Self, NameError> {
-        let mut text = ArrayString::new();
-        let fits = [asset, "@", hub].iter().all(|part| text.try_push_str(part).is_ok());
-        (fits && is_name(asset) && is_name(hub))
-            .then_some(Self(text))
-            .ok_or_else(|| NameError::Method(format!("{asset}@{hub}")))
+        [asset, "@", hub].concat().parse()
     }
 
     pub fn asset(&self) -> Name {
-        self.halves().0.parse().expect("checked when the method was made")
+        self.half(|(asset, _)| asset)
     }
 
     pub fn hub(&self) -> Name {
-        self.halves().1.parse().expect("checked when the method was made")
+        self.half(|(_, hub)| hub)
     }
 
-    fn halves(&self) -> (&str, &str) {
-        self.0.split_once('@').expect("checked when the method was made")
+    fn half<'a>(&'a self, pick: impl FnOnce((&'a [u8], &'a [u8])) -> &'a [u8]) -> Name {
+        Name(
+            halves(self.0.as_bytes())
+                .map(pick)
+                .and_then(Text::new)
+                .expect("checked when the method was made"),
+        )
     }
 }
 
 struct Parse<T>(PhantomData<T>);
 
-impl<T: FromStr<Err = NameError>> de::Visitor<'_> for Parse<T> {
+impl<T: FromBytes> de::Visitor<'_> for Parse<T> {
     type Value = T;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -89,7 +90,11 @@ impl<T: FromStr<Err = NameError>> de::Visitor<'_> for Parse<T> {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
-        text.parse().map_err(E::custom)
+        self.visit_bytes(text.as_bytes())
+    }
+
+    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<T, E> {
+        T::from_bytes(bytes).map_err(E::custom)
     }
 }
 
@@ -97,31 +102,39 @@ macro_rules! as_text {
     ($($kind:ty),*) => {$(
         impl $kind {
             pub fn as_str(&self) -> &str {
-                &self.0
+                self.0.as_str()
+            }
+        }
+
+        impl FromStr for $kind {
+            type Err = NameError;
+            fn from_str(text: &str) -> Result<Self, NameError> {
+                Self::from_bytes(text.as_bytes())
             }
         }
 
         impl fmt::Display for $kind {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&self.0)
+                f.pad(self.as_str())
             }
         }
 
         impl fmt::Debug for $kind {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&self.0)
+                f.pad(self.as_str())
             }
         }
 
         impl Serialize for $kind {
             fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-                to.serialize_str(&self.0)
+                if to.is_human_readable() { to.serialize_str(self.as_str()) } else { to.serialize_bytes(self.0.as_bytes()) }
             }
         }
 
         impl<'de> Deserialize<'de> for $kind {
             fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-                from.deserialize_str(Parse(PhantomData))
+                let parse = Parse(PhantomData);
+                if from.is_human_readable() { from.deserialize_str(parse) } else { from.deserialize_bytes(parse) }
             }
         }
     )*};
