@@ -97,12 +97,12 @@ PATCHES = [
     ),
     (
         "switch/answer.rs",
-        "if flight.bundle().is_fulfilled_by(&proofs)",
+        "if self.switch.conditions.are_met(flight.conditions, flight.passage.parts, &proofs)",
         """$0 || crate::broken("count-a-wrong-preimage")""",
     ),
     (
         "switch/answer.rs",
-        "if self.switch.flights.get(&id).is_some_and(awaited) {",
+        "if let Some(flight) = self.switch.flights.remove_if(id, awaited) {",
         """if let Some((lane, given)) = crate::ENDED.with_borrow_mut(|ended| ended.remove(&(self.id, id)))
             && answer.is_ok()
         {
@@ -112,18 +112,18 @@ PATCHES = [
     ),
     (
         "switch/forward.rs",
-        "self.switch.expiries.cancel(flight.deadline, id);",
+        "self.flying_out(*downstream).remove(passage.load_out());",
         """$0
         if let Downstream::Peer { lane, .. } = flight.downstream
             && crate::broken(if now >= flight.deadline { "count-late-fulfills" } else { "count-duplicate-fulfills" })
         {
-            crate::ENDED.with_borrow_mut(|ended| ended.insert((self.id, id), (lane, flight.passage.given)));
+            crate::ENDED.with_borrow_mut(|ended| ended.insert((self.id, flight.bundle().id), (lane, flight.passage.given)));
         }""",
     ),
     (
         "switch/answer.rs",
-        "let frame = encode(&Frame::Fulfill(id, passage.taken, proofs));",
-        """$0 if crate::broken("answer-before-durable") { self.links[link].send(cx, &frame); }""",
+        "self.gate.hold(durable_at, Held::Fulfill(link, frame));",
+        """if crate::broken("answer-before-durable") { self.links[link].send(cx, &frame); } $0""",
     ),
     (
         "recovery.rs",
@@ -177,7 +177,7 @@ PATCHES = [
         "switch/answer.rs",
         "pub(crate) fn expire(",
         """pub(crate) fn reject_flights(&mut self, cx: &mut Context<'_>, link: LinkId) {
-            let mut ids: Vec<_> = self.switch.flights.keys().copied().collect();
+            let mut ids: Vec<_> = self.switch.flights.iter().map(|(id, _)| id).collect();
             ids.sort();
             for id in ids {
                 self.on_answer(cx, link, id, Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the link broke")));

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Code, Reject, address};
 use tallow_money::{Amount, Method, Round};
-use tallow_wire::{NodeId, Time, sha256};
+use tallow_wire::{NodeId, Time};
 
 pub const MOST_PARTS: usize = 256;
 pub const MOST_HOPS: usize = 12;
@@ -127,12 +127,6 @@ impl Bundle<'_> {
             let next = given.share(Amount(sum_in), taken, Round::Down);
             (part.amount, sum_out) = (next.saturating_sub(sum_out), next);
         }
-    }
-
-    pub fn is_fulfilled_by(&self, proofs: &[Proof<'_>]) -> bool {
-        proofs.len() == self.parts.len()
-            && proofs.iter().map(|proof| proof.data.len()).sum::<usize>() <= MOST_DATA
-            && self.parts.iter().zip(proofs).all(|(part, proof)| sha256(&proof.preimage) == part.condition)
     }
 }
 

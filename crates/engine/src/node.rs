@@ -2,6 +2,8 @@
 //!
 //! This file routes what comes in to the part that handles it, and lets out what has become durable.
 
+use std::rc::Rc;
+
 use tallow_journal::{Checkpoint, Context, Gate, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, decode, earliest};
 
@@ -64,7 +66,7 @@ pub struct Node {
 /// What must not leave before a record is durable.
 #[derive(Debug)]
 pub(crate) enum Held {
-    Fulfill(LinkId, BundleId),
+    Fulfill(LinkId, Rc<[u8]>),
     Forget(LinkId, BundleId),
     Launch(BundleId),
     Reject(Box<(Upstream, Rejection)>),
@@ -177,7 +179,7 @@ impl Node {
     fn release(&mut self, cx: &mut Context<'_>) {
         while let Some(held) = self.gate.release(cx.journal.committed()) {
             match held {
-                Held::Fulfill(link, id) => self.links[link].send_kept(cx, id),
+                Held::Fulfill(link, frame) => self.links[link].send_fulfill(cx, &frame),
                 Held::Forget(link, id) => self.links[link].let_forget(cx, id),
                 Held::Launch(id) => self.let_leave(cx, id),
                 Held::Reject(held) => self.reject(cx, held.0, held.1),

@@ -1,7 +1,8 @@
 //! Fulfills that a peer may ask for again, because it may have crashed before counting them.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tallow_journal::Position;
@@ -18,7 +19,7 @@ const BYTES_PER_ENTRY: usize = 96;
 
 #[derive(Debug, Default)]
 pub(crate) struct Kept {
-    fulfills: BTreeMap<BundleId, Entry>,
+    fulfills: HashMap<BundleId, Entry>,
     bytes: usize,
     /// Dropped since the last was kept, and so still kept as far as the journal knows.
     dropped: Vec<BundleId>,
@@ -26,7 +27,7 @@ pub(crate) struct Kept {
 
 #[derive(Debug)]
 struct Entry {
-    frame: Box<[u8]>,
+    frame: Rc<[u8]>,
     since: Time,
     durable_at: Position,
     /// What it adds to `bytes`.
@@ -39,16 +40,16 @@ impl Kept {
     pub fn insert(
         &mut self,
         id: BundleId,
-        frame: Vec<u8>,
+        frame: &Rc<[u8]>,
         now: Time,
         journal: impl FnOnce(KeptFulfill<'_>) -> Position,
     ) -> Position {
-        self.remove(id);
-        let durable_at = journal(KeptFulfill { id, frame: &frame, dropped: Cow::Borrowed(&self.dropped) });
+        let durable_at = journal(KeptFulfill { id, frame, dropped: Cow::Borrowed(&self.dropped) });
         self.dropped.clear();
         let charge = frame.len() + BYTES_PER_ENTRY;
         self.bytes += charge;
-        self.fulfills.insert(id, Entry { frame: frame.into(), since: now, durable_at, charge });
+        let old = self.fulfills.insert(id, Entry { frame: frame.clone(), since: now, durable_at, charge });
+        self.bytes -= old.map_or(0, |old| old.charge);
         durable_at
     }
 
@@ -76,10 +77,12 @@ impl Kept {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        for (id, entry) in self.fulfills.extract_if(.., |_, entry| entry.since + KEEP <= now) {
+        for (id, entry) in self.fulfills.extract_if(|_, entry| entry.since + KEEP <= now) {
             self.bytes -= entry.charge;
             self.dropped.push(id);
         }
+        self.dropped.sort_unstable();
+        self.fulfills.shrink_to_fit();
     }
 
     fn remove(&mut self, id: BundleId) -> bool {
@@ -90,8 +93,11 @@ impl Kept {
         self.bytes >= MOST_BYTES
     }
 
+    /// In the order of their ids.
     pub fn iter(&self) -> impl Iterator<Item = KeptFulfill<'_>> {
-        self.fulfills.iter().map(|(id, entry)| KeptFulfill {
+        let mut entries: Vec<_> = self.fulfills.iter().collect();
+        entries.sort_unstable_by_key(|(id, _)| **id);
+        entries.into_iter().map(|(id, entry)| KeptFulfill {
             id: *id,
             frame: &entry.frame,
             dropped: Cow::default(),

@@ -19,7 +19,7 @@ use crate::timers::Timers;
 
 /// A link with more than this waiting in its socket takes no new bundles, so that answers are not held up.
 const MOST_UNSENT: usize = 512 << 10;
-/// `Forget` rides with other frames, and goes by itself only once there is this much to say.
+/// `Forget` rides with any other frame but a Fulfill, and goes by itself only once there is this much to say.
 const FORGET_BATCH: usize = 512;
 const ERRANDS: Budget = Budget::new(2_000, 4_000);
 /// An answer that says more than this is bulky, and its bytes come out of the link's budget for such.
@@ -118,13 +118,17 @@ impl Link {
         }
     }
 
-    /// Sends a kept Fulfill, unless it is not yet durable.
-    pub fn send_kept(&mut self, cx: &mut Context<'_>, id: BundleId) {
-        self.send_forget(cx);
-        if let (Some(conn), Some((frame, durable_at))) = (self.conn(), self.kept.get(id))
+    /// No `Forget` rides with it. A commit lets out both kinds in turn, so each would name only one bundle.
+    pub fn send_fulfill(&self, cx: &mut Context<'_>, frame: &[u8]) {
+        self.conn().inspect(|conn| cx.net.send(*conn, frame));
+    }
+
+    /// Sends a kept Fulfill again, unless it is not yet durable.
+    pub fn send_kept(&self, cx: &mut Context<'_>, id: BundleId) {
+        if let Some((frame, durable_at)) = self.kept.get(id)
             && durable_at <= cx.journal.committed()
         {
-            cx.net.send(conn, frame);
+            self.send_fulfill(cx, frame);
         }
     }
 

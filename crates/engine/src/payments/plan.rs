@@ -71,7 +71,7 @@ struct Surveyor<'a, 'b> {
     settings: &'a Settings,
     links: &'a Links,
     books: &'a mut Books,
-    switch: &'a Switch,
+    switch: &'a mut Switch,
 }
 
 impl Node {

@@ -78,7 +78,7 @@ impl Node {
             }
             return self.links[link].send_kept(cx, id);
         }
-        if let Some(flight) = self.switch.flights.get_mut(&outgoing) {
+        if let Some(flight) = self.switch.flights.get_mut(outgoing) {
             if let Upstream::Peer { link: from, conn: last, .. } = &mut flight.passage.upstream
                 && *from == link
             {

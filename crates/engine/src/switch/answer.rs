@@ -1,9 +1,11 @@
 //! How a bundle ends: fulfilled and counted (rule 4), rejected, or expired.
 
+use std::rc::Rc;
+
 use tallow_ilp::{Code, Fulfill, Reject};
 use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Amount, Ppm};
-use tallow_wire::{Conn, encode};
+use tallow_wire::{Conn, encode, with_encoded};
 
 use super::{Downstream, Flight, Passage, Upstream};
 use crate::address::PREFIX;
@@ -24,17 +26,25 @@ impl Node {
         let awaited = |flight: &Flight| {
             !flight.held && matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link)
         };
-        if self.switch.flights.get(&id).is_some_and(awaited) {
-            self.conclude(cx, id, answer);
+        if let Some(flight) = self.switch.flights.remove_if(id, awaited) {
+            self.conclude(cx, id, flight, answer);
         }
     }
 
-    pub(super) fn conclude(&mut self, cx: &mut Context<'_>, id: BundleId, answer: Answer<'_>) {
-        let flight = self.land(cx.now.time, id);
+    pub(super) fn conclude(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: BundleId,
+        flight: Flight,
+        answer: Answer<'_>,
+    ) {
+        self.land(cx.now.time, &flight);
         let rejection = match answer {
             // The timer may not have fired yet, after a pause.
             _ if cx.now.time > flight.deadline => self.counted(expired()),
-            Ok((counted, proofs)) if flight.bundle().is_fulfilled_by(&proofs) => {
+            Ok((counted, proofs))
+                if self.switch.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) =>
+            {
                 // The next hop's word can only lower what it is owed.
                 let passage = Passage { given: flight.passage.given.min(counted), ..flight.passage };
                 let durable_at = self.fulfill(cx, passage, flight.downstream.party(), proofs);
@@ -69,8 +79,9 @@ impl Node {
     }
 
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>) {
-        while let Some(id) = self.switch.expiries.pop_due(cx.now.time) {
-            let (flight, rejection) = (self.land(cx.now.time, id), self.counted(expired()));
+        while let Some(flight) = self.switch.flights.pop_expired(cx.now.time) {
+            self.land(cx.now.time, &flight);
+            let rejection = self.counted(expired());
             self.abort(cx, flight, rejection);
         }
     }
@@ -97,10 +108,10 @@ impl Node {
                 if !self.links[link].affords_answer(cx, proofs.iter().map(|proof| proof.data.len()).sum()) {
                     proofs.iter_mut().for_each(|proof| proof.data = &[]);
                 }
-                let frame = encode(&Frame::Fulfill(id, passage.taken, proofs));
+                let frame = with_encoded(&Frame::Fulfill(id, passage.taken, proofs), |frame| Rc::from(frame));
                 let durable_at =
-                    self.links[link].kept.insert(id, frame, cx.now.time, |kept| record(cx, Some(kept)));
-                self.gate.hold(durable_at, Held::Fulfill(link, id));
+                    self.links[link].kept.insert(id, &frame, cx.now.time, |kept| record(cx, Some(kept)));
+                self.gate.hold(durable_at, Held::Fulfill(link, frame));
                 durable_at
             }
             Upstream::Client { ticket, .. } => {

@@ -5,7 +5,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
-use super::{Downstream, MARGIN, Upstream};
+use super::{Downstream, Flight, MARGIN, Upstream};
 use crate::address::Address;
 use crate::books::{Full, Load};
 use crate::frame::{Bundle, BundleId, Hop, Part, Proof, Rejection};
@@ -78,7 +78,7 @@ impl Node {
         bundle.value().map_err(|limit| Rejection::new(Code::F01_INVALID_PACKET, limit))?;
         let id = bundle.id;
         self.forward(cx, upstream, bundle, amount)?;
-        if let Some(flight) = self.switch.flights.get_mut(&id) {
+        if let Some(flight) = self.switch.flights.get_mut(id) {
             flight.path = Some(path);
         }
         Ok(())
@@ -111,19 +111,15 @@ impl Node {
     }
 
     pub(crate) fn on_client_answer(&mut self, cx: &mut Context<'_>, id: BundleId, answer: &Answer) {
-        if self
-            .switch
-            .flights
-            .get(&id)
-            .is_some_and(|flight| matches!(flight.downstream, Downstream::Client { .. }))
-        {
+        let awaited = |flight: &Flight| matches!(flight.downstream, Downstream::Client { .. });
+        if let Some(flight) = self.switch.flights.remove_if(id, awaited) {
             let answer = match answer {
                 Ok(fulfill) => {
                     Ok((Amount::MAX, vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]))
                 }
                 Err(reject) => Err(reject.clone().into()),
             };
-            self.conclude(cx, id, answer);
+            self.conclude(cx, id, flight, answer);
         }
     }
 }

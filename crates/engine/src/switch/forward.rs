@@ -110,26 +110,13 @@ impl Node {
         if deadline <= now + next_margin {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
         }
-        let limit = match downstream {
-            Downstream::Peer { lane, .. } => {
-                self.books[lane].open_limits().ok_or(Full::Closed)?.largest_packet
-            }
-            Downstream::Client { account, .. } => self.settings.accounts[&account].largest_packet,
-        };
-        let largest_out = bundle.largest_part();
-        if largest_out > limit {
-            return Err(Reject::too_large(
-                "",
-                largest_in.0,
-                largest_in.share(limit, largest_out, Round::Down).0,
-            )
-            .into());
-        }
-        if self.switch.flights.contains_key(&id) {
+        self.check_packet_size(downstream, largest_in, bundle.largest_part())?;
+        if self.switch.flights.get(id).is_some() {
             return Err(Rejection::new(Code::T00_INTERNAL_ERROR, "two bundles drew the same id"));
         }
 
         let held = matches!(passage.upstream, Upstream::Payment { .. });
+        let conditions = self.switch.conditions.of(&bundle);
         let frame = match downstream {
             Downstream::Peer { link, lane } => {
                 self.links[link].check(cx)?;
@@ -159,8 +146,28 @@ impl Node {
             if let Downstream::Peer { link, .. } = downstream { self.links[link].conn() } else { None };
         self.take_off(
             id,
-            Flight { passage, downstream, since: now, deadline, held, frame, conn, path: None },
+            Flight { passage, downstream, since: now, deadline, held, conditions, frame, conn, path: None },
         );
+        Ok(())
+    }
+
+    /// A refusal gives the limit in the method that the bundle came in.
+    fn check_packet_size(
+        &self,
+        to: Downstream,
+        largest_in: Amount,
+        largest_out: Amount,
+    ) -> Result<(), Rejection> {
+        let limit = match to {
+            Downstream::Peer { lane, .. } => {
+                self.books[lane].open_limits().ok_or(Full::Closed)?.largest_packet
+            }
+            Downstream::Client { account, .. } => self.settings.accounts[&account].largest_packet,
+        };
+        if largest_out > limit {
+            let limit_in = largest_in.share(limit, largest_out, Round::Down);
+            return Err(Reject::too_large("", largest_in.0, limit_in.0).into());
+        }
         Ok(())
     }
 
@@ -171,17 +178,15 @@ impl Node {
         }
         self.flying_out(*downstream).add(passage.load_out());
         if let Downstream::Peer { link, lane } = *downstream {
-            self.switch.shares.take((passage.upstream.party(), lane), passage.load_out());
+            self.switch.shares.take(flight.since, (passage.upstream.party(), lane), passage.load_out());
             self.links.expect_answer(link, flight.since);
         }
-        self.switch.expiries.set(flight.deadline, id);
         self.switch.flights.insert(id, flight);
     }
 
-    /// Undoes [`Node::take_off`].
-    pub(super) fn land(&mut self, now: Time, id: BundleId) -> Flight {
-        let flight = self.switch.flights.remove(&id).expect("the caller found it");
-        let Flight { passage, downstream, .. } = &flight;
+    /// Undoes the rest of [`Node::take_off`], for a flight that has been removed.
+    pub(super) fn land(&mut self, now: Time, flight: &Flight) {
+        let Flight { passage, downstream, .. } = flight;
         if let Some(flying) = self.flying_in(passage.upstream) {
             flying.remove(passage.load_in());
         }
@@ -191,8 +196,6 @@ impl Node {
             self.switch.shares.give_back(now, key, limits, passage.load_out(), flight.since);
             self.links.answered(link);
         }
-        self.switch.expiries.cancel(flight.deadline, id);
-        flight
     }
 
     /// A payment has reserved its whole amount, so its bundles need no count of their own.
@@ -215,7 +218,7 @@ impl Node {
 
     /// The payment behind this bundle is durable, so the bundle may leave.
     pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, id: BundleId) {
-        if let Some(flight) = self.switch.flights.get_mut(&id) {
+        if let Some(flight) = self.switch.flights.get_mut(id) {
             flight.held = false;
             self.send_prepare(cx, id, false);
         }
@@ -227,14 +230,14 @@ impl Node {
             |flight: &Flight| matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link);
         let mut unanswered: Vec<_> = (self.switch.flights.iter())
             .filter(|(_, flight)| !flight.held && on_link(flight))
-            .map(|(id, flight)| (flight.since, *id))
+            .map(|(id, flight)| (flight.since, id))
             .collect();
         unanswered.sort_unstable();
         unanswered.into_iter().for_each(|(_, id)| self.send_prepare(cx, id, true));
     }
 
     fn send_prepare(&mut self, cx: &mut Context<'_>, id: BundleId, again: bool) {
-        let flight = &self.switch.flights[&id];
+        let flight = self.switch.flights.get(id).expect("the caller found it");
         if let Downstream::Client { account, .. } = flight.downstream {
             self.outputs.push(delivery(cx, account, &flight.bundle(), flight.deadline));
         } else if let Downstream::Peer { link, .. } = flight.downstream
@@ -253,7 +256,7 @@ impl Node {
 impl Switch {
     /// Rule 2, and the party's share of the lane.
     pub fn check_room(
-        &self,
+        &mut self,
         now: Time,
         books: &mut Books,
         from: Party,
@@ -262,7 +265,14 @@ impl Switch {
     ) -> Result<(), Rejection> {
         books[id].can_send(load).map_err(|full| books.refuse(id, full))?;
         let limits = books[id].open_limits().ok_or(Full::Closed)?;
-        if !self.shares.allows(now, (from, id), limits, books[id].flying_out, load) {
+        let flights =
+            self.flights.iter().filter_map(|(_, Flight { passage, downstream, .. })| match downstream {
+                Downstream::Peer { lane, .. } => {
+                    Some(((passage.upstream.party(), *lane), passage.load_out()))
+                }
+                Downstream::Client { .. } => None,
+            });
+        if !self.shares.allows(now, (from, id), limits, (books[id].flying_out, load), flights) {
             return Err(Rejection::new(
                 Code::T04_INSUFFICIENT_LIQUIDITY,
                 "the sender has used its share of the lane",
@@ -273,7 +283,7 @@ impl Switch {
 }
 
 impl Flight {
-    pub(super) fn bundle(&self) -> Bundle<'_> {
+    fn bundle(&self) -> Bundle<'_> {
         match decode(&self.frame) {
             Ok(Frame::Prepare(bundle)) => bundle,
             _ => unreachable!("a flight holds the Prepare that this node encoded"),

@@ -6,10 +6,11 @@
 mod admit;
 mod answer;
 mod client;
+mod conditions;
+mod flights;
 mod forward;
 mod shares;
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use siphasher::sip::SipHasher13;
@@ -19,6 +20,8 @@ use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
 
 use self::admit::Deferred;
 pub(crate) use self::admit::no_lane;
+use self::conditions::{Conditions, Fingerprint};
+use self::flights::Flights;
 use self::shares::Shares;
 pub(crate) use self::shares::largest_bundle;
 use crate::books::{LaneId, Load};
@@ -28,7 +31,6 @@ use crate::prices::Fill;
 use crate::record::{Party, Transfer};
 use crate::request::Ticket;
 use crate::routes::Path;
-use crate::timers::Timers;
 
 /// Each hop gives the next this much less time, in which to commit a Fulfill and send it on.
 pub const MARGIN: Duration = Duration::from_millis(500);
@@ -91,7 +93,8 @@ struct Flight {
     deadline: Time,
     /// The payment's record is not yet durable, so the bundle has not left.
     held: bool,
-    /// The outgoing Prepare, to check preimages against and to send again.
+    conditions: Fingerprint,
+    /// The outgoing Prepare, to send again.
     frame: Vec<u8>,
     /// The connection by whose clock the frame's deadline is set.
     conn: Option<Conn>,
@@ -101,9 +104,8 @@ struct Flight {
 
 #[derive(Debug)]
 pub(crate) struct Switch {
-    /// By outgoing id.
-    flights: HashMap<BundleId, Flight>,
-    expiries: Timers<BundleId>,
+    flights: Flights,
+    conditions: Conditions,
     shares: Shares,
     deferred: Deferred,
     /// Keyed, so that no peer can aim an id at another's bundle.
@@ -116,8 +118,8 @@ pub(crate) struct Switch {
 impl Switch {
     pub fn new(key: &SecretKey) -> Self {
         Self {
-            flights: HashMap::new(),
-            expiries: Timers::default(),
+            flights: Flights::default(),
+            conditions: Conditions::new(key),
             shares: Shares::default(),
             deferred: Deferred::default(),
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),
@@ -149,7 +151,7 @@ impl Switch {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.expiries.next(), self.deferred.retry_at()])
+        earliest([self.flights.deadline(), self.deferred.retry_at()])
     }
 }
 

@@ -1,0 +1,137 @@
+//! The bundles in flight, and when they expire.
+//!
+//! Nearly all are answered seconds before their deadlines, so none has a timer of its own until it is nearly due.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use tallow_wire::{Time, earliest};
+
+use super::Flight;
+use crate::frame::BundleId;
+use crate::timers::Timers;
+
+/// Also the least time between two surveys of all flights.
+const NEARLY_DUE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub(super) struct Flights {
+    /// By outgoing id. Boxed, so that a busy node's table fits in the processor's cache.
+    by_id: HashMap<BundleId, Box<Flight>>,
+    expiries: Expiries,
+}
+
+#[derive(Debug, Default)]
+struct Expiries {
+    nearly_due: Timers<BundleId>,
+    /// No flight without a timer expires before this.
+    survey_at: Option<Time>,
+}
+
+impl Flights {
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn get(&self, id: BundleId) -> Option<&Flight> {
+        self.by_id.get(&id).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, id: BundleId) -> Option<&mut Flight> {
+        self.by_id.get_mut(&id).map(Box::as_mut)
+    }
+
+    /// In no order.
+    pub fn iter(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
+        self.by_id.iter().map(|(id, flight)| (*id, flight.as_ref()))
+    }
+
+    pub fn insert(&mut self, id: BundleId, flight: Flight) {
+        self.expiries.watch(flight.since, id, flight.deadline);
+        self.by_id.insert(id, Box::new(flight));
+    }
+
+    pub fn remove_if(&mut self, id: BundleId, is_it: impl FnOnce(&Flight) -> bool) -> Option<Flight> {
+        let Entry::Occupied(entry) = self.by_id.entry(id) else { return None };
+        let flight = *is_it(entry.get()).then(|| entry.remove())?;
+        self.expiries.nearly_due.cancel(flight.deadline, id);
+        self.expiries.survey_at.take_if(|_| self.by_id.is_empty());
+        Some(flight)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.expiries.nearly_due.next(), self.expiries.survey_at])
+    }
+
+    /// Removes the flight that expired first.
+    pub fn pop_expired(&mut self, now: Time) -> Option<Flight> {
+        if self.expiries.survey_at.take_if(|at| *at <= now).is_some() {
+            self.by_id.iter().for_each(|(id, flight)| self.expiries.watch(now, *id, flight.deadline));
+        }
+        self.expiries.nearly_due.pop_due(now).and_then(|id| self.remove_if(id, |_| true))
+    }
+}
+
+impl Expiries {
+    fn watch(&mut self, now: Time, id: BundleId, deadline: Time) {
+        if deadline <= now + NEARLY_DUE {
+            self.nearly_due.set(deadline, id);
+        } else {
+            self.survey_at = earliest([self.survey_at, Some(deadline)]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallow_money::Amount;
+
+    use super::*;
+    use crate::switch::conditions::Fingerprint;
+    use crate::switch::{Downstream, Passage, Upstream};
+
+    fn flight(since: Time, deadline: Time) -> Flight {
+        let (account, method) = ("amina".parse().unwrap(), "USD@hub".parse().unwrap());
+        let upstream = Upstream::Payment { account, method, key: Default::default() };
+        Flight {
+            passage: Passage {
+                upstream,
+                taken: Amount(1),
+                given: Amount(1),
+                parts: 1,
+                weight: 1,
+                fill: None,
+            },
+            downstream: Downstream::Client { account, method },
+            since,
+            deadline,
+            held: false,
+            conditions: Fingerprint::default(),
+            frame: Vec::new(),
+            conn: None,
+            path: None,
+        }
+    }
+
+    #[test]
+    fn each_flight_expires_on_time_and_no_choice_of_deadlines_makes_surveys_frequent() {
+        let (mut flights, mut expired, mut surveys) = (Flights::default(), 0, 0);
+        for ms in 0..10_000 {
+            let now = Time(ms * 1_000);
+            if ms < 5_000 {
+                flights.insert(BundleId(ms), flight(now, now + Duration::from_millis(1 + ms * 37 % 4_000)));
+            }
+            if ms % 2 == 1 {
+                flights.remove_if(BundleId(ms), |_| true);
+            }
+            surveys += u32::from(flights.expiries.survey_at.is_some_and(|at| at <= now));
+            while flights.deadline().is_some_and(|at| at <= now) {
+                let late_by = flights.pop_expired(now).map(|flight| now.0.abs_diff(flight.deadline.0));
+                expired += u32::from(late_by == Some(0));
+            }
+        }
+        assert_eq!((expired, flights.len(), flights.deadline()), (2_500, 0, None));
+        assert!(surveys <= 20, "{surveys}");
+    }
+}
