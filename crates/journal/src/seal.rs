@@ -36,17 +36,17 @@ impl Sealer {
         self.epoch
     }
 
-    /// Appends to `out`.
-    pub fn seal(&mut self, place: Place, plain: &[u8], out: &mut Vec<u8>) {
+    /// Appends to `out` the pieces of `plain`, sealed as one.
+    pub fn seal(&mut self, place: Place, plain: &[&[u8]], out: &mut Vec<u8>) {
         self.sealed += 1;
-        let length = HEADER_BYTES + plain.len() + TAG_BYTES;
+        let length = HEADER_BYTES + plain.iter().map(|piece| piece.len()).sum::<usize>() + TAG_BYTES;
         out.reserve(length);
         out.push(VERSION);
         for field in [length as u64, self.epoch.number, self.epoch.entropy, self.sealed] {
             out.extend(field.to_le_bytes());
         }
         let start = out.len();
-        out.extend_from_slice(plain);
+        plain.iter().for_each(|piece| out.extend_from_slice(piece));
         let tag = self.key.seal_in_place_separate_tag(nonce(self.sealed), aad(place), &mut out[start..]);
         out.extend_from_slice(tag.expect("a batch is far below the cipher's limit").as_ref());
     }
@@ -100,7 +100,7 @@ mod tests {
 
     fn sealed(sealer: &mut Sealer) -> Vec<u8> {
         let mut bytes = Vec::new();
-        sealer.seal(PLACE, b"owed 900", &mut bytes);
+        sealer.seal(PLACE, &[b"owed ", b"900"], &mut bytes);
         bytes
     }
 

@@ -1,10 +1,12 @@
-//! What one round has read, in one buffer.
+//! What has been read and not yet delivered, in one buffer.
 
 use std::ops::Range;
 
 use tallow_wire::{Conn, NetEvent, PublicKey};
 
-/// A buffer that one busy round grew past this is not kept for the next.
+/// Reading pauses at this much, so that frames are delivered while they are still in the processor's cache.
+const ENOUGH_BYTES: usize = 32 << 10;
+/// A buffer that one busy connection grew past this is not kept.
 const KEPT_BYTES: usize = 256 << 10;
 
 enum Arrival {
@@ -42,6 +44,10 @@ impl Arrivals {
 
     pub fn is_empty(&self) -> bool {
         self.events.is_empty()
+    }
+
+    pub fn has_enough(&self) -> bool {
+        self.bytes.len() >= ENOUGH_BYTES
     }
 
     pub fn clear(&mut self) {

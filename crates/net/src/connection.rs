@@ -1,6 +1,6 @@
 //! One socket, its TLS session, and the frames that it carries: a 32-bit big-endian length, then the bytes.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -11,6 +11,8 @@ use tallow_wire::{LARGEST_FRAME, PublicKey};
 pub const MOST_UNSENT: usize = 8 << 20;
 /// What one connection may bring in one round. The rest waits in the kernel.
 const READ_BUDGET: usize = 256 << 10;
+/// Frames gather in a buffer of this size, which never has to grow, and which only a connection that is sending has.
+const MOST_GATHERED: usize = 8 << 10;
 /// Buffers that grew past this are freed once empty, so that idle connections stay small.
 const IDLE_BUFFER: usize = 4 << 10;
 /// Left alone, TCP backs off for minutes, and a healed path would stay unused that long.
@@ -44,11 +46,14 @@ pub enum Fault {
 
 pub struct Connection {
     socket: TcpStream,
-    tls: rustls::Connection,
+    /// Boxed, so that what each frame touches of all the connections lies close together.
+    tls: Box<rustls::Connection>,
     /// Plain text that does not yet make a whole frame.
     partial: Vec<u8>,
-    /// This round's frames. They are sealed together, so that they share TLS records.
-    queued: Vec<u8>,
+    /// This round's latest frames. They are sealed together, so that they share a TLS record.
+    gathered: Vec<u8>,
+    /// The bytes of all this round's frames, sealed or not.
+    queued: usize,
     /// Sealed bytes that the socket had no room for.
     unsent: usize,
     /// No event will tell of the end of the stream a second time, so reading must go on until it is met.
@@ -64,7 +69,15 @@ impl Connection {
         #[cfg(target_os = "linux")]
         sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_TIMEOUT.as_millis() as u32)?;
         tls.set_buffer_limit(None);
-        Ok(Self { socket, tls, partial: Vec::new(), queued: Vec::new(), unsent: 0, hung_up: false })
+        Ok(Self {
+            socket,
+            tls: Box::new(tls),
+            partial: Vec::new(),
+            gathered: Vec::new(),
+            queued: 0,
+            unsent: 0,
+            hung_up: false,
+        })
     }
 
     pub fn socket(&mut self) -> &mut TcpStream {
@@ -81,7 +94,7 @@ impl Connection {
     }
 
     pub fn has_queued(&self) -> bool {
-        !self.queued.is_empty()
+        self.queued > 0
     }
 
     pub fn wants_write(&self) -> bool {
@@ -92,18 +105,27 @@ impl Connection {
         if frame.len() > LARGEST_FRAME {
             return Err(Fault::FrameTooLarge(frame.len()));
         }
-        if self.unsent + self.queued.len() + frame.len() > MOST_UNSENT {
+        if self.unsent + self.queued + frame.len() > MOST_UNSENT {
             return Err(Fault::Backlog);
         }
-        self.queued.extend_from_slice(&(frame.len() as u32).to_be_bytes());
-        self.queued.extend_from_slice(frame);
+        let length = (frame.len() as u32).to_be_bytes();
+        self.queued += length.len() + frame.len();
+        if self.gathered.len() + length.len() + frame.len() > MOST_GATHERED {
+            let pieces = [&self.gathered[..], &length, frame].map(IoSlice::new);
+            // With no limit on its buffer, the session takes all.
+            _ = self.tls.writer().write_vectored(&pieces)?;
+            self.gathered.clear();
+        } else {
+            self.gathered.reserve_exact(MOST_GATHERED - self.gathered.len());
+            self.gathered.extend_from_slice(&length);
+            self.gathered.extend_from_slice(frame);
+        }
         Ok(())
     }
 
     pub fn write(&mut self) -> Result<(), Fault> {
-        self.tls.writer().write_all(&self.queued)?;
-        self.queued.clear();
-        self.queued.shrink_to(IDLE_BUFFER);
+        self.tls.writer().write_all(&std::mem::take(&mut self.gathered))?;
+        self.queued = 0;
         self.unsent = 0;
         while self.tls.wants_write() && self.unsent == 0 {
             match self.tls.write_tls(&mut self.socket) {

@@ -1,6 +1,7 @@
 //! Framed TLS connections with pinned keys, for one thread that works in rounds.
 //!
-//! A round is [`Transport::wait`], [`Transport::deliver`], any number of sends, then [`Transport::flush`].
+//! A round is [`Transport::wait`], [`Transport::deliver`] again for as long as [`Transport::read_more`] finds any,
+//! any number of sends, then [`Transport::flush`].
 //! Both ends prove an Ed25519 key. Whether a key is welcome is for the caller to say, by closing.
 
 mod arrivals;
@@ -27,8 +28,12 @@ pub type Receiver<'a> = dyn FnMut(&mut dyn Network, NetEvent<'_>) + 'a;
 
 /// A network as the loop that drives it sees it.
 pub trait Transport: Network {
-    /// Sleeps until something arrives, a waker is called or the time is up, and reads what is ready.
+    /// Sleeps until something arrives, a waker is called or the time is up, and reads the first of what is ready.
     fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()>;
+
+    /// Reads the next of the connections that were ready, and returns whether there is anything to deliver.
+    /// Those that a round leaves unread come first in the next.
+    fn read_more(&mut self) -> bool;
 
     /// Hands over what has been read.
     fn deliver(&mut self, receiver: &mut Receiver<'_>);

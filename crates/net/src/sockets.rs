@@ -1,6 +1,6 @@
 //! All of a process's connections, with at most one up for each key.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
@@ -69,7 +69,9 @@ pub struct Sockets {
     slots: SlotMap<DefaultKey, Slot>,
     up: HashMap<PublicKey, (Conn, Greeting)>,
     coming_up: BTreeSet<(Time, Conn)>,
-    readable: Vec<Conn>,
+    /// In turn. The first `turns_left` are read in this round.
+    readable: VecDeque<Conn>,
+    turns_left: usize,
     writable: Vec<Conn>,
     /// Closed by the caller, who must see no more of their frames.
     dismissed: BTreeSet<Conn>,
@@ -109,7 +111,8 @@ impl Sockets {
             slots: SlotMap::new(),
             up: HashMap::new(),
             coming_up: BTreeSet::new(),
-            readable: Vec::new(),
+            readable: VecDeque::new(),
+            turns_left: 0,
             writable: Vec::new(),
             dismissed: BTreeSet::new(),
             arrivals: Arrivals::default(),
@@ -218,14 +221,14 @@ impl Sockets {
         }
         slot.connection.hung_up |= event.is_read_closed() || event.is_error();
         if (event.is_readable() || slot.connection.hung_up) && !mem::replace(&mut slot.readable, true) {
-            self.readable.push(conn);
+            self.readable.push_back(conn);
         }
         if event.is_writable() && slot.connection.wants_write() {
             self.writable.push(conn);
         }
     }
 
-    fn read(&mut self, now: Time, conn: Conn) -> Result<(), Fault> {
+    fn read(&mut self, conn: Conn) -> Result<(), Fault> {
         let Some(slot) = self.slots.get_mut(slot_of(conn)) else { return Ok(()) };
         let (is_up, mut early) = (slot.stage == Stage::Up, Arrivals::default());
         let into = if is_up { &mut self.arrivals } else { &mut early };
@@ -233,14 +236,14 @@ impl Sockets {
             slot.connection.read(&mut self.scratch, &mut |frame| into.push(NetEvent::Frame(conn, frame)));
         slot.readable = matches!(more, Ok(true));
         if slot.readable {
-            self.readable.push(conn);
+            self.readable.push_back(conn);
         }
         if slot.connection.wants_write() {
             self.writable.push(conn);
         }
         // What came before the end of the stream still counts: it may say why the other end closed.
         if !is_up && (more.is_ok() || slot.stage == Stage::Greeted) {
-            self.come_up(now, conn, &early)?;
+            self.come_up(self.now(), conn, &early)?;
         }
         more.map(drop)
     }
@@ -340,17 +343,27 @@ impl Transport for Sockets {
         let now = self.now();
         events.iter().for_each(|event| self.on_event(now, event));
         self.events = Some(events);
-        for conn in mem::take(&mut self.readable) {
-            if let Err(fault) = self.read(now, conn) {
-                self.remove(conn, fault);
-            }
-        }
+        self.turns_left = self.readable.len();
+        self.read_more();
         while let Some(&(_, late)) = self.coming_up.first().filter(|(deadline, _)| *deadline <= now) {
             self.remove(late, Fault::TimedOut);
         }
         self.accept(now);
         self.dial(now);
         Ok(())
+    }
+
+    fn read_more(&mut self) -> bool {
+        while self.turns_left > 0
+            && !self.arrivals.has_enough()
+            && let Some(conn) = self.readable.pop_front()
+        {
+            self.turns_left -= 1;
+            if let Err(fault) = self.read(conn) {
+                self.remove(conn, fault);
+            }
+        }
+        !self.arrivals.is_empty()
     }
 
     fn deliver(&mut self, receiver: &mut Receiver<'_>) {

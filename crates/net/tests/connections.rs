@@ -77,6 +77,30 @@ fn frames_arrive_whole_and_in_order_through_a_full_socket() {
 }
 
 #[test]
+fn a_round_gives_each_ready_connection_one_turn_however_much_they_bring() {
+    let (mut reader, mut writers) = (End::new(1), [2, 3, 4].map(End::new));
+    for writer in &mut writers {
+        reader.conn = None;
+        writer.sockets.keep(&reader.endpoint);
+        run_until(&mut reader, writer, both_up);
+    }
+    for writer in &mut writers {
+        writer.send(&[0; 40_000]);
+        writer.sockets.flush();
+    }
+    reader.sockets.wait(Some(Duration::ZERO)).unwrap();
+    let mut batches = Vec::new();
+    while reader.sockets.read_more() {
+        let mut frames = 0;
+        reader.sockets.deliver(&mut |_, _| frames += 1);
+        batches.push(frames);
+        writers[0].send(&[0; 40_000]);
+        writers[0].sockets.flush();
+    }
+    assert_eq!(batches, [1, 1, 1]);
+}
+
+#[test]
 fn two_ends_that_dial_at_once_settle_on_one_connection() {
     for seed in 0..200 {
         fastrand::seed(seed);

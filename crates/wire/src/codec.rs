@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use postcard::ser_flavors::Flavor;
+use postcard::ser_flavors::{Flavor, Size};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,11 @@ pub fn with_encoded<T: Serialize + ?Sized, R>(value: &T, read: impl FnOnce(&[u8]
         SCRATCH.set(scratch);
     }
     result
+}
+
+/// For making room at once for a value that is mostly long runs of bytes.
+pub fn encoded_length<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("our own types encode")
 }
 
 /// Appends to `bytes`.

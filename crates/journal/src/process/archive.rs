@@ -34,7 +34,11 @@ impl Archive {
     /// Adds a group, unless there are no entries, and returns the new end.
     pub fn push(&mut self, sealer: &mut Sealer, entries: &[Entry]) -> u64 {
         if !entries.is_empty() {
-            sealer.seal(Place::Archive { offset: self.end() }, &tallow_wire::encode(entries), &mut self.tail);
+            sealer.seal(
+                Place::Archive { offset: self.end() },
+                &[&tallow_wire::encode(entries)],
+                &mut self.tail,
+            );
         }
         self.end()
     }

@@ -57,8 +57,13 @@ pub struct Draft {
 }
 
 impl Records {
+    /// Room for a little more than the last of their kind took, so that a steady load seldom has them moved.
+    pub fn like(last_bytes: usize) -> Self {
+        Self(Vec::with_capacity(last_bytes + last_bytes / 2))
+    }
+
     pub fn push(&mut self, record: &[u8]) {
-        self.0.extend(u32::try_from(record.len()).expect("a record is under 4 GiB").to_le_bytes());
+        self.0.extend(length_of(record));
         self.0.extend_from_slice(record);
     }
 
@@ -66,18 +71,22 @@ impl Records {
         self.0.len()
     }
 
-    pub fn seal(mut self, sealer: &mut Sealer, number: u64, trailer: &Trailer<'_>, group: &[u8]) -> ByteBuf {
-        self.push(&encode(trailer));
-        let mut bytes = Vec::with_capacity(self.0.len() + group.len() + 64);
-        sealer.seal(Place::Batch { number }, &self.0, &mut bytes);
+    pub fn seal(self, sealer: &mut Sealer, number: u64, trailer: &Trailer<'_>, group: &[u8]) -> ByteBuf {
+        let trailer = encode(trailer);
+        let mut bytes = Vec::with_capacity(self.0.len() + trailer.len() + group.len() + 64);
+        sealer.seal(Place::Batch { number }, &[&self.0, &length_of(&trailer), &trailer], &mut bytes);
         bytes.extend_from_slice(group);
         bytes.into()
     }
 }
 
+fn length_of(record: &[u8]) -> [u8; 4] {
+    u32::try_from(record.len()).expect("a record is under 4 GiB").to_le_bytes()
+}
+
 impl Draft {
-    pub fn new(base: u64, archive: &Archive, machine: &impl Machine) -> Self {
-        let mut records = Records::default();
+    pub fn new(base: u64, last_bytes: usize, archive: &Archive, machine: &impl Machine) -> Self {
+        let mut records = Records::like(last_bytes);
         records.push(&encode(&Head { settled: archive.settled, tail: &archive.tail }));
         machine.checkpoint(&mut |record| records.push(record));
         Self { base, records, taken: 0 }

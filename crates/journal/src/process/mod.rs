@@ -177,6 +177,7 @@ impl<M: Machine> Service for Process<M> {
 
     fn on_net(&mut self, io: &mut Io<'_>, event: NetEvent<'_>) {
         let Some(live) = &mut self.live else { return };
+        self.writer.reading_since.get_or_insert(io.now.time);
         if live.copies.mirrors.on_net(io.now.time, io.net, event) {
             return;
         }
@@ -186,6 +187,7 @@ impl<M: Machine> Service for Process<M> {
     }
 
     fn end_round(&mut self, io: &mut Io<'_>) {
+        self.writer.reading_since = None;
         if let Some(live) = self.live.take() {
             let outcome = self.round(io, live);
             self.carry_on(outcome);

@@ -102,7 +102,12 @@ impl Running {
         match self.checkpointing {
             _ if !self.archive.is_settled() => {}
             Checkpointing::Settling if writer.is_all_sealed() => {
-                self.checkpointing = Checkpointing::Writing(Draft::new(tip(copies), &self.archive, machine));
+                self.checkpointing = Checkpointing::Writing(Draft::new(
+                    tip(copies),
+                    self.checkpoint_bytes,
+                    &self.archive,
+                    machine,
+                ));
             }
             Checkpointing::Idle if gathered >= self.sizes.log_bytes => {
                 self.archive.wanted = self.archive.committed

@@ -27,6 +27,8 @@ pub struct Writer {
     in_flight: VecDeque<Commit>,
     /// The newest entry under each key that is not committed: the batch's place in this run, and its own in that.
     uncommitted: HashMap<EntryKey, (usize, usize)>,
+    /// When this round's first frame came. What the copies have said since is not heard until the round ends.
+    pub reading_since: Option<Time>,
     /// Since the process started.
     pub commits: usize,
     appended: Position,
@@ -60,6 +62,7 @@ impl Writer {
             gathering,
             in_flight,
             uncommitted,
+            reading_since: None,
             commits: 0,
             appended,
             committed,
@@ -86,6 +89,7 @@ impl Writer {
     /// Returns the records of batch `number`. `archive` takes its entries, and returns the archive's new end.
     pub fn begin_commit(&mut self, number: u64, archive: impl FnOnce(&[Entry]) -> u64) -> Records {
         let Batch { records, entries, urgent_since, .. } = std::mem::take(&mut self.gathering);
+        self.gathering.records = Records::like(records.bytes());
         let archive_end = archive(&entries);
         self.in_flight.push_back(Commit { number, last: self.appended, entries, archive_end, urgent_since });
         records
@@ -158,7 +162,7 @@ impl Journal for Writer {
     fn lag(&self, now: Time) -> Duration {
         let oldest =
             self.in_flight.iter().find_map(|commit| commit.urgent_since).or(self.gathering.urgent_since);
-        oldest.map_or(Duration::ZERO, |since| now.since(since))
+        oldest.map_or(Duration::ZERO, |since| self.reading_since.unwrap_or(now).since(since))
     }
 
     fn is_stalled(&self, now: Time) -> bool {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::Sizes;
 use crate::log::{Epoch, Log, Mark, Tail, total_bytes};
 
 /// How far a replica has got.
@@ -90,7 +91,10 @@ impl Replica {
     pub(super) fn write(&mut self, turn: u64, whole: bool, payload: &mut Vec<u8>) {
         let tail = self.log.as_ref().map(|log| log.tail(self.durable.log.filter(|_| !whole)));
         self.written = written_after(self.written, turn, tail.as_ref());
-        tallow_wire::encode_into(&Update { promised: self.promised, archived: self.archived, tail }, payload);
+        let update = Update { promised: self.promised, archived: self.archived, tail };
+        // With room for the block's padding, or all of it would be moved for that.
+        payload.reserve(tallow_wire::encoded_length(&update) + Sizes::REAL.sector_bytes);
+        tallow_wire::encode_into(&update, payload);
     }
 
     /// The oldest turn that is kept may begin in the middle of a log. Later updates trim that part away.

@@ -8,8 +8,8 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallow_journal::{Eager, FileId};
-use tallow_wire::Time;
+use tallow_journal::{Eager, FileId, Service};
+use tallow_wire::{Conn, NetEvent, Time};
 
 use world::{STEP, World};
 
@@ -91,6 +91,19 @@ fn a_start_gives_the_third_mirror_time_to_outdo_an_old_one() {
     world.mirrors[1].paused_until = world.now.time + SECOND / 4;
     world.boot(0);
     world.expect_progress();
+}
+
+#[test]
+fn the_time_that_a_round_spends_reading_is_no_lag() {
+    let mut world = busy(2, Eager::Mirrors);
+    while world.status(0).lag.is_zero() {
+        world.step();
+    }
+    let (began, lag) = (world.now, world.status(0).lag);
+    let event = NetEvent::Up(Conn(u64::MAX), world.mirrors[0].key);
+    world.hosts[0].with(began, |process, io| process.on_net(io, event));
+    world.now.time = began.time + SECOND;
+    assert_eq!(world.status(0).lag, lag);
 }
 
 #[test]

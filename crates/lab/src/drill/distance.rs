@@ -125,6 +125,10 @@ impl Transport for Distant {
         Ok(())
     }
 
+    fn read_more(&mut self) -> bool {
+        self.sockets.read_more()
+    }
+
     fn deliver(&mut self, receiver: &mut Receiver<'_>) {
         self.sockets.deliver(&mut |_, event| {
             self.arrived.push_back(match event {

@@ -83,10 +83,15 @@ impl<'a> Driver<'a> {
         }
         let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));
         self.net.wait(timeout).context("cannot wait for the network")?;
-        let (now, disk) = (self.now(), &mut self.disk);
-        self.pace.begin_round(now.time);
-        self.net.deliver(&mut |net, event| service.on_net(&mut Io { now, net, disk }, event));
-        Ok(())
+        self.pace.begin_round(self.now().time);
+        loop {
+            // A frame may carry its sender's clock, so it must never be given a time from before it was read.
+            let (now, disk) = (self.now(), &mut self.disk);
+            self.net.deliver(&mut |net, event| service.on_net(&mut Io { now, net, disk }, event));
+            if !self.net.read_more() {
+                return Ok(());
+            }
+        }
     }
 
     /// Commits, and writes once to each connection.
