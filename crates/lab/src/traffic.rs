@@ -90,9 +90,20 @@ impl Payment {
 
     /// Whether the scenario had both ends honest, running and not cut off when it was due.
     pub fn counts(&self, plan: &Plan) -> bool {
-        [self.sender, self.receiver]
-            .iter()
-            .all(|&end| plan.schedule.condition(Process::Node(end), self.due).is_sound())
+        self.ends().iter().all(|&end| plan.schedule.condition(end, self.due).is_sound())
+    }
+
+    /// The same for the hubs of its two methods.
+    pub fn has_hubs(&self, plan: &Plan) -> bool {
+        self.hubs(plan).iter().all(|&hub| plan.schedule.condition(hub, self.due).is_sound())
+    }
+
+    pub fn ends(&self) -> [Process; 2] {
+        [self.sender, self.receiver].map(Process::Node)
+    }
+
+    pub fn hubs(&self, plan: &Plan) -> [Process; 2] {
+        [self.sender, self.receiver].map(|end| Process::Hub(plan.home(end).hub))
     }
 }
 

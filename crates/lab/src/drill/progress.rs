@@ -25,7 +25,7 @@ pub struct Progress {
     pub outages: Vec<Range<Duration>>,
     /// By sender and number: the payments that have no final answer.
     open: BTreeMap<(usize, u64), Payment>,
-    /// These wait to learn whether the receiver's machine was running when they were due.
+    /// These wait to learn whether the machines of their receiver and hubs were running when they were due.
     uncounted: VecDeque<(Payment, Option<Ending>)>,
 }
 
@@ -91,19 +91,29 @@ impl Progress {
     /// Tallies what can be tallied by now, and says whether that was everything.
     pub fn count(&mut self, mesh: &Mesh) -> bool {
         while let Some((payment, ending)) = self.uncounted.front() {
-            let machine = mesh.plan.placement.machine_of(Process::Node(payment.receiver));
-            let Some(was_there) = mesh.roll.was_present(machine, payment.due) else { return false };
-            let was_here = !self.outages.iter().any(|outage| outage.contains(&payment.due));
-            if was_here && was_there && payment.counts(&mesh.plan) {
+            let were_present = |processes| self.were_present(mesh, processes, payment.due);
+            let (Some(ends_up), Some(hubs_up)) =
+                (were_present(payment.ends()), were_present(payment.hubs(&mesh.plan)))
+            else {
+                return false;
+            };
+            if ends_up && payment.counts(&mesh.plan) {
                 let answer = ending.as_ref().map(|&Ending { at, fulfilled, ref code, hops, cost_ppm }| {
                     Answer { at, fulfilled, code, hops, cost_ppm }
                 });
-                self.tally.count(payment, answer.as_ref());
+                self.tally.count(payment, answer.as_ref(), hubs_up && payment.has_hubs(&mesh.plan));
             } else {
                 self.tally.exclude(payment);
             }
             self.uncounted.pop_front();
         }
         true
+    }
+
+    /// Whether this machine and those of `processes` were running at `at`, once that is known.
+    fn were_present(&self, mesh: &Mesh, processes: [Process; 2], at: Duration) -> Option<bool> {
+        let [first, second] =
+            processes.map(|process| mesh.roll.was_present(mesh.plan.placement.machine_of(process), at));
+        Some(first? & second? && !self.outages.iter().any(|outage| outage.contains(&at)))
     }
 }

@@ -23,6 +23,7 @@ pub struct Report {
     pub rejected: BTreeMap<String, u64>,
     pub unanswered: u64,
     pub excluded: u64,
+    pub hubs_up: HubsUp,
     pub mean_hops: Option<f64>,
     pub latency_ms: Latency,
     pub payments: Payments,
@@ -40,6 +41,14 @@ pub struct Report {
     pub audit: Audit,
     pub hostile: Vec<Hostile>,
     pub missed: Vec<String>,
+}
+
+/// The packets of payments that neither began nor ended in a method whose hub was down.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HubsUp {
+    pub offered: u64,
+    pub fulfilled_share: Option<f64>,
+    pub p99_ms: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -188,6 +197,14 @@ impl fmt::Display for Report {
         let Latency { p50, p99, p999, max } = self.latency_ms;
         let [p50, p99, p999, max] = [p50, p99, p999, max].map(|ms| figure(ms, 1));
         writeln!(f, "latency   p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")?;
+        if self.hubs_up.offered < self.offered {
+            let HubsUp { offered, fulfilled_share, p99_ms } = self.hubs_up;
+            let (share, p99) = (percent(fulfilled_share), figure(p99_ms, 1));
+            writeln!(
+                f,
+                "hubs up   {share}% of {offered} packets with no end at a hub that was down, p99 {p99} ms"
+            )?;
+        }
         if let (Some(processes), Some(cores)) = (self.processes, self.cores) {
             let [start, cpu, rss, own] =
                 [self.start_up_s, self.cpu_us_per_hop, self.node_rss_mib.p50, self.node_own_mib.p50]

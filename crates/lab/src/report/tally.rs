@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Histogram, Latency, Payments, Report, Second, ratio};
+use super::{Histogram, HubsUp, Latency, Payments, Report, Second, ratio};
 use crate::plan::WARM_UP;
 use crate::traffic::Payment;
 
@@ -29,6 +29,7 @@ pub struct Answer<'a> {
 pub struct Tally {
     /// By the second in which the packets were due.
     seconds: BTreeMap<u32, Packets>,
+    hubs_up: Packets,
     senders: BTreeMap<usize, Served>,
     unanswered: u64,
     excluded: u64,
@@ -54,6 +55,18 @@ struct Served {
 }
 
 impl Packets {
+    fn add(&mut self, payment: &Payment, answer: Option<&Answer<'_>>) {
+        let offered = u64::from(payment.packets);
+        self.offered += offered;
+        let Some(answer) = answer else { return };
+        let fulfilled = u64::from(answer.fulfilled).min(offered);
+        self.fulfilled += fulfilled;
+        self.latency_us.add(answer.at.saturating_sub(payment.due).as_micros() as i64, offered);
+        if fulfilled < offered {
+            *self.rejected.entry(answer.code.into()).or_default() += offered - fulfilled;
+        }
+    }
+
     fn merge(&mut self, other: &Self) {
         self.offered += other.offered;
         self.fulfilled += other.fulfilled;
@@ -70,12 +83,15 @@ impl Packets {
 
 impl Tally {
     /// Counts a payment once, with its final answer or with none. One due in the warm-up counts nowhere.
-    pub fn count(&mut self, payment: &Payment, answer: Option<&Answer<'_>>) {
+    /// `hubs_up` is whether the hubs of both its methods were running when it was due.
+    pub fn count(&mut self, payment: &Payment, answer: Option<&Answer<'_>>, hubs_up: bool) {
         let Some(since_start) = payment.due.checked_sub(WARM_UP) else { return };
-        let second = self.seconds.entry(since_start.as_secs() as u32).or_default();
+        self.seconds.entry(since_start.as_secs() as u32).or_default().add(payment, answer);
+        if hubs_up {
+            self.hubs_up.add(payment, answer);
+        }
         let sender = self.senders.entry(payment.sender).or_default();
         let offered = u64::from(payment.packets);
-        second.offered += offered;
         sender.offered += offered;
         self.payments += 1;
         let Some(answer) = answer else {
@@ -84,9 +100,7 @@ impl Tally {
         };
 
         let fulfilled = u64::from(answer.fulfilled).min(offered);
-        second.fulfilled += fulfilled;
         sender.fulfilled += fulfilled;
-        second.latency_us.add(answer.at.saturating_sub(payment.due).as_micros() as i64, offered);
         self.hops += fulfilled * u64::from(answer.hops);
         if let Some(cost_ppm) = answer.cost_ppm {
             self.cost_ppm.add(cost_ppm, 1);
@@ -95,7 +109,6 @@ impl Tally {
             self.complete += 1;
         } else {
             self.partial += u64::from(fulfilled > 0);
-            *second.rejected.entry(answer.code.into()).or_default() += offered - fulfilled;
         }
     }
 
@@ -115,6 +128,7 @@ impl Tally {
             ours.offered += theirs.offered;
             ours.fulfilled += theirs.fulfilled;
         }
+        self.hubs_up.merge(&other.hubs_up);
         self.unanswered += other.unanswered;
         self.excluded += other.excluded;
         self.hops += other.hops;
@@ -141,6 +155,11 @@ impl Tally {
             fulfilled_share: ratio(all.fulfilled, all.offered),
             unanswered: self.unanswered,
             excluded: self.excluded,
+            hubs_up: HubsUp {
+                offered: self.hubs_up.offered,
+                fulfilled_share: ratio(self.hubs_up.fulfilled, self.hubs_up.offered),
+                p99_ms: self.hubs_up.latency_ms(0.99),
+            },
             mean_hops: ratio(self.hops, all.fulfilled),
             latency_ms: Latency {
                 p50: all.latency_ms(0.5),
@@ -198,10 +217,10 @@ mod tests {
     #[test]
     fn merged_tallies_count_each_packet_once_from_when_it_was_due() {
         let (mut here, mut there) = (Tally::default(), Tally::default());
-        here.count(&payment(0, Duration::ZERO), Some(&answer(0, 4)));
-        here.count(&payment(0, WARM_UP), Some(&answer(8, 4)));
-        there.count(&payment(1, WARM_UP), Some(&answer(1500, 1)));
-        there.count(&payment(1, WARM_UP + Duration::from_secs(1)), None);
+        here.count(&payment(0, Duration::ZERO), Some(&answer(0, 4)), true);
+        here.count(&payment(0, WARM_UP), Some(&answer(8, 4)), true);
+        there.count(&payment(1, WARM_UP), Some(&answer(1500, 1)), false);
+        there.count(&payment(1, WARM_UP + Duration::from_secs(1)), None, true);
         there.exclude(&payment(2, WARM_UP));
         here.merge(&there);
 
@@ -210,6 +229,7 @@ mod tests {
         assert_eq!(report.rejected, [("T04".into(), 3)].into());
         assert_eq!([report.payments.offered, report.payments.complete, report.payments.partial], [3, 1, 1]);
         assert_eq!((report.senders_served_share, report.mean_hops), (Some(0.5), Some(3.0)));
+        assert_eq!((report.hubs_up.offered, report.hubs_up.fulfilled_share), (8, Some(0.5)));
         assert_eq!(report.latency_ms.max, Some(1500.0));
         assert_eq!(Vec::from_iter(report.timeline.iter().map(|second| second.offered)), [8, 4]);
     }

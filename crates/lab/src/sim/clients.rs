@@ -211,7 +211,7 @@ impl<'a> Clients<'a> {
 
     fn count(&mut self, payment: &Payment, answer: Option<&Answer<'_>>) {
         if payment.counts(self.plan) {
-            self.tally.count(payment, answer);
+            self.tally.count(payment, answer, payment.has_hubs(self.plan));
         } else {
             self.tally.exclude(payment);
         }
