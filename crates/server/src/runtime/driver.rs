@@ -74,7 +74,8 @@ impl<'a> Driver<'a> {
     /// Waits until a round is due, at `latest` if that is set, and steps through all that has arrived.
     pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<()> {
         let now = self.now().time;
-        let pause = self.pace.pause(now, self.crowding.share(now));
+        let crowding = self.crowding.share(now);
+        let pause = self.pace.pause(now, crowding).max(self.pace.nap(now, crowding));
         // A caller with a backlog has nothing to gain by letting more gather.
         let pause = latest.map_or(pause, |latest| pause.min(latest.since(now)));
         if !pause.is_zero() {

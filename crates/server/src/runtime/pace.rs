@@ -15,16 +15,27 @@ const CROWDED: f64 = 0.6;
 const LEAST_STRETCH: f64 = 0.1;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
 const SAVED: Duration = Duration::from_millis(50);
-/// Processes that wait for a core make each other's commits late, until they refuse packets. Fewer rounds end the
-/// wait, so the longest spacing grows to this many times the wait, and to at most so many times its setting.
-const PER_WAIT: u32 = 8;
+/// Processes that wait for a core make each other's commits late, until they refuse packets. Only fewer rounds end
+/// the wait, and most rounds are those of quiet processes. So all keep their rounds this many times the wait apart,
+/// however little each takes.
+const PER_WAIT: u32 = 32;
+/// A machine that is busy but keeps up has waits of up to this long.
+const FAIR_WAIT: Duration = Duration::from_micros(500);
+/// That spacing is at most this many times the setting.
 const MOST_STARVED: u32 = 4;
+/// The wait is an average of about this many samples, each cut to the length below, so one stall changes little.
 const RECENT: u32 = 16;
+const LONGEST_SAMPLE: Duration = Duration::from_millis(5);
+/// Only a pause shows the wait, and a quiet process needs none. So on a machine this full, it naps now and then.
+const FULL: f64 = 0.8;
+const NAP: Duration = Duration::from_micros(100);
+const NAP_EVERY: Duration = Duration::from_millis(40);
 
 pub struct Pace {
     longest: Duration,
     /// By how much the last few pauses overran.
     wait: Duration,
+    paused_at: Time,
     began: Time,
     /// When the rounds so far will have been paid for.
     paid_at: Time,
@@ -33,7 +44,7 @@ pub struct Pace {
 impl Pace {
     /// No round is held back further than `longest` from the start of the one before, unless cores are short.
     pub fn new(longest: Duration) -> Self {
-        Self { longest, wait: Duration::ZERO, began: Time(0), paid_at: Time(0) }
+        Self { longest, wait: Duration::ZERO, paused_at: Time(0), began: Time(0), paid_at: Time(0) }
     }
 
     pub fn begin_round(&mut self, now: Time) {
@@ -41,17 +52,27 @@ impl Pace {
     }
 
     pub fn woke_late(&mut self, by: Duration) {
-        self.wait = (self.wait * (RECENT - 1) + by.min(self.longest * MOST_STARVED)) / RECENT;
+        self.wait = (self.wait * (RECENT - 1) + by.min(LONGEST_SAMPLE)) / RECENT;
+        self.paused_at = self.began;
     }
 
     /// How long to leave input to gather, after a round that ended at `now`.
     pub fn pause(&mut self, now: Time, crowding: f64) -> Duration {
         let stretch = (crowding / CROWDED).clamp(LEAST_STRETCH, 1.0);
-        let longest = (self.wait * PER_WAIT).clamp(self.longest, self.longest * MOST_STARVED);
-        let cost = (now.since(self.began) * SHARE).min(longest).mul_f64(stretch);
+        let cost = (now.since(self.began) * SHARE).min(self.longest).mul_f64(stretch);
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
-        self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + longest);
-        self.paid_at.since(now)
+        self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
+        let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MOST_STARVED);
+        self.paid_at.max(self.began + starved.mul_f64(stretch)).since(now)
+    }
+
+    /// The least pause that keeps the wait for a core known.
+    pub fn nap(&self, now: Time, crowding: f64) -> Duration {
+        if crowding >= FULL && now >= self.paused_at + NAP_EVERY {
+            NAP.min(self.longest)
+        } else {
+            Duration::ZERO
+        }
     }
 }
 
@@ -85,19 +106,28 @@ mod tests {
     }
 
     #[test]
-    fn rounds_go_further_apart_only_while_the_process_waits_for_a_core() {
+    fn even_the_lightest_rounds_go_further_apart_while_the_process_waits_for_a_core() {
         let (mut pace, mut now) = (Pace::new(Duration::from_millis(5)), Time(0));
         let mut spacing_ms = |late| {
             let round = |_| {
                 pace.woke_late(Duration::from_micros(late));
                 pace.begin_round(now);
-                let spacing = Duration::from_millis(1) + pace.pause(now + Duration::from_millis(1), 1.0);
+                let spacing = Duration::from_micros(20) + pace.pause(now + Duration::from_micros(20), 1.0);
                 now = now + spacing;
                 spacing.as_millis()
             };
             (0..200).map(round).collect::<Vec<_>>()[199]
         };
-        assert_eq!([300, 1_550, 90_000, 300].map(&mut spacing_ms), [5, 12, 20, 5]);
+        assert_eq!([450, 890, 90_000, 450].map(&mut spacing_ms), [1, 12, 20, 1]);
+    }
+
+    #[test]
+    fn a_process_that_never_pauses_naps_but_only_on_a_full_machine() {
+        let (mut pace, now) = (Pace::new(Duration::from_millis(5)), Time(1_000_000));
+        assert_eq!([0.7, 0.9].map(|crowding| pace.nap(now, crowding)), [Duration::ZERO, NAP]);
+        pace.begin_round(now);
+        pace.woke_late(Duration::ZERO);
+        assert_eq!([now, now + NAP_EVERY].map(|at| pace.nap(at, 0.9)), [Duration::ZERO, NAP]);
     }
 
     #[test]
