@@ -152,7 +152,6 @@ impl Node {
         let balance = self.accounts.balance(payment.order.account, payment.order.from);
         balance.reserved -= unspent;
         balance.payments -= 1;
-        balance.throttle.recount(sending.met_busy, false);
 
         payment.state = state;
         if state == PaymentState::Complete {

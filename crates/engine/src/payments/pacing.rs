@@ -16,8 +16,6 @@ use crate::request::Refusal;
 /// A retry that the node has not earned waits, but not for longer than the second of these in all.
 const HOLD_BACK: Duration = Duration::from_millis(400);
 const LONGEST_HOLD_BACK: Duration = Duration::from_secs(4);
-/// The longest time from one try to the next when the throttle is swamped.
-const REST: Duration = Duration::from_millis(1_500);
 
 impl Node {
     /// Refuses a new payment that would only add to a backlog.
@@ -44,12 +42,6 @@ impl Node {
     ) -> Result<(), Option<Time>> {
         self.give_up_place(now, sending);
         let (corridor, value) = (sending.progress.corridor(), sending.shipment(now).value);
-        if sending.met_busy && self.throttle(&corridor).is_swamped(now) {
-            let rested_at = sending.tried_at + sending.spread(REST, &key);
-            if now < rested_at {
-                return Err(Some(rested_at));
-            }
-        }
         let (is_retry, strain) = (sending.setbacks > 0, &mut self.payments.strain);
         // Retries after a busy answer are the throttle's to pace.
         let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + LONGEST_HOLD_BACK;
@@ -70,19 +62,22 @@ impl Node {
     pub(super) fn end_try(&mut self, now: Time, sending: &mut Sending, rejection: Option<&Rejection>) {
         let corridor = sending.progress.corridor();
         let was_busy = std::mem::replace(&mut sending.met_busy, rejection.is_some_and(is_for_load));
-        let balance = self.accounts.balance(corridor.account, corridor.from);
-        balance.throttle.recount(was_busy, sending.met_busy);
-        // Outside an overload, a hop that one retry gets past has only hiccuped, and sending less would not help.
-        if sending.met_busy && (was_busy || balance.throttle.is_strict()) {
-            balance.throttle.met_busy(now, balance.payments);
-        }
         if rejection.is_some() {
             self.payments.blockages.failed(now, corridor, sending.tried_value, sending.met_busy);
         } else {
-            balance.throttle.delivered(now);
+            self.throttle(&corridor).delivered(now, now.since(sending.tried_at));
             self.payments.blockages.delivered(&corridor);
         }
-        self.give_up_place(now, sending);
+        let throttle = self.throttle(&corridor);
+        if !sending.met_busy || throttle.is_flowing(now) {
+            return self.give_up_place(now, sending);
+        }
+        // The payment keeps its place until its next try. Refusals come back at once, so a window of tries in flight
+        // would not bound their rate.
+        // Outside an overload, a hop that one retry gets past has only hiccuped, and sending less would not help.
+        if was_busy || throttle.has_window() {
+            throttle.met_busy(now);
+        }
     }
 
     /// Passes the payment's place in its throttle, if it has one, to those in line.
@@ -99,7 +94,7 @@ impl Node {
                 throttle.leave();
                 continue;
             };
-            (next.has_place, next.phase) = (true, Phase::Trying);
+            (next.has_place, next.phase, next.tried_at) = (true, Phase::Trying, now);
             self.payments.retries.reset(&mut next.retry_at, Some(now), key);
         }
     }

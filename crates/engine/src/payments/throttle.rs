@@ -1,11 +1,11 @@
-//! Bounds how many tries one balance has under way, once the mesh has been overloaded for a while.
+//! Bounds how many payments one balance has under way, once the mesh has been overloaded for a while.
 //!
-//! The window shrinks with each try that meets a busy hop and grows with each delivery, so it settles where about one
-//! in nine meets one. Tries that find it full wait in line. A new payment is refused while the line is as long as the
-//! window, so no backlog forms.
+//! Busy hops alone do not show an overload, since a few nodes may be ill or lying. It is one only if the payments that
+//! do get through are slow as well. Then the window shrinks with each try that meets a busy hop and grows a little
+//! with each delivery, so it settles where about one in nine meets one. Prompt deliveries double it.
 //!
-//! That much is lenient, because the trouble may be only a stall. Once the window has been needed for long it is an
-//! overload, and the throttle turns strict until the window is lifted.
+//! Payments that find it full wait in line. A new one is refused while the line is as long as the window, so no
+//! backlog forms.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,17 +15,17 @@ use tallow_wire::Time;
 
 use super::patience::Patience;
 
-/// The window counts in these parts of a try.
+/// The window counts in these parts of a place.
 const PLACE: usize = 16;
-const GROWTH: usize = 1;
-/// This long after the last trouble, a window that is in the way doubles with each round trip.
-const CALM: Duration = Duration::from_secs(1);
 const SHRINKAGE: usize = 8;
-/// So a quiet sender is not refused, and a busy one always finds out when the overload is over.
-const SMALLEST_WINDOW: usize = 8 * PLACE;
-/// When every node is short of time, hundreds of quiet senders with the window above would keep it so.
-const SMALLEST_STRICT_WINDOW: usize = 2 * PLACE;
-const STRICT_AFTER: Duration = Duration::from_secs(2);
+const SLOW_GROWTH: usize = 1;
+const PROMPT_GROWTH: usize = 16;
+/// A sender always finds out when the overload is over, and hundreds of quiet ones do not keep it going.
+const SMALLEST_WINDOW: usize = 2 * PLACE;
+/// Between spells of trouble a line may be this long, or chance alone would get a sender with a small window refused.
+const SHORT_LINE: usize = 8;
+/// This long after the last trouble, any delivery counts as prompt.
+const CALM: Duration = Duration::from_secs(1);
 /// A window that has not been needed for this long has no bound again.
 const LIFTED_AFTER: Duration = Duration::from_secs(3);
 const WHOLE: u32 = 1 << 10;
@@ -36,22 +36,27 @@ const RECENT: u32 = 8;
 const LONGEST_TROUBLE: Duration = Duration::from_millis(300);
 /// One spell of refusals hits every try, so the window halves only once in this long.
 const SPELL: Duration = Duration::from_millis(200);
+/// A delivery is slow if it took this much longer than usual.
+const QUEUEING: Duration = Duration::from_millis(50);
+/// The usual delay moves this many times slower than the clock, so the start of an overload hardly shifts it.
+const INERTIA: u32 = 16;
 
 #[derive(Debug)]
 pub(crate) struct Throttle {
     busy_share: u32,
     troubled_at: Time,
     patience: Patience,
-    window: usize,
-    bounded_at: Option<Time>,
-    /// When the mesh was last in trouble for too long, or a try last waited in line.
-    needed_at: Time,
+    /// About the median time of a delivery, when there is no window.
+    usual_delay: Duration,
+    delivered_at: Time,
+    was_prompt: bool,
     /// The least that the window may shrink to, and until when.
     floor: (usize, Time),
+    window: Option<usize>,
+    /// When the mesh was last in trouble for too long, or a payment last waited in line.
+    needed_at: Time,
     under_way: usize,
     line: VecDeque<EntryKey>,
-    /// Payments whose last try met a busy hop. Between tries they are neither under way nor in line.
-    turned_back: usize,
 }
 
 impl Default for Throttle {
@@ -60,36 +65,36 @@ impl Default for Throttle {
             busy_share: 0,
             troubled_at: Time(0),
             patience: Patience::new(LONGEST_TROUBLE),
-            window: usize::MAX,
-            bounded_at: None,
-            needed_at: Time(0),
+            usual_delay: Duration::ZERO,
+            delivered_at: Time(0),
+            was_prompt: false,
             floor: (SMALLEST_WINDOW, Time(0)),
+            window: None,
+            needed_at: Time(0),
             under_way: 0,
             line: VecDeque::new(),
-            turned_back: 0,
         }
     }
 }
 
 impl Throttle {
-    pub fn admits(&self, now: Time) -> bool {
-        let turned_back = if self.is_overloaded(now) { self.turned_back } else { 0 };
-        self.line.len().max(turned_back) < self.places()
+    pub fn admits(&mut self, now: Time) -> bool {
+        if !self.line.is_empty() {
+            self.needed_at = now;
+        } else if now >= self.needed_at + LIFTED_AFTER {
+            self.window = None;
+        }
+        let waiting = (self.under_way + self.line.len()).saturating_sub(self.places());
+        waiting < self.places() || (waiting < SHORT_LINE && !self.is_troubled())
     }
 
-    /// Whether the window has been needed for too long for the cause to be a stall.
-    pub fn is_strict(&self) -> bool {
-        self.bounded_at.is_some_and(|at| self.needed_at >= at + STRICT_AFTER)
+    pub fn has_window(&self) -> bool {
+        self.window.is_some()
     }
 
-    /// Whether even a small window is too much. Refusals come back at once, so it does not bound their rate.
-    pub fn is_swamped(&self, now: Time) -> bool {
-        self.is_overloaded(now) && self.window <= SMALLEST_WINDOW
-    }
-
-    /// Notes whether one payment counted as turned back, and whether it does now.
-    pub fn recount(&mut self, was_turned_back: bool, is_turned_back: bool) {
-        self.turned_back = self.turned_back + usize::from(is_turned_back) - usize::from(was_turned_back);
+    /// Whether the last delivery was recent and prompt. If so, a hop that is busy holds up only its own corridors.
+    pub fn is_flowing(&self, now: Time) -> bool {
+        self.was_prompt && now < self.delivered_at + CALM
     }
 
     /// Gives the payment a place in the window, or else one in the line.
@@ -113,44 +118,43 @@ impl Throttle {
         self.line.pop_front_if(|_| has_room).inspect(|_| self.under_way += 1)
     }
 
-    pub fn delivered(&mut self, now: Time) {
+    pub fn delivered(&mut self, now: Time, took: Duration) {
         self.look_back(now);
         self.busy_share -= self.busy_share.div_ceil(RECENT);
-        if !self.line.is_empty() {
-            self.needed_at = now;
-        }
-        let may_double = !self.line.is_empty() && now >= self.troubled_at + CALM;
-        self.window = self.window.saturating_add(if may_double { PLACE } else { GROWTH });
-        if now >= self.needed_at + LIFTED_AFTER {
-            (self.window, self.bounded_at) = (usize::MAX, None);
-        }
+        let step = now.since(std::mem::replace(&mut self.delivered_at, now)) / INERTIA;
+        self.was_prompt = took <= self.usual_delay + QUEUEING;
+        let Some(window) = &mut self.window else {
+            self.usual_delay = took.clamp(self.usual_delay.saturating_sub(step), self.usual_delay + step);
+            return;
+        };
+        let is_prompt = self.was_prompt || now >= self.troubled_at + CALM;
+        *window += if is_prompt { PROMPT_GROWTH } else { SLOW_GROWTH };
     }
 
-    /// `pending` is how many payments the balance has.
-    pub fn met_busy(&mut self, now: Time, pending: usize) {
+    pub fn met_busy(&mut self, now: Time) {
         self.look_back(now);
         self.busy_share += (WHOLE - self.busy_share) / RECENT;
         if self.patience.is_lost(now) {
-            (self.window, self.needed_at) = (self.window.min(pending * PLACE), now);
-            self.bounded_at.get_or_insert(now);
+            let in_use = (self.under_way + self.line.len()) * PLACE;
+            (self.window, self.needed_at) = (Some(self.window.unwrap_or(in_use).min(in_use)), now);
         }
-        if now >= self.floor.1 || self.window < self.floor.0 {
-            let smallest = if self.is_strict() { SMALLEST_STRICT_WINDOW } else { SMALLEST_WINDOW };
-            self.floor = ((self.window / 2).max(smallest), now + SPELL);
+        let Some(window) = &mut self.window else { return };
+        if now >= self.floor.1 || *window < self.floor.0 {
+            self.floor = ((*window / 2).max(SMALLEST_WINDOW), now + SPELL);
         }
-        self.window = self.window.saturating_sub(SHRINKAGE).max(self.floor.0);
+        *window = window.saturating_sub(SHRINKAGE).max(self.floor.0);
     }
 
-    fn is_overloaded(&self, now: Time) -> bool {
-        self.is_strict() && self.patience.is_lost(now)
+    fn is_troubled(&self) -> bool {
+        self.busy_share >= TROUBLING_SHARE
     }
 
     fn places(&self) -> usize {
-        self.window / PLACE
+        self.window.map_or(usize::MAX, |window| window / PLACE)
     }
 
     fn look_back(&mut self, now: Time) {
-        let is_troubled = self.busy_share >= TROUBLING_SHARE;
+        let is_troubled = self.is_troubled();
         if is_troubled {
             self.troubled_at = now;
         }
@@ -162,6 +166,14 @@ impl Throttle {
 mod tests {
     use super::*;
 
+    const TENTH: Duration = Duration::from_millis(100);
+
+    /// What the mesh does with a tenth of a second's tries: how many it delivers, and how long those took.
+    type Mesh = (usize, Duration);
+    const WELL: Mesh = (1_000, TENTH);
+    const OVERLOADED: Mesh = (80, Duration::from_millis(225));
+    const STALLED: Mesh = (0, TENTH);
+
     /// Each tenth of a second offers 200 payments, and answers every try that is under way.
     #[derive(Default)]
     struct Sender {
@@ -171,19 +183,26 @@ mod tests {
     }
 
     impl Sender {
-        /// The mesh delivers `capacity` tries, and the rest are made again. Returns how many payments were let in.
-        fn step(&mut self, capacity: usize) -> usize {
+        fn warm() -> Self {
+            let mut sender = Self::default();
+            sender.run(20, WELL);
+            sender
+        }
+
+        /// Tries beyond the capacity are made again. Returns how many payments were let in.
+        fn step(&mut self, (capacity, took): Mesh) -> usize {
             let Self { throttle, pending, now } = self;
             let admitted =
                 (0..200).filter(|_| throttle.admits(*now).then(|| throttle.enter([0; 16])).is_some()).count();
-            (*pending, *now) = (*pending + admitted, *now + Duration::from_millis(100));
+            (*pending, *now) = (*pending + admitted, *now + TENTH);
             for answer in 0..throttle.under_way {
-                throttle.leave();
                 if answer < capacity {
-                    throttle.delivered(*now);
+                    throttle.delivered(*now, took);
                     *pending -= 1;
+                    throttle.leave();
                 } else {
-                    throttle.met_busy(*now, *pending);
+                    throttle.met_busy(*now);
+                    throttle.leave();
                     throttle.line.push_back([0; 16]);
                 }
             }
@@ -191,61 +210,56 @@ mod tests {
             admitted
         }
 
-        fn run(&mut self, tenths: usize, capacity: usize) -> Vec<usize> {
-            (0..tenths).map(|_| self.step(capacity)).collect()
+        fn run(&mut self, tenths: usize, mesh: Mesh) -> Vec<usize> {
+            (0..tenths).map(|_| self.step(mesh)).collect()
         }
     }
 
     #[test]
     fn an_overload_is_held_to_what_gets_through_with_no_backlog_and_then_let_go() {
-        let mut sender = Sender::default();
-        let overloaded = sender.run(50, 80);
+        let mut sender = Sender::warm();
+        let overloaded = sender.run(50, OVERLOADED);
         assert!(overloaded[5..].iter().all(|admitted| *admitted <= 84), "{overloaded:?}");
         assert!(overloaded[13..].iter().all(|admitted| (76..=84).contains(admitted)), "{overloaded:?}");
         let delivered = overloaded.iter().sum::<usize>() - sender.pending;
         assert_eq!(delivered, 50 * 80, "the mesh is never short of tries");
         assert!(sender.pending < 200, "{}", sender.pending);
-        let afterwards = sender.run(30, 1_000);
-        assert!(afterwards[13..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
+        let afterwards = sender.run(30, WELL);
+        assert!(afterwards[5..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
     }
 
     #[test]
     fn a_stall_of_300_ms_every_two_seconds_refuses_nothing() {
         let mut sender = Sender::default();
         for _ in 0..10 {
-            assert_eq!([sender.run(3, 0), sender.run(17, 1_000)].concat(), [200; 20]);
+            assert_eq!([sender.run(3, STALLED), sender.run(17, WELL)].concat(), [200; 20]);
         }
     }
 
     #[test]
-    fn payments_that_wait_to_retry_shut_out_new_ones_only_while_an_overload_lasts() {
-        let (mut throttle, at) = (Throttle::default(), |ms| Time(0) + Duration::from_millis(ms));
-        (0..50).for_each(|_| throttle.recount(false, true));
-        for ms in (0..2_000).step_by(10) {
-            throttle.met_busy(at(ms), 50);
-            assert!(throttle.admits(at(ms)) && !throttle.is_swamped(at(ms)), "it may be a stall");
-        }
-        (2_000..4_000).step_by(10).for_each(|ms| throttle.met_busy(at(ms), 50));
-        assert!(!throttle.admits(at(4_000)) && throttle.is_swamped(at(4_000)));
-        assert_eq!(throttle.places(), 2);
-        assert!(throttle.admits(at(5_000)) && !throttle.is_swamped(at(5_000)));
-        throttle.delivered(at(7_000));
-        assert!(!throttle.is_strict());
-    }
-
-    #[test]
-    fn a_window_at_its_floor_soon_opens_again() {
+    fn a_window_at_its_floor_soon_opens_again_though_it_never_learnt_the_usual_delay() {
         let mut sender = Sender::default();
-        sender.run(50, 0);
-        let afterwards = sender.run(40, 1_000);
+        sender.run(50, STALLED);
+        let afterwards = sender.run(40, WELL);
         assert!(afterwards[25..].iter().all(|admitted| *admitted == 200), "{afterwards:?}");
     }
 
     #[test]
     fn a_trickle_of_busy_answers_does_not_keep_the_window_bounded() {
         let mut sender = Sender::default();
-        sender.run(20, 80);
-        (0..100).for_each(|_| _ = sender.step(sender.throttle.under_way + 199));
-        assert_eq!(sender.run(3, 0), [200; 3]);
+        sender.run(20, OVERLOADED);
+        (0..100).for_each(|_| _ = sender.step((sender.throttle.under_way + 199, TENTH)));
+        assert_eq!(sender.run(3, STALLED), [200; 3]);
+    }
+
+    #[test]
+    fn a_window_does_not_outlast_a_lull() {
+        let mut sender = Sender::warm();
+        sender.run(50, STALLED);
+        while sender.throttle.call_next().is_some() || sender.throttle.under_way > 0 {
+            sender.throttle.leave();
+        }
+        sender.now = sender.now + LIFTED_AFTER;
+        assert_eq!(sender.step(WELL), 200);
     }
 }

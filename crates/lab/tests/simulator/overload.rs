@@ -85,3 +85,16 @@ fn nodes_whose_journals_have_stalled_do_not_get_other_payments_refused() {
     let stalled = &report.timeline[5..12];
     assert!(stalled.iter().all(|second| second.fulfilled * 4 >= second.offered * 3), "{stalled:?}");
 }
+
+#[test]
+fn nodes_that_are_always_busy_do_not_get_payments_to_the_others_refused() {
+    let scenario = r#"
+        event = [{ at_s = 2, kind = "disk-slow", count = 4, ms = 400, for_s = 10 }]
+        traffic = { seconds = 16, packets_per_s = 12000, sender_zipf = 0 }
+        network = { nodes = 30, hubs = 1, methods = 3, mirrors = 0, countries = 3, peers = [5, 20], maker_share = 0.2 }
+    "#;
+    let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
+    // Three quarters of the payments neither start nor end at one of the four.
+    let is_open = |second: &Second| second.fulfilled * 10 >= second.offered * 7;
+    assert!(report.timeline.iter().all(is_open), "{:?}", report.timeline);
+}
