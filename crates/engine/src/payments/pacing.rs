@@ -45,11 +45,14 @@ impl Node {
         let (is_retry, strain) = (sending.setbacks > 0, &mut self.payments.strain);
         // Retries after a busy answer are the throttle's to pace.
         let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + LONGEST_HOLD_BACK;
+        let is_backlog = is_retry || sending.was_held;
         let wait = match self.payments.blockages.turn(now, &corridor, value, is_retry, &mut strain.scouts) {
             Turn::Wait(gap) => Some(gap),
+            Turn::Open if is_backlog && !strain.backlog.take(now, 1) => Some(HOLD_BACK),
             Turn::Open if must_be_earned && !strain.retries.take(now) => Some(HOLD_BACK),
             Turn::Open | Turn::Scout => None,
         };
+        sending.was_held = wait.is_some();
         if let Some(wait) = wait {
             return Err(Some(now + sending.spread(wait, &key)));
         }

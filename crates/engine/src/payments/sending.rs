@@ -47,6 +47,8 @@ pub(super) struct Sending {
     pub redated: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
+    /// Its next try has been put off.
+    pub was_held: bool,
     /// The last try met a busy hop.
     pub met_busy: bool,
     /// In its balance's throttle.
@@ -92,6 +94,7 @@ impl Sending {
             closed: false,
             redated: false,
             setbacks: 0,
+            was_held: false,
             met_busy: false,
             has_place: false,
             avoid: Vec::new(),

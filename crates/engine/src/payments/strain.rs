@@ -11,6 +11,8 @@ use super::patience::Patience;
 use crate::switch::MOST_LAG;
 
 const LONGEST_STALL: Duration = Duration::from_millis(500);
+/// About a third of what a node can send, so that new payments have the rest.
+const BACKLOG_TRIES: Budget = Budget::new(8_000, 1_000);
 const FREE_TRIES: Budget = Budget::new(5, 50);
 /// In the units that deliveries earn.
 const TRY: u32 = 16;
@@ -21,15 +23,23 @@ pub(super) struct Strain {
     /// Otherwise the payments that an outage has held up would all retry together, and keep the mesh too busy to
     /// deliver them.
     pub retries: Allowance,
-    /// For tries on corridors that have long been blocked. They have their own, so that they take none of the above.
+    /// For tries on corridors that are blocked. They have their own, so that they take none of the above.
     pub scouts: Allowance,
+    /// For all other tries but a new payment's first. Otherwise the end of an outage would let tens of thousands go at
+    /// once, and put this node's own journal behind.
+    pub backlog: Budget,
     patience: Patience,
 }
 
 impl Strain {
     pub fn new() -> Self {
         let tries = || Allowance::new(FREE_TRIES, TRY, MOST_SAVED_TRIES);
-        Self { retries: tries(), scouts: tries(), patience: Patience::new(LONGEST_STALL) }
+        Self {
+            retries: tries(),
+            scouts: tries(),
+            backlog: BACKLOG_TRIES,
+            patience: Patience::new(LONGEST_STALL),
+        }
     }
 
     /// Whether the journal is behind, and has been for too long.
