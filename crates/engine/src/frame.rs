@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Code, Reject, address};
-use tallow_money::{Amount, Method, Round};
+use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{NodeId, Time};
 
 pub const MOST_PARTS: usize = 256;
@@ -29,8 +29,8 @@ pub enum Frame<'a> {
     Reject(BundleId, Rejection),
     /// These Fulfills are on the sender's disk, so it will not ask for them again.
     Forget(Vec<BundleId>),
-    /// Asks the peer to release what it does not need of its hold in this method.
-    Release(Method),
+    /// Asks the peer to release what it does not need of its hold in this method, up to this much.
+    Release(Method, Total),
     Gossip(#[serde(with = "serde_bytes")] &'a [u8]),
     Prices(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -147,9 +147,10 @@ impl Node {
             Frame::Fulfill(id, counted, proofs) => self.on_answer(cx, link, id, Ok((counted, proofs))),
             Frame::Reject(id, rejection) => self.on_answer(cx, link, id, Err(rejection)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].kept.forget(id)),
-            Frame::Release(method) => {
-                self.links[link].lane(method).into_iter().for_each(|lane| self.funding.asked_to_release(lane))
-            }
+            Frame::Release(method, most) => self.links[link]
+                .lane(method)
+                .into_iter()
+                .for_each(|lane| self.funding.asked_to_release(lane, most)),
             Frame::Gossip(bytes) => self.routes.receive(cx.now, peer, bytes)?,
             Frame::Prices(bytes) => self.prices.receive(cx.now, peer, bytes)?,
         }

@@ -42,8 +42,9 @@ impl Node {
                 ask_release: &mut ask_release,
             },
         );
-        for lane in ask_release {
-            self.links.send_to(cx, self.books[lane].peer.node_id(), &Frame::Release(self.books[lane].method));
+        for (id, most) in ask_release {
+            let lane = &self.books[id];
+            self.links.send_to(cx, lane.peer.node_id(), &Frame::Release(lane.method, most));
         }
         result
     }

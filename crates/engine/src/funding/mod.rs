@@ -5,9 +5,11 @@
 //! keeps what it has confirmed.
 //!
 //! `Funding` has a `Teller` for each hub, which has a `Purse` for each asset, which has a `Watch` for
-//! each lane. When money is short the purse asks the [`allocator`], and thinly funded lanes keep a `Reserve`.
+//! each lane. When money is short the purse asks the [`allocator`], and thinly funded lanes keep a `Reserve`
+//! and take `Loans`.
 
 pub mod allocator;
+mod loans;
 pub mod need;
 mod outbox;
 mod purse;
@@ -52,8 +54,8 @@ pub(crate) struct Parts<'a> {
     /// The accounts that are open, which a transfer's memo may name.
     pub customers: &'a BTreeMap<Name, Account>,
     pub events: &'a mut Vec<Event>,
-    /// Lanes whose peer should be asked to release its unused credit.
-    pub ask_release: &'a mut Vec<LaneId>,
+    /// Lanes whose peer should be asked to release its unused credit, up to this much.
+    pub ask_release: &'a mut Vec<(LaneId, Total)>,
 }
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ pub(crate) struct Funding {
     tellers: BTreeMap<Name, Teller>,
     identity: Option<Identity>,
     has_seen_lanes: bool,
-    asked_to_release: Vec<LaneId>,
+    asked_to_release: Vec<(LaneId, Total)>,
 }
 
 impl Record {
@@ -121,8 +123,8 @@ impl Funding {
         true
     }
 
-    pub fn asked_to_release(&mut self, lane: LaneId) {
-        self.asked_to_release.push(lane);
+    pub fn asked_to_release(&mut self, lane: LaneId, most: Total) {
+        self.asked_to_release.push((lane, most));
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
@@ -135,9 +137,9 @@ impl Funding {
         while let Some(id) = parts.books.pop_changed() {
             self.teller(parts.books[id].method.hub()).review(now, id, parts);
         }
-        while let Some(id) = self.asked_to_release.pop() {
+        while let Some((id, most)) = self.asked_to_release.pop() {
             let method = parts.books[id].method;
-            self.teller(method.hub()).with_purse(method, |purse| purse.asked_to_release(now, id));
+            self.teller(method.hub()).with_purse(method, |purse| purse.asked_to_release(now, id, most));
         }
         self.tellers.values_mut().for_each(|teller| teller.end_round(cx, identity, parts));
     }

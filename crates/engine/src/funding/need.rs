@@ -59,7 +59,7 @@ pub struct Need {
     dry_since: Option<Time>,
     /// Since the account last had money enough.
     granted: Total,
-    /// What the peer has released, and the lane has not been given again.
+    /// What was released by its peer or as a loan to it, and the lane has not been given.
     lent: Total,
 }
 

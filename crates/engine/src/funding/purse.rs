@@ -3,7 +3,8 @@
 //! Orders are computed from the books each time, so none can be lost: whatever a crash or a refusal leaves
 //! undone is found again. Only lanes that have changed are looked at.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::mem;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tallow_wire::{Time, earliest};
 
 use super::Parts;
 use super::allocator::{Allocator, Claim};
+use super::loans::Loan;
 use super::need::PacketSizes;
 use super::outbox::Outbox;
 use super::reserve::Supply;
@@ -65,6 +67,8 @@ pub struct Purse {
     to_reclaim: Agenda,
     /// Lanes that will draw on their reserves.
     to_draw: Agenda,
+    /// Lanes that have too little left in their reserves for that.
+    to_borrow: Agenda,
     retry_after: Duration,
     short: bool,
     next_reminder: Time,
@@ -106,6 +110,7 @@ impl Purse {
             to_fund_later: Agenda::default(),
             to_reclaim: Agenda::default(),
             to_draw: Agenda::default(),
+            to_borrow: Agenda::default(),
             retry_after: FIRST_RETRY,
             short: false,
             next_reminder: Time(0),
@@ -113,7 +118,14 @@ impl Purse {
     }
 
     pub fn due(&self) -> Option<Time> {
-        let agendas = [&self.to_collect, &self.to_fund, &self.to_fund_later, &self.to_reclaim, &self.to_draw];
+        let agendas = [
+            &self.to_collect,
+            &self.to_fund,
+            &self.to_fund_later,
+            &self.to_reclaim,
+            &self.to_draw,
+            &self.to_borrow,
+        ];
         earliest(agendas.map(|agenda| agenda.due))
     }
 
@@ -164,11 +176,12 @@ impl Purse {
         let watch = self.watches.entry(id).or_insert_with(|| Watch::new(lane));
         watch.observe(now, lane, starved, &mut self.sizes);
         watch.warn(lane, parts.events);
+        let loan = watch.take_release(lane);
 
         let counters = lane.counters();
         let uncaptured =
             counters.earned.saturating_sub(counters.hold_in.captured) >= Total::unit(self.decimals);
-        if uncaptured || watch.releasing || counters.released > counters.hold_in.released {
+        if uncaptured || watch.to_release > Total::ZERO || counters.released > counters.hold_in.released {
             self.to_collect.add(id, if self.short && uncaptured { now } else { now + CAPTURE_AFTER });
         }
 
@@ -183,14 +196,18 @@ impl Purse {
         } else {
             self.to_fund_later.add(id, now + TOP_UP_AFTER);
         }
+        if let Some(Loan { to, amount }) = loan {
+            self.watches.entry(to).and_modify(|borrower| borrower.take_loan(amount));
+        }
         self.ration(now, id, &mut parts.books[id], starved);
     }
 
-    /// While the account is short, a lane that cannot live on its share keeps a reserve.
+    /// While the account is short, a lane that cannot live on its share keeps a reserve, and any may borrow.
     fn ration(&mut self, now: Time, id: LaneId, lane: &mut Lane, starved: bool) {
         let watch = self.watches.get_mut(&id).expect("it has been reviewed");
         // A burst would be over before the next batch finds the account short.
         if !self.short && (!self.has_heard || room(lane) <= self.balance.available) {
+            watch.loans.observe(now, false, starved);
             return watch.stop_rationing(lane);
         }
         let large = self.sizes.within(largest_packet(lane)).large;
@@ -199,11 +216,44 @@ impl Purse {
         } else if let Some(next_draw) = watch.ration(now, lane, large, starved) {
             self.to_draw.add(id, next_draw);
         }
+        watch.loans.observe(now, watch.credit < lane.reserved + large, starved);
+        if let Some(at) = watch.loans.borrow_at.filter(|_| watch.credit < large) {
+            self.to_borrow.add(id, at);
+        }
     }
 
-    pub fn asked_to_release(&mut self, now: Time, id: LaneId) {
+    /// Asks for a loan for each lane whose time has come, from the lanes that can best spare one.
+    fn borrow(&mut self, now: Time, parts: &mut Parts<'_>) {
+        let borrowers = self.to_borrow.take_if_due(now);
+        if borrowers.is_empty() || !self.short {
+            return;
+        }
+        let packets = |id| self.sizes.within(largest_packet(&parts.books[id]));
+        let mut lenders: BinaryHeap<_> = (self.watches.iter())
+            .map(|(id, watch)| (watch.loans.spare(now, parts.books[*id].sendable(), packets(*id).large), *id))
+            .collect();
+        for id in borrowers {
+            let watch = self.watches.get_mut(&id).expect("a lane on an agenda is watched");
+            let Some(due) = watch.loans.borrow_at.filter(|_| watch.credit < packets(id).large) else {
+                continue;
+            };
+            if now < due {
+                self.to_borrow.add(id, due);
+                continue;
+            }
+            self.to_borrow.add(id, watch.loans.tried(now));
+            let loan = Loan::new(id, watch.credit, packets(id), self.decimals);
+            if let Some(richest) = lenders.peek_mut().filter(|richest| richest.0 >= loan.amount) {
+                let (_, lender) = PeekMut::pop(richest);
+                parts.ask_release.push((lender, loan.amount));
+                self.watches.entry(lender).and_modify(|watch| watch.loans.ask(now, loan));
+            }
+        }
+    }
+
+    pub fn asked_to_release(&mut self, now: Time, id: LaneId, most: Total) {
         if let Some(watch) = self.watches.get_mut(&id) {
-            (watch.releasing, watch.postponed) = (true, false);
+            (watch.to_release, watch.postponed) = (watch.to_release.max(most), false);
             self.to_collect.add(id, now);
         }
     }
@@ -229,13 +279,16 @@ impl Purse {
         let asset = self.method.asset();
         for id in self.to_collect.take() {
             let watch = self.watches.get_mut(&id).expect("a lane on an agenda is watched");
-            if watch.releasing && may_release {
-                books.release(cx, id, books[id].unused().round_to(self.decimals, Round::Down));
+            if watch.to_release > Total::ZERO && may_release {
+                let amount = books[id].unused().min(watch.to_release);
+                books.release(cx, id, amount.round_to(self.decimals, Round::Down));
                 // A closed lane's last packets may yet be rejected, and leave more unused.
-                watch.releasing = books[id].limits.is_none() && books[id].flying_in.count > 0;
+                if books[id].limits.is_some() || books[id].flying_in.count == 0 {
+                    watch.to_release = Total::ZERO;
+                }
             }
-            watch.postponed = watch.releasing && !may_release;
-            if watch.releasing {
+            watch.postponed = watch.to_release > Total::ZERO && !may_release;
+            if watch.to_release > Total::ZERO {
                 self.to_collect.add(id, cx.now.time + CAPTURE_AFTER);
             }
             let (payer, counters) = (books[id].peer, books[id].counters());
@@ -274,9 +327,10 @@ impl Purse {
         for id in self.to_draw.take_if_due(now) {
             self.ration(now, id, &mut parts.books[id], false);
         }
+        self.borrow(now, parts);
         for id in self.to_reclaim.take_if_due(now) {
             if is_overfunded(&parts.books[id], self.decimals) {
-                parts.ask_release.push(id);
+                parts.ask_release.push((id, Total::MAX));
                 self.to_reclaim.add(id, now + REMIND_EVERY);
             }
         }
@@ -341,7 +395,7 @@ impl Purse {
             // The lane is given one packet's worth again afterwards, so less than two frees too little.
             let kept = largest_packet(&parts.books[*id]);
             if watch.is_idle(now) && watch.credit > kept + kept {
-                parts.ask_release.push(*id);
+                parts.ask_release.push((*id, Total::MAX));
             }
         }
     }

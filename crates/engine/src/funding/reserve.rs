@@ -29,6 +29,7 @@ pub struct Supply {
 
 pub struct Reserve {
     pub kept: Total,
+    most: Total,
     /// As last seen, with what is kept.
     credit: Total,
     cramped_since: Option<Time>,
@@ -55,17 +56,27 @@ impl Reserve {
     /// It leaves the lane a large packet to go on with.
     pub fn new(now: Time, hold_limit: Total, credit: Total, large: Total) -> Self {
         let most = Total((hold_limit.0 / 2).min(large.0 * MOST_PACKETS));
-        Self { kept: most.min(credit.saturating_sub(large)), credit, cramped_since: None, drawn_at: now }
+        Self {
+            kept: most.min(credit.saturating_sub(large)),
+            most,
+            credit,
+            cramped_since: None,
+            drawn_at: now,
+        }
     }
 
     /// `refused` is whether a bundle has just found too little credit.
     pub fn observe(&mut self, now: Time, credit: Total, large: Total, refused: bool) {
         self.kept = self.kept.min(credit); // The node's own customers may spend it.
-        let cramped = credit - self.kept < large;
-        if cramped && self.kept > Total::ZERO {
+        let (open, granted) = (credit - self.kept, credit.saturating_sub(self.credit));
+        let cramped = open < large;
+        self.kept += if cramped && self.kept > Total::ZERO {
             // Small packets would eat a small grant before a large one fits, so it is saved for the next draw.
-            self.kept += credit.saturating_sub(self.credit);
-        }
+            granted
+        } else {
+            // What was drawn is made up in quiet times, or the next burst would find nothing kept.
+            granted.min(open.saturating_sub(large)).min(self.most.saturating_sub(self.kept))
+        };
         self.credit = credit;
         self.cramped_since = cramped.then(|| self.cramped_since.unwrap_or(now));
         if self.next_draw().is_some_and(|at| at <= now) {

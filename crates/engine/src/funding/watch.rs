@@ -9,6 +9,7 @@ use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
 use super::allocator::{self, Allocator, Claim};
+use super::loans::{Loan, Loans};
 use super::need::{Need, PacketSizes};
 use super::reserve::Reserve;
 use crate::books::Lane;
@@ -35,8 +36,9 @@ pub struct Watch {
     told_loss: Total,
     /// Funded and not yet spent, as last seen.
     pub credit: Total,
-    /// The peer's unused credit is to go back to it.
-    pub releasing: bool,
+    pub loans: Loans,
+    /// Up to this much of the peer's unused credit is to go back to it.
+    pub to_release: Total,
     /// That release had to wait, because the node had only just started.
     pub postponed: bool,
     /// The hub refused its last top-up, so the next waits for the timer.
@@ -59,7 +61,8 @@ impl Watch {
             told_low: false,
             told_loss: Total::ZERO,
             credit: Total::ZERO,
-            releasing: false,
+            loans: Loans::default(),
+            to_release: Total::ZERO,
             postponed: false,
             refused: false,
         }
@@ -71,7 +74,9 @@ impl Watch {
             self.used_at = Some(now);
         }
         // The peer asked because the lane was idle. It asks again if it still wants its money.
-        self.releasing &= !(self.postponed && earned > self.earned && lane.limits.is_some());
+        if self.postponed && earned > self.earned && lane.limits.is_some() {
+            self.to_release = Total::ZERO;
+        }
         sizes.add(
             owed - self.owed,
             lane.packets_sent - mem::replace(&mut self.packets_sent, lane.packets_sent),
@@ -79,12 +84,25 @@ impl Watch {
         self.traffic = self.traffic(now) + (owed - self.owed) + (earned - self.earned);
         (self.owed, self.earned, self.period) = (owed, earned, period(now));
         self.credit = lane.exposure();
-        let released = lane.counters().hold_out.released;
-        self.need.released(released - mem::replace(&mut self.released, released));
         self.need.observe(now, self.credit, sizes.within(largest_packet(lane)));
         // Once only: a peer that keeps its side open funds again after every release.
-        self.releasing |= self.was_open && lane.limits.is_none();
+        if self.was_open && lane.limits.is_none() {
+            self.to_release = Total::MAX;
+        }
         self.was_open = lane.limits.is_some();
+    }
+
+    /// The lane has first call on what its peer has released, except for a loan, which is returned.
+    pub fn take_release(&mut self, lane: &Lane) -> Option<Loan> {
+        let total = lane.counters().hold_out.released;
+        let released = total - mem::replace(&mut self.released, total);
+        let loan = self.loans.released(released);
+        self.need.released(released - loan.map_or(Total::ZERO, |loan| loan.amount));
+        loan
+    }
+
+    pub fn take_loan(&mut self, amount: Total) {
+        self.need.released(amount);
     }
 
     /// Keeps some of the lane's credit from relayed packets, and says when it will next let some out.
@@ -143,7 +161,9 @@ impl Watch {
     }
 
     pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes, short: bool) {
-        self.need.granted(grant, self.credit, sizes.within(largest_packet(lane)), short);
+        let packets = sizes.within(largest_packet(lane));
+        self.need.granted(grant, self.credit, packets, short);
+        self.loans.borrow_at.take_if(|_| self.credit + grant >= packets.large);
     }
 
     /// The hold limit stands in for traffic not yet seen.

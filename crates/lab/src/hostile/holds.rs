@@ -110,7 +110,7 @@ impl Layer for NeverFund {
         self.ask_at = wire.now.time + ASK_EVERY;
         for (conn, key) in wire.conns().clone() {
             for (_, method) in self.lanes.iter().filter(|(peer, _)| *peer == key) {
-                wire.net.send(conn, &encode(&frame::Frame::Release(*method)));
+                wire.net.send(conn, &encode(&frame::Frame::Release(*method, Total::MAX)));
             }
         }
     }

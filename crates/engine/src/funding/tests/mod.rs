@@ -1,3 +1,4 @@
+mod loans;
 mod payouts;
 mod refunds;
 mod shortage;
@@ -43,7 +44,7 @@ fn p1_no_top_up_capture_or_release_leaves_before_its_counters_are_durable() {
     assert!(world.send(0, "50"));
     world.receive(0, "40");
     let id = world.id(0);
-    world.node.machine.funding.asked_to_release(id);
+    world.node.machine.funding.asked_to_release(id, Total::MAX);
     world.node.end_round();
     world.run(20.0);
     assert_eq!((world.hold(NODE, 0), world.hold(0, NODE)), before);
@@ -71,7 +72,7 @@ fn p1_a_release_spares_packets_in_flight_and_waits_out_a_restart() {
     world.run(1.0);
     world.change(0, |books, id| books[id].flying_in = Load { value: usd("30.005"), count: 1 });
     let id = world.id(0);
-    world.node.machine.funding.asked_to_release(id);
+    world.node.machine.funding.asked_to_release(id, Total::MAX);
     world.node.end_round();
     world.run(10.0);
     assert_eq!(world.hold(0, NODE).released, Total::ZERO);
@@ -85,7 +86,7 @@ fn a_release_that_had_to_wait_is_dropped_once_the_peer_uses_the_lane() {
     world.peer_funds(0, "100");
     world.run(1.0);
     let id = world.id(0);
-    world.node.machine.funding.asked_to_release(id);
+    world.node.machine.funding.asked_to_release(id, Total::MAX);
     world.node.end_round();
     world.run(5.0);
     world.receive(0, "1");
@@ -224,7 +225,7 @@ fn closing_a_lane_captures_what_was_earned_and_releases_the_rest_once() {
     world.change(0, |books, id| books[id].limits = None);
     world.run(3.0);
     assert_eq!((world.hold(0, NODE).captured, world.hold(0, NODE).released), (usd("30"), usd("70")));
-    assert_eq!(world.node.machine.ask_release, [world.id(0)]);
+    assert_eq!(world.node.machine.ask_release, [(world.id(0), Total::MAX)]);
 
     world.order(0, Order::Release { payer: key(NODE), asset: method().asset(), total: usd("100") }).unwrap();
     world.peer_funds(0, "200");

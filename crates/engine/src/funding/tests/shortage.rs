@@ -48,7 +48,7 @@ fn f1_payouts_and_lanes_do_not_starve_each_other() {
 fn f1_an_idle_peer_is_asked_to_release_and_keeps_one_packets_worth() {
     let mut world = World::new(2, "200");
     press(&mut world, 1, "0", 2);
-    assert_eq!(world.node.machine.ask_release, [world.id(1)]);
+    assert_eq!(world.node.machine.ask_release, [(world.id(1), Total::MAX)]);
     world.order(1, Order::Release { payer: key(NODE), asset: method().asset(), total: usd("100") }).unwrap();
     press(&mut world, 1, "0", 2);
     assert_eq!((world.hold(NODE, 0).credit(), world.hold(NODE, 1).credit()), (usd("190"), usd("10")));
@@ -129,6 +129,23 @@ fn f1_small_packets_do_not_eat_a_thin_share_before_a_large_one_fits() {
         while world.relay(0, "0.1") {}
     }
     assert!(large >= 10, "{large} in 30 s");
+}
+
+#[test]
+fn f1_a_reserve_that_was_spent_is_made_up_before_the_next_burst() {
+    let mut world = World::new(1, "100");
+    burst(&mut world, 0);
+    assert!(world.send(0, "50"));
+    for _ in 0..20 {
+        world.deposit(NODE, usd("2"));
+        world.run(1.0);
+        world.relay(0, "0.01");
+    }
+    burst(&mut world, 0);
+    for _ in 0..2 {
+        world.run(3.0);
+        assert_eq!(burst(&mut world, 0), 1);
+    }
 }
 
 #[test]

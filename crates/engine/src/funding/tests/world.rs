@@ -48,7 +48,7 @@ pub struct Node {
     pub accounts: Accounts,
     pub funding: Funding,
     pub events: Vec<Event>,
-    pub ask_release: Vec<LaneId>,
+    pub ask_release: Vec<(LaneId, Total)>,
     customers: BTreeMap<Name, Account>,
 }
 

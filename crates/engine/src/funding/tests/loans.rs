@@ -1,0 +1,83 @@
+//! An account with no income, whose money is all in its holds.
+
+use std::mem;
+
+use tallow_ledger::Order;
+use tallow_money::Total;
+
+use super::world::*;
+
+/// Every lane is in use, and lane 0 has spent all its credit.
+fn spent(peers: u8) -> World {
+    let mut world = World::new(peers, &(100 * u32::from(peers)).to_string());
+    (1..peers).for_each(|peer| assert!(world.send(peer, &peer.to_string())));
+    (0..2).for_each(|_| assert!(world.send(0, "50")));
+    world
+}
+
+/// The peers that are `willing` release what they are asked for. Lane 0 sends all the packets of 10 that it can,
+/// and they are counted.
+fn run(world: &mut World, seconds: usize, willing: &[u8]) -> usize {
+    let mut sent = 0;
+    for _ in 0..seconds * 10 {
+        for (id, most) in mem::take(&mut world.node.machine.ask_release) {
+            if let Some(&peer) = willing.iter().find(|peer| world.id(**peer) == id) {
+                let total = world.hold(NODE, peer).released + most.min(world.lane(peer).sendable());
+                world
+                    .order(peer, Order::Release { payer: key(NODE), asset: method().asset(), total })
+                    .unwrap();
+            }
+        }
+        world.run(0.1);
+        sent += usize::from(world.relay(0, "10"));
+    }
+    sent
+}
+
+#[test]
+fn f1_a_lane_that_has_run_out_borrows_a_large_packet_every_3_s_however_light_it_is() {
+    let mut world = spent(2);
+    world.change(1, |books, id| books[id].weight = 1000);
+    assert_eq!([3, 3].map(|seconds| run(&mut world, seconds, &[1]) > 0), [true; 2]);
+}
+
+#[test]
+fn f1_a_lender_keeps_four_large_packets() {
+    let mut world = spent(2);
+    let mut sent = 0;
+    for _ in 0..6 {
+        assert!(world.send(1, "0.01")); // Or it would be asked for everything, as idle.
+        sent += run(&mut world, 5, &[1]);
+    }
+    assert_eq!((sent, world.lane(1).sendable()), (5, usd("48.94")));
+}
+
+#[test]
+fn f1_a_peer_that_does_not_release_is_passed_over() {
+    assert_eq!(run(&mut spent(3), 3, &[2]), 1);
+}
+
+#[test]
+fn a_peer_releases_no_more_than_it_is_asked_for() {
+    let mut world = World::new(1, "1000");
+    world.peer_funds(0, "100");
+    world.run(20.0);
+    for (most, released) in [(usd("30"), "30"), (Total::MAX, "100")] {
+        let id = world.id(0);
+        world.node.machine.funding.asked_to_release(id, most);
+        world.node.end_round();
+        world.run(5.0);
+        assert_eq!(world.hold(0, NODE).released, usd(released));
+    }
+}
+
+#[test]
+fn f1_a_lane_that_is_itself_refusing_packets_keeps_eight() {
+    let mut world = spent(2);
+    let mut sent = 0;
+    for _ in 0..9 {
+        world.change(1, |books, id| books.starve(id));
+        sent += run(&mut world, 1, &[1]);
+    }
+    assert_eq!((sent, world.lane(1).sendable()), (1, usd("89")));
+}
