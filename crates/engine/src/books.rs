@@ -272,7 +272,7 @@ impl Books {
         let before = self[id].counters;
         change(&mut self[id].counters);
         if self[id].counters != before {
-            Record::Counters(id, self[id].counters).append(cx, Urgency::Soon);
+            Record::Counters(id, self[id].counters).append_alone(cx, Urgency::Soon);
             self.touch(id);
         }
     }

@@ -74,4 +74,9 @@ impl Record<'_> {
     pub(crate) fn append(&self, cx: &mut Context<'_>, urgency: Urgency) -> Position {
         with_encoded(self, |record| cx.journal.append(urgency, record))
     }
+
+    /// For a record that is all there is to journal of what happened.
+    pub(crate) fn append_alone(&self, cx: &mut Context<'_>, urgency: Urgency) -> Position {
+        with_encoded(self, |record| cx.journal.append_alone(urgency, record))
+    }
 }

@@ -1,7 +1,7 @@
 //! The contract between a state machine (a node's logic or a hub's) and the process that runs it.
 //!
 //! Work goes in rounds: any number of network events and requests, then one [`Machine::end_round`].
-//! All that is appended or archived in one round commits together or not at all.
+//! All that is appended or archived in one round commits together or not at all, but for [`Journal::append_alone`].
 
 use std::time::Duration;
 
@@ -43,6 +43,12 @@ impl Entry {
 pub trait Journal {
     /// Returns the position that [`Journal::committed`] reaches once the record is durable.
     fn append(&mut self, urgency: Urgency, record: &[u8]) -> Position;
+
+    /// The same for a record that needs none of those that its round may yet append. So it can commit before a long
+    /// round has ended, unless the round has already appended one of the other kind.
+    fn append_alone(&mut self, urgency: Urgency, record: &[u8]) -> Position {
+        self.append(urgency, record)
+    }
 
     /// Appends, urgently, an entry to the history. It is never replayed to the machine.
     fn archive(&mut self, entry: Entry) -> Position;
@@ -87,6 +93,9 @@ pub trait Machine {
 
     /// Fires timers, and lets out what has become durable. A commit always causes a round.
     fn end_round(&mut self, cx: &mut Context<'_>);
+
+    /// Records are about to leave in the middle of a round. A machine that keeps notes of its own writes them now.
+    fn before_early_commit(&mut self) {}
 
     /// When the machine wants a round even if nothing happens.
     fn deadline(&self) -> Option<Time>;

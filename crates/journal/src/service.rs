@@ -21,6 +21,9 @@ pub trait Service {
 
     fn on_net(&mut self, io: &mut Io<'_>, event: NetEvent<'_>);
 
+    /// Starts to commit what need not wait for the round's end. A driver may call it between events, in a long round.
+    fn commit_early(&mut self, _: &mut Io<'_>) {}
+
     fn end_round(&mut self, io: &mut Io<'_>);
 
     /// It may lie in the past, which asks for another round at once.

@@ -40,6 +40,9 @@ pub trait Layer {
     /// Comes after the node has ended its round, and before any of the round's frames or records leave.
     fn round_ended(&mut self, _now: Now, _node: &dyn Engine) {}
 
+    /// Comes before any records leave in the middle of a round.
+    fn before_early_commit(&mut self) {}
+
     /// When it wants a [`Layer::tick`] even if nothing happens.
     fn deadline(&self) -> Option<Time> {
         None
@@ -143,6 +146,11 @@ impl<L: Layer> Machine for Layered<L> {
         self.feed_node(cx);
         self.inside(cx, |node, cx| node.end_round(cx));
         self.layer.round_ended(cx.now, &*self.inner);
+    }
+
+    fn before_early_commit(&mut self) {
+        self.inner.before_early_commit();
+        self.layer.before_early_commit();
     }
 
     fn deadline(&self) -> Option<Time> {

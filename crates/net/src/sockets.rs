@@ -30,6 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each new connection makes the logic send its state again.
 const CONNECTIONS_BY_KEY: Budget = Budget::new(5, 30);
+/// With this many connections to read, a round lasts long enough for more to arrive.
+const LONG_ROUND: usize = 32;
 
 // No slot's token is this small, but the slot map would take these for keys, so they must never reach it.
 const WAKER: Token = Token(0);
@@ -72,6 +74,7 @@ pub struct Sockets {
     /// In turn. The first `turns_left` are read in this round.
     readable: VecDeque<Conn>,
     turns_left: usize,
+    expedited: Vec<Conn>,
     writable: Vec<Conn>,
     /// Closed by the caller, who must see no more of their frames.
     dismissed: BTreeSet<Conn>,
@@ -113,6 +116,7 @@ impl Sockets {
             coming_up: BTreeSet::new(),
             readable: VecDeque::new(),
             turns_left: 0,
+            expedited: Vec::new(),
             writable: Vec::new(),
             dismissed: BTreeSet::new(),
             arrivals: Arrivals::default(),
@@ -171,6 +175,7 @@ impl Sockets {
         let Some(slot) = self.slots.remove(slot_of(conn)) else { return };
         tracing::debug!(key = ?slot.key, %fault, "connection ended");
         self.coming_up.remove(&(slot.deadline, conn));
+        self.expedited.retain(|other| *other != conn);
         let Some(key) = slot.key else { return };
         if slot.stage == Stage::Up {
             self.up.remove(&key);
@@ -225,6 +230,30 @@ impl Sockets {
         }
         if event.is_writable() && slot.connection.wants_write() {
             self.writable.push(conn);
+        }
+    }
+
+    /// In a long round, expedited connections get the last turns even if they are not yet ready.
+    fn deal_turns(&mut self) {
+        if self.readable.len() >= LONG_ROUND {
+            self.readable.retain(|conn| !self.expedited.contains(conn));
+            self.readable.extend(&self.expedited);
+        }
+        self.turns_left = self.readable.len();
+    }
+
+    fn write(&mut self, conn: Conn) {
+        if let Some(Err(fault)) = self.slots.get_mut(slot_of(conn)).map(|slot| slot.connection.write()) {
+            self.remove(conn, fault);
+        }
+    }
+
+    fn write_expedited(&mut self) {
+        let has_queued = |slot: &Slot| slot.connection.has_queued();
+        while let Some(&conn) =
+            self.expedited.iter().find(|conn| self.slots.get(slot_of(**conn)).is_some_and(has_queued))
+        {
+            self.write(conn);
         }
     }
 
@@ -327,6 +356,12 @@ impl Network for Sockets {
         }
     }
 
+    fn expedite(&mut self, conn: Conn) {
+        if self.slots.contains_key(slot_of(conn)) {
+            self.expedited.push(conn);
+        }
+    }
+
     fn unsent(&self, conn: Conn) -> usize {
         self.slots.get(slot_of(conn)).map_or(0, |slot| slot.connection.unsent())
     }
@@ -343,7 +378,7 @@ impl Transport for Sockets {
         let now = self.now();
         events.iter().for_each(|event| self.on_event(now, event));
         self.events = Some(events);
-        self.turns_left = self.readable.len();
+        self.deal_turns();
         self.read_more();
         while let Some(&(_, late)) = self.coming_up.first().filter(|(deadline, _)| *deadline <= now) {
             self.remove(late, Fault::TimedOut);
@@ -354,6 +389,9 @@ impl Transport for Sockets {
     }
 
     fn read_more(&mut self) -> bool {
+        if self.turns_left > 0 {
+            self.write_expedited();
+        }
         while self.turns_left > 0
             && !self.arrivals.has_enough()
             && let Some(conn) = self.readable.pop_front()
@@ -382,9 +420,7 @@ impl Transport for Sockets {
 
     fn flush(&mut self) {
         while let Some(conn) = self.writable.pop() {
-            if let Some(Err(fault)) = self.slots.get_mut(slot_of(conn)).map(|slot| slot.connection.write()) {
-                self.remove(conn, fault);
-            }
+            self.write(conn);
         }
     }
 }

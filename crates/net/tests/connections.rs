@@ -101,6 +101,38 @@ fn a_round_gives_each_ready_connection_one_turn_however_much_they_bring() {
 }
 
 #[test]
+fn an_expedited_connection_is_answered_within_a_long_round() {
+    let (mut reader, mut mirror) = pair();
+    let (expedited, mut writers) = (reader.conn.unwrap(), (3..40).map(End::new).collect::<Vec<_>>());
+    reader.sockets.expedite(expedited);
+    for writer in &mut writers {
+        reader.conn = None;
+        writer.sockets.keep(&reader.endpoint);
+        run_until(&mut reader, writer, both_up);
+    }
+    for writer in &mut writers {
+        writer.send(&[0; 4_000]);
+        writer.sockets.flush();
+    }
+    reader.sockets.wait(Some(Duration::ZERO)).unwrap();
+    reader.sockets.send(expedited, b"commit");
+    let mut last = Vec::new();
+    while reader.sockets.read_more() {
+        reader.sockets.deliver(&mut |_, event| {
+            if let NetEvent::Frame(_, frame) = event {
+                last = frame.to_vec();
+            }
+        });
+        mirror.round();
+        if mirror.frames.pop().is_some() {
+            mirror.send(b"durable");
+            mirror.sockets.flush();
+        }
+    }
+    assert_eq!(last, b"durable");
+}
+
+#[test]
 fn two_ends_that_dial_at_once_settle_on_one_connection() {
     for seed in 0..200 {
         fastrand::seed(seed);

@@ -43,6 +43,10 @@ pub trait Network {
     /// Makes one try at writing what is queued, and closes. No frame follows; a `Down` does.
     fn close(&mut self, conn: Conn);
 
+    /// In a long round, this connection is written to as the round goes on, and is read last. So what it was sent
+    /// can be answered within the round.
+    fn expedite(&mut self, _conn: Conn) {}
+
     /// Bytes queued for this connection that the other end has had no room for.
     fn unsent(&self, conn: Conn) -> usize;
 }

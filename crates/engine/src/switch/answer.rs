@@ -100,7 +100,12 @@ impl Node {
             self.prices.settle(fill);
         }
         let record = |cx: &mut Context<'_>, kept: Option<KeptFulfill<'_>>| {
-            Record::Fulfilled(transfer, kept).append(cx, Urgency::Now)
+            let record = Record::Fulfilled(transfer, kept);
+            // A payment's progress, or a receipt, must commit with the money that it moved.
+            match (transfer.from, transfer.to) {
+                (Party::Lane(_), Party::Lane(_)) => record.append_alone(cx, Urgency::Now),
+                _ => record.append(cx, Urgency::Now),
+            }
         };
         let Proof { preimage, data } = proofs[0];
         match passage.upstream {

@@ -123,7 +123,7 @@ impl Mirrors {
     /// Returns false if the event is not about a mirror.
     pub fn on_net(&mut self, now: Time, net: &mut dyn Network, event: NetEvent<'_>) -> bool {
         match event {
-            NetEvent::Up(conn, key) => return self.on_up(now, conn, key).is_some(),
+            NetEvent::Up(conn, key) => return self.on_up(now, net, conn, key).is_some(),
             NetEvent::Down(conn) | NetEvent::Frame(conn, _) if !self.conns.contains(&conn) => return false,
             NetEvent::Down(conn) => {
                 self.conns.retain(|other| *other != conn);
@@ -143,9 +143,10 @@ impl Mirrors {
         self.links.iter_mut().find(|link| link.session.as_ref().is_some_and(|on| on.channel.conn == conn))
     }
 
-    fn on_up(&mut self, now: Time, conn: Conn, key: PublicKey) -> Option<()> {
+    fn on_up(&mut self, now: Time, net: &mut dyn Network, conn: Conn, key: PublicKey) -> Option<()> {
         let link = self.links.iter_mut().find(|link| link.endpoint.key == key)?;
         self.conns.push(conn);
+        net.expedite(conn);
         let mut channel = Channel::new(conn);
         channel.queue(&Request::Ask { token: self.token });
         link.session = Some(Session {
@@ -221,6 +222,12 @@ impl Mirrors {
                 session.channel.queue(&Request::Ask { token: self.token });
                 (session.quiet_since, session.prodded) = (now, true);
             }
+        }
+        self.send(now, net);
+    }
+
+    pub fn send(&mut self, now: Time, net: &mut dyn Network) {
+        for session in self.sessions() {
             let backlog = session.channel.backlog();
             session.channel.send(now, net);
             if (1..backlog).contains(&session.channel.backlog()) {

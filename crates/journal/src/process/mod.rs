@@ -186,6 +186,14 @@ impl<M: Machine> Service for Process<M> {
         }
     }
 
+    fn commit_early(&mut self, io: &mut Io<'_>) {
+        let is_sound = self.halted().is_none() && self.writer.failure.is_none();
+        if is_sound && let Some(Live { copies, stage: Stage::Ready(running) }) = &mut self.live {
+            self.machine.before_early_commit();
+            running.commit_early(io, copies, &mut self.writer);
+        }
+    }
+
     fn end_round(&mut self, io: &mut Io<'_>) {
         self.writer.reading_since = None;
         if let Some(live) = self.live.take() {

@@ -83,14 +83,28 @@ impl Running {
         machine: &impl Machine,
     ) -> Result<(), Failure> {
         let now = io.now.time;
-        if self.commit_at(copies, writer).is_some_and(|due| now >= due) {
-            self.begin_commit(now, copies, writer);
-        }
+        writer.awaits_round_end = false;
+        self.commit_if_due(now, copies, writer);
         self.plan_checkpoint(now, copies, writer, machine);
         // The archive goes first. A mirror takes one message a round, and a busy log would always have taken it.
         copies.write_archive(io, &self.archive)?;
         copies.write_log(io, writer.is_committing());
         Ok(())
+    }
+
+    pub fn commit_early(&mut self, io: &mut Io<'_>, copies: &mut Copies, writer: &mut Writer) {
+        if !writer.awaits_round_end && self.commit_if_due(io.now.time, copies, writer) {
+            copies.write_log(io, true);
+            copies.mirrors.send(io.now.time, io.net);
+        }
+    }
+
+    fn commit_if_due(&mut self, now: Time, copies: &mut Copies, writer: &mut Writer) -> bool {
+        let is_due = self.commit_at(copies, writer).is_some_and(|due| now >= due);
+        if is_due {
+            self.begin_commit(now, copies, writer);
+        }
+        is_due
     }
 
     /// Between checkpoints the archive moves on too, so that little is left to settle for the next.

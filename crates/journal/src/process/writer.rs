@@ -29,6 +29,8 @@ pub struct Writer {
     uncommitted: HashMap<EntryKey, (usize, usize)>,
     /// When this round's first frame came. What the copies have said since is not heard until the round ends.
     pub reading_since: Option<Time>,
+    /// This round has appended something that must commit with the rest of the round.
+    pub awaits_round_end: bool,
     /// Since the process started.
     pub commits: usize,
     appended: Position,
@@ -63,6 +65,7 @@ impl Writer {
             in_flight,
             uncommitted,
             reading_since: None,
+            awaits_round_end: false,
             commits: 0,
             appended,
             committed,
@@ -121,6 +124,11 @@ impl Writer {
 
 impl Journal for Writer {
     fn append(&mut self, urgency: Urgency, record: &[u8]) -> Position {
+        self.awaits_round_end = true;
+        self.append_alone(urgency, record)
+    }
+
+    fn append_alone(&mut self, urgency: Urgency, record: &[u8]) -> Position {
         self.gathering.records.push(record);
         self.advance(urgency)
     }
@@ -130,6 +138,7 @@ impl Journal for Writer {
         self.uncommitted
             .insert(entry.key, (self.commits + self.in_flight.len(), self.gathering.entries.len()));
         self.gathering.entries.push(entry);
+        self.awaits_round_end = true;
         self.advance(Urgency::Now)
     }
 

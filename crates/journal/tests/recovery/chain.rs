@@ -47,6 +47,10 @@ impl Chain {
         cx.journal.append(Urgency::Soon, &encode(&Record::Ballast(vec![0; 20].into())));
     }
 
+    pub fn note_alone(&mut self, cx: &mut Context<'_>) {
+        cx.journal.append_alone(Urgency::Now, &encode(&Record::Ballast(vec![0; 20].into())));
+    }
+
     fn link(&mut self, value: u64) {
         (self.length, self.hash) = (self.length + 1, self.hash.wrapping_mul(0x100_0000_01b3) ^ value);
     }

@@ -8,9 +8,10 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallow_journal::{Eager, FileId, Service};
+use tallow_journal::{Context, Eager, FileId, Service};
 use tallow_wire::{Conn, NetEvent, Time};
 
+use chain::Chain;
 use world::{STEP, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -104,6 +105,25 @@ fn the_time_that_a_round_spends_reading_is_no_lag() {
     world.hosts[0].with(began, |process, io| process.on_net(io, event));
     world.now.time = began.time + SECOND;
     assert_eq!(world.status(0).lag, lag);
+}
+
+#[test]
+fn a_round_commits_early_only_until_it_appends_what_must_commit_with_the_rest() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(SECOND);
+    let (now, host) = (world.now, &mut world.hosts[0]);
+    let mut sends_early = |append: fn(&mut Chain, &mut Context<'_>)| {
+        host.net.sent.clear();
+        host.with(now, |process, io| {
+            process.call(io, append);
+            process.commit_early(io);
+        });
+        !host.net.sent.is_empty()
+    };
+    assert!(sends_early(Chain::note_alone));
+    assert!(!sends_early(|chain, cx| chain.extend(cx, 1, 0)));
+    assert!(!sends_early(Chain::note_alone));
 }
 
 #[test]

@@ -103,6 +103,10 @@ impl Network for Distant {
         }
     }
 
+    fn expedite(&mut self, conn: Conn) {
+        self.sockets.expedite(conn);
+    }
+
     fn unsent(&self, conn: Conn) -> usize {
         self.sockets.unsent(conn)
     }

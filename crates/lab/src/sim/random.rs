@@ -72,6 +72,7 @@ impl Draw {
             sync: dice.micros(&[100, 500, 5_000, 20_000]),
             round: dice.micros(&[100, 1_000, 5_000]),
             frame: Duration::ZERO,
+            commits_early: seed.is_multiple_of(4),
             sizes: Sizes { log_bytes: dice.one_of(&[1 << 10, 8 << 10, 64 << 10]), ..Sizes::SMALL },
             eager: dice.one_of(&[Eager::Mirrors, Eager::Mirrors, Eager::OwnDisk]),
         };

@@ -130,6 +130,10 @@ impl Witness {
         prices.remember_used(|maker| node.node().prices().sequence_in_use(maker), record);
     }
 
+    fn write_record(&mut self) {
+        self.bundles.record.write().expect("a witness that cannot write would falsify the audit");
+    }
+
     fn on_up(&mut self, conn: Conn, key: PublicKey) {
         let Some(&party) = self.parties.get(&key) else { return };
         self.conns.insert(conn, party);
@@ -251,6 +255,10 @@ impl Layer for Witness {
         self.remember_used_snapshots(node);
         self.bundles.end_round(now);
         self.new_tries.take().into_iter().for_each(|(act, tries)| self.bundles.record.add_tries(act, tries));
-        self.bundles.record.write().expect("a witness that cannot write would falsify the audit");
+        self.write_record();
+    }
+
+    fn before_early_commit(&mut self) {
+        self.write_record();
     }
 }

@@ -16,6 +16,9 @@ use super::crowding::Crowding;
 use super::pace::Pace;
 use crate::storage::{DataFolder, ThreadedDisk};
 
+/// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
+const EARLY_COMMIT: Duration = Duration::from_millis(4);
+
 pub struct Driver<'a> {
     harness: &'a dyn Harness,
     net: Box<dyn Transport>,
@@ -84,11 +87,16 @@ impl<'a> Driver<'a> {
         }
         let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));
         self.net.wait(timeout).context("cannot wait for the network")?;
-        self.pace.begin_round(self.now().time);
+        let mut committed_at = self.now().time;
+        self.pace.begin_round(committed_at);
         loop {
             // A frame may carry its sender's clock, so it must never be given a time from before it was read.
             let (now, disk) = (self.now(), &mut self.disk);
             self.net.deliver(&mut |net, event| service.on_net(&mut Io { now, net, disk }, event));
+            if now.time >= committed_at + EARLY_COMMIT {
+                committed_at = now.time;
+                service.commit_early(&mut self.io());
+            }
             if !self.net.read_more() {
                 return Ok(());
             }

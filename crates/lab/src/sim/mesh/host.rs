@@ -144,7 +144,11 @@ impl Mesh {
         let mut frames = 0;
         self.net.read(id, |net, event| {
             frames += 1;
-            running.service().on_net(&mut Io { now, net, disk: &mut disk.memory }, event)
+            let io = &mut Io { now, net, disk: &mut disk.memory };
+            running.service().on_net(io, event);
+            if self.hardware.commits_early {
+                running.service().commit_early(io);
+            }
         });
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
         life.free_at = self.now + self.hardware.round;

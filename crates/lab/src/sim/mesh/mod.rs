@@ -35,6 +35,8 @@ pub struct Hardware {
     pub round: Duration,
     /// What each frame that a node reads adds to its round. Without it, no load is too much.
     pub frame: Duration,
+    /// A process tries to commit after every frame, as a real one does now and then in a long round.
+    pub commits_early: bool,
     pub sizes: Sizes,
     pub eager: Eager,
 }
@@ -47,6 +49,7 @@ impl Default for Hardware {
             sync: micros(500),
             round: micros(1000),
             frame: Duration::ZERO,
+            commits_early: false,
             sizes: Sizes::SMALL,
             eager: Eager::default(),
         }
