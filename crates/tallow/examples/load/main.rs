@@ -12,6 +12,10 @@ use hdrhistogram::Histogram;
 use serde_json::json;
 use tallow_money::Name;
 
+/// The system allocator took a fifth of the time of an HTTP load, which then held the node back.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 #[derive(Clone, Copy, ValueEnum)]
 enum Interface {
     Btp,

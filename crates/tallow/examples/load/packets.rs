@@ -113,8 +113,9 @@ pub async fn over_btp(load: &Load) -> anyhow::Result<Tally> {
 pub async fn over_http(load: &Load) -> anyhow::Result<Tally> {
     let (client, Load { url, token, to, .. }) =
         (reqwest::Client::builder().no_proxy().build()?, load.clone());
+    let url = reqwest::Url::parse(&url)?;
     load.repeat(move || {
-        let response = client.post(&url).bearer_auth(&token).body(prepare(&to, random_bytes())).send();
+        let response = client.post(url.clone()).bearer_auth(&token).body(prepare(&to, random_bytes())).send();
         async { Ok(Fulfill::decode(&response.await?.bytes().await?).is_ok()) }
     })
     .await
