@@ -50,6 +50,8 @@ pub struct Listener {
 impl Listener {
     pub fn new(socket: std::net::TcpListener, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
         socket.set_nonblocking(true)?;
+        // The standard library leaves room for 128 to wait. Any more that come at once would lose a second each.
+        rustix::net::listen(&socket, MOST_CONNECTIONS as i32)?;
         let address = socket.local_addr()?;
         if tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
@@ -144,5 +146,22 @@ async fn speak_http(
 ) -> anyhow::Result<()> {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE).max_buf_size(LARGEST_BUFFER);
+    // Most responses are small, and copying the body behind the head costs less than a vectored write.
+    http.writev(false);
     Ok(http.serve_connection(TokioIo::new(io), TowerToHyperService::new(router)).with_upgrades().await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_of_connections_waits_to_be_accepted() {
+        let listener = Listener::new(std::net::TcpListener::bind("127.0.0.1:0").unwrap(), None).unwrap();
+        let address = listener.socket.local_addr().unwrap();
+        // Nothing accepts, so one that finds no room never connects.
+        for _ in 0..512 {
+            std::net::TcpStream::connect_timeout(&address, SLOWEST_HANDSHAKE).unwrap();
+        }
+    }
 }
