@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
+use tallow_money::Amount;
 use tallow_wire::Time;
 
 use super::Throttle;
 use super::blockages::{Corridor, Turn};
-use super::sending::{Phase, Sending};
+use super::sending::{Delay, PROMPT_RETRIES, Phase, Sending};
 use crate::frame::Rejection;
 use crate::node::Node;
 use crate::request::Refusal;
@@ -42,23 +43,33 @@ impl Node {
     ) -> Result<(), Option<Time>> {
         self.give_up_place(now, sending);
         let (corridor, value) = (sending.progress.corridor(), sending.shipment(now).value);
-        let (is_retry, strain) = (sending.setbacks > 0, &mut self.payments.strain);
-        // Retries after a busy answer are the throttle's to pace.
-        let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + LONGEST_HOLD_BACK;
-        let is_backlog = is_retry || sending.was_held;
-        let wait = match self.payments.blockages.turn(now, &corridor, value, is_retry, &mut strain.scouts) {
-            Turn::Wait(gap) => Some(gap),
-            Turn::Open if is_backlog && !strain.backlog.take(now, 1) => Some(HOLD_BACK),
-            Turn::Open if must_be_earned && !strain.retries.take(now) => Some(HOLD_BACK),
-            Turn::Open | Turn::Scout => None,
-        };
-        sending.was_held = wait.is_some();
-        if let Some(wait) = wait {
-            return Err(Some(now + sending.spread(wait, &key)));
+        if let Some(until) = self.put_off(now, &key, sending, value) {
+            return Err(Some(until));
         }
         (sending.tried_at, sending.tried_value) = (now, value);
         sending.has_place = self.throttle(&corridor).enter(key);
         if sending.has_place { Ok(()) } else { Err(None) }
+    }
+
+    /// Until when a try of `value` must wait, if it must.
+    fn put_off(&mut self, now: Time, key: &EntryKey, sending: &mut Sending, value: Amount) -> Option<Time> {
+        let (corridor, strain) = (sending.progress.corridor(), &mut self.payments.strain);
+        let (delay, is_retry) = (sending.delay.take(), sending.setbacks > 0);
+        // Retries after a busy answer are the throttle's to pace.
+        let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + LONGEST_HOLD_BACK;
+        let wait = match self.payments.blockages.turn(now, &corridor, value, is_retry, &mut strain.scouts) {
+            Turn::Wait(gap) => gap,
+            Turn::Open if delay == Some(Delay::Booked) => return None,
+            Turn::Open if must_be_earned && !strain.retries.take(now) => HOLD_BACK,
+            Turn::Open if delay.is_some() || sending.setbacks > PROMPT_RETRIES => {
+                let turn = strain.join_backlog(now)?;
+                sending.delay = Some(Delay::Booked);
+                return Some(turn);
+            }
+            Turn::Open | Turn::Scout => return None,
+        };
+        sending.delay = Some(Delay::Indefinite);
+        Some(now + sending.spread(wait, key))
     }
 
     /// `rejection` is why the try did not reach the receiver, if it did not.

@@ -47,8 +47,7 @@ pub(super) struct Sending {
     pub redated: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
-    /// Its next try has been put off.
-    pub was_held: bool,
+    pub delay: Option<Delay>,
     /// The last try met a busy hop.
     pub met_busy: bool,
     /// In its balance's throttle.
@@ -58,6 +57,15 @@ pub(super) struct Sending {
     pub window: Amount,
     pub packet: Amount,
     narrowest: Amount,
+}
+
+/// How a payment's next try has been put off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Delay {
+    /// It will ask again.
+    Indefinite,
+    /// It has a turn in the backlog.
+    Booked,
 }
 
 #[derive(Debug)]
@@ -94,7 +102,7 @@ impl Sending {
             closed: false,
             redated: false,
             setbacks: 0,
-            was_held: false,
+            delay: None,
             met_busy: false,
             has_place: false,
             avoid: Vec::new(),

@@ -11,8 +11,9 @@ use super::patience::Patience;
 use crate::switch::MOST_LAG;
 
 const LONGEST_STALL: Duration = Duration::from_millis(500);
-/// About a third of what a node can send, so that new payments have the rest.
-const BACKLOG_TRIES: Budget = Budget::new(8_000, 1_000);
+/// 8,000 a second is about a third of what a node can send, so that new payments have the rest.
+const BACKLOG_GAP: Duration = Duration::from_micros(125);
+const BACKLOG_AT_ONCE: u32 = 500;
 const FREE_TRIES: Budget = Budget::new(5, 50);
 /// In the units that deliveries earn.
 const TRY: u32 = 16;
@@ -25,21 +26,14 @@ pub(super) struct Strain {
     pub retries: Allowance,
     /// For tries on corridors that are blocked. They have their own, so that they take none of the above.
     pub scouts: Allowance,
-    /// For all other tries but a new payment's first. Otherwise the end of an outage would let tens of thousands go at
-    /// once, and put this node's own journal behind.
-    pub backlog: Budget,
+    last_turn: Time,
     patience: Patience,
 }
 
 impl Strain {
     pub fn new() -> Self {
         let tries = || Allowance::new(FREE_TRIES, TRY, MOST_SAVED_TRIES);
-        Self {
-            retries: tries(),
-            scouts: tries(),
-            backlog: BACKLOG_TRIES,
-            patience: Patience::new(LONGEST_STALL),
-        }
+        Self { retries: tries(), scouts: tries(), last_turn: Time(0), patience: Patience::new(LONGEST_STALL) }
     }
 
     /// Whether the journal is behind, and has been for too long.
@@ -47,6 +41,13 @@ impl Strain {
         let Some(excess) = lag.checked_sub(MOST_LAG) else { return false };
         self.patience.wear(now, excess);
         self.patience.is_lost(now)
+    }
+
+    /// Books a turn for a payment that has waited, and returns it unless it is now. Otherwise the end of an outage
+    /// would let tens of thousands go at once, and put this node's own journal behind.
+    pub fn join_backlog(&mut self, now: Time) -> Option<Time> {
+        self.last_turn = self.last_turn.max(now - BACKLOG_GAP * BACKLOG_AT_ONCE) + BACKLOG_GAP;
+        Some(self.last_turn).filter(|turn| *turn > now)
     }
 
     /// A bundle has got through.

@@ -12,8 +12,9 @@ const FREE_AT_ONCE: u32 = 250_000;
 const FREE_AFTER_FEW: Budget = Budget::new(100_000, FREE_AT_ONCE);
 const FREE_AFTER_MANY: Budget = Budget::new(20_000, FREE_AT_ONCE);
 /// About a third of what a second choice takes among 3,000 nodes.
-const EARNED_PER_DELIVERY: u32 = 300;
-const MOST_EARNED: u32 = 8_000_000;
+const EARNED_AFTER_FEW: u32 = 300;
+const EARNED_AFTER_MANY: u32 = 50;
+const MOST_EARNED: u32 = 2_000_000;
 
 /// Hopeless payments have a quota of their own, so that the others can still go round what is broken.
 pub(super) struct Effort {
@@ -35,9 +36,8 @@ impl Effort {
     }
 
     pub fn earn(&mut self) {
-        for quota in [&mut self.after_few, &mut self.after_many] {
-            quota.earned = (quota.earned + EARNED_PER_DELIVERY).min(MOST_EARNED);
-        }
+        self.after_few.earn(EARNED_AFTER_FEW);
+        self.after_many.earn(EARNED_AFTER_MANY);
     }
 
     pub fn quota(&mut self, paths_tried: usize) -> &mut Quota {
@@ -46,6 +46,10 @@ impl Effort {
 }
 
 impl Quota {
+    fn earn(&mut self, edges: u32) {
+        self.earned = (self.earned + edges).min(MOST_EARNED);
+    }
+
     pub fn spend(&mut self, edges: usize) {
         self.unpaid = edges.min(FREE_AT_ONCE as usize) as u32;
     }

@@ -15,9 +15,12 @@ use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};
 use crate::storage::HistoryReader;
 
-/// A round takes in requests for no longer than this. A payment needs several rounds, so a backlog that made
-/// rounds long would delay it several times over.
-const LONGEST_INTAKE: Duration = Duration::from_millis(2);
+/// A round takes in requests for this long. A payment needs several rounds, so a backlog that made rounds long
+/// would delay it several times over.
+const INTAKE: Duration = Duration::from_millis(2);
+/// When other work has made the rounds long anyway, requests get this part of its time, so that they are not starved.
+const PARTS_OF_OTHER_WORK: u32 = 3;
+const LONGEST_INTAKE: Duration = Duration::from_millis(20);
 
 pub type Answer = Result<Reply, Refusal>;
 
@@ -54,6 +57,8 @@ pub struct Desk {
     requests: Inbox<Request, Answer>,
     /// Taken from `requests`, and left for the next round.
     backlog: vec::IntoIter<Letter<Request, Answer>>,
+    /// When the last round stopped taking them in, if it left any.
+    cut_short: Option<Instant>,
     journal: Inbox<(), JournalStatus>,
     rounds: mpsc::UnboundedSender<Round>,
     notices: Arc<Notices>,
@@ -74,10 +79,21 @@ impl Desk {
         let notices = events.notices.clone();
         let access =
             NodeAccess { node: requests.handle(), journal: journal.handle(), events, history, rounds };
-        let (backlog, outputs, own, waiting) = Default::default();
+        let (backlog, cut_short, outputs, own, waiting) = Default::default();
         let last_ticket = Ticket(0);
         (
-            Self { requests, backlog, journal, rounds: sender, notices, outputs, own, waiting, last_ticket },
+            Self {
+                requests,
+                backlog,
+                cut_short,
+                journal,
+                rounds: sender,
+                notices,
+                outputs,
+                own,
+                waiting,
+                last_ticket,
+            },
             access,
         )
     }
@@ -110,12 +126,14 @@ impl Desk {
         process.call(&mut driver.io(), |engine, cx| {
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
             let began = Instant::now();
+            let other_work = self.cut_short.map_or(Duration::ZERO, |at| began - at);
+            let intake = (other_work / PARTS_OF_OTHER_WORK).clamp(INTAKE, LONGEST_INTAKE);
             let asked = std::iter::from_fn(|| {
                 // Filling up before the time is checked leaves no request in the inbox without a round to come.
                 if self.backlog.len() == 0 {
                     self.backlog = self.requests.take().into_iter();
                 }
-                (began.elapsed() < LONGEST_INTAKE).then(|| self.backlog.next())?
+                (began.elapsed() < intake).then(|| self.backlog.next())?
             });
             let asked = asked.map(|(request, caller)| (request, caller.map(Waiter::Caller)));
             for (request, waiter) in own.chain(asked) {
@@ -123,6 +141,7 @@ impl Desk {
                 self.waiting.extend(waiter.map(|waiter| (self.last_ticket, waiter)));
                 engine.request(cx, self.last_ticket, request);
             }
+            self.cut_short = (self.backlog.len() > 0).then(Instant::now);
         });
     }
 
