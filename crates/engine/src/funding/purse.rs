@@ -217,7 +217,7 @@ impl Purse {
             self.to_draw.add(id, next_draw);
         }
         watch.loans.observe(now, watch.credit < lane.reserved + large, starved);
-        if let Some(at) = watch.loans.borrow_at.filter(|_| watch.credit < large) {
+        if let Some(at) = watch.loan_due(lane, large) {
             self.to_borrow.add(id, at);
         }
     }
@@ -234,9 +234,7 @@ impl Purse {
             .collect();
         for id in borrowers {
             let watch = self.watches.get_mut(&id).expect("a lane on an agenda is watched");
-            let Some(due) = watch.loans.borrow_at.filter(|_| watch.credit < packets(id).large) else {
-                continue;
-            };
+            let Some(due) = watch.loan_due(&parts.books[id], packets(id).large) else { continue };
             if now < due {
                 self.to_borrow.add(id, due);
                 continue;

@@ -101,6 +101,13 @@ impl Watch {
         loan
     }
 
+    /// When the lane should borrow, if it lacks a `large` packet's credit and a top-up could give it that.
+    pub fn loan_due(&self, lane: &Lane, large: Total) -> Option<Time> {
+        self.loans
+            .borrow_at
+            .filter(|_| self.credit < large && large <= self.credit + room(lane) && !self.refused)
+    }
+
     pub fn take_loan(&mut self, amount: Total) {
         self.need.released(amount);
     }

@@ -81,3 +81,22 @@ fn f1_a_lane_that_is_itself_refusing_packets_keeps_eight() {
     }
     assert_eq!((sent, world.lane(1).sendable()), (1, usd("89")));
 }
+
+#[test]
+fn f1_a_lane_that_cannot_be_funded_takes_no_loans() {
+    const WITHOUT_ACCOUNT: u8 = 9;
+    for (peer, hold) in [(WITHOUT_ACCOUNT, "100"), (WALLET, "0")] {
+        let mut world = World::new(1, "200");
+        world.add_lane(peer);
+        world.change(peer, |books, id| books[id].limits.as_mut().unwrap().hold = usd(hold));
+        world.run(1.0);
+        assert!(world.send(0, "0.01")); // Or it would be asked for everything, as idle.
+        world.credit_customer("500");
+        world.payout("keeps the account short", "500", None).unwrap();
+        for _ in 0..5 {
+            world.change(peer, |books, id| books.starve(id));
+            world.run(1.0);
+        }
+        assert_eq!(world.node.machine.ask_release, [], "peer {peer}");
+    }
+}
