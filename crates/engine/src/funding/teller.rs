@@ -210,8 +210,9 @@ impl Teller {
                 tracing::debug!(hub = %self.hub, %refusal, "the hub refused a request");
                 self.subscribed &= request != Request::Subscribe;
                 self.next_request = cx.now.time + BACK_OFF;
+                let drops_orders = matches!(request, Request::Batch { .. }) || !self.planned.is_empty();
                 self.forget_plans(cx.now.time, parts);
-                if refusal == Refusal::Busy && matches!(request, Request::Batch { .. }) {
+                if refusal == Refusal::Busy && drops_orders {
                     self.plan_unanswered(own);
                 }
             }

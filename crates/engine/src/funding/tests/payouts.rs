@@ -107,21 +107,27 @@ fn deposits_are_credited_even_while_batches_go_back_to_back() {
 
 #[test]
 fn p6_a_payout_whose_answer_was_lost_is_asked_about_until_a_busy_hub_says() {
-    let mut world = World::new(0, "100");
-    world.credit_customer("100");
-    world.payout("rent", "60", Some(WALLET)).unwrap();
-    world.node_is_deaf = true;
-    world.run(0.5);
-    world.disconnect();
-    world.node_is_deaf = false;
-    world.connect();
-    world.run(0.02); // It has subscribed, and not yet asked.
-    world.hub.journal.lag = Duration::MAX;
-    world.run(2.0);
-    world.hub.journal.lag = Duration::ZERO;
-    world.run(2.0);
-    assert_eq!(world.payout("rent", "60", Some(WALLET)), Ok(PayoutState::Paid));
-    assert_eq!(world.available(WALLET), usd("10060"));
+    for adds_a_lane in [false, true] {
+        let mut world = World::new(0, "100");
+        world.credit_customer("100");
+        world.payout("rent", "60", Some(WALLET)).unwrap();
+        world.node_is_deaf = true;
+        world.run(0.5);
+        world.disconnect();
+        world.node_is_deaf = false;
+        world.connect();
+        world.run(0.02); // It has subscribed, and not yet asked.
+        world.hub.journal.lag = Duration::MAX;
+        world.run(1.0);
+        if adds_a_lane {
+            world.add_lane(0); // It subscribes again, and that is refused too.
+        }
+        world.run(1.0);
+        world.hub.journal.lag = Duration::ZERO;
+        world.run(2.0);
+        assert_eq!(world.payout("rent", "60", Some(WALLET)), Ok(PayoutState::Paid), "{adds_a_lane}");
+        assert_eq!(world.available(WALLET), usd("10060"));
+    }
 }
 
 /// The first customer waits for 500, from a node that has 100. The other has 10,000 to pay out.
