@@ -58,8 +58,8 @@ impl Pace {
 
     /// How long to leave input to gather, after a round that ended at `now`.
     pub fn pause(&mut self, now: Time, crowding: f64) -> Duration {
-        let stretch = (crowding / CROWDED).clamp(LEAST_STRETCH, 1.0);
-        let cost = (now.since(self.began) * SHARE).min(self.longest).mul_f64(stretch);
+        let stretch = (crowding / CROWDED).min(1.0);
+        let cost = (now.since(self.began) * SHARE).min(self.longest).mul_f64(stretch.max(LEAST_STRETCH));
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
         let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MOST_STARVED);
@@ -119,6 +119,14 @@ mod tests {
             (0..200).map(round).collect::<Vec<_>>()[199]
         };
         assert_eq!([450, 890, 90_000, 450].map(&mut spacing_ms), [1, 12, 20, 1]);
+    }
+
+    #[test]
+    fn a_coarse_timer_on_an_idle_machine_is_not_taken_for_a_wait() {
+        let (mut pace, now) = (Pace::new(Duration::from_millis(5)), Time(1_000_000));
+        (0..100).for_each(|_| pace.woke_late(Duration::from_millis(2)));
+        pace.begin_round(now);
+        assert_eq!(pace.pause(now, 0.0), Duration::ZERO);
     }
 
     #[test]
