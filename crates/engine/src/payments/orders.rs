@@ -76,6 +76,7 @@ impl Node {
         balance.reserved += sending.progress.remaining();
         balance.payments += 1;
         let timeout = Duration::from_secs(order.timeout_s.into());
+        sending.taken_at = cx.now.time;
         sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));
     }
 

@@ -9,7 +9,7 @@ use tallow_wire::Time;
 
 use super::Throttle;
 use super::blockages::{Corridor, Turn};
-use super::sending::{Delay, PROMPT_RETRIES, Phase, Sending};
+use super::sending::{Delay, Phase, Sending};
 use crate::frame::Rejection;
 use crate::node::Node;
 use crate::request::Refusal;
@@ -17,6 +17,8 @@ use crate::request::Refusal;
 /// A retry that the node has not earned waits, but not for longer than the second of these in all.
 const HOLD_BACK: Duration = Duration::from_millis(400);
 const LONGEST_HOLD_BACK: Duration = Duration::from_secs(4);
+/// A younger payment does not join the backlog, or a lane that is full for a moment would send all new ones there.
+const OLD: Duration = Duration::from_secs(2);
 
 impl Node {
     /// Refuses a new payment that would only add to a backlog.
@@ -61,7 +63,7 @@ impl Node {
             Turn::Wait(gap) => gap,
             Turn::Open if delay == Some(Delay::Booked) => return None,
             Turn::Open if must_be_earned && !strain.retries.take(now) => HOLD_BACK,
-            Turn::Open if delay.is_some() || sending.setbacks > PROMPT_RETRIES => {
+            Turn::Open if (is_retry || delay.is_some()) && now >= sending.taken_at + OLD => {
                 let turn = strain.join_backlog(now)?;
                 sending.delay = Some(Delay::Booked);
                 return Some(turn);

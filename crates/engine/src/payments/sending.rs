@@ -35,6 +35,7 @@ pub(super) struct Sending {
     pub phase: Phase,
     pub waiters: Vec<(Time, Ticket)>,
     pub retry_at: Option<Time>,
+    pub taken_at: Time,
     pub tried_at: Time,
     pub tried_value: Amount,
     /// Of makers' snapshots, since the payment last moved.
@@ -95,6 +96,7 @@ impl Sending {
             phase: Phase::Ready,
             waiters: Vec::new(),
             retry_at: None,
+            taken_at: Time(0),
             tried_at: Time(0),
             tried_value: Amount::ZERO,
             fetches: 0,
