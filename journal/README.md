@@ -26,4 +26,5 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [The tail](tail.md) | From a p99 of 623 ms to under 250: round spacing, placement, mirrors and two stalls |
 | [Outages](outages.md) | A machine that never returns, brief stalls, and an overloaded sole relay |
 | [Power loss](power-loss.md) | Stalled nodes that passed for busy, searches for hopeless payments, and a machine lost with its hub |
+| [One core](one-core.md) | Making a forward cheaper: cold memory, and commits that waited two rounds |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
