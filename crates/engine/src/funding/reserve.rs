@@ -13,6 +13,8 @@ use tallow_wire::Time;
 const DRAW_AFTER: Duration = Duration::from_millis(2400);
 /// A reserve is at most this many large packets, and half of the hold limit.
 const MOST_PACKETS: u128 = 8;
+/// This many large packets are drawn only when the lane lacks one, and not for larger bundles.
+const LAST_PACKETS: u128 = 2;
 /// How far back an account's grants tell what it can give next.
 const HORIZON: Duration = Duration::from_secs(5);
 /// A lane whose share buys this many large packets in that time needs no reserve.
@@ -68,7 +70,12 @@ impl Reserve {
     /// `refused` is whether a bundle has just found too little credit.
     pub fn observe(&mut self, now: Time, credit: Total, large: Total, refused: bool) {
         self.kept = self.kept.min(credit); // The node's own customers may spend it.
-        let (open, granted) = (credit - self.kept, credit.saturating_sub(self.credit));
+        let granted = credit.saturating_sub(self.credit);
+        if self.credit + self.credit < large {
+            // A lane that had run out has waited for the grant that makes up a large packet, so that is not held back.
+            self.kept = self.kept.min(credit.checked_sub(large).unwrap_or(credit));
+        }
+        let open = credit - self.kept;
         let cramped = open < large;
         self.kept += if cramped && self.kept > Total::ZERO {
             // Small packets would eat a small grant before a large one fits, so it is saved for the next draw.
@@ -82,7 +89,8 @@ impl Reserve {
         if self.next_draw().is_some_and(|at| at <= now) {
             self.draw(now, large - (credit - self.kept));
         } else if refused && !cramped && now >= self.drawn_at + DRAW_AFTER {
-            self.draw(now, large); // Or a bundle of many packets that has no other route would never pass.
+            // Or a bundle of many packets that has no other route would never pass.
+            self.draw(now, large.min(self.kept.saturating_sub(Total(large.0 * LAST_PACKETS))));
         }
     }
 
@@ -92,5 +100,31 @@ impl Reserve {
 
     fn draw(&mut self, now: Time, amount: Total) {
         (self.kept, self.cramped_since, self.drawn_at) = (self.kept.saturating_sub(amount), None, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE: Total = Total::whole(20);
+
+    /// What is kept at the end, of a hold of 200. Each step is a second, its credit, and whether a bundle was refused.
+    fn kept_after(steps: impl IntoIterator<Item = (u64, u64, bool)>) -> Total {
+        let mut reserve = Reserve::new(Time(0), Total::whole(200), Total::whole(200), LARGE);
+        for (second, credit, refused) in steps {
+            reserve.observe(Time(0) + Duration::from_secs(second), Total::whole(credit), LARGE, refused);
+        }
+        reserve.kept
+    }
+
+    #[test]
+    fn f1_a_crumb_of_reserve_does_not_hold_back_the_grant_that_makes_up_a_large_packet() {
+        assert_eq!(kept_after([(0, 1, false), (1, 20, false)]), Total::ZERO);
+    }
+
+    #[test]
+    fn f1_larger_bundles_leave_the_last_two_packets_for_a_lane_that_lacks_one() {
+        assert_eq!(kept_after((0..30).map(|second| (second, 200, true))), Total::whole(40));
     }
 }
