@@ -191,6 +191,42 @@ compared, the old allocator left the same share.
 So fairness costs about a fifth more at p99 on a network with few other routes. On the 300-node scenario p99 is 52 to 55 ms on seeds 1, 21
 and 31, and was 52 to 56.
 
+## Loans: the money was in the next hold
+
+Seed 812 starved a lane for 6.1 s. Of seeds 901 to 928, two more missed: 918 by 8.4 s and 919 by 5.7 s. In each trace a lane's reserve
+was gone, its account had next to no income, and other holds of that account had 200 to 330 USD. There were two faults.
+
+- Credit came back only from idle lanes, all of it at once, and they were asked once in 10 s. On 812 the wait ended with the next asking.
+- A reserve was set once. On 919 a lane's credit grew back to 67 USD with none of it kept, and one burst took it all.
+
+Asking a lane in use for everything would strip it to feed the busiest, and that is how the lane on 812 became so poor. So a request to
+release now names an amount, and one packet's worth is moved (`funding/loans.rs`). A loan puts a light lane ahead of its share, so the
+question was who may lend. On the 16-node network with a third of the money, seeds 1 to 40:
+
+| A lender keeps, in large packets | Mean Jain | Seeds under 0.95 | Starved over 3 s | Seed 919, s |
+|---|---|---|---|---|
+| No loans | 0.991 | 0 | 20 | 5.7 |
+| 4, and every loan is a whole large packet | 0.980 | 6 | 14 | 2.6 |
+| 3, and a pressed lane lends nothing | 0.986 | 4 | 14 | not run |
+| 4, and a pressed lane lends nothing | 0.993 | 0 | 16 | 4.7 |
+| **4, or 8 if pressed, and reserves are made up** | 0.992 | 0 | 12 | 2.6 |
+
+The second and third rows failed the 16-node test on seed 5, so these limits are tuned on that network and on the three misses. Seeds
+2001 to 2048 were run only afterwards. Of those, 47 passed. Seed 2047 missed by 3.4 s, and of three more,
+seed 3002 by 18.1 s. Neither was a fault of the loans.
+
+- On 2047 a reserve of 0.30 USD swallowed the grant that was to end a lane's wait, and the node's own customers spent it there. That
+  grant is now open at once. Opening savings whenever they reached a packet gave an index of 0.941 on 16-node seed 12, so it is only
+  for a lane that had under half of one.
+- On 3002 a lone lane with 0.5 USD a second let out 80 of its 111 in reserve for two large bundles. The last two packets are now kept
+  from those.
+
+Loans have a price where money stays very short. With the 16-node shortage stretched to 30 s, the mean index falls from 0.989 to 0.979,
+and five seeds of 40 are under 0.95 against two.
+
+Nor can they make money. With eight nodes short at once, each of six seeds missed before, by 9 to 23 s, and every trial with an earlier
+form of loans still missed. Many of those lanes are alone in their account, or beside others as poor. The final form was not run there.
+
 ## A hub that stays away
 
 A drill of 30 nodes and 4 hubs at 1,000 packets a second, with one hub killed after 5 s. After 600 s the median node had 5.6 MiB of its own,
@@ -214,6 +250,30 @@ That is a share of what was in flight, and what is in flight grows with latency.
 Delay alone reproduces the figure. In the first three runs every drifted lane had a killed node at one end. That was not checked in the
 fourth, so late Fulfills may add to it there. The quiet drill was back to its usual p99 3 s after the restarts. Nothing was changed:
 longer expiries would save more, but a swap that is held is a free option.
+
+## The drift of the lost-disks drill
+
+It drifted 494 USD on a busy machine, though no node in it is dead for more than 1 s. Throwaway probes logged each re-sent bundle,
+its refusals and each drifted lane. Apart from cents, the payer of every drifted lane was one of the three makers that are killed while a mirror is down.
+
+1. A start needs both mirrors, so those three are ready 3.1 to 3.7 s after the kill, and not 1 s.
+2. Their peers send the unanswered bundles again, with about 1 s left. Those wait for a price, since the last one has expired.
+3. The drill's feed posts once a second, so the price can come as late as 4 s after the kill. By then the answer is R02, though the
+   next hop has counted the bundle.
+
+So all that those makers had in flight, and that the next hop had fulfilled, becomes drift. It is a handful of bundles: one of 300.59 USD
+made most of two runs. Longer rounds or a busier machine only keep each in flight for longer, so that the kill catches it.
+
+| Drift, USD | p50, ms | Mirror down 4 s, as written | Down 2 s | 4 s, after the fix below |
+|---|---|---|---|---|
+| `sim`, seeds 1 to 3 | 14 | 0, 1.13, 64.16 | 0, 0, 0.01 | 0, 0, 16.82 |
+| `sim` with `wan_ms = [20, 40]` | 46 to 52 | 51.52, 37.93, 115.06 | 0.02, 0.01, 0 | 51.52, 0.30, 21.87 |
+| `drill`, load average 28 to 215 | 35 to 70 | 42.02, 68.18, 343.02 | 0.01, 0.02 | 371.28, 486.05 |
+
+One fault showed. A relay wanted a margin for its next hop even on a re-sent bundle, where that hop only repeats its Fulfill. That cut the 4 s
+in which a node may come back to 3.5 s, and is fixed. It does not cure the drill, where the price comes too late for it.
+Counting such a bundle without a price would let the next hop name its own credit, and a longer expiry is a longer free option. So
+the rest is what an outage as long as the expiry costs, and it stayed under 0.01 of the bound.
 
 ## A payout that the balance cannot cover
 

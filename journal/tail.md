@@ -102,6 +102,6 @@ nodes' own time has no function above 5%: with a hundred processes on 8 cores, e
 
 ## What it cost
 
-A node that is killed on a crowded machine now has more in flight, and an outage near the expiry seems to turn that into drift.
+A node that is killed on a crowded machine now has more in flight, and an outage as long as the expiry turns that into drift.
 The drill with lost disks drifted 343 to 495 USD on a busy machine, against under 5 before rounds were spaced further, and nothing
-on a quiet one. That cause is likely but not proven. Kills that end within 2 s still drift 0.005% of what was in flight, in the simulator.
+on a quiet one. [Traces](funding.md#the-drift-of-the-lost-disks-drill) show why. Kills that end within 2 s still drift 0.005% of what was in flight, in the simulator.
