@@ -25,6 +25,7 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
 | [The tail](tail.md) | From a p99 of 623 ms to under 250: round spacing, placement, mirrors and two stalls |
 | [Outages](outages.md) | A machine that never returns, brief stalls, and an overloaded sole relay |
+| [Overload](overload.md) | Why a mesh on too few cores collapsed, and telling an overload from a few busy nodes |
 | [Power loss](power-loss.md) | Stalled nodes that passed for busy, searches for hopeless payments, and a machine lost with its hub |
 | [One core](one-core.md) | Making a forward cheaper: cold memory, and commits that waited two rounds |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |

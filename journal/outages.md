@@ -74,6 +74,8 @@ with 717,000 USD of drift.
 
 ## A long overload
 
+The strict mode below is gone, and the collapse had [another cause](overload.md).
+
 **The sole relay no longer collapsed** at 81db47f, which stopped a busy log from starving its archive. The machine was quieter too, so that
 fix is not proven to be why. In the simulator, the windows were not at their floor but too large: the median grew from 44 to 128,
 and a round trip to 1.2 s, because a payment's first busy answer did not count.

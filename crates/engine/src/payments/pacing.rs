@@ -75,6 +75,9 @@ impl Node {
     }
 
     /// `rejection` is why the try did not reach the receiver, if it did not.
+    ///
+    /// A payment that meets an overload keeps its place until its next try. Refusals come back at once, so a window
+    /// of tries in flight would not bound their rate.
     pub(super) fn end_try(&mut self, now: Time, sending: &mut Sending, rejection: Option<&Rejection>) {
         let corridor = sending.progress.corridor();
         let was_busy = std::mem::replace(&mut sending.met_busy, rejection.is_some_and(is_for_load));
@@ -88,8 +91,6 @@ impl Node {
         if !sending.met_busy || throttle.is_flowing(now) {
             return self.give_up_place(now, sending);
         }
-        // The payment keeps its place until its next try. Refusals come back at once, so a window of tries in flight
-        // would not bound their rate.
         // Outside an overload, a hop that one retry gets past has only hiccuped, and sending less would not help.
         if was_busy || throttle.has_window() {
             throttle.met_busy(now);
