@@ -193,7 +193,7 @@ and 31, and was 52 to 56.
 
 ## Loans: the money was in the next hold
 
-Seed 812 starved a lane for 6.1 s. Of seeds 901 to 928, two more missed: 918 by 8.4 s and 919 by 5.7 s. In each trace a lane's reserve
+Seed 812 starved a lane for 6.1 s. Of seeds 901 to 928, two more missed: 918 with 8.4 s and 919 with 5.7 s. In each trace a lane's reserve
 was gone, its account had next to no income, and other holds of that account had 200 to 330 USD. There were two faults.
 
 - Credit came back only from idle lanes, all of it at once, and they were asked once in 10 s. On 812 the wait ended with the next asking.
@@ -212,8 +212,8 @@ question was who may lend. On the 16-node network with a third of the money, see
 | **4, or 8 if pressed, and reserves are made up** | 0.992 | 0 | 12 | 2.6 |
 
 The second and third rows failed the 16-node test on seed 5, so these limits are tuned on that network and on the three misses. Seeds
-2001 to 2048 were run only afterwards. Of those, 47 passed. Seed 2047 missed by 3.4 s, and of three more,
-seed 3002 by 18.1 s. Neither was a fault of the loans.
+2001 to 2048 were run only afterwards. Of those, 47 passed. Seed 2047 missed with 3.4 s, and of three more,
+seed 3002 with 18.1 s. Both were faults of the reserve.
 
 - On 2047 a reserve of 0.30 USD swallowed the grant that was to end a lane's wait, and the node's own customers spent it there. That
   grant is now open at once. Opening savings whenever they reached a packet gave an index of 0.941 on 16-node seed 12, so it is only
@@ -221,10 +221,14 @@ seed 3002 by 18.1 s. Neither was a fault of the loans.
 - On 3002 a lone lane with 0.5 USD a second let out 80 of its 111 in reserve for two large bundles. The last two packets are now kept
   from those.
 
+With both, seeds 4001 to 4015 pass, and so does 3002. Seed 2047 passed with the wider rule and still missed, at 3.5 s, with the one that was
+kept. It passes once other changes to the engine are merged, so that miss was not traced and its cause may remain. On the 16-node network the
+mean index is now 0.991, with seed 39 at 0.914. With the 30 s shortage it is 0.983, and four seeds are under 0.95.
+
 Loans have a price where money stays very short. With the 16-node shortage stretched to 30 s, the mean index falls from 0.989 to 0.979,
 and five seeds of 40 are under 0.95 against two.
 
-Nor can they make money. With eight nodes short at once, each of six seeds missed before, by 9 to 23 s, and every trial with an earlier
+Nor can they make money. With eight nodes short at once, each of six seeds missed before, with 9 to 23 s, and every trial with an earlier
 form of loans still missed. Many of those lanes are alone in their account, or beside others as poor. The final form was not run there.
 
 ## A hub that stays away

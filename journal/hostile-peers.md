@@ -38,6 +38,9 @@ rest. The old code was not counted in the same way.
 The p99 is now one timeout, 4.5 s. To get under it, fewer than 1,300 payments may stall, and each of 270 honest senders has to find
 out about several stallers for itself. A shorter timeout would break resuming after a crash, and [hedging](bundles.md) can pay twice.
 
+Calling a bundle overdue after 125 ms, and not 500, was tried on the scenario's own seed. Over some 25 s, first tries that took over a second
+fell from 3,911 to 3,651, hostile senders' included. That is too little to move the p99, so the runs were stopped and it was not kept.
+
 ## Saturated cores
 
 On a crowded machine the drill delivered 66.9%, and nearly all the rest was refused by senders as busy. A commit passes through
