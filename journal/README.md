@@ -24,6 +24,7 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
 | [The tail](tail.md) | From a p99 of 623 ms to under 250: round spacing, placement, mirrors and two stalls |
+| [Resident memory](memory.md) | Putting the code that a node runs in one place, and returning what it frees |
 | [Outages](outages.md) | A machine that never returns, brief stalls, and an overloaded sole relay |
 | [Overload](overload.md) | Why a mesh on too few cores collapsed, and telling an overload from a few busy nodes |
 | [Power loss](power-loss.md) | Stalled nodes that passed for busy, searches for hopeless payments, and a machine lost with its hub |

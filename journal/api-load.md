@@ -36,3 +36,18 @@ each. Four more threads gave 43,955 and 47,077. A pool in every process would bu
 the 65th connection. It costs more CPU for each request (45 to 53 µs), which is why the first 64 stay on the one thread.
 
 The target of 50,000 a second was met in one later run of three (31,600, 33,969, 60,419) on the loaded machine.
+
+## The generator set the rate
+
+ILP over HTTP stayed at about 49,000 a second. The generator's four threads spent 56 to 68 µs on a request, a fifth of it in the
+system's allocator, and the node's four spent 36 to 41, half of it in the kernel. These are alternating runs of 2 s on a quiet machine.
+
+| Node | Generator | A second | The API's threads, µs a request |
+|---|---|---|---|
+| As it was | As it was | 49,075, 56,160, 47,168 | 36.7, 36.3, 41.1 |
+| Commit 1021372 | As it was | 46,837, 49,388, 49,612 | 35.9, 36.2, 38.7 |
+| Commit 1021372 | With jemalloc, and its URL parsed once | 89,006, 73,744, 82,126 | 31.8, 33.0, 28.1 |
+
+So all of the gain is the generator's. The node had two changes. It writes a response from one buffer, which took 34.0 µs against 37.6,
+as means of five runs side by side on a busy machine. And 4,096 connections may wait to be accepted, where 128 could. A runtime for
+each thread, in place of one that steals work, gave 39.2 µs and was dropped.

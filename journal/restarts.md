@@ -54,4 +54,4 @@ come to under 4 MiB, but they are scattered, and the kernel maps at least 64 KiB
 | jemalloc | fat | A background thread, a decay of 2 s and the same `tcache_max` | 23.2 | 7.1 |
 | jemalloc | fat | A linker script that groups the functions that a node runs | 22.2 | 9.4 |
 
-The linker script is 1,134 generated lines that go stale with the code, and saves only pages that are shared, so it was dropped.
+The linker script is 1,134 generated lines that go stale with the code, and saves only pages that are shared, so it was dropped. [It came back later](memory.md), in a form that saves more.
