@@ -68,6 +68,24 @@ The one quiet pair of runs of the example did not show the gain: 528 and 529 wit
 | Huge pages | 7.23 against 7.39 µs of user time a bundle, and 8.60 against 10.17. Not kept, since every light node would hold them |
 | A higher priority for the example would shield it from other work | It changed nothing |
 
+## The result
+
+The example with `--packets 6 --in-flight 64 --seconds 10`, on 26 CPUs, with fat LTO. The builds ran alternately, and each run gives two figures
+of 5 s. The later commit has other changes too.
+
+| Machine idle before each run | f97b89f, thousands a second | 9202932 |
+|---|---|---|
+| 94%, 94% | 461, 437 | 645, 758 |
+| 78%, 81% | 440, 438 | 565, 727 |
+| 78%, 81% | 362, 418 | 690, 627 |
+| 73%, 56% | 355, 337 | 427, 518 |
+| 4 to 58%, three pairs | 39 to 309 | 187 to 505 |
+
+The first 5 s are usually the slower, which was not looked into.
+
+Light nodes gained nothing. In three alternating runs of 12 s of 300 nodes at 200,000 packets a second, a hop took 47.8, 46.8 and 48.0 µs
+before, and 47.8, 46.2 and 48.7 after. The p99 was 111, 110 and 129 ms, against 123, 152 and 110.
+
 ## What binds now
 
 A fifth of the core writes to sockets, and nearly half of that wakes the peers. A seventh copies memory, and an eighth waits for
