@@ -44,6 +44,10 @@ pub async fn poll(config: Option<FeedConfig>, node: NodeHandle) -> anyhow::Resul
     let Some(FeedConfig { source, every_ms }) = config else { return std::future::pending().await };
     ensure!(every_ms >= SHORTEST_PERIOD_MS, "feed.every_ms must be at least {SHORTEST_PERIOD_MS}");
     let source = Source::new(source)?;
+    // Or a maker that restarts would have no price until its second poll.
+    while node.ready().is_err() {
+        tokio::time::sleep(Duration::from_millis(SHORTEST_PERIOD_MS)).await;
+    }
     let mut ticks = tokio::time::interval(Duration::from_millis(every_ms));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut is_failing = false;
@@ -135,6 +139,24 @@ mod tests {
         assert_eq!(reading.read_at, WallTime(1_000_000));
         assert_eq!(price(&reading, "KES"), "0.00775");
         assert_eq!(price(&reading, "BTC"), "9007199.254740993001");
+    }
+
+    #[tokio::test]
+    async fn the_first_poll_waits_for_the_node_to_start() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        std::io::Write::write_all(&mut file, br#"{"prices": {"EUR": 1.08}}"#).unwrap();
+        let config = FeedConfig { source: file.path().display().to_string(), every_ms: 3_600_000 };
+        let inbox = crate::handle::Inbox::new(std::task::Waker::noop().clone());
+        tokio::spawn(poll(Some(config), inbox.handle()));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+
+        inbox.handle().open();
+        let is_fed = async {
+            while inbox.take().is_empty() {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), is_fed).await.expect("it does not wait an hour");
     }
 
     #[tokio::test]
