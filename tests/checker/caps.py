@@ -5,9 +5,10 @@ import contextlib
 import re
 import time
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 
 from machine import Machine
-from plan import ACCOUNT, LARGEST_PACKET, Node, worth
+from plan import ACCOUNT, LARGEST_PACKET, SINK, Node, worth
 from web import CUSTOMER, call
 
 PREPARE, REJECT = 12, 14
@@ -48,6 +49,13 @@ async def serve_sink(reader: asyncio.StreamReader, writer: asyncio.StreamWriter)
         await writer.drain()
 
 
+async def send_packet(node: Node, receiver: Node, amount: Decimal) -> tuple[str, float]:
+    """Sends one packet to the sink of `receiver`. Gives its Reject's code and the seconds it took."""
+    packet, asked = _prepare(int(amount * 10**9), receiver.address(SINK)), time.time()
+    reply = await call(node, f"POST {CUSTOMER}/ilp", packet, ACCOUNT, EXPIRY.total_seconds())
+    return _reject_code(reply.content), time.time() - asked
+
+
 async def overfill(machine: Machine, node: Node) -> None:
     """Sends twice what all of the node's lanes in its home method may carry at once."""
     peers = [peer for peer, method in node.lanes if method == node.home]
@@ -56,13 +64,5 @@ async def overfill(machine: Machine, node: Node) -> None:
         return
     room = sum(node.limits(peer, node.home)[1] for peer in peers)
     amount = worth(LARGEST_PACKET / 2, node.home)
-    packet = _prepare(int(amount * 10**9), receivers[0].address("sink"))
-
-    async def send() -> tuple[str, float]:
-        asked = time.time()
-        request = f"POST {CUSTOMER}/ilp"
-        reply = await call(node, request, packet, ACCOUNT, EXPIRY.total_seconds())
-        return _reject_code(reply.content), time.time() - asked
-
-    answers = await asyncio.gather(*(send() for _ in range(int(2 * room / amount))))
+    answers = await asyncio.gather(*(send_packet(node, receivers[0], amount) for _ in range(int(2 * room / amount))))
     machine.record.add("overfill", node=node.name, fits=room // amount, answers=answers)

@@ -3,9 +3,11 @@
 from collections.abc import Iterator
 from decimal import Decimal
 
+from check_lanes import CLOCK_SLACK_S
 from customers import is_final, is_unknown
 from evidence import Case, Evidence
 from orders import BILLIONTH, NO_ACCOUNT
+from plan import hub_of
 from record import Event
 from web import NO_ANSWER
 
@@ -20,6 +22,25 @@ def nothing_confirmed_is_lost(evidence: Evidence) -> Iterator[str]:
     for case in evidence.cases_of("payment") + evidence.cases_of("payout"):
         if case.accepted and not case.entries:
             yield f"{case.label} was accepted, and is not in the history"
+
+
+def _vouching(case: Case, answer: Event) -> set[str]:
+    """The processes that must have committed something before this answer."""
+    if case.order["type"] == "deposit":
+        return {hub_of(case.body["method"])}
+    if case.order["type"] == "payout":
+        return {case.node.name, *([hub_of(case.body["method"])] if answer["state"] == "paid" else [])}
+    return {case.node.name, *([case.order["receiver"]] if Decimal(answer["delivered"]) else [])}
+
+
+def nothing_is_confirmed_on_one_disk(evidence: Evidence) -> Iterator[str]:
+    """No order is both placed and confirmed while a process that it needs has neither mirror."""
+    for outage in evidence.of("unmirrored"):
+        since, until = outage["since"] + CLOCK_SLACK_S, outage["t"] - CLOCK_SLACK_S
+        for case in evidence.cases.values():
+            early = [event for event in case.accepted if since < case.order["t"] and event["t"] < until]
+            if any(outage["process"] in _vouching(case, event["answer"]) for event in early):
+                yield f"{case.label} was confirmed while {outage['process']} had no mirror: {early}"
 
 
 def _asked_after(case: Case, earlier: list[Event]) -> list[Event]:

@@ -45,3 +45,26 @@ def two_old_copies_stop_a_start(evidence: Evidence) -> Iterator[str]:
             yield f"on two old copies, the node {'answered' if trial['exit'] is None else 'gave no plain error'}"
         if Decimal(trial["kept"]) != trial["confirmed"]:
             yield f"of {trial['confirmed']} credits that were confirmed, the node has {trial['kept']}"
+
+
+def a_node_without_mirrors_refuses_and_resumes(evidence: Evidence) -> Iterator[str]:
+    if not evidence.of("stall"):
+        yield NO_RESULT
+    for trial in evidence.of("stall"):
+        for sender, code in trial["codes"].items():
+            if code != "T00":
+                yield f"with both mirrors down, a packet from {sender} got {code}"
+        if trial["early"]:
+            yield f"{trial['early']} requests ended while both mirrors were down"
+        states = trial["states"]
+        if not len(states) == states.count("complete") == trial["receipts"]:
+            yield f"of {len(states)} payments, {states.count('complete')} are complete and {trial['receipts']} arrived"
+
+
+def slips_are_refused_and_undo_nothing(evidence: Evidence) -> Iterator[str]:
+    if not evidence.of("slips"):
+        yield NO_RESULT
+    for trial in evidence.of("slips"):
+        for note in trial["notes"]:
+            if note["got"] != note["due"]:
+                yield f"{note['what']}: {note['got']}, where {note['due']} is due"

@@ -8,11 +8,13 @@ import check_lanes
 import check_money
 import check_orders
 import check_prices
+import check_streams
 import check_trials
 from evidence import Case, Evidence
 from orders import BILLIONTH
 from plan import asset_of, hub_of
 from record import Event
+from slips import DONE, REFUSED
 from trials import DUST_ALLOWANCE
 from verdict import Check
 
@@ -146,6 +148,45 @@ def a_start_on_two_old_copies(evidence: Evidence) -> Check:
     return check_trials.two_old_copies_stop_a_start
 
 
+def a_payment_confirmed_with_no_mirror(evidence: Evidence) -> Check:
+    case = _swap(evidence)
+    outage = {"process": case.node.name, "since": case.order["t"] - 1, "t": case.accepted[0]["t"] + 1}
+    evidence.of("unmirrored").append(outage)
+    return check_orders.nothing_is_confirmed_on_one_disk
+
+
+def a_stalled_node_that_said_it_was_busy(evidence: Evidence) -> Check:
+    evidence.of("stall")[-1]["codes"]["its peer"] = "T03"
+    return check_trials.a_node_without_mirrors_refuses_and_resumes
+
+
+def a_backlog_that_arrived_twice(evidence: Evidence) -> Check:
+    evidence.of("stall")[-1]["receipts"] += 1
+    return check_trials.a_node_without_mirrors_refuses_and_resumes
+
+
+def a_slip_that_passed(evidence: Evidence) -> Check:
+    next(note for note in evidence.of("slips")[-1]["notes"] if note["due"] == REFUSED)["got"] = DONE
+    return check_trials.slips_are_refused_and_undo_nothing
+
+
+def an_event_that_was_skipped(evidence: Evidence) -> Check:
+    del evidence.of("events")[0]["events"][0]
+    return check_streams.events_are_never_skipped_or_changed
+
+
+def an_event_that_changed(evidence: Evidence) -> Check:
+    evidence.of("replay")[-1]["events"][0]["digest"] = ""
+    return check_streams.events_are_never_skipped_or_changed
+
+
+def event_ids_that_count_up(evidence: Evidence) -> Check:
+    events = max((replay["events"] for replay in evidence.of("replay")), key=len)
+    for place, event in enumerate(events):
+        event["id"] = f"h{place * 118}"
+    return check_streams.event_ids_are_distinct_and_in_no_order
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -162,14 +203,21 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_swap_given_up_while_makers_were_down,
     dust_just_over_the_allowance,
     a_start_on_two_old_copies,
+    a_payment_confirmed_with_no_mirror,
+    a_stalled_node_that_said_it_was_busy,
+    a_backlog_that_arrived_twice,
+    a_slip_that_passed,
+    an_event_that_was_skipped,
+    an_event_that_changed,
+    event_ids_that_count_up,
 ]
 
 
 def catches_doctored_records(events: list[Event]) -> bool:
     text, caught = json.dumps(events), []
     for doctor in DOCTORS:
-        copy = json.loads(text)
-        check = doctor(Evidence(copy))
-        caught.append(any(check(Evidence(copy))))
+        copy = Evidence(json.loads(text))
+        check = doctor(copy)
+        caught.append(any(check(Evidence(copy.events()))))
         print(f"{'ok' if caught[-1] else 'FAIL':5} catches {doctor.__name__}")
     return all(caught)

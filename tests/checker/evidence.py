@@ -57,6 +57,9 @@ class Evidence:
     def of(self, kind: str) -> list[Event]:
         return self._by_kind[kind]
 
+    def events(self) -> list[Event]:
+        return [event | {"kind": kind} for kind, events in self._by_kind.items() for event in events]
+
     def _cases(self) -> dict[str, Case]:
         cases = {
             order["body"]["key"]: Case(order, self.nodes[order["node"]])

@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 from hostile import Hostile
@@ -17,6 +18,10 @@ from web import RETRY_S, get
 
 LONG_FAULT_SHARE = 0.15
 RESYNC_S = 90
+# Longer than a commit waits before its journal counts as stalled, and than a lane does before it borrows.
+STALL_S, BROKE_S = 1.5, 6
+# Longer than a round runs before it commits as it goes.
+STUTTER_S = 0.005
 
 
 @dataclass(frozen=True)
@@ -27,6 +32,11 @@ class Card:
     targets: Sequence[Process]
     act: Callable[[Any, float], Awaitable[None]]
     spoils_a_copy: bool = False
+    takes_mirrors: bool = False
+
+    def taken(self, target: Process) -> set[Process]:
+        """The processes that no other fault may have meanwhile."""
+        return {target, *(target.mirrors if self.takes_mirrors else [])}
 
 
 class Faults:
@@ -44,6 +54,8 @@ class Faults:
         cards = [Card(name, cheats, act) for name, act in hostile.acts().items()]
         cards.append(Card("blackout", machine.honest, self._blackout))
         cards.append(Card("short", machine.honest, self._short))
+        cards.append(Card("broke", machine.honest, self._broke))
+        cards.append(Card("stutter", machine.honest, self._stutter))
         cards.append(Card("terminate", machine.honest, self._terminate))
         for role in ("node", "hub", "mirror"):
             targets = [p for p in machine.own if p.role == role and p not in cheats]
@@ -58,6 +70,9 @@ class Faults:
                 cards.append(Card(f"{disk} disk {role}", fragile, act, True))
             if role != "mirror":
                 cards.append(Card(f"twin {role}", fragile, self._twin, True))
+                cards.append(Card(f"cut both mirrors of {role}", targets, self._cut_mirrors))
+                near = [p for p in targets if set(p.mirrors) <= set(machine.own)]
+                cards.append(Card(f"kill both mirrors of {role}", near, self._kill_mirrors, takes_mirrors=True))
         return [card for card in cards if card.targets]
 
     async def deal(self, gap_s: float, until: float) -> None:
@@ -80,7 +95,7 @@ class Faults:
         return min(left, self._rng.uniform(*((6, 20) if long else (0.1, 2.5))))
 
     def _free_targets(self, card: Card) -> list[Process]:
-        free = [target for target in card.targets if target not in self._busy]
+        free = [target for target in card.targets if not card.taken(target) & self._busy]
         if card.spoils_a_copy:
             return [t for t in free if self._family[t] not in self._spoilt]
         return free
@@ -88,10 +103,10 @@ class Faults:
     async def _play(self, card: Card, target: Process, seconds: float) -> None:
         spoilt = {self._family[target]} if card.spoils_a_copy else set()
         self._spoilt |= spoilt
-        self._busy.add(target)
+        self._busy |= card.taken(target)
         self._machine.record.add("fault", fault=card.name, target=target.name, seconds=seconds)
         await card.act(target, seconds)
-        self._busy.remove(target)
+        self._busy -= card.taken(target)
         self._spoilt -= spoilt
 
     async def _kill(self, target: Process, seconds: float) -> None:
@@ -127,13 +142,53 @@ class Faults:
             if self._rng.random() < 0.5:
                 self._machine.proxies.reset(flows)
 
+    async def _stutter(self, target: Process, seconds: float) -> None:
+        """Stretches the rounds that it lands in, and then kills the node."""
+        until = time.time() + seconds
+        while time.time() < until:
+            await self._pause(target, STUTTER_S * self._rng.uniform(1, 4))
+            await asyncio.sleep(STUTTER_S * self._rng.random())
+        await self._kill(target, 0)
+
+    async def _kill_mirrors(self, target: Process, seconds: float) -> None:
+        await asyncio.gather(*map(self._processes.stop, target.mirrors))
+        await self._leave_unmirrored(target, seconds)
+        for mirror in target.mirrors:
+            self._processes.start(mirror)
+
+    async def _cut_mirrors(self, target: Process, seconds: float) -> None:
+        """The mirrors, which may be on other machines, go silent. Their connections may break too."""
+
+        def flows(source: Process, sink: Process) -> bool:
+            return source is target and sink.role == "mirror"
+
+        with self._machine.proxies.held(flows):
+            if self._rng.random() < 0.5:
+                self._machine.proxies.reset(flows)
+            await self._leave_unmirrored(target, seconds)
+
+    async def _leave_unmirrored(self, target: Process, seconds: float) -> None:
+        since = time.time()
+        await asyncio.sleep(max(seconds, STALL_S))
+        self._machine.record.add("unmirrored", process=target.name, since=since)
+
+    async def _broke(self, node: Node, seconds: float) -> None:
+        """Takes all of the node's free money and its income too, so that its lanes must borrow."""
+        until = time.time() + max(seconds, BROKE_S)
+        while time.time() < until:
+            await self._machine.ledger.drain(node.key.public, hub_of(node.home), asset_of(node.home), share=Decimal(1))
+            await asyncio.sleep(RETRY_S)
+        await self._refill(node)
+
     async def _short(self, node: Node, seconds: float) -> None:
         """Takes the node's free money out of its hub, and later pays new capital in."""
-        ledger, owner = self._machine.ledger, node.key.public
-        await ledger.drain(owner, hub_of(node.home), asset_of(node.home))
+        await self._machine.ledger.drain(node.key.public, hub_of(node.home), asset_of(node.home))
         await asyncio.sleep(seconds)
+        await self._refill(node)
+
+    async def _refill(self, node: Node) -> None:
         key = f"{node.name} refill {time.time()}"
-        await ledger.deposit(owner, worth(CAPITAL, node.home), node.home, key)
+        await self._machine.ledger.deposit(node.key.public, worth(CAPITAL, node.home), node.home, key)
 
     async def _bad_disk(self, disk: str, target: Process, seconds: float) -> None:
         if disk == "old":

@@ -9,6 +9,8 @@ from typing import Any
 from plan import Process, asset_of, hub_of
 from web import RETRY_S
 
+NEARLY_ALL = Decimal("0.9995")
+
 
 class Ledger:
     def __init__(self, binary: Path, root: Path) -> None:
@@ -47,10 +49,12 @@ class Ledger:
         words = ["deposit", owner, str(amount), asset_of(method), "--key", key]
         await self.insist(hub_of(method), *words, *options)
 
-    async def drain(self, owner: str, hub: str, asset: str, caller: Process | None = None) -> None:
-        """Withdraws nearly all that `owner` has available, if the hub answers."""
+    async def drain(
+        self, owner: str, hub: str, asset: str, caller: Process | None = None, share: Decimal = NEARLY_ALL
+    ) -> None:
+        """Withdraws a share of what `owner` has available, if the hub answers."""
         code, rows = await self.attempt(hub, "balances", owner, caller=caller)
         for (_, held), balance in [] if code else rows:
             if held == asset:
-                most = int(Decimal(balance["available"]) * Decimal("0.9995"))
+                most = int(Decimal(balance["available"]) * share)
                 await self.attempt(hub, "withdraw", owner, str(most), asset, caller=caller)

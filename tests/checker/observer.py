@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from typing import Any
 from urllib.parse import quote
 
+import streams
 from machine import Machine
 from plan import Node
 from record import Event
@@ -14,6 +15,9 @@ from web import CUSTOMER, NO_ANSWER, RETRY_S, call, get
 NODE_SAMPLE_S = 0.7
 HUB_SAMPLE_S = 1.5
 LAG_SAMPLE_S = 0.1
+# Small, so that even a short history is read through its cursors.
+PAGE = 100
+REPLAY_S = 60
 NOT_UP = (NO_ANSWER, 503)
 
 
@@ -80,7 +84,7 @@ async def try_wrong_tokens(machine: Machine, node: Node) -> None:
 
 
 async def history(node: Node) -> AsyncIterator[Any]:
-    path = first = f"{CUSTOMER}/history?limit=1000"
+    path = first = f"{CUSTOMER}/history?limit={PAGE}"
     while True:
         page = await get(node, path)
         for entry in page["entries"]:
@@ -91,13 +95,15 @@ async def history(node: Node) -> AsyncIterator[Any]:
 
 
 async def read_books(machine: Machine, node: Node) -> None:
+    entries = [entry async for entry in history(node)]
     machine.record.add(
         "books",
         node=node.name,
-        history=[entry async for entry in history(node)],
+        history=entries,
         balances=(await get(node, CUSTOMER))["balances"],
         lanes=lane_rows(await get(node, "/v1/peers")),
     )
+    await machine.within(REPLAY_S, f"the replay of {node.name}'s events", streams.replay(machine, node, entries))
 
 
 async def read_hub(machine: Machine, hub: str) -> None:

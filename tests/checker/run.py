@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from decimal import ROUND_DOWN, Decimal
 
 import observer
+import streams
 from caps import overfill, serve_sink
 from customers import Customers
 from faults import Faults
@@ -56,6 +57,7 @@ class Run:
                     observer.sample_own_lag(machine),
                     *(self._market.feed(node) for node in machine.nodes if node.maker),
                     *(observer.sample_node(machine, node) for node in machine.honest),
+                    *(streams.follow(machine, node) for node in machine.honest),
                     *(observer.sample_hub(machine, hub) for hub in machine.hubs),
                 ]
                 tasks = [group.create_task(work) for work in background]

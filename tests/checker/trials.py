@@ -6,11 +6,13 @@ import json
 import time
 from decimal import Decimal
 
+from caps import send_packet
 from machine import Machine
 from market import Market
 from observer import history
 from plan import ACCOUNT, CAPITAL, OPENING_BALANCE, Node, Process, worth
 from record import Event
+from slips import Slips
 from web import CUSTOMER, RETRY_S, call, get, insist, json_line
 
 TRIAL_NODES = 6
@@ -26,6 +28,9 @@ DUST, DUST_ALLOWANCE, DUST_BATCH = "0.0009", 10_000, 500
 
 # A copy may lag by a second, and a batch tells of it only after the next commit.
 AGEING_S = 4
+
+# A journal counts as stalled after 1 s, and a payment as part of a backlog after 2 s.
+STALLED_S, BACKLOG = 2.5, 100
 
 
 class Trials:
@@ -52,7 +57,11 @@ class Trials:
                 machine.within(TRIAL_S, "the trial of makers", self._makers_join()),
                 machine.within(TRIAL_S, "the trial of old copies", self._old_copies()),
             )
-            await machine.within(TRIAL_S, "the trial of dust", self._dust())
+            await machine.within(TRIAL_S, "the trial of a stall", self._stall())
+            await asyncio.gather(
+                machine.within(TRIAL_S, "the trial of dust", self._dust()),
+                machine.within(TRIAL_S, "the trial of slips", Slips(machine, self._loner).run()),
+            )
         finally:
             for feed in feeds:
                 feed.cancel()
@@ -133,6 +142,28 @@ class Trials:
             processes.start_accepting_loss(node)
         kept = sum(Decimal(row["balance"]) for row in (await get(node, CUSTOMER))["balances"])
         self._machine.record.add("old copies", exit=code, confirmed=confirmed, kept=kept)
+
+    async def _stall(self) -> None:
+        """Kills both mirrors of a running node while its peer pays it, and then brings them back."""
+        node, peer, processes = self._loner, self._makers[0], self._processes
+        payment, cent = {"to": node.address(), "amount": "1"}, worth(0.01, peer.home)
+        await self._credit(peer, 2 * BACKLOG)
+        first = await self._pay(peer, payment)
+        await asyncio.gather(*map(processes.stop, node.mirrors))
+        backlog = [asyncio.create_task(self._pay(peer, payment)) for _ in range(BACKLOG)]
+        await asyncio.sleep(STALLED_S)
+        codes = {
+            "its customer": (await send_packet(node, peer, cent))[0],
+            "its peer": (await send_packet(peer, node, cent))[0],
+        }
+        credit = {"key": next(self._keys), "amount": "1"}
+        status = (await call(node, f"POST {CUSTOMER}/credits", credit, patience=RETRY_S)).status
+        early = sum(task.done() for task in backlog) + (status // 100 == 2)
+        for mirror in node.mirrors:
+            processes.start(mirror)
+        states = [result["state"] for result in [first, *await asyncio.gather(*backlog)]]
+        receipts = sum(["received" in entry async for entry in history(node)])
+        self._machine.record.add("stall", codes=codes, early=early, states=states, receipts=receipts)
 
     async def _dust(self) -> None:
         """Spends a receiver's allowance and sends more. Then another node pays it a larger sum."""

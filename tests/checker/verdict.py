@@ -7,6 +7,7 @@ import check_lanes
 import check_money
 import check_orders
 import check_prices
+import check_streams
 import check_trials
 from evidence import Evidence
 
@@ -19,6 +20,7 @@ CHECKS: dict[Check, str] = {
     check_money.nodes_lose_only_on_their_lanes: "P1",
     check_lanes.nodes_never_forget: "P2",
     check_lanes.payees_remember_what_they_answered: "P2",
+    check_orders.nothing_is_confirmed_on_one_disk: "P2",
     check_orders.the_minimum_holds: "P3",
     check_trials.slippage_needs_a_second_maker: "P3",
     check_prices.swaps_use_only_live_prices: "P4",
@@ -35,6 +37,7 @@ CHECKS: dict[Check, str] = {
     check_orders.faults_never_make_a_receiver_unknown: "P7",
     check_orders.faults_never_make_a_maker_alone: "P7",
     check_trials.two_old_copies_stop_a_start: "P7",
+    check_trials.a_node_without_mirrors_refuses_and_resumes: "P7",
     check_orders.the_network_recovers: "P7",
     check_orders.no_process_dies_of_itself: "P7",
     check_orders.a_key_has_one_result: "API",
@@ -44,6 +47,9 @@ CHECKS: dict[Check, str] = {
     check_money.customers_have_what_they_are_due: "API",
     check_orders.keys_and_tokens_open_only_their_own: "API",
     check_trials.dust_is_limited: "API",
+    check_trials.slips_are_refused_and_undo_nothing: "API",
+    check_streams.events_are_never_skipped_or_changed: "API",
+    check_streams.event_ids_are_distinct_and_in_no_order: "API",
     check_money.hubs_conserve_money: "hub",
 }
 SHOWN = 5

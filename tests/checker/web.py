@@ -32,20 +32,23 @@ async def call(
 ) -> Reply:
     """Sends `request`, such as "GET /ready", with the token of `holder`."""
     content = body if isinstance(body, bytes) else json_line(body)
-    head = (
-        f"{request} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n"
-        f"Authorization: Bearer {node.token(holder)}\r\n"
-        f"Content-Length: {len(content)}\r\n\r\n"
-    )
     received = bytearray()
     with contextlib.suppress(OSError):
         async with asyncio.timeout(patience):
             reader, writer = await asyncio.open_connection("127.0.0.1", node.api_port)
             with contextlib.closing(writer):
-                writer.write(head.encode() + content)
+                writer.write(request_head(node, request, holder, len(content)) + content)
                 while piece := await reader.read(1 << 16):
                     received += piece
     return _parse(bytes(received))
+
+
+def request_head(node: Node, request: str, holder: str, length: int) -> bytes:
+    return (
+        f"{request} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n"
+        f"Authorization: Bearer {node.token(holder)}\r\n"
+        f"Content-Length: {length}\r\n\r\n"
+    ).encode()
 
 
 async def get(node: Node, path: str) -> Any:
