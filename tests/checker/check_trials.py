@@ -68,3 +68,11 @@ def slips_are_refused_and_undo_nothing(evidence: Evidence) -> Iterator[str]:
         for note in trial["notes"]:
             if note["got"] != note["due"]:
                 yield f"{note['what']}: {note['got']}, where {note['due']} is due"
+
+
+def a_starved_lane_gets_unused_credit(evidence: Evidence) -> Iterator[str]:
+    if not evidence.of("lending"):
+        yield NO_RESULT
+    for trial in evidence.of("lending"):
+        if set(trial["states"]) != {"complete"} or not Decimal(trial["released"]):
+            yield f"with {trial['released']} released, the starved lane's payments ended as {trial['states']}"

@@ -165,6 +165,11 @@ def a_backlog_that_arrived_twice(evidence: Evidence) -> Check:
     return check_trials.a_node_without_mirrors_refuses_and_resumes
 
 
+def a_lane_that_was_left_to_starve(evidence: Evidence) -> Check:
+    evidence.of("lending")[-1]["states"][-1] = "failed"
+    return check_trials.a_starved_lane_gets_unused_credit
+
+
 def a_slip_that_passed(evidence: Evidence) -> Check:
     next(note for note in evidence.of("slips")[-1]["notes"] if note["due"] == REFUSED)["got"] = DONE
     return check_trials.slips_are_refused_and_undo_nothing
@@ -206,6 +211,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_confirmed_with_no_mirror,
     a_stalled_node_that_said_it_was_busy,
     a_backlog_that_arrived_twice,
+    a_lane_that_was_left_to_starve,
     a_slip_that_passed,
     an_event_that_was_skipped,
     an_event_that_changed,

@@ -18,7 +18,7 @@ from web import RETRY_S, get
 
 LONG_FAULT_SHARE = 0.15
 RESYNC_S = 90
-# Longer than a commit waits before its journal counts as stalled, and than a lane does before it borrows.
+# Longer than a commit waits before its journal counts as stalled, and than a busy lane's credit lasts.
 STALL_S, BROKE_S = 1.5, 6
 # Longer than a round runs before it commits as it goes.
 STUTTER_S = 0.005
@@ -173,7 +173,7 @@ class Faults:
         self._machine.record.add("unmirrored", process=target.name, since=since)
 
     async def _broke(self, node: Node, seconds: float) -> None:
-        """Takes all of the node's free money and its income too, so that its lanes must borrow."""
+        """Takes all of the node's free money and its income too, so that its lanes starve."""
         until = time.time() + max(seconds, BROKE_S)
         while time.time() < until:
             await self._machine.ledger.drain(node.key.public, hub_of(node.home), asset_of(node.home), share=Decimal(1))

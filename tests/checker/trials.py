@@ -10,7 +10,7 @@ from caps import send_packet
 from machine import Machine
 from market import Market
 from observer import history
-from plan import ACCOUNT, CAPITAL, OPENING_BALANCE, Node, Process, worth
+from plan import ACCOUNT, CAPITAL, HOLD, LARGEST_PACKET, OPENING_BALANCE, Node, Process, asset_of, hub_of, worth
 from record import Event
 from slips import Slips
 from web import CUSTOMER, RETRY_S, call, get, insist, json_line
@@ -60,6 +60,7 @@ class Trials:
             await machine.within(TRIAL_S, "the trial of a stall", self._stall())
             await asyncio.gather(
                 machine.within(TRIAL_S, "the trial of dust", self._dust()),
+                machine.within(TRIAL_S, "the trial of lending", self._lending()),
                 machine.within(TRIAL_S, "the trial of slips", Slips(machine, self._loner).run()),
             )
         finally:
@@ -165,6 +166,19 @@ class Trials:
         receipts = sum(["received" in entry async for entry in history(node)])
         self._machine.record.add("stall", codes=codes, early=early, states=states, receipts=receipts)
 
+    async def _lending(self) -> None:
+        """A node with no free money sends more than one lane holds, while its other hold lies unused."""
+        node, peer, ledger = self._receiver, self._sender, self._machine.ledger
+        hub, amount = hub_of(node.home), worth(LARGEST_PACKET, node.home)
+        await self._credit(node, int(worth(2 * HOLD, node.home)))
+        await ledger.drain(node.key.public, hub, asset_of(node.home), share=Decimal(1))
+        # This minimum leaves nothing for a fee, so only the direct lane will do.
+        body = {"to": peer.address(), "amount": amount, "minimum": amount}
+        states = [(await self._pay(node, body))["state"] for _ in range(HOLD // LARGEST_PACKET + 2)]
+        holds = await ledger.insist(hub, "holds")
+        released = sum(Decimal(hold["released"]) for name, hold in holds if name["payer"] == node.key.public)
+        self._machine.record.add("lending", states=states, released=released)
+
     async def _dust(self) -> None:
         """Spends a receiver's allowance and sends more. Then another node pays it a larger sum."""
         receiver, arrived = self._receiver, 0
@@ -175,7 +189,7 @@ class Trials:
         await self._credit(other, SWAP_DOLLARS)
         body = {"to": receiver.address(), "amount": "1", "minimum": worth(0.5, receiver.home)}
         payment = await self._pay(other, body)
-        amounts = [Decimal(entry["received"]["delivered"]) async for entry in history(receiver)]
+        amounts = [Decimal(entry["received"]["delivered"]) async for entry in history(receiver) if "received" in entry]
         kept = sum(amount <= Decimal(DUST) for amount in amounts)
         seconds = time.time() - self._began
         self._machine.record.add("dust", kept=kept, larger=len(amounts) - kept, seconds=seconds, payment=payment)

@@ -40,6 +40,7 @@ CHECKS: dict[Check, str] = {
     check_trials.a_node_without_mirrors_refuses_and_resumes: "P7",
     check_orders.the_network_recovers: "P7",
     check_orders.no_process_dies_of_itself: "P7",
+    check_trials.a_starved_lane_gets_unused_credit: "F1",
     check_orders.a_key_has_one_result: "API",
     check_orders.a_refusal_changes_nothing: "API",
     check_orders.states_mean_what_they_say: "API",
