@@ -131,8 +131,8 @@ def hubs_never_forget(evidence: Evidence) -> Iterator[str]:
             yield f"the hold {name} gave out more than was funded"
     for lane in lanes(evidence):
         ours, theirs = lane.node.key.public, lane.peer.key.public
-        read_at = evidence.ledgers[hub_of(lane.method)]["t"]
-        heard = [s for s in lane.samples if s["t"] < read_at - 1][-1:]
+        read_at = evidence.ledgers[hub_of(lane.method)]["asked"]
+        heard = [s for s in lane.samples if s["t"] < read_at - CLOCK_SLACK_S][-1:]
         for sample in heard:
             for side, ends in (
                 ("hold_out", (ours, theirs)),

@@ -12,7 +12,7 @@ import check_streams
 import check_trials
 from evidence import Case, Evidence
 from orders import BILLIONTH
-from plan import asset_of, hub_of
+from plan import CENT, asset_of, hub_of
 from record import Event
 from slips import DONE, REFUSED
 from trials import DUST_ALLOWANCE
@@ -101,6 +101,13 @@ def a_debt_that_a_node_forgot(evidence: Evidence) -> Check:
     lanes = [lane for books in evidence.books.values() for lane in books["lanes"]]
     max(lanes, key=lambda lane: Decimal(lane["owed"]))["owed"] = "0"
     return check_lanes.nodes_never_forget
+
+
+def a_top_up_that_a_hub_forgot(evidence: Evidence) -> Check:
+    for ledger in evidence.ledgers.values():
+        for _, hold in ledger["holds"]:
+            hold["funded"] = str(Decimal(hold["funded"]) - CENT)
+    return check_lanes.hubs_never_forget
 
 
 def _refund(evidence: Evidence) -> tuple[list[Event], Event]:
@@ -202,6 +209,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_loss_just_over_the_bound,
     a_payout_that_was_paid_twice,
     a_debt_that_a_node_forgot,
+    a_top_up_that_a_hub_forgot,
     a_deposit_for_nobody_that_was_kept,
     a_refund_that_was_paid_twice,
     a_swap_on_the_word_of_one_maker,

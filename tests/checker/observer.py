@@ -107,13 +107,19 @@ async def read_books(machine: Machine, node: Node) -> None:
 
 
 async def read_hub(machine: Machine, hub: str) -> None:
+    """Nodes still top up their holds, so it reads until the balances are those that go with them."""
     ledger = machine.ledger
-    balances = await ledger.insist(hub, "balances")
+    before, balances = None, await ledger.insist(hub, "balances")
+    while balances != before:
+        asked = time.time()
+        holds = await ledger.insist(hub, "holds")
+        before, balances = balances, await ledger.insist(hub, "balances")
     owners = {owner for (owner, _), _ in balances}
     machine.record.add(
         "ledger",
         hub=hub,
         balances=balances,
-        holds=await ledger.insist(hub, "holds"),
+        asked=asked,
+        holds=holds,
         statements={o: await ledger.insist(hub, "statement", o) for o in owners},
     )
