@@ -39,6 +39,26 @@ Two smaller things went with it. Tries on a blocked corridor now come out of the
 which they starved other retries. And a node that has just restarted no longer rebuilds its graph for each piece of the table that
 arrives, which it had done up to 16 times in a second.
 
+## The first sender's backlog
+
+The busiest sender has an eighth of the traffic, and its hub was among those that failed. Its holds ran dry in 2 s, so it came out of
+an outage with up to 65,000 waiting payments. Whenever it refuses new ones, the whole mesh shows 88%. Each step below is one run on 32
+machines at 400,000 a second, of which six lost power for 10 to 12 s. The first is the run above, on 25. The machines differed in speed from
+run to run, and the [throttle was rebuilt](overload.md) between the first two.
+
+| Step | Worst second after the restart | Why |
+|---|---|---|
+| The backlog goes all at once | 74% | 25,000 tries in flight, where 900 is usual. Its own commits took up to 2 s |
+| A budget of 8,000 tries a second, which waiting payments poll | 86% | 200,000 polls a second, by my estimate, made rounds long. A round took in requests for only 2 ms, so the API's queue refused too |
+| Booked turns; intake grows with the round; fewer searches earned by late tries | 88%, on slow machines | A lane that was full for a moment blocked its corridors, and so sent *new* payments to the back of the queue. It hardly drained |
+| **Only payments over 2 s old book a turn** | **96.4%** | Kept |
+| The same, with late tries earning 300 edges a delivery and not 50 | 89% | I had guessed that too little searching slowed the drain. More of it only put the sender's journal behind |
+
+The drain is now bound by the sender's lanes, which are sized for its usual flow. That has a price: in the kept run, 1,479 packets of 17
+million ran out of their 30 s, where none did when new payments were refused in their place.
+
+A limit on the sender's own commit lag was weighed and not built. A node whose mirrors are always that far away would never have drained.
+
 ## A machine that is lost with its hub
 
 This had been put down as a miss of the mesh. But a payment that begins or ends in a method at that hub can only live on what is
