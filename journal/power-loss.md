@@ -71,3 +71,6 @@ left in the holds, whatever the routes do. The report now has `hubs_up`, the pay
 | 1 | 99.994% | 24 | 99.992% | 23 |
 | 3 | 99.998% | 22 | 99.998% | 21 |
 | 6 | 99.996% | 23 | 99.995% | 22 |
+
+On 32 real machines the split held for delivery, but not for delay. With the machine of the first two hubs destroyed, `hubs_up` was 100% with a p99 of
+3.4 s, against 95.6% and 31 s for all. Those payments probably crossed dry lanes at the dead hubs on their way, but that was not traced.
