@@ -100,6 +100,10 @@ to between 3 and 6. One arena and a quick purge saved 3 MiB a node at the peak, 
 Past 900,000 a second, the slowest machines run out of CPU. A quarter of each machine goes to the tunnel between them, and the
 nodes' own time has no function above 5%: with a hundred processes on 8 cores, every round starts with cold caches.
 
+With 64 machines the busiest sender binds. That was not profiled there, but on one host, with 60 nodes of which one sent nearly everything, for 10 s at
+f5dcde8. Its logic thread was busy for 68% of the time at 165,000 packets a second and 93% at 200,000. Offered 280,000, it was full and carried 267,000.
+No function took over a tenth: copying memory and SHA-256 took 6 to 10% each. Moving a payment's cryptography to another thread is the next step, and was not tried.
+
 ## What it cost
 
 A node that is killed on a crowded machine now has more in flight, and an outage as long as the expiry turns that into drift.
