@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Name};
 use tallow_wire::{NodeId, Time};
 
-use super::allowance::Allowance;
+use crate::allowance::Allowance;
 
 /// This many failed tries in a row block a corridor.
 const FAILURES: u32 = 4;

@@ -13,7 +13,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::Method;
 use tallow_wire::{Budget, Now, Time, WallTime};
 
-use super::allowance::Allowance;
+use crate::allowance::Allowance;
 use crate::frame::Rejection;
 use crate::node::Node;
 use crate::record::Record;

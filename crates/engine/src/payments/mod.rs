@@ -7,7 +7,6 @@
 //! Neither a Reject nor a timeout proves that nothing arrived. A payment that falls short therefore ends only
 //! when the receiver has closed it and said what it took.
 
-mod allowance;
 mod blockages;
 mod dust;
 mod envelope;

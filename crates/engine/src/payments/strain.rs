@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tallow_wire::{Budget, Time};
 
-use super::allowance::Allowance;
 use super::patience::Patience;
+use crate::allowance::Allowance;
 use crate::switch::MOST_LAG;
 
 const LONGEST_STALL: Duration = Duration::from_millis(500);

@@ -6,6 +6,8 @@
 
 use tallow_wire::{Budget, Time};
 
+use crate::allowance::Allowance;
+
 /// A payment that has tried more paths than this is probably hopeless, and each of its searches costs more.
 const FEW_PATHS: usize = 2;
 const FREE_AT_ONCE: u32 = 250_000;
@@ -23,21 +25,20 @@ pub(super) struct Effort {
 }
 
 pub(super) struct Quota {
-    free: Budget,
-    earned: u32,
+    edges: Allowance,
     /// A search's size is known only afterwards, so it is paid for before the next.
     unpaid: u32,
 }
 
 impl Effort {
     pub fn new() -> Self {
-        let quota = |free| Quota { free, earned: 0, unpaid: 0 };
+        let quota = |free| Quota { edges: Allowance::new(free, 1, MOST_EARNED), unpaid: 0 };
         Self { after_few: quota(FREE_AFTER_FEW), after_many: quota(FREE_AFTER_MANY) }
     }
 
     pub fn earn(&mut self) {
-        self.after_few.earn(EARNED_AFTER_FEW);
-        self.after_many.earn(EARNED_AFTER_MANY);
+        self.after_few.edges.earn(EARNED_AFTER_FEW);
+        self.after_many.edges.earn(EARNED_AFTER_MANY);
     }
 
     pub fn quota(&mut self, paths_tried: usize) -> &mut Quota {
@@ -46,18 +47,11 @@ impl Effort {
 }
 
 impl Quota {
-    fn earn(&mut self, edges: u32) {
-        self.earned = (self.earned + edges).min(MOST_EARNED);
-    }
-
     pub fn spend(&mut self, edges: usize) {
         self.unpaid = edges.min(FREE_AT_ONCE as usize) as u32;
     }
 
     pub fn allows_search(&mut self, now: Time) -> bool {
-        if self.free.take(now, self.unpaid) {
-            return true;
-        }
-        self.earned.checked_sub(self.unpaid).inspect(|left| self.earned = *left).is_some()
+        self.edges.take_many(now, self.unpaid)
     }
 }

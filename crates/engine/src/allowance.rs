@@ -3,7 +3,7 @@
 use tallow_wire::{Budget, Time};
 
 #[derive(Debug)]
-pub(super) struct Allowance {
+pub(crate) struct Allowance {
     free: Budget,
     /// Of one use, in the units that are earned.
     price: u32,
@@ -21,9 +21,13 @@ impl Allowance {
         self.earned = (self.earned + units).min(self.most_earned);
     }
 
-    /// The free part goes first, since it only refills once it has been used.
     pub fn take(&mut self, now: Time) -> bool {
-        self.free.take(now, 1)
-            || self.earned.checked_sub(self.price).inspect(|left| self.earned = *left).is_some()
+        self.take_many(now, 1)
+    }
+
+    /// The free part goes first, since it only refills once it has been used.
+    pub fn take_many(&mut self, now: Time, uses: u32) -> bool {
+        self.free.take(now, uses)
+            || self.earned.checked_sub(uses * self.price).inspect(|left| self.earned = *left).is_some()
     }
 }
