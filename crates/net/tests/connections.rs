@@ -76,19 +76,24 @@ fn frames_arrive_whole_and_in_order_through_a_full_socket() {
     assert_eq!(a.sockets.unsent(a.conn.unwrap()), 0);
 }
 
-#[test]
-fn a_round_gives_each_ready_connection_one_turn_however_much_they_bring() {
-    let (mut reader, mut writers) = (End::new(1), [2, 3, 4].map(End::new));
-    for writer in &mut writers {
+/// Connects each writer, and has the reader wake to one frame of `bytes` from each.
+fn begin_round(reader: &mut End, writers: &mut [End], bytes: usize) {
+    for writer in writers.iter_mut() {
         reader.conn = None;
         writer.sockets.keep(&reader.endpoint);
-        run_until(&mut reader, writer, both_up);
+        run_until(reader, writer, both_up);
     }
-    for writer in &mut writers {
-        writer.send(&[0; 40_000]);
+    for writer in writers {
+        writer.send(&vec![0; bytes]);
         writer.sockets.flush();
     }
     reader.sockets.wait(Some(Duration::ZERO)).unwrap();
+}
+
+#[test]
+fn a_round_gives_each_ready_connection_one_turn_however_much_they_bring() {
+    let (mut reader, mut writers) = (End::new(1), [2, 3, 4].map(End::new));
+    begin_round(&mut reader, &mut writers, 40_000);
     let mut batches = Vec::new();
     while reader.sockets.read_more() {
         let mut frames = 0;
@@ -105,16 +110,7 @@ fn an_expedited_connection_is_answered_within_a_long_round() {
     let (mut reader, mut mirror) = pair();
     let (expedited, mut writers) = (reader.conn.unwrap(), (3..40).map(End::new).collect::<Vec<_>>());
     reader.sockets.expedite(expedited);
-    for writer in &mut writers {
-        reader.conn = None;
-        writer.sockets.keep(&reader.endpoint);
-        run_until(&mut reader, writer, both_up);
-    }
-    for writer in &mut writers {
-        writer.send(&[0; 4_000]);
-        writer.sockets.flush();
-    }
-    reader.sockets.wait(Some(Duration::ZERO)).unwrap();
+    begin_round(&mut reader, &mut writers, 4_000);
     reader.sockets.send(expedited, b"commit");
     let mut last = Vec::new();
     while reader.sockets.read_more() {
