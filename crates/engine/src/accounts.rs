@@ -7,7 +7,7 @@ use tallow_money::{Method, Name, Total};
 
 use crate::books::Load;
 use crate::payments::Throttle;
-use crate::record::Record;
+use crate::store::Record;
 use crate::view::BalanceView;
 
 /// One account's money in one method.

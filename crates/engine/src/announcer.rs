@@ -7,8 +7,8 @@ use tallow_journal::{Context, Position, Urgency};
 use tallow_wire::Time;
 
 use crate::node::Node;
-use crate::record::Record;
 use crate::routes::{Conversions, Offer, Profile};
+use crate::store::Record;
 use crate::switch::largest_bundle;
 
 /// Changes closer together than this share an announcement.

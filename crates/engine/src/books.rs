@@ -19,27 +19,9 @@ use tallow_money::{Amount, Method, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
-use crate::record::Record;
 use crate::settings::Limits;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LaneId(u32);
-
-/// What is journalled of a lane. Every field only grows, and outlives the link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Counters {
-    /// Fulfilled packets that this node sent, and what its operator has written off.
-    pub owed: Total,
-    pub written_off: Total,
-    /// Fulfilled packets that this node received.
-    pub earned: Total,
-    /// What this node has decided to release of `hold_in`, whether or not the hub knows yet.
-    pub released: Total,
-    /// The hold that this node pays into: the highest counters that the hub has reported.
-    pub hold_out: Hold,
-    /// The same for the hold that the peer pays into.
-    pub hold_in: Hold,
-}
+use crate::store::Record;
+pub use crate::store::{Counters, LaneId};
 
 /// Packets in flight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,9 +4,10 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
-use crate::history::{Activity, Credit, Payout, PayoutState, entry_key};
+use crate::history::{Activity, Credit, Payout, PayoutState};
 use crate::node::Node;
 use crate::request::{Refusal, Reply, check_key};
+use crate::store::entry_key;
 use crate::view::PayoutView;
 
 impl Node {

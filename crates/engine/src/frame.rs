@@ -1,9 +1,11 @@
 //! What peers say to each other on a link. No frame carries a balance.
+//!
+//! A later release may add kinds of frame, and fields at the end of any frame. A node ignores both.
 
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Code, Reject, address};
 use tallow_money::{Amount, Method, Round, Total};
-use tallow_wire::{NodeId, Time};
+use tallow_wire::{Malformed, NodeId, Time, take};
 
 pub const MOST_PARTS: usize = 256;
 pub const MOST_HOPS: usize = 12;
@@ -83,6 +85,16 @@ pub struct Rejection {
     /// 0 if the sender of this frame made it. It is hearsay.
     pub distance: u8,
     pub reject: Reject,
+}
+
+impl<'a> Frame<'a> {
+    const KINDS: u32 = 9;
+
+    /// `None` for a kind that only a newer peer knows.
+    pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {
+        let kind: u32 = take(&mut { bytes })?;
+        (kind < Self::KINDS).then(|| take(&mut bytes)).transpose()
+    }
 }
 
 impl Bundle<'_> {

@@ -1,13 +1,11 @@
-//! What an account's history lists. Each entry's value is one encoded [`Activity`].
+//! What an account's history lists.
 
 use serde::{Deserialize, Serialize};
-use tallow_journal::{Context, Entry, EntryKey, Position};
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{PublicKey, WallTime, decode, encode, sha256, with_encoded};
+use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
-use crate::address::Address;
-use crate::request::Order;
+use crate::order::Order;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -122,41 +120,4 @@ pub enum PayoutState {
 /// Stands in the history for the node itself. No customer can have this name.
 pub(crate) fn own_account() -> Name {
     "_node".parse().expect("it is a name")
-}
-
-/// Each kind of request has its own keys, and so has each account.
-pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
-    let hash = with_encoded(&(kind, account, key), sha256);
-    *hash.first_chunk().expect("a hash is longer than a key")
-}
-
-impl Receipt {
-    /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.
-    pub(crate) fn open(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Self) {
-        let key = entry_key("received", to.account, destination);
-        if let Some(Activity::Received(receipt)) = Activity::find(cx, &key) {
-            return (key, receipt);
-        }
-        let (account, method, at) = (to.account, to.method, cx.now.wall);
-        let (delivered, taken, memo) = Default::default();
-        (key, Self { account, method, at, delivered, taken, packets: 0, closed: false, memo })
-    }
-}
-
-impl Activity {
-    pub(crate) fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Self> {
-        cx.journal.find(key).map(|value| decode(&value).expect("the history holds what we wrote"))
-    }
-
-    pub(crate) fn archive(&self, cx: &mut Context<'_>, key: EntryKey) -> Position {
-        let (owner, at) = match self {
-            Self::Sent(payment) => (payment.order.account.as_str(), payment.at),
-            // A payment that was closed before anything arrived is in nobody's history.
-            Self::Received(receipt) if receipt.delivered == Amount::ZERO => ("", receipt.at),
-            Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
-            Self::Credit(credit) => (credit.account.as_str(), credit.at),
-            Self::Payout(payout) => (payout.account.as_str(), payout.at),
-        };
-        cx.journal.archive(Entry { key, owner: owner.into(), at, value: encode(self) })
-    }
 }

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use tallow_journal::{Checkpoint, Context, Gate, Machine};
-use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, decode, earliest};
+use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
@@ -19,6 +19,7 @@ use crate::prices::Prices;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::routes::Routes;
 use crate::settings::Settings;
+use crate::store::Record;
 use crate::switch::{Switch, Upstream};
 use crate::view::Traffic;
 
@@ -131,7 +132,8 @@ impl Node {
         bytes: &[u8],
     ) -> Result<(), Malformed> {
         let peer = self.links[link].node;
-        match decode(bytes)? {
+        let Some(frame) = Frame::read(bytes)? else { return Ok(()) };
+        match frame {
             Frame::Ping(clock) => {
                 self.read_clock(cx, link, clock);
                 self.links.send_to(cx, peer, &Frame::Pong(cx.now.time));
@@ -261,7 +263,7 @@ fn done((): ()) -> Option<Reply> {
 
 impl Machine for Node {
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
-        self.replay_record(decode(record)?);
+        self.replay_record(Record::read(record)?);
         Ok(())
     }
 

@@ -8,9 +8,9 @@ use tallow_wire::{Endpoint, PublicKey};
 
 use crate::books::{Counters, Lane, LaneId};
 use crate::node::Node;
-use crate::record::Record;
 use crate::request::{Output, Refusal};
 use crate::settings::{Account, Change, Peer, Settings};
+use crate::store::Record;
 
 impl Node {
     pub(crate) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {

@@ -17,6 +17,19 @@ pub enum Payee {
     Outside(String),
 }
 
+/// What a STREAM sender needs from its receiver. SPSP carries it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamDetails {
+    pub destination: String,
+    pub secret: [u8; 32],
+}
+
+impl fmt::Debug for StreamDetails {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("StreamDetails").field("destination", &self.destination).finish_non_exhaustive()
+    }
+}
+
 impl Payee {
     pub fn address(&self) -> Option<&Address> {
         match self {

@@ -10,9 +10,9 @@ use crate::funding::{Funding, Parts};
 use crate::link::Links;
 use crate::node::Node;
 use crate::prices::{self, Port, PriceEvent};
-use crate::record::Record;
 use crate::routes::{Routes, Want};
 use crate::settings::Settings;
+use crate::store::Record;
 
 struct PricesPort<'a, 'b> {
     cx: &'a mut Context<'b>,

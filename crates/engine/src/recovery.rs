@@ -4,11 +4,10 @@ use std::borrow::Cow;
 
 use tallow_journal::Checkpoint;
 use tallow_money::Total;
-use tallow_wire::with_encoded;
 
 use crate::node::Node;
-use crate::record::{Party, Record};
 use crate::settings::Settings;
+use crate::store::{Party, Record};
 
 impl Node {
     pub(crate) fn replay_record(&mut self, record: Record<'_>) {
@@ -47,7 +46,7 @@ impl Node {
     }
 
     pub(crate) fn write_checkpoint(&self, out: &mut Checkpoint<'_>) {
-        let mut write = |record: Record<'_>| with_encoded(&record, &mut *out);
+        let mut write = |record: Record<'_>| record.with_bytes(&mut *out);
         for (id, lane) in self.books.iter() {
             write(Record::Lane(lane.peer, lane.method));
             write(Record::Counters(id, *lane.counters()));

@@ -19,9 +19,14 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Lends the encoding to a caller that will only copy it.
 pub fn with_encoded<T: Serialize + ?Sized, R>(value: &T, read: impl FnOnce(&[u8]) -> R) -> R {
+    with_scratch(|scratch| encode_into(value, scratch), read)
+}
+
+/// Lends an empty buffer to `write`, and then what it wrote to `read`.
+pub fn with_scratch<R>(write: impl FnOnce(&mut Vec<u8>), read: impl FnOnce(&[u8]) -> R) -> R {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut scratch = SCRATCH.take();
-    encode_into(value, &mut scratch);
+    write(&mut scratch);
     let result = read(&scratch);
     if scratch.capacity() <= LARGEST_SCRATCH {
         scratch.clear();
@@ -67,10 +72,18 @@ impl Flavor for Append<'_> {
 }
 
 /// Reads exactly one value: trailing bytes are an error.
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok((_, rest)) => Err(Malformed(format!("{} bytes follow its end", rest.len()))),
-        Err(error) => Err(Malformed(error.to_string())),
+pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, Malformed> {
+    let value = take(&mut bytes)?;
+    match bytes.len() {
+        0 => Ok(value),
+        more => Err(Malformed(format!("{more} bytes follow its end"))),
     }
+}
+
+/// Reads one value from the front of `bytes`, and leaves the rest there.
+#[inline]
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))?;
+    *bytes = rest;
+    Ok(value)
 }

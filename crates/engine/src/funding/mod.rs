@@ -23,29 +23,21 @@ mod watch;
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{Endpoint, NetEvent, PublicKey, Time, earliest};
 
 use self::purse::Purse;
-use self::teller::{Identity, Progress, Teller};
+use self::teller::{Identity, Teller};
 use crate::accounts::Accounts;
 use crate::books::{Books, Lane, LaneId};
 use crate::event::Event;
 use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
 use crate::settings::Account;
+use crate::store::{FundingRecord as Record, HubProgress};
 use crate::switch::LONGEST_EXPIRY;
 use crate::view::{HubAccountView, PayoutWait};
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Record {
-    Progress(Name, Progress),
-    Payout(Payout),
-    /// All that waits to go back to one sender, and is not yet in the outbox.
-    Refund(Payout),
-}
 
 /// What funding touches of the rest of the node.
 pub(crate) struct Parts<'a> {
@@ -68,7 +60,7 @@ pub(crate) struct Funding {
 
 impl Record {
     fn append(self, cx: &mut Context<'_>, urgency: Urgency) {
-        crate::record::Record::Funding(self).append(cx, urgency);
+        crate::store::Record::Funding(self).append(cx, urgency);
     }
 }
 
@@ -215,7 +207,7 @@ impl Funding {
 
     /// Whether the hub was ever sent an order, or has shown a statement.
     pub fn has_dealt_with(&self, hub: Name) -> bool {
-        self.tellers.get(&hub).is_some_and(|teller| teller.progress != Progress::default())
+        self.tellers.get(&hub).is_some_and(|teller| teller.progress != HubProgress::default())
     }
 
     /// Why a payout is pending, if it is.

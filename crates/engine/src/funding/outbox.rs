@@ -13,7 +13,8 @@ use tallow_wire::PublicKey;
 
 use super::refunds::Refunds;
 use super::{Parts, Record};
-use crate::history::{Activity, Payout, PayoutState, entry_key};
+use crate::history::{Activity, Payout, PayoutState};
+use crate::store::entry_key;
 use crate::view::PayoutWait;
 
 /// For one method. Past it a payout is refused as busy.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
     Frame, FromHub, LARGEST_BATCH, Line, MOST_ASSETS, Movement, Order, Outcome, Posting, Refusal, Reply,
@@ -17,7 +16,8 @@ use super::session::Session;
 use super::{Parts, Record};
 use crate::books::LaneId;
 use crate::event::Event;
-use crate::history::{Activity, Credit, Payout, PayoutState, entry_key, own_account};
+use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
+use crate::store::{HubProgress, entry_key};
 
 /// The least time between two batches.
 const PACE: Duration = Duration::from_millis(200);
@@ -25,15 +25,6 @@ const PACE: Duration = Duration::from_millis(200);
 const BACK_OFF: Duration = Duration::from_millis(500);
 /// The wait after a statement line that the node has no room for.
 const REREAD_AFTER: Duration = Duration::from_secs(2);
-
-/// How far the node has got with one hub.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    /// The number of the last batch. It is on disk before the hub sees it, and no peer can move it.
-    sequence: u64,
-    /// The last statement line that was read for customers' deposits.
-    line: u64,
-}
 
 /// The same for every hub.
 #[derive(Clone, Copy)]
@@ -49,7 +40,7 @@ struct NoRoom;
 pub struct Teller {
     hub: Name,
     pub key: Option<PublicKey>,
-    pub progress: Progress,
+    pub progress: HubProgress,
     /// By asset.
     pub purses: BTreeMap<Name, Purse>,
     /// What the hub keeps, once it has said.
@@ -74,7 +65,7 @@ impl Teller {
         Self {
             hub,
             key: None,
-            progress: Progress::default(),
+            progress: HubProgress::default(),
             purses: BTreeMap::new(),
             decimals: None,
             halted: None,

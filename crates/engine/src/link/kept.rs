@@ -9,7 +9,7 @@ use tallow_journal::Position;
 use tallow_wire::Time;
 
 use crate::frame::BundleId;
-use crate::record::KeptFulfill;
+use crate::store::KeptFulfill;
 
 /// A peer that does not say `Forget` has its answers kept this long, or up to twice as long.
 pub(crate) const KEEP: Duration = Duration::from_secs(20);

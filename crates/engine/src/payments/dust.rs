@@ -16,7 +16,7 @@ use tallow_wire::{Budget, Now, Time, WallTime};
 use crate::allowance::Allowance;
 use crate::frame::Rejection;
 use crate::node::Node;
-use crate::record::Record;
+use crate::store::Record;
 use crate::switch::{Passage, Upstream};
 
 const FREE: Budget = Budget::new(1, 10_000);

@@ -8,10 +8,11 @@ use tallow_money::Name;
 
 use super::sending::{Phase, Sending};
 use super::{Progress, StreamDetails};
-use crate::history::{Activity, Failure, Payment, PaymentState, entry_key};
+use crate::history::{Activity, Failure, Payment, PaymentState};
 use crate::node::Node;
-use crate::record::Record;
 use crate::request::{Order, Refusal, Reply, Ticket};
+use crate::store::Record;
+use crate::store::entry_key;
 
 const MOST_PENDING: usize = 262_144;
 const MOST_PENDING_PER_ACCOUNT: usize = 65_536;

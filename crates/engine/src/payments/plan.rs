@@ -10,9 +10,9 @@ use crate::frame::{MOST_PARTS, Rejection};
 use crate::link::Links;
 use crate::node::Node;
 use crate::prices::{self, Prices, QuoteError, Quoted};
-use crate::record::Party;
 use crate::routes::{NoRoute, Path, Routes, Want};
 use crate::settings::Settings;
+use crate::store::Party;
 use crate::switch::{Switch, no_lane};
 
 /// After a conversion, parts are sized this much under a hop's limit, because the price may move.

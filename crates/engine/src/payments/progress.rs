@@ -1,45 +1,19 @@
-//! What is journalled of a payment that has not ended, and the bundles that follow from it.
+//! The bundles that follow from what is journalled of a payment.
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Round};
-use tallow_wire::{ExchangeKey, NodeId, WallTime};
+use tallow_wire::{NodeId, WallTime};
 
 use super::blockages::Corridor;
 use super::envelope::{Envelope, Terms};
-use super::outside::Outside;
 use super::plan::Plan;
 use crate::frame::{Hop, MOST_PARTS};
 use crate::history::{Payment, PaymentState};
+use crate::order::{Minimum, Mode, Order};
 use crate::payee::Payee;
-use crate::request::{Minimum, Mode, Order};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    pub(super) payment: Payment,
-    /// Kept, so that the payment can go on after a restart before any announcement has come.
-    pub(super) receiver: Option<ExchangeKey>,
-    /// The bundle in flight. After a restart it is sent again exactly as it was.
-    pub(super) attempt: Option<Attempt>,
-    /// The most that the receiver can have taken.
-    pub(super) reached: Amount,
-    /// How much of `payment.sent` the receiver has accounted for in `payment.delivered`.
-    pub(super) told: Amount,
-    /// For [`Terms::date`].
-    pub(super) date: WallTime,
-    pub(super) outside: Option<Box<Outside>>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Attempt {
-    pub number: u32,
-    pub offset: Amount,
-    /// A bundle of nothing closes the payment.
-    pub value: Amount,
-    pub parts: u16,
-    pub route: Vec<Hop>,
-}
+use crate::store::Outside;
+pub(crate) use crate::store::{Attempt, Progress};
 
 impl Progress {
     pub(super) fn new(order: Order, outside: Option<Box<Outside>>, at: WallTime) -> Self {

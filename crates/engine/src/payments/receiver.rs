@@ -11,8 +11,8 @@ use crate::address::Address;
 use crate::frame::{Bundle, Proof, Rejection};
 use crate::history::{Activity, Receipt};
 use crate::node::{Held, Node};
-use crate::record::Party;
 use crate::request::LONGEST_MEMO;
+use crate::store::Party;
 use crate::switch::{Passage, Upstream};
 
 /// A bundle whose parts are all there, and all from the sender.

@@ -12,9 +12,9 @@ use super::plan::{Plan, Shipment};
 use super::{Progress, lesson};
 use crate::frame::Rejection;
 use crate::history::{Failure, PaymentState};
-use crate::record::Record;
 use crate::request::{Mode, Reply, Ticket};
 use crate::routes::{Outcome, Path, Refusal, Want};
+use crate::store::Record;
 
 /// After a restart, how long the bundle that was in flight waits for its first link.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);

@@ -35,6 +35,7 @@ use exchange::Exchange;
 use maker::Maker;
 pub use panel::Quoted;
 pub use price::{Price, PriceError, Reading};
+pub(crate) use risk::Holding;
 pub use risk::{Adjustment, Fill, Positions};
 pub use sequence::first_number;
 pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};

@@ -37,19 +37,19 @@ pub enum Adjustment {
 /// The journalled part of a maker's risk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Positions {
-    unit: Option<Name>,
-    pub(super) loss: Total,
-    pub(super) assets: BTreeMap<Name, Holding>,
+    pub(crate) unit: Option<Name>,
+    pub(crate) loss: Total,
+    pub(crate) assets: BTreeMap<Name, Holding>,
     /// The outside deposits and withdrawals that have been counted.
-    flows: BTreeMap<Method, (Total, Total)>,
+    pub(crate) flows: BTreeMap<Method, (Total, Total)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Holding {
+pub(crate) struct Holding {
     /// Negative when short.
     pub quantity: i128,
     /// What it stands at in the maker's unit.
-    value: i128,
+    pub value: i128,
     /// The last price believed.
     pub mark: Option<Price>,
 }

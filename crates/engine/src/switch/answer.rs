@@ -13,9 +13,9 @@ use crate::frame::{BundleId, Frame, Proof, Rejection};
 use crate::link::LinkId;
 use crate::node::{Held, Node};
 use crate::payments::{Outcome, lesson};
-use crate::record::{KeptFulfill, Party, Record, Transfer};
 use crate::request::{Output, Reply};
 use crate::routes;
+use crate::store::{KeptFulfill, Party, Record, Transfer};
 
 /// The value that the next hop counted and its proofs, or why it refused.
 type Answer<'a> = Result<(Amount, Vec<Proof<'a>>), Rejection>;

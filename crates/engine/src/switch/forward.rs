@@ -16,8 +16,8 @@ use crate::frame::{Bundle, BundleId, Frame, Rejection};
 use crate::link::LinkId;
 use crate::node::Node;
 use crate::payments;
-use crate::record::Party;
 use crate::settings::Gateway;
+use crate::store::Party;
 
 #[derive(Clone, Copy)]
 enum Next {

@@ -28,9 +28,9 @@ use crate::books::{LaneId, Load};
 use crate::frame::BundleId;
 use crate::link::LinkId;
 use crate::prices::Fill;
-use crate::record::{Party, Transfer};
 use crate::request::Ticket;
 use crate::routes::Path;
+use crate::store::{Party, Transfer};
 
 /// Each hop gives the next this much less time, in which to commit a Fulfill and send it on.
 pub const MARGIN: Duration = Duration::from_millis(500);

@@ -12,8 +12,8 @@ use tallow_money::Total;
 use tallow_wire::Time;
 
 use crate::books::{LaneId, Load};
-use crate::record::Party;
 use crate::settings::Limits;
+use crate::store::Party;
 
 const WHOLE: u128 = 1 << 16;
 const LARGEST_SHARE: u128 = WHOLE * 7 / 8;

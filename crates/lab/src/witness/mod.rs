@@ -22,7 +22,7 @@ use tallow_engine::frame::{Bundle, Frame};
 use tallow_engine::{Engine, Request, Settings};
 use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime, decode};
+use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime};
 
 use crate::hostile::{Brief, Tries};
 use crate::kind::Kind;
@@ -151,7 +151,7 @@ impl Witness {
         let key = |way, id| Key { peer, way, id };
         // An answer travels against its bundle.
         let back = if way == Way::In { Way::Out } else { Way::In };
-        let frame = decode(frame);
+        let Some(frame) = Frame::read(frame).transpose() else { return };
         tracing::trace!(peer, ?way, ?frame);
         match frame {
             Ok(Frame::Ping(clock) | Frame::Pong(clock)) if way == Way::In => {

@@ -5,7 +5,6 @@ use std::io;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tallow_engine::Activity;
-use tallow_wire::decode;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -73,7 +72,7 @@ pub fn unreadable(error: io::Error) -> ApiError {
 }
 
 fn decode_page(Page { entries, next }: Page, veil: &Veil) -> io::Result<HistoryPage> {
-    let entries = entries.iter().map(|entry| decode(&entry.value)).collect::<Result<_, _>>();
+    let entries = entries.iter().map(|entry| Activity::read(&entry.value)).collect::<Result<_, _>>();
     Ok(HistoryPage {
         entries: entries.map_err(io::Error::other)?,
         next: next.map(|next| veil.hide(next).to_string()),

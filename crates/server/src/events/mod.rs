@@ -18,7 +18,7 @@ use serde::Serialize;
 use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
 use tallow_journal::Entry;
 use tallow_money::Name;
-use tallow_wire::{SecretKey, WallTime, decode};
+use tallow_wire::{SecretKey, WallTime};
 
 pub use cursor::Cursor;
 pub use notices::{Notice, Notices};
@@ -139,7 +139,7 @@ impl Event {
     }
 
     fn of_entry(entry: &Entry, cursor: Cursor) -> io::Result<Self> {
-        let body = match decode(&entry.value).map_err(io::Error::other)? {
+        let body = match Activity::read(&entry.value).map_err(io::Error::other)? {
             Activity::Sent(payment) => Body::PaymentFinished(payment),
             Activity::Received(receipt) => Body::PaymentReceived(receipt),
             Activity::Credit(credit) => Body::Credit(credit),

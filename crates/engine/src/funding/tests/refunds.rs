@@ -6,8 +6,9 @@ use tallow_wire::{PublicKey, sha256};
 
 use super::world::*;
 use crate::funding::refunds::MOST_WAITING;
-use crate::history::{Activity, PayoutState, entry_key, own_account};
+use crate::history::{Activity, PayoutState, own_account};
 use crate::settings::{Account, Change, Settings};
+use crate::store::entry_key;
 
 fn transfer(world: &mut World, from: u8, amount: &str, memo: Option<&str>) {
     let (asset, memo) = (method().asset(), memo.map(|memo| memo.parse().unwrap()));

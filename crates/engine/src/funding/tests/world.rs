@@ -9,16 +9,16 @@ use tallow_ledger::{
     Frame, FromHub, Hold, HoldId, Hub, Line, Movement, Order, Outcome, Reply, Request, ToHub,
 };
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime, decode, encode};
+use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime};
 
 use crate::accounts::Accounts;
 use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::event::Event;
 use crate::funding::{Funding, Parts};
 use crate::history::{Payout, PayoutState};
-use crate::record::Record;
 use crate::request::Refusal;
 use crate::settings::{Account, Limits};
+use crate::store::Record;
 
 pub const NODE: u8 = 250;
 pub const OPERATOR: u8 = 251;
@@ -72,7 +72,7 @@ impl Node {
 
 impl Machine for Node {
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
-        match decode(record)? {
+        match Record::read(record)? {
             Record::Counters(id, counters) => self.books.replay(id, counters),
             Record::Funding(record) => self.funding.replay(record),
             Record::Balance { account, method, credited, debited } => {
@@ -88,7 +88,7 @@ impl Machine for Node {
         let lanes = self.books.iter().map(|(id, lane)| Record::Counters(id, *lane.counters()));
         let records =
             lanes.chain(self.accounts.checkpoint()).chain(self.funding.checkpoint().map(Record::Funding));
-        records.for_each(|record| out(&encode(&record)));
+        records.for_each(|record| record.with_bytes(&mut *out));
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {

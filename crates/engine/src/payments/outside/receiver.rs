@@ -14,7 +14,7 @@ use crate::frame::{Bundle, Part, Proof, Rejection};
 use crate::history::{Activity, Receipt};
 use crate::node::Node;
 use crate::payments::envelope::Envelope;
-use crate::record::Party;
+use crate::store::Party;
 use crate::switch::Passage;
 
 /// Starts the segment after the account in an address that this node gave out.

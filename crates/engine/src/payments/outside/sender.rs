@@ -3,12 +3,11 @@
 //! The minimum never comes from a probe, since whoever is on the path could set that. It is the caller's own,
 //! or lies under this node's quote if the receiver counts in the asset in which the payment leaves the mesh.
 
-use serde::{Deserialize, Serialize};
 use tallow_ilp::Code;
 use tallow_ilp::stream::{Frame, Kind, Packet};
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name, Ppm, Round, SCALE};
-use tallow_wire::{NodeId, Time};
+use tallow_money::{Amount, Name, Ppm, Round, SCALE};
+use tallow_wire::Time;
 
 use super::StreamDetails;
 use crate::frame::Rejection;
@@ -21,25 +20,21 @@ use crate::payments::sending::{PROMPT_RETRIES, Sending};
 use crate::payments::{Outcome, Progress, lesson};
 use crate::request::{Minimum, Order, Refusal};
 use crate::routes;
+use crate::store::Outside;
 
 /// An amount in the receiver's units must fit 64 bits, which at a finer scale is less than one whole unit.
 const FINEST_SCALE: u8 = 19;
 /// Room at the receiver for less than one such part of the payment is not worth a packet.
 const DUST: u64 = 1_000_000;
 
-/// What is journalled of an outside receiver.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(in crate::payments) struct Outside {
-    pub details: StreamDetails,
-    /// Where the payment leaves the mesh, or ends if the receiver is an account in it.
-    pub exit: (NodeId, Method),
-    /// The receiver's, once it has said.
-    pub scale: Option<u8>,
-}
-
 impl Outside {
     /// The least that must arrive is counted over the whole payment, so no packet fails for rounding alone.
-    pub fn seal(&self, progress: &Progress, envelope: &Envelope, attempt: &Attempt) -> Vec<u8> {
+    pub(in crate::payments) fn seal(
+        &self,
+        progress: &Progress,
+        envelope: &Envelope,
+        attempt: &Attempt,
+    ) -> Vec<u8> {
         let frames = match self.scale {
             // The empty address says that this end receives nothing.
             None => vec![

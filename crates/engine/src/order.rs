@@ -1,0 +1,45 @@
+//! What a customer asks to have paid.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Amount, Method, Name, Ppm};
+use utoipa::ToSchema;
+
+use crate::payee::Payee;
+
+/// A payment, or a swap if `to` is the sender's own account in another method.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Order {
+    pub account: Name,
+    /// The same key with the same order names the same payment, for ever.
+    pub key: String,
+    pub from: Method,
+    pub to: Payee,
+    /// What the account pays, fees included.
+    pub amount: Amount,
+    pub minimum: Minimum,
+    pub mode: Mode,
+    /// The largest part. Without it, parts are as large as the route allows.
+    pub packet: Option<Amount>,
+    pub memo: String,
+    /// No attempt starts later than this many seconds after the payment was accepted.
+    pub timeout_s: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Minimum {
+    /// The least that must arrive, in the receiver's method.
+    Amount(Amount),
+    /// This far under the node's quote at the start, rounded down.
+    Slippage(Ppm),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// The receiver gets everything or nothing.
+    #[default]
+    Whole,
+    /// Each packet meets the minimum as a rate, and the result says how much got through.
+    Streamed,
+}

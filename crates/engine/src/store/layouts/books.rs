@@ -1,0 +1,49 @@
+use tallow_ledger::Hold;
+
+use super::*;
+use crate::prices::Fill;
+use crate::store::Party;
+
+scalars!(LaneId);
+
+layout!(
+    struct Hold {
+        funded: Total,
+        captured: Total,
+        released: Total,
+    }
+);
+layout!(
+    struct Counters {
+        owed: Total,
+        written_off: Total,
+        earned: Total,
+        released: Total,
+        hold_out: Hold,
+        hold_in: Hold,
+    }
+);
+layout!(
+    struct Transfer {
+        from: Party,
+        taken: Amount,
+        to: Party,
+        given: Amount,
+        fill: Option<Fill>,
+    }
+);
+layout!(enum Party { 0 => Lane(lane: LaneId), 1 => Account(account: Name, method: Method) });
+
+/// `frame` is a `Frame::Fulfill` as it is sent, so that frame's encoding is a stored format too.
+impl<'a> Stored<'a> for KeptFulfill<'a> {
+    fn write(&self, out: &mut Vec<u8>) {
+        let Self { id, frame, dropped } = self;
+        id.write(out);
+        frame.write(out);
+        dropped.write(out);
+    }
+
+    fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
+        Ok(Self { id: Stored::read(from)?, frame: Stored::read(from)?, dropped: Stored::read(from)? })
+    }
+}

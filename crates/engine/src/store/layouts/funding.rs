@@ -1,0 +1,27 @@
+use super::*;
+use crate::history::{Payout, PayoutState};
+use crate::store::HubProgress;
+
+layout!(enum FundingRecord {
+    0 => Progress(hub: Name, progress: HubProgress),
+    1 => Payout(payout: Payout),
+    2 => Refund(refund: Payout),
+});
+layout!(
+    struct HubProgress {
+        sequence: u64,
+        line: u64,
+    }
+);
+layout!(
+    struct Payout {
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+        to: Option<PublicKey>,
+        at: WallTime,
+        state: PayoutState,
+    }
+);
+layout!(enum PayoutState { 0 => Pending, 1 => Paid, 2 => Returned(reason: String) });

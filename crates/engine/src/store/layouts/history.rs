@@ -1,0 +1,30 @@
+use super::*;
+use crate::history::{Activity, Credit, Payment, Payout, Receipt};
+
+layout!(enum Activity {
+    0 => Sent(payment: Box<Payment>),
+    1 => Received(receipt: Receipt),
+    2 => Credit(credit: Credit),
+    3 => Payout(payout: Payout),
+});
+layout!(
+    struct Receipt {
+        account: Name,
+        method: Method,
+        at: WallTime,
+        delivered: Amount,
+        taken: Amount,
+        packets: u32,
+        closed: bool,
+        memo: String,
+    }
+);
+layout!(
+    struct Credit {
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+        at: WallTime,
+    }
+);

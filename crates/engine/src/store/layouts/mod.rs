@@ -1,0 +1,65 @@
+//! The stored layout of every type, in every version.
+//!
+//! What has been released is never edited. A new field is marked `#[since(version, default)]`, a new variant takes a
+//! new number, and anything else is converted by a `Stored` of its own that asks the reader for its version. The first
+//! such change after a release raises `VERSION`.
+
+mod books;
+mod funding;
+mod history;
+mod payments;
+mod prices;
+mod settings;
+
+use std::borrow::Cow;
+
+use tallow_journal::EntryKey;
+use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
+
+use super::codec::{Reader, Stored};
+use super::{Counters, FundingRecord, KeptFulfill, LaneId, Progress, Record, Transfer};
+use crate::frame::BundleId;
+use crate::routes::{Conversions, Offer, Profile};
+use crate::settings::Change;
+
+scalars!(Amount, Total, Ppm, Name, Method, WallTime, PublicKey, ExchangeKey, NodeId, TokenHash, BundleId);
+
+layout!(enum<'a> Record<'a> {
+    0 => Fulfilled(transfer: Transfer, kept: Option<KeptFulfill<'a>>),
+    1 => Kept(peer: PublicKey, kept: KeptFulfill<'a>),
+    2 => Lane(peer: PublicKey, method: Method),
+    3 => Counters(lane: LaneId, counters: Counters),
+    4 => Balance { account: Name, method: Method, credited: u128, debited: u128 },
+    5 => Payment(progress: Cow<'a, Progress>),
+    6 => PaymentEnded(key: EntryKey),
+    7 => Change(change: Cow<'a, Change>),
+    8 => Filed(change: Cow<'a, Change>),
+    9 => Frozen(peer: PublicKey, frozen: bool),
+    10 => Announced(sequence: u64, profile: Cow<'a, Profile>),
+    11 => Prices(record: crate::prices::Record),
+    12 => Funding(record: FundingRecord),
+    13 => ClosedUntil(until: WallTime),
+});
+
+layout!(
+    struct Profile {
+        fee: Ppm,
+        lanes: Vec<Offer>,
+        converts: Option<Conversions>,
+    }
+);
+layout!(
+    struct Offer {
+        peer: NodeId,
+        method: Method,
+        largest_packet: Amount,
+        largest_bundle: Amount,
+    }
+);
+layout!(
+    struct Conversions {
+        methods: Vec<Method>,
+        spread: Ppm,
+    }
+);

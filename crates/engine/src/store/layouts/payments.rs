@@ -1,0 +1,96 @@
+use super::*;
+use crate::address::Address;
+use crate::frame::Hop;
+use crate::history::{Failure, Payment, PaymentState};
+use crate::order::{Minimum, Mode, Order};
+use crate::payee::{Payee, StreamDetails};
+use crate::store::{Attempt, Outside};
+
+layout!(
+    struct Order {
+        account: Name,
+        key: String,
+        from: Method,
+        to: Payee,
+        amount: Amount,
+        minimum: Minimum,
+        mode: Mode,
+        packet: Option<Amount>,
+        memo: String,
+        timeout_s: u32,
+    }
+);
+layout!(enum Payee { 0 => Mesh(address: Address), 1 => Outside(name: String) });
+layout!(
+    struct Address {
+        node: NodeId,
+        method: Method,
+        account: Name,
+    }
+);
+layout!(enum Minimum { 0 => Amount(amount: Amount), 1 => Slippage(slippage: Ppm) });
+layout!(enum Mode { 0 => Whole, 1 => Streamed });
+
+layout!(
+    struct Payment {
+        order: Order,
+        at: WallTime,
+        state: PaymentState,
+        minimum: Option<Amount>,
+        sent: Amount,
+        delivered: Amount,
+        packets: u32,
+        attempts: u32,
+        hops: u8,
+        failure: Option<Failure>,
+        outside_asset: Option<Name>,
+    }
+);
+layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned });
+layout!(
+    struct Failure {
+        code: String,
+        message: String,
+    }
+);
+
+layout!(
+    struct Progress {
+        payment: Payment,
+        receiver: Option<ExchangeKey>,
+        attempt: Option<Attempt>,
+        reached: Amount,
+        told: Amount,
+        date: WallTime,
+        outside: Option<Box<Outside>>,
+    }
+);
+layout!(
+    struct Attempt {
+        number: u32,
+        offset: Amount,
+        value: Amount,
+        parts: u16,
+        route: Vec<Hop>,
+    }
+);
+layout!(
+    struct Hop {
+        node: NodeId,
+        method: Method,
+        least: Amount,
+    }
+);
+layout!(
+    struct Outside {
+        details: StreamDetails,
+        exit: (NodeId, Method),
+        scale: Option<u8>,
+    }
+);
+layout!(
+    struct StreamDetails {
+        destination: String,
+        secret: [u8; 32],
+    }
+);

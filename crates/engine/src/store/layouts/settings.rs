@@ -1,0 +1,65 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallow_wire::Endpoint;
+
+use super::*;
+use crate::prices::MakerSettings;
+use crate::settings::{Account, Gateway, Interledger, Limits, Peer};
+
+layout!(enum Change {
+    0 => Fee(fee: Ppm),
+    1 => QuoteBand(band: Ppm),
+    2 => Hub(name: Name, hub: Option<Endpoint>),
+    3 => Peer(name: Name, peer: Option<Peer>),
+    4 => Lane(peer: Name, method: Method, limits: Option<Limits>),
+    5 => Account(name: Name, account: Option<Account>),
+    6 => Route(prefix: String, gateway: Option<Gateway>),
+    7 => Maker(maker: Option<MakerSettings>),
+    8 => Subscribe(makers: BTreeSet<NodeId>),
+    9 => TrustedMakers(makers: BTreeSet<NodeId>),
+    10 => Dust(dust: BTreeMap<Name, Amount>),
+});
+layout!(
+    struct Endpoint {
+        key: PublicKey,
+        address: String,
+    }
+);
+layout!(
+    struct Peer {
+        key: PublicKey,
+        address: Option<String>,
+        weight: u16,
+        lanes: BTreeMap<Method, Limits>,
+    }
+);
+layout!(
+    struct Limits {
+        hold: Total,
+        cap: Total,
+        cap_in: Option<Total>,
+        count: u32,
+        largest_packet: Amount,
+    }
+);
+layout!(
+    struct Account {
+        method: Method,
+        token_sha256: TokenHash,
+        overdraft: Total,
+        ceiling: Option<Total>,
+        largest_packet: Amount,
+        count: u32,
+        interledger: Box<Interledger>,
+    }
+);
+layout!(
+    struct Interledger {
+        spsp: bool,
+        url: Option<String>,
+        token: Option<String>,
+        accept_routes: Vec<String>,
+        advertise_routes: Vec<String>,
+    }
+);
+layout!(enum Gateway { 0 => Account(name: Name), 1 => Node { id: NodeId, method: Method } });

@@ -1,0 +1,18 @@
+//! All that a node stores: the records of its journal, the rows of its history, and the hashes that name rows.
+//!
+//! Each begins with the version that wrote it, and every earlier version is read for ever. [`layouts`] fixes the
+//! bytes, so the API and the config can spell the same values as they like.
+
+#[macro_use]
+mod codec;
+mod layouts;
+mod record;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use self::record::{
+    Attempt, FundingRecord, HubProgress, KeptFulfill, Outside, Party, Progress, Record, Transfer,
+};
+pub use self::record::{Counters, LaneId};
+pub(crate) use self::rows::entry_key;

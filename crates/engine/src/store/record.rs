@@ -1,0 +1,163 @@
+//! What a node writes to its journal. A checkpoint is made of the same records.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::{Context, EntryKey, Position, Urgency};
+use tallow_ledger::Hold;
+use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, WallTime};
+use utoipa::ToSchema;
+
+use super::codec::{read_whole, with_written};
+use crate::frame::{BundleId, Hop};
+use crate::history::{Payment, Payout};
+use crate::payee::StreamDetails;
+use crate::prices::{self, Fill};
+use crate::routes::Profile;
+use crate::settings::Change;
+
+#[derive(Debug)]
+pub(crate) enum Record<'a> {
+    /// Rule 4: one record counts both sides of a bundle, and keeps the answer for a peer that asks again.
+    Fulfilled(Transfer, Option<KeptFulfill<'a>>),
+    /// Only in checkpoints: an answer whose money is already in the counters.
+    Kept(PublicKey, KeptFulfill<'a>),
+    /// Only in checkpoints, where it fixes the lanes' numbers.
+    Lane(PublicKey, Method),
+    Counters(LaneId, Counters),
+    /// Not totals: nothing keeps these two under the largest total that decodes.
+    Balance {
+        account: Name,
+        method: Method,
+        credited: u128,
+        debited: u128,
+    },
+    Payment(Cow<'a, Progress>),
+    PaymentEnded(EntryKey),
+    Change(Cow<'a, Change>),
+    /// A change to our copy of the settings file, against which its next version is compared.
+    Filed(Cow<'a, Change>),
+    Frozen(PublicKey, bool),
+    Announced(u64, Cow<'a, Profile>),
+    Prices(prices::Record),
+    Funding(FundingRecord),
+    /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
+    ClosedUntil(WallTime),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LaneId(pub(crate) u32);
+
+/// What is journalled of a lane. Every field only grows, and outlives the link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Counters {
+    /// Fulfilled packets that this node sent, and what its operator has written off.
+    pub owed: Total,
+    pub written_off: Total,
+    /// Fulfilled packets that this node received.
+    pub earned: Total,
+    /// What this node has decided to release of `hold_in`, whether or not the hub knows yet.
+    pub released: Total,
+    /// The hold that this node pays into: the highest counters that the hub has reported.
+    pub hold_out: Hold,
+    /// The same for the hold that the peer pays into.
+    pub hold_in: Hold,
+}
+
+/// Money that one fulfilled bundle moved through this node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Transfer {
+    pub from: Party,
+    pub taken: Amount,
+    pub to: Party,
+    pub given: Amount,
+    pub fill: Option<Fill>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Party {
+    Lane(LaneId),
+    Account(Name, Method),
+}
+
+#[derive(Debug)]
+pub(crate) struct KeptFulfill<'a> {
+    pub id: BundleId,
+    pub frame: &'a [u8],
+    /// Earlier ones for the same peer that are no longer kept.
+    pub dropped: Cow<'a, [BundleId]>,
+}
+
+/// A payment that has not ended.
+#[derive(Clone, Debug)]
+pub(crate) struct Progress {
+    pub payment: Payment,
+    /// Kept, so that the payment can go on after a restart before any announcement has come.
+    pub receiver: Option<ExchangeKey>,
+    /// The bundle in flight. After a restart it is sent again exactly as it was.
+    pub attempt: Option<Attempt>,
+    /// The most that the receiver can have taken.
+    pub reached: Amount,
+    /// How much of `payment.sent` the receiver has accounted for in `payment.delivered`.
+    pub told: Amount,
+    /// When the sender gives up, as it tells the receiver.
+    pub date: WallTime,
+    pub outside: Option<Box<Outside>>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Attempt {
+    pub number: u32,
+    pub offset: Amount,
+    /// A bundle of nothing closes the payment.
+    pub value: Amount,
+    pub parts: u16,
+    pub route: Vec<Hop>,
+}
+
+/// What is journalled of an outside receiver.
+#[derive(Clone, Debug)]
+pub(crate) struct Outside {
+    pub details: StreamDetails,
+    /// Where the payment leaves the mesh, or ends if the receiver is an account in it.
+    pub exit: (NodeId, Method),
+    /// The receiver's, once it has said.
+    pub scale: Option<u8>,
+}
+
+#[derive(Debug)]
+pub(crate) enum FundingRecord {
+    Progress(Name, HubProgress),
+    Payout(Payout),
+    /// All that waits to go back to one sender, and is not yet in the outbox.
+    Refund(Payout),
+}
+
+/// How far the node has got with one hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct HubProgress {
+    /// The number of the last batch. It is on disk before the hub sees it, and no peer can move it.
+    pub sequence: u64,
+    /// The last statement line that was read for customers' deposits.
+    pub line: u64,
+}
+
+impl<'a> Record<'a> {
+    pub(crate) fn read(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        read_whole(bytes)
+    }
+
+    pub(crate) fn with_bytes<R>(&self, read: impl FnOnce(&[u8]) -> R) -> R {
+        with_written(self, read)
+    }
+
+    pub(crate) fn append(&self, cx: &mut Context<'_>, urgency: Urgency) -> Position {
+        self.with_bytes(|record| cx.journal.append(urgency, record))
+    }
+
+    /// For a record that is all there is to journal of what happened.
+    pub(crate) fn append_alone(&self, cx: &mut Context<'_>, urgency: Urgency) -> Position {
+        self.with_bytes(|record| cx.journal.append_alone(urgency, record))
+    }
+}

@@ -1,0 +1,51 @@
+//! The rows of the history. Each entry's value is one [`Activity`].
+
+use tallow_journal::{Context, Entry, EntryKey, Position};
+use tallow_money::{Amount, Name};
+use tallow_wire::{Malformed, sha256, with_encoded};
+
+use super::codec::{read_whole, with_written};
+use crate::address::Address;
+use crate::history::{Activity, Receipt};
+
+/// Each kind of request has its own keys, and so has each account. This hash is a stored format.
+pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
+    let hash = with_encoded(&(kind, account, key), sha256);
+    *hash.first_chunk().expect("a hash is longer than a key")
+}
+
+impl Receipt {
+    /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.
+    pub(crate) fn open(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Self) {
+        let key = entry_key("received", to.account, destination);
+        if let Some(Activity::Received(receipt)) = Activity::find(cx, &key) {
+            return (key, receipt);
+        }
+        let (account, method, at) = (to.account, to.method, cx.now.wall);
+        let (delivered, taken, memo) = Default::default();
+        (key, Self { account, method, at, delivered, taken, packets: 0, closed: false, memo })
+    }
+}
+
+impl Activity {
+    /// Reads the value of a history's entry.
+    pub fn read(value: &[u8]) -> Result<Self, Malformed> {
+        read_whole(value)
+    }
+
+    pub(crate) fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Self> {
+        cx.journal.find(key).map(|value| Self::read(&value).expect("the history holds what we wrote"))
+    }
+
+    pub(crate) fn archive(&self, cx: &mut Context<'_>, key: EntryKey) -> Position {
+        let (owner, at) = match self {
+            Self::Sent(payment) => (payment.order.account.as_str(), payment.at),
+            // A payment that was closed before anything arrived is in nobody's history.
+            Self::Received(receipt) if receipt.delivered == Amount::ZERO => ("", receipt.at),
+            Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
+            Self::Credit(credit) => (credit.account.as_str(), credit.at),
+            Self::Payout(payout) => (payout.account.as_str(), payout.at),
+        };
+        cx.journal.archive(Entry { key, owner: owner.into(), at, value: with_written(self, <[u8]>::to_vec) })
+    }
+}
