@@ -1,10 +1,11 @@
-//! The two sizes of money: what one packet or payment carries, and what a counter adds up to.
+//! The two sizes of money: what one bundle carries, and what a payment or a counter adds up to.
 
 use std::fmt;
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub, SubAssign};
 use std::str::FromStr;
 
+use num_bigint::BigUint;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
@@ -14,12 +15,12 @@ use crate::{Rate, Round};
 pub const SCALE: u8 = 9;
 const ONE: u128 = 10u128.pow(SCALE as u32);
 
-/// What one packet or payment carries. Peers choose it, so it has no `+`.
+/// What one packet or bundle carries. Peers choose it, so it has no `+`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
 #[schema(value_type = String, example = "12.50")]
 pub struct Amount(pub u64);
 
-/// A counter, balance or limit. Its `+` and `-` halt on overflow: [`Total::MAX`] bounds every total that
+/// A payment, counter, balance or limit. Its `+` and `-` halt on overflow: [`Total::MAX`] bounds every total that
 /// is decoded, so only a broken invariant gets there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
 #[schema(value_type = String, example = "12.50")]
@@ -88,6 +89,27 @@ impl Total {
 
     pub fn saturating_sub(self, other: Self) -> Self {
         Self(self.0.saturating_sub(other.0))
+    }
+
+    /// This times `numerator / denominator`, unless that is over [`Total::MAX`] or divides by zero.
+    pub fn scale(self, numerator: Self, denominator: Self, round: Round) -> Option<Self> {
+        if denominator == Self::ZERO {
+            return None;
+        }
+        let scaled = match self.0.checked_mul(numerator.0) {
+            Some(product) => round.divide(product, denominator.0),
+            None => {
+                let carry = if round == Round::Up { denominator.0 - 1 } else { 0 };
+                ((BigUint::from(self.0) * numerator.0 + carry) / denominator.0).try_into().ok()?
+            }
+        };
+        Some(Self(scaled)).filter(|scaled| *scaled <= Self::MAX)
+    }
+
+    /// This total times `part / whole`, where `part` is at most `whole`. Nothing of nothing is zero.
+    pub fn share(self, part: Self, whole: Self, round: Round) -> Self {
+        assert!(part <= whole, "a share is larger than its whole");
+        self.scale(part, whole, round).unwrap_or(Self::ZERO)
     }
 
     /// The nearest amount that a ledger with this many decimals can move.
@@ -261,6 +283,15 @@ mod tests {
         assert_eq!(Amount(3).convert(rate(1, 2), Round::Up), Some(Amount(2)));
         assert_eq!(Amount::MAX.convert(rate(2, 1), Round::Down), None);
         assert_eq!(Amount((1 << 53) + 1).convert(Rate::ONE, Round::Down), Some(Amount((1 << 53) + 1)));
+    }
+
+    #[test]
+    fn totals_scale_exactly_beyond_128_bits() {
+        let (most, nearly) = (Total::MAX, Total::MAX - Amount(1));
+        assert_eq!(nearly.scale(nearly, most, Round::Down), Some(most - Amount(2)));
+        assert_eq!(nearly.scale(nearly, most, Round::Up), Some(nearly));
+        assert_eq!(most.scale(most, nearly, Round::Down), None);
+        assert_eq!(most.scale(most, Total(1), Round::Down), None);
     }
 
     proptest! {
