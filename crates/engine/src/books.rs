@@ -39,6 +39,8 @@ pub struct Lane {
     pub weight: u16,
     /// The operator has stopped new packets and top-ups.
     pub frozen: bool,
+    /// The peer has said, since this node started, that it has the lane open at the same hub.
+    pub agreed: bool,
     /// A packet was refused for want of credit since funding last looked. Funding clears it.
     pub starved: bool,
     /// Credit that relayed packets must leave. Funding sets it while the hub account is short.
@@ -104,7 +106,7 @@ impl Lane {
 
     /// Rule 1: the highest total to which `hold_out` may be funded. Nothing that the peer captures raises it.
     pub fn fund_limit(&self) -> Total {
-        let hold_limit = self.open_limits().map_or(Total::ZERO, |limits| limits.hold);
+        let hold_limit = self.open_limits().filter(|_| self.agreed).map_or(Total::ZERO, |limits| limits.hold);
         self.counters.owed + hold_limit + self.counters.hold_out.released
     }
 
@@ -173,6 +175,7 @@ impl Books {
                 limits: None,
                 weight: 1,
                 frozen: false,
+                agreed: false,
                 starved: false,
                 reserved: Total::ZERO,
                 packets_sent: 0,

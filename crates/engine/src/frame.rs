@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Code, Reject, address};
 use tallow_money::{Amount, Method, Round, Total};
-use tallow_wire::{Malformed, NodeId, Time, take};
+use tallow_wire::{Malformed, NodeId, PublicKey, Time, take};
 
 pub const MOST_PARTS: usize = 256;
 pub const MOST_HOPS: usize = 12;
@@ -35,6 +35,8 @@ pub enum Frame<'a> {
     Release(Method, Total),
     Gossip(#[serde(with = "serde_bytes")] &'a [u8]),
     Prices(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Every lane that the sender has open on this link, with the key of the hub that it means.
+    Lanes(Vec<(Method, PublicKey)>),
 }
 
 /// ILP Prepares that travel together, and are admitted, fulfilled or rejected together.
@@ -88,7 +90,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 9;
+    const KINDS: u32 = 10;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod address;
+mod agreement;
 mod allowance;
 mod announcer;
 pub mod books;

@@ -69,6 +69,7 @@ pub struct Node {
 pub(crate) enum Held {
     Fulfill(LinkId, Rc<[u8]>),
     Forget(LinkId, BundleId),
+    Frame(LinkId, Box<[u8]>),
     Launch(BundleId),
     Reject(Box<(Upstream, Rejection)>),
     Output(Box<Output>),
@@ -153,6 +154,7 @@ impl Node {
                 .lane(method)
                 .into_iter()
                 .for_each(|lane| self.funding.asked_to_release(lane, most)),
+            Frame::Lanes(lanes) => self.hear_lanes(link, lanes),
             Frame::Gossip(bytes) => self.routes.receive(cx.now, peer, bytes)?,
             Frame::Prices(bytes) => self.prices.receive(cx.now, peer, bytes)?,
         }
@@ -163,6 +165,7 @@ impl Node {
         if self.links.read_clock(link, cx.now.time, clock) {
             let peer = self.links[link].key;
             self.resume(cx, link);
+            self.state_lanes(cx, link);
             self.announcer.link_up(cx.now.time);
             self.routes.link_up(cx.now, self.links[link].node);
             self.prices.link_up(cx.now, peer);
@@ -184,6 +187,7 @@ impl Node {
             match held {
                 Held::Fulfill(link, frame) => self.links[link].send_fulfill(cx, &frame),
                 Held::Forget(link, id) => self.links[link].let_forget(cx, id),
+                Held::Frame(link, frame) => self.links[link].send(cx, &frame),
                 Held::Launch(id) => self.let_leave(cx, id),
                 Held::Reject(held) => self.reject(cx, held.0, held.1),
                 Held::Output(output) => self.outputs.push(*output),

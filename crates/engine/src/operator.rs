@@ -110,7 +110,9 @@ impl Node {
             Change::Account(name, account) => self.output(cx, Output::Account(*name, account.clone())),
             _ => {}
         }
+        let peers = self.peers_affected_by(&change);
         self.apply(change);
+        peers.into_iter().for_each(|peer| self.restate_lanes(cx, peer));
         self.announcer.reconsider(cx.now.time);
     }
 

@@ -37,6 +37,9 @@ pub(crate) struct Link {
     /// False once the operator has removed the peer.
     pub wanted: bool,
     pub frozen: bool,
+    /// What the peer last said it has open, with each hub's key.
+    pub peers_lanes: Vec<(Method, PublicKey)>,
+    pub warned_of_hub: bool,
     pub kept: Kept,
     /// For work that the peer can ask of this node's receiver without paying.
     pub errands: Budget,
@@ -178,6 +181,8 @@ impl Links {
                 lanes: Vec::new(),
                 wanted: false,
                 frozen: false,
+                peers_lanes: Vec::new(),
+                warned_of_hub: false,
                 kept: Kept::default(),
                 errands: ERRANDS,
                 bulky_bytes: BULKY_BYTES,

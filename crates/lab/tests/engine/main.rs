@@ -1,5 +1,6 @@
 //! A node's promises, each on a few simulated nodes with real journals, mirrors and a hub.
 
+mod agreement;
 mod dust;
 mod operator;
 mod outages;

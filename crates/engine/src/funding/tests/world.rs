@@ -52,12 +52,16 @@ pub struct Node {
     customers: BTreeMap<Name, Account>,
 }
 
+fn open(books: &mut Books, id: LaneId) {
+    (books[id].limits, books[id].agreed) = (Some(Limits::for_hold(usd("100"))), true);
+}
+
 impl Node {
     fn new(peers: u8) -> Self {
         let mut books = Books::default();
         for peer in 0..peers {
             let id = books.find_or_add(key(peer), method());
-            books[id].limits = Some(Limits::for_hold(usd("100")));
+            open(&mut books, id);
         }
         let customers = [(customer(), Account::new(method(), "token"))].into();
         let (accounts, funding, events, ask_release) = Default::default();
@@ -254,7 +258,7 @@ impl World {
 
     pub fn add_lane(&mut self, peer: u8) {
         self.node.machine.books.find_or_add(key(peer), method());
-        self.change(peer, |books, id| books[id].limits = Some(Limits::for_hold(usd("100"))));
+        self.change(peer, open);
     }
 
     pub fn id(&self, peer: u8) -> LaneId {

@@ -1,0 +1,69 @@
+//! Peers tell each other which lanes they have open, and at which hubs.
+//!
+//! Only a payee can give a hold back. One that has no such lane, or means another hub by the same name, would never
+//! see the hold. So a lane is funded only while both ends agree on it.
+
+use tallow_journal::Context;
+use tallow_money::Method;
+use tallow_wire::{PublicKey, encode};
+
+use crate::frame::Frame;
+use crate::link::LinkId;
+use crate::node::{Held, Node};
+use crate::settings::Change;
+
+/// Far more than a node may open with one peer. The rest of a longer list is ignored.
+const MAX_HEARD: usize = 256;
+
+impl Node {
+    /// The peer funds on this word, so it waits for the disk.
+    pub(crate) fn state_lanes(&mut self, cx: &mut Context<'_>, link: LinkId) {
+        let open = self.links[link].lanes.iter().filter(|(_, id)| self.books[*id].limits.is_some());
+        let lanes = open.filter_map(|(method, _)| Some((*method, self.hub_key(*method)?))).collect();
+        self.gate.hold(cx.journal.flush(), Held::Frame(link, encode(&Frame::Lanes(lanes)).into()));
+    }
+
+    pub(crate) fn hear_lanes(&mut self, link: LinkId, lanes: Vec<(Method, PublicKey)>) {
+        self.links[link].peers_lanes = lanes[..lanes.len().min(MAX_HEARD)].to_vec();
+        self.compare_lanes(link);
+    }
+
+    pub(crate) fn peers_affected_by(&self, change: &Change) -> Vec<PublicKey> {
+        let peers = &self.settings.peers;
+        match change {
+            Change::Peer(_, Some(peer)) => vec![peer.key],
+            Change::Lane(name, ..) => peers.get(name).map(|peer| peer.key).into_iter().collect(),
+            Change::Hub(..) => peers.values().map(|peer| peer.key).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// After a change to the lanes with this peer, or to their hubs.
+    pub(crate) fn restate_lanes(&mut self, cx: &mut Context<'_>, peer: PublicKey) {
+        let link = self.links.find_or_add(peer);
+        self.compare_lanes(link);
+        if self.links[link].conn().is_some() {
+            self.state_lanes(cx, link);
+        }
+    }
+
+    fn compare_lanes(&mut self, link: LinkId) {
+        for (method, id) in self.links[link].lanes.clone() {
+            let (ours, link) = (self.hub_key(method), &mut self.links[link]);
+            let theirs = link.peers_lanes.iter().find(|(of, _)| *of == method).map(|(_, hub)| *hub);
+            let agreed = theirs.is_some() && theirs == ours;
+            if std::mem::replace(&mut self.books[id].agreed, agreed) != agreed {
+                self.books.touch(id);
+            }
+            if let Some(hub) = theirs.filter(|_| !agreed)
+                && !std::mem::replace(&mut link.warned_of_hub, true)
+            {
+                tracing::warn!(peer = %link.key, %method, %hub, "the peer means another hub, so the lane is not funded");
+            }
+        }
+    }
+
+    fn hub_key(&self, method: Method) -> Option<PublicKey> {
+        self.settings.hubs.get(&method.hub()).map(|hub| hub.key)
+    }
+}
