@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use rustix::net::sockopt;
+use rustls::AlertDescription;
 use tallow_wire::{LARGEST_FRAME, PublicKey};
 
 /// A connection with more bytes than this waiting to be written is closed.
-pub const MOST_UNSENT: usize = 8 << 20;
+pub const MAX_UNSENT: usize = 8 << 20;
 /// What one connection may bring in one round. The rest waits in the kernel.
-const READ_BUDGET: usize = 256 << 10;
+pub const READ_BUDGET: usize = 256 << 10;
 /// Frames gather in a buffer of this size, which never has to grow, and which only a connection that is sending has.
-const MOST_GATHERED: usize = 8 << 10;
+const MAX_GATHERED: usize = 8 << 10;
 /// Buffers that grew past this are freed once empty, so that idle connections stay small.
 const IDLE_BUFFER: usize = 4 << 10;
 /// Left alone, TCP backs off for minutes, and a healed path would stay unused that long.
@@ -25,7 +26,11 @@ pub enum Fault {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("TLS failed: {0}")]
-    Tls(#[from] rustls::Error),
+    Tls(rustls::Error),
+    #[error(
+        "the other end speaks another version of Tallow's protocol than tallow/2: upgrade the older of the two"
+    )]
+    WrongVersion,
     #[error("closed by the other end")]
     Closed,
     #[error("closed by this end")]
@@ -34,7 +39,7 @@ pub enum Fault {
     TimedOut,
     #[error("a frame of {0} bytes is over the limit of {LARGEST_FRAME}")]
     FrameTooLarge(usize),
-    #[error("over {MOST_UNSENT} bytes are waiting to be sent")]
+    #[error("over {MAX_UNSENT} bytes are waiting to be sent")]
     Backlog,
     #[error("the first frame is not a greeting")]
     BadGreeting,
@@ -42,6 +47,22 @@ pub enum Fault {
     Superseded,
     #[error("too many connections in too short a time")]
     Storm,
+    #[error("it gave way to another caller")]
+    Evicted,
+    #[error("too near the limit on open files: raise it")]
+    OutOfFiles,
+    #[error("the process has as many connections as it takes")]
+    Full,
+}
+
+impl From<rustls::Error> for Fault {
+    fn from(error: rustls::Error) -> Self {
+        match error {
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol) => Self::WrongVersion,
+            error => Self::Tls(error),
+        }
+    }
 }
 
 pub struct Connection {
@@ -56,6 +77,8 @@ pub struct Connection {
     queued: usize,
     /// Sealed bytes that the socket had no room for.
     unsent: usize,
+    /// All that has been read from the socket.
+    pub received: usize,
     /// No event will tell of the end of the stream a second time, so reading must go on until it is met.
     pub hung_up: bool,
 }
@@ -76,6 +99,7 @@ impl Connection {
             gathered: Vec::new(),
             queued: 0,
             unsent: 0,
+            received: 0,
             hung_up: false,
         })
     }
@@ -105,18 +129,18 @@ impl Connection {
         if frame.len() > LARGEST_FRAME {
             return Err(Fault::FrameTooLarge(frame.len()));
         }
-        if self.unsent + self.queued + frame.len() > MOST_UNSENT {
+        if self.unsent + self.queued + frame.len() > MAX_UNSENT {
             return Err(Fault::Backlog);
         }
         let length = (frame.len() as u32).to_be_bytes();
         self.queued += length.len() + frame.len();
-        if self.gathered.len() + length.len() + frame.len() > MOST_GATHERED {
+        if self.gathered.len() + length.len() + frame.len() > MAX_GATHERED {
             let pieces = [&self.gathered[..], &length, frame].map(IoSlice::new);
             // With no limit on its buffer, the session takes all.
             _ = self.tls.writer().write_vectored(&pieces)?;
             self.gathered.clear();
         } else {
-            self.gathered.reserve_exact(MOST_GATHERED - self.gathered.len());
+            self.gathered.reserve_exact(MAX_GATHERED - self.gathered.len());
             self.gathered.extend_from_slice(&length);
             self.gathered.extend_from_slice(frame);
         }
@@ -137,13 +161,19 @@ impl Connection {
             }
         }
         // TLS makes replies of its own, to key updates, and these must not pile up either.
-        if self.unsent > MOST_UNSENT { Err(Fault::Backlog) } else { Ok(()) }
+        if self.unsent > MAX_UNSENT { Err(Fault::Backlog) } else { Ok(()) }
     }
 
     /// Hands over the frames that have arrived. Returns whether the budget ran out with more to read.
-    pub fn read(&mut self, scratch: &mut [u8], on_frame: &mut impl FnMut(&[u8])) -> Result<bool, Fault> {
-        let mut taken = 0;
-        while taken < READ_BUDGET {
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        budget: usize,
+        on_frame: &mut impl FnMut(&[u8]),
+    ) -> Result<bool, Fault> {
+        let (end, at_once) = (self.received + budget, budget.min(scratch.len()));
+        let scratch = &mut scratch[..at_once];
+        while self.received < end {
             let length = match self.socket.read(scratch) {
                 Ok(0) => return Err(Fault::Closed),
                 Ok(length) => length,
@@ -151,12 +181,12 @@ impl Connection {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) => return Err(error.into()),
             };
+            self.received += length;
             self.unseal(&scratch[..length], on_frame)?;
             // A short read has emptied the socket, and asking again would double the system calls.
             if length < scratch.len() && !self.hung_up {
                 return Ok(false);
             }
-            taken += length;
         }
         Ok(true)
     }
@@ -164,7 +194,9 @@ impl Connection {
     fn unseal(&mut self, mut sealed: &[u8], on_frame: &mut impl FnMut(&[u8])) -> Result<(), Fault> {
         while !sealed.is_empty() {
             self.tls.read_tls(&mut sealed)?;
-            let state = self.tls.process_new_packets()?;
+            // The alert tells the other end why, so it gets one try at leaving.
+            let state =
+                self.tls.process_new_packets().inspect_err(|_| _ = self.tls.write_tls(&mut self.socket))?;
             let mut reader = self.tls.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let length = plain.len();

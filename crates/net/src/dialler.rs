@@ -11,10 +11,10 @@ use tallow_wire::{Conn, Endpoint, PublicKey, Time};
 use crate::Fault;
 use crate::resolver::Resolver;
 
-const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+const MIN_PAUSE: Duration = Duration::from_millis(20);
 /// The pause grows to this at once, and past it only for an endpoint that has been gone for minutes.
 const USUAL_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const MAX_PAUSE: Duration = Duration::from_secs(30);
 /// A connection that ends sooner than this does not end the outage, so one that is turned away backs off too.
 const STEADY: Duration = Duration::from_secs(2);
 
@@ -128,7 +128,7 @@ impl Dialler {
 }
 
 fn pause(gone_for: Duration) -> Duration {
-    (gone_for / 2).clamp(SHORTEST_PAUSE, USUAL_PAUSE).max(gone_for / 120).min(LONGEST_PAUSE)
+    (gone_for / 2).clamp(MIN_PAUSE, USUAL_PAUSE).max(gone_for / 120).min(MAX_PAUSE)
 }
 
 #[cfg(test)]
@@ -138,7 +138,7 @@ mod tests {
     #[test]
     fn the_pause_stays_within_a_second_for_two_minutes_and_then_grows() {
         let after = |seconds| pause(Duration::from_secs(seconds));
-        assert_eq!([after(0), after(2), after(120)], [SHORTEST_PAUSE, USUAL_PAUSE, USUAL_PAUSE]);
-        assert_eq!([after(1200), after(86_400)], [Duration::from_secs(10), LONGEST_PAUSE]);
+        assert_eq!([after(0), after(2), after(120)], [MIN_PAUSE, USUAL_PAUSE, USUAL_PAUSE]);
+        assert_eq!([after(1200), after(86_400)], [Duration::from_secs(10), MAX_PAUSE]);
     }
 }

@@ -4,18 +4,32 @@
 //! it has given up every earlier connection to that key, so its latest greeting names the one to use. If two
 //! greetings cross, the connection that the lower key dialled wins.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What a process can do beyond the base protocol. An end uses only what it knows, and ignores the rest.
+///
+/// No bit or extension is assigned yet. A number, once assigned, keeps its meaning for ever.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capabilities {
+    pub features: u64,
+    /// By type number. With the rest of the handshake they must fit in 16 KiB.
+    pub extensions: BTreeMap<u32, Vec<u8>>,
+}
+
+/// Its layout never changes: anything new goes in the capabilities.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     /// Drawn when the process starts, so that a restart is never taken for a late greeting.
     run: u64,
     serial: u64,
+    pub capabilities: Capabilities,
 }
 
 impl Greeting {
     pub fn first() -> Self {
-        Self { run: fastrand::u64(..), serial: 0 }
+        Self { run: fastrand::u64(..), serial: 0, capabilities: Capabilities::default() }
     }
 
     pub fn advance(&mut self) -> Vec<u8> {
@@ -23,7 +37,18 @@ impl Greeting {
         tallow_wire::encode(self)
     }
 
-    pub fn precedes(self, other: Self) -> bool {
+    pub fn precedes(&self, other: &Self) -> bool {
         self.run == other.run && self.serial < other.serial
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_layout_is_fixed() {
+        let capabilities = Capabilities { features: 5, extensions: [(9, vec![7, 8])].into() };
+        assert_eq!(Greeting { run: 3, serial: 0, capabilities }.advance(), [3, 1, 5, 1, 9, 2, 7, 8]);
     }
 }

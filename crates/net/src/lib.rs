@@ -2,16 +2,19 @@
 //!
 //! A round is [`Transport::wait`], [`Transport::deliver`] again for as long as [`Transport::read_more`] finds any,
 //! any number of sends, then [`Transport::flush`].
-//! Both ends prove an Ed25519 key. Whether a key is welcome is for the caller to say, by closing.
+//! Both ends prove an Ed25519 key. Whether a key is welcome is for the caller to say, by closing or restricting.
 
 mod arrivals;
 mod client;
 mod connection;
 mod dialler;
+mod eviction;
+mod files;
 mod greeting;
 mod listener;
 mod resolver;
 mod sockets;
+mod strangers;
 mod tls;
 
 use std::io;
@@ -20,7 +23,10 @@ use std::time::Duration;
 use tallow_wire::{NetEvent, Network};
 
 pub use client::Client;
-pub use connection::{Fault, MOST_UNSENT};
+pub use connection::{Fault, MAX_UNSENT};
+pub use eviction::{EvictionQueue, Source};
+pub use files::FileLimit;
+pub use greeting::Capabilities;
 pub use sockets::Sockets;
 
 /// Takes a round's events, and may answer them at once.

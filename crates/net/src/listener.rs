@@ -1,14 +1,16 @@
 //! Takes incoming sockets, at a rate that leaves the process time for its real work.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use tallow_wire::{Budget, Time};
+
+use crate::eviction::Source;
 
 const HANDSHAKES: Budget = Budget::new(1000, 4000);
 const HANDSHAKES_BY_ADDRESS: Budget = Budget::new(500, 2000);
@@ -17,7 +19,8 @@ const ACCEPTS_PER_ROUND: usize = 32;
 const BACKLOG: i32 = 4096;
 /// How long to leave the socket alone when the process is out of files or memory.
 const ERROR_PAUSE: Duration = Duration::from_millis(100);
-const MOST_BUDGETS: usize = 4096;
+const MAX_BUDGETS: usize = 4096;
+const MAX_KNOWN_SOURCES: usize = 16_384;
 
 /// A budget for each of an open-ended set of callers. All are forgotten when there are too many.
 pub struct Budgets<K> {
@@ -31,7 +34,7 @@ impl<K: Hash + Eq> Budgets<K> {
     }
 
     pub fn take(&mut self, now: Time, caller: K) -> bool {
-        if self.callers.len() >= MOST_BUDGETS {
+        if self.callers.len() >= MAX_BUDGETS {
             self.callers.clear();
         }
         self.callers.entry(caller).or_insert_with(|| self.fresh.clone()).take(now, 1)
@@ -43,7 +46,10 @@ pub struct Listener {
     /// When to accept next, if callers may be waiting.
     pub due: Option<Time>,
     handshakes: Budget,
-    by_address: Budgets<IpAddr>,
+    by_address: Budgets<Source>,
+    /// Where members have called from. Strangers elsewhere cannot spend the budget that these share.
+    known: HashSet<Source>,
+    known_handshakes: Budget,
 }
 
 impl Listener {
@@ -56,6 +62,8 @@ impl Listener {
             due: None,
             handshakes: HANDSHAKES,
             by_address: Budgets::new(HANDSHAKES_BY_ADDRESS),
+            known: HashSet::new(),
+            known_handshakes: HANDSHAKES,
         })
     }
 
@@ -63,8 +71,15 @@ impl Listener {
         self.socket.local_addr()
     }
 
+    pub fn note_member(&mut self, source: Source) {
+        if self.known.len() >= MAX_KNOWN_SOURCES {
+            self.known.clear();
+        }
+        self.known.insert(source);
+    }
+
     /// A caller over budget is dropped before it costs any cryptography.
-    pub fn accept(&mut self, now: Time) -> Vec<TcpStream> {
+    pub fn accept(&mut self, now: Time) -> Vec<(TcpStream, SocketAddr)> {
         let mut accepted = Vec::new();
         for _ in 0..ACCEPTS_PER_ROUND {
             if self.due.is_none_or(|due| due > now) {
@@ -72,8 +87,14 @@ impl Listener {
             }
             match self.socket.accept() {
                 Ok((socket, from)) => {
-                    if self.by_address.take(now, from.ip()) && self.handshakes.take(now, 1) {
-                        accepted.push(socket);
+                    let source = from.ip().into();
+                    let shared = if self.known.contains(&source) {
+                        &mut self.known_handshakes
+                    } else {
+                        &mut self.handshakes
+                    };
+                    if self.by_address.take(now, source) && shared.take(now, 1) {
+                        accepted.push((socket, from));
                     }
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,

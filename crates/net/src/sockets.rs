@@ -15,16 +15,21 @@ use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tallow_wire::{Budget, Conn, Endpoint, NetEvent, Network, PublicKey, SecretKey, Time, decode, earliest};
 
 use crate::arrivals::Arrivals;
-use crate::connection::{Connection, Fault};
+use crate::connection::{Connection, Fault, READ_BUDGET};
 use crate::dialler::Dialler;
-use crate::greeting::Greeting;
+use crate::files::FileLimit;
+use crate::greeting::{Capabilities, Greeting};
 use crate::listener::{Budgets, Listener};
+use crate::strangers::{FIRST_TURN_BYTES, Strangers, TURN_BYTES};
 use crate::tls::Tls;
 use crate::{Receiver, Transport};
 
-const MOST_CONNECTIONS: usize = 16_384;
-/// Over this the oldest handshake is dropped, so that callers who stall cannot keep others out.
-const MOST_HANDSHAKES: usize = 1024;
+const MAX_CONNECTIONS: usize = 16_384;
+/// All that a caller may send before it is greeted back.
+const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+const MAX_UNSENT_TO_STRANGER: usize = 64 << 10;
+/// Anyone can call, and must not be able to fill the log.
+const WARNINGS: Budget = Budget::new(1, 20);
 /// Short, because a fresh attempt finds a healed path sooner than TCP's own retries do.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,15 +51,24 @@ enum Stage {
     Up,
 }
 
+#[derive(Clone, Copy)]
+enum Origin {
+    Dialled(PublicKey),
+    Caller(SocketAddr),
+}
+
 struct Slot {
+    origin: Origin,
     connection: Connection,
     stage: Stage,
     /// Known from the start if we dialled, and otherwise once the connection is up.
     key: Option<PublicKey>,
     /// For coming up.
     deadline: Time,
-    /// It is listed in `readable`.
+    /// It is listed in `readable`, or waits for a stranger's turn.
     readable: bool,
+    /// It has been read as a stranger.
+    had_turn: bool,
 }
 
 pub struct Sockets {
@@ -68,6 +82,11 @@ pub struct Sockets {
     dialler: Dialler,
     greeting: Greeting,
     by_key: Budgets<PublicKey>,
+    files: FileLimit,
+    strangers: Strangers,
+    /// Callers that have come up since the last `wait`. Those that the logic leaves alone are members.
+    newly_up: Vec<Conn>,
+    warnings: Budget,
     slots: SlotMap<DefaultKey, Slot>,
     up: HashMap<PublicKey, (Conn, Greeting)>,
     coming_up: BTreeSet<(Time, Conn)>,
@@ -98,7 +117,7 @@ fn slot_of(conn: Conn) -> DefaultKey {
 impl Sockets {
     /// Without an address it only dials.
     pub fn new(key: &SecretKey, listen: Option<SocketAddr>) -> io::Result<Self> {
-        let poll = Poll::new()?;
+        let (poll, files) = (Poll::new()?, FileLimit::of_process());
         let waker = Waker::from(Arc::new(PollWaker(mio::Waker::new(poll.registry(), WAKER)?)));
         Ok(Self {
             key: key.public(),
@@ -111,6 +130,10 @@ impl Sockets {
             started: Instant::now(),
             greeting: Greeting::first(),
             by_key: Budgets::new(CONNECTIONS_BY_KEY),
+            files,
+            strangers: Strangers::new(files),
+            newly_up: Vec::new(),
+            warnings: WARNINGS,
             slots: SlotMap::new(),
             up: HashMap::new(),
             coming_up: BTreeSet::new(),
@@ -139,6 +162,16 @@ impl Sockets {
         self.dialler.fault(key)
     }
 
+    /// Goes in every later greeting.
+    pub fn advertise(&mut self, capabilities: Capabilities) {
+        self.greeting.capabilities = capabilities;
+    }
+
+    /// What the other end advertised, while a connection to it is up.
+    pub fn capabilities(&self, key: PublicKey) -> Option<&Capabilities> {
+        self.up.get(&key).map(|(_, greeting)| &greeting.capabilities)
+    }
+
     fn now(&self) -> Time {
         Time(0) + self.started.elapsed()
     }
@@ -148,15 +181,16 @@ impl Sockets {
         earliest([
             has_work.then_some(Time(0)),
             self.dialler.deadline(),
+            self.strangers.deadline(),
             self.listener.as_ref().and_then(|listener| listener.due),
             self.coming_up.first().map(|(deadline, _)| *deadline),
         ])
     }
 
-    fn add(&mut self, now: Time, socket: TcpStream, dialled: Option<PublicKey>) -> Result<Conn, Fault> {
-        let (tls, stage, timeout) = match dialled {
-            Some(key) => (self.tls.dial(key)?, Stage::Connecting, CONNECT_TIMEOUT),
-            None => (self.tls.accept()?, Stage::Handshaking, HANDSHAKE_TIMEOUT),
+    fn add(&mut self, now: Time, socket: TcpStream, origin: Origin) -> Result<Conn, Fault> {
+        let (key, tls, stage, timeout) = match origin {
+            Origin::Dialled(key) => (Some(key), self.tls.dial(key)?, Stage::Connecting, CONNECT_TIMEOUT),
+            Origin::Caller(_) => (None, self.tls.accept()?, Stage::Handshaking, HANDSHAKE_TIMEOUT),
         };
         let (mut connection, deadline) = (Connection::new(socket, tls)?, now + timeout);
         let slot = self.slots.try_insert_with_key(|slot| {
@@ -164,7 +198,15 @@ impl Sockets {
             let (token, interest) =
                 (Token(slot.data().as_ffi() as usize), Interest::READABLE | Interest::WRITABLE);
             let registered = self.poll.registry().register(connection.socket(), token, interest);
-            registered.map(|()| Slot { connection, stage, key: dialled, deadline, readable: false })
+            registered.map(|()| Slot {
+                origin,
+                connection,
+                stage,
+                key,
+                deadline,
+                readable: false,
+                had_turn: false,
+            })
         })?;
         let conn = Conn(slot.data().as_ffi());
         self.coming_up.insert((deadline, conn));
@@ -176,6 +218,10 @@ impl Sockets {
         tracing::debug!(key = ?slot.key, %fault, "connection ended");
         self.coming_up.remove(&(slot.deadline, conn));
         self.expedited.retain(|other| *other != conn);
+        self.strangers.remove(conn);
+        if let (Origin::Caller(from), Fault::WrongVersion) = (slot.origin, &fault) {
+            self.warn_of_caller(from, &fault);
+        }
         let Some(key) = slot.key else { return };
         if slot.stage == Stage::Up {
             self.up.remove(&key);
@@ -185,24 +231,46 @@ impl Sockets {
     }
 
     fn accept(&mut self, now: Time) {
-        for socket in self.listener.as_mut().map(|listener| listener.accept(now)).unwrap_or_default() {
-            if let Some(&(_, oldest)) =
-                self.coming_up.first().filter(|_| self.coming_up.len() >= MOST_HANDSHAKES)
-            {
-                self.remove(oldest, Fault::Storm);
+        for (socket, from) in self.listener.as_mut().map(|listener| listener.accept(now)).unwrap_or_default()
+        {
+            match self.make_room(socket).and_then(|socket| self.add(now, socket, Origin::Caller(from))) {
+                Ok(conn) => self.strangers.handshakes.insert(conn, from.ip().into(), now),
+                Err(fault) => self.warn_of_caller(from, &fault),
             }
-            if self.slots.len() < MOST_CONNECTIONS
-                && let Err(fault) = self.add(now, socket, None)
-            {
-                tracing::debug!(%fault, "cannot take a connection");
-            }
+            self.evict_excess();
+        }
+    }
+
+    /// When the process is full a stranger gives way, since the new caller may be a member.
+    fn make_room(&mut self, socket: TcpStream) -> Result<TcpStream, Fault> {
+        if self.slots.len() < MAX_CONNECTIONS && self.files.allows_caller(&socket) {
+            return Ok(socket);
+        }
+        let full = if self.slots.len() < MAX_CONNECTIONS { Fault::OutOfFiles } else { Fault::Full };
+        self.remove(self.strangers.victim().ok_or(full)?, Fault::Evicted);
+        // The copy takes the descriptor that was just freed.
+        let socket = TcpStream::from_std(std::net::TcpStream::from(socket).try_clone()?);
+        if self.files.allows_caller(&socket) { Ok(socket) } else { Err(Fault::OutOfFiles) }
+    }
+
+    fn evict_excess(&mut self) {
+        while let Some(conn) = self.strangers.excess() {
+            self.remove(conn, Fault::Evicted);
+        }
+    }
+
+    fn warn_of_caller(&mut self, from: SocketAddr, fault: &Fault) {
+        if self.warnings.take(self.now(), 1) {
+            tracing::warn!(%from, %fault, "refused a caller");
         }
     }
 
     fn dial(&mut self, now: Time) {
         while let Some((key, address)) = self.dialler.next_due(now) {
-            let socket = address.and_then(TcpStream::connect).map_err(Fault::from);
-            match socket.and_then(|socket| self.add(now, socket, Some(key))) {
+            let socket = address.and_then(TcpStream::connect).map_err(Fault::from).and_then(|socket| {
+                if self.files.allows_dial(&socket) { Ok(socket) } else { Err(Fault::OutOfFiles) }
+            });
+            match socket.and_then(|socket| self.add(now, socket, Origin::Dialled(key))) {
                 Ok(conn) => self.dialler.dialling(key, conn),
                 Err(fault) => self.dialler.lost(now, key, &fault),
             }
@@ -224,17 +292,39 @@ impl Sockets {
             (slot.stage, slot.deadline) = (Stage::Handshaking, now + HANDSHAKE_TIMEOUT);
             self.coming_up.insert((slot.deadline, conn));
         }
-        slot.connection.hung_up |= event.is_read_closed() || event.is_error();
-        if (event.is_readable() || slot.connection.hung_up) && !mem::replace(&mut slot.readable, true) {
-            self.readable.push_back(conn);
-        }
         if event.is_writable() && slot.connection.wants_write() {
             self.writable.push(conn);
+        }
+        slot.connection.hung_up |= event.is_read_closed() || event.is_error();
+        if (event.is_readable() || slot.connection.hung_up) && !mem::replace(&mut slot.readable, true) {
+            self.queue_read(conn);
+        }
+    }
+
+    fn queue_read(&mut self, conn: Conn) {
+        if self.slots[slot_of(conn)].had_turn && self.is_restricted(conn) {
+            self.strangers.wait_for_turn(conn)
+        } else {
+            self.readable.push_back(conn)
+        }
+    }
+
+    fn is_restricted(&self, conn: Conn) -> bool {
+        self.strangers.restricted.contains(conn)
+    }
+
+    fn note_member(&mut self, conn: Conn) {
+        if let Some(Slot { origin: Origin::Caller(from), .. }) = self.slots.get(slot_of(conn))
+            && !self.strangers.restricted.contains(conn)
+            && let Some(listener) = &mut self.listener
+        {
+            listener.note_member(from.ip().into());
         }
     }
 
     /// In a long round, expedited connections get the last turns even if they are not yet ready.
-    fn deal_turns(&mut self) {
+    fn deal_turns(&mut self, now: Time) {
+        self.readable.extend(std::iter::from_fn(|| self.strangers.next_turn(now)));
         if self.readable.len() >= LONG_ROUND {
             self.readable.retain(|conn| !self.expedited.contains(conn));
             self.readable.extend(&self.expedited);
@@ -245,6 +335,8 @@ impl Sockets {
     fn write(&mut self, conn: Conn) {
         if let Some(Err(fault)) = self.slots.get_mut(slot_of(conn)).map(|slot| slot.connection.write()) {
             self.remove(conn, fault);
+        } else if self.unsent(conn) > MAX_UNSENT_TO_STRANGER && self.is_restricted(conn) {
+            self.remove(conn, Fault::Evicted);
         }
     }
 
@@ -261,17 +353,28 @@ impl Sockets {
         let Some(slot) = self.slots.get_mut(slot_of(conn)) else { return Ok(()) };
         let (is_up, mut early) = (slot.stage == Stage::Up, Arrivals::default());
         let into = if is_up { &mut self.arrivals } else { &mut early };
-        let more =
-            slot.connection.read(&mut self.scratch, &mut |frame| into.push(NetEvent::Frame(conn, frame)));
-        slot.readable = matches!(more, Ok(true));
-        if slot.readable {
-            self.readable.push_back(conn);
+        let budget = match slot.origin {
+            Origin::Caller(_) if self.strangers.restricted.contains(conn) => {
+                if mem::replace(&mut slot.had_turn, true) { TURN_BYTES } else { FIRST_TURN_BYTES }
+            }
+            Origin::Caller(_) if !is_up => MAX_HANDSHAKE_BYTES,
+            _ => READ_BUDGET,
+        };
+        let on_frame = &mut |frame: &[u8]| into.push(NetEvent::Frame(conn, frame));
+        let more = slot.connection.read(&mut self.scratch, budget, on_frame);
+        if slot.key.is_none() && slot.connection.received > MAX_HANDSHAKE_BYTES {
+            return Err(Fault::BadGreeting);
         }
         if slot.connection.wants_write() {
             self.writable.push(conn);
         }
+        let was_greeted = slot.stage == Stage::Greeted;
+        slot.readable = matches!(more, Ok(true));
+        if slot.readable {
+            self.queue_read(conn);
+        }
         // What came before the end of the stream still counts: it may say why the other end closed.
-        if !is_up && (more.is_ok() || slot.stage == Stage::Greeted) {
+        if !is_up && (more.is_ok() || was_greeted) {
             self.come_up(self.now(), conn, &early)?;
         }
         more.map(drop)
@@ -289,7 +392,13 @@ impl Sockets {
         let Some(NetEvent::Frame(_, first)) = frames.next() else { return Ok(()) };
         let greeting = decode(first).map_err(|_| Fault::BadGreeting)?;
         if !dialled {
-            self.make_way(now, key, greeting)?;
+            // A dialler waits to be greeted back. Frames sent sooner would get round the strangers' share.
+            if frames.next().is_some() {
+                return Err(Fault::BadGreeting);
+            }
+            self.make_way(now, key, &greeting)?;
+            self.strangers.remove(conn);
+            self.newly_up.push(conn);
             self.greet(conn);
         }
         let slot = &mut self.slots[slot_of(conn)];
@@ -308,8 +417,8 @@ impl Sockets {
     }
 
     /// Drops our other connection to a key that has dialled us, unless that is the one to keep.
-    fn make_way(&mut self, now: Time, key: PublicKey, greeting: Greeting) -> Result<(), Fault> {
-        let (current, attempt) = (self.up.get(&key).copied(), self.dialler.attempt(key));
+    fn make_way(&mut self, now: Time, key: PublicKey, greeting: &Greeting) -> Result<(), Fault> {
+        let (current, attempt) = (self.up.get(&key), self.dialler.attempt(key));
         let crossed = attempt.is_some_and(|attempt| self.slots[slot_of(attempt)].stage == Stage::Greeted);
         if (crossed && self.key <= key) || current.is_some_and(|(_, latest)| greeting.precedes(latest)) {
             return Err(Fault::Superseded);
@@ -317,7 +426,7 @@ impl Sockets {
         if !self.by_key.take(now, key) {
             return Err(Fault::Storm);
         }
-        if let Some(other) = attempt.or(current.map(|(conn, _)| conn)) {
+        if let Some(other) = attempt.or(current.map(|(conn, _)| *conn)) {
             self.remove(other, Fault::Superseded);
         }
         Ok(())
@@ -362,6 +471,19 @@ impl Network for Sockets {
         }
     }
 
+    fn restrict(&mut self, conn: Conn) {
+        if let Some(&Slot { origin: Origin::Caller(from), deadline, .. }) = self.slots.get(slot_of(conn)) {
+            self.strangers.restricted.insert(conn, from.ip().into(), deadline);
+        }
+    }
+
+    fn admit(&mut self, conn: Conn) {
+        if self.is_restricted(conn) {
+            self.readable.extend(self.strangers.remove(conn).then_some(conn));
+            self.note_member(conn);
+        }
+    }
+
     fn unsent(&self, conn: Conn) -> usize {
         self.slots.get(slot_of(conn)).map_or(0, |slot| slot.connection.unsent())
     }
@@ -369,6 +491,10 @@ impl Network for Sockets {
 
 impl Transport for Sockets {
     fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        self.evict_excess();
+        while let Some(conn) = self.newly_up.pop() {
+            self.note_member(conn);
+        }
         let own_timeout = self.deadline().map(|deadline| deadline.since(self.now()));
         let mut events = self.events.take().unwrap_or_else(|| Events::with_capacity(1024));
         match self.poll.poll(&mut events, timeout.into_iter().chain(own_timeout).min()) {
@@ -378,7 +504,7 @@ impl Transport for Sockets {
         let now = self.now();
         events.iter().for_each(|event| self.on_event(now, event));
         self.events = Some(events);
-        self.deal_turns();
+        self.deal_turns(now);
         self.read_more();
         while let Some(&(_, late)) = self.coming_up.first().filter(|(deadline, _)| *deadline <= now) {
             self.remove(late, Fault::TimedOut);

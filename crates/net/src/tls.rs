@@ -17,8 +17,10 @@ use rustls::{
 };
 use tallow_wire::{PublicKey, SecretKey};
 
-/// Names the version of the framing and of every frame.
-const ALPN: &[u8] = b"tallow/1";
+/// Names the version of the framing and of every frame. Features are added in the greeting, and leave it as it is.
+const ALPN: &[u8] = b"tallow/2";
+/// Offered and never spoken. A listener of that version that is offered nothing it knows hangs up without a word.
+const OLD_ALPN: &[u8] = b"tallow/1";
 
 // The DER that precedes an Ed25519 key's 32 bytes (RFC 8410).
 const PUBLIC_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -53,7 +55,7 @@ impl Tls {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Verifier { pinned: None }))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
-        client.alpn_protocols = vec![ALPN.into()];
+        client.alpn_protocols = vec![ALPN.into(), OLD_ALPN.into()];
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(PROVIDER.clone())
@@ -170,4 +172,49 @@ impl ClientCertVerifier for Verifier {
     }
 
     raw_ed25519_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::Fault;
+    use crate::connection::{self, READ_BUDGET};
+
+    /// What each end makes of the other, with the dialler first. An end that finds fault hangs up.
+    fn verdicts(dialler: &Tls, listener: &Tls, pinned: PublicKey) -> [String; 2] {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let sockets = (TcpStream::connect(port.local_addr().unwrap()).unwrap(), port.accept().unwrap().0);
+        let mut ends =
+            [(sockets.0, dialler.dial(pinned)), (sockets.1, listener.accept())].map(|(socket, tls)| {
+                socket.set_nonblocking(true).unwrap();
+                Ok(connection::Connection::new(mio::net::TcpStream::from_std(socket), tls.unwrap()).unwrap())
+            });
+        while ends.iter().any(Result::is_ok) {
+            for end in &mut ends {
+                let Ok(connection) = end else { continue };
+                let read = connection
+                    .write()
+                    .and_then(|()| connection.read(&mut [0; 4096], READ_BUDGET, &mut |_| ()));
+                match read.and_then(|_| connection.proven_key()) {
+                    Ok(None) => {}
+                    Ok(Some(_)) => *end = Err("accepted".into()),
+                    Err(fault) => *end = Err(fault.to_string()),
+                }
+            }
+        }
+        ends.map(|end| end.err().unwrap())
+    }
+
+    #[test]
+    fn a_process_of_the_first_version_is_refused_by_name() {
+        let key = SecretKey::from_seed([1; 32]);
+        let (new, mut old) = (Tls::new(&key), Tls::new(&key));
+        old.client.alpn_protocols = vec![OLD_ALPN.into()];
+        Arc::make_mut(&mut old.server).alpn_protocols = vec![OLD_ALPN.into()];
+        let wrong_version = Fault::WrongVersion.to_string();
+        assert_eq!(verdicts(&old, &new, key.public()), [wrong_version.as_str(); 2]);
+        assert_eq!(verdicts(&new, &old, key.public())[0], wrong_version);
+    }
 }

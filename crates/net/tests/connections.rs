@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-use tallow_net::{MOST_UNSENT, Sockets, Transport};
+use tallow_net::{Capabilities, MAX_UNSENT, Sockets, Transport};
 use tallow_wire::{Conn, Endpoint, LARGEST_FRAME, NetEvent, Network, SecretKey};
 
 struct End {
@@ -144,6 +144,28 @@ fn two_ends_that_dial_at_once_settle_on_one_connection() {
 }
 
 #[test]
+fn a_newer_peers_unknown_features_and_extensions_leave_the_link_up() {
+    let newer =
+        Capabilities { features: u64::MAX, extensions: [(7, vec![1; 4000]), (u32::MAX, vec![])].into() };
+    for newer_dials in [true, false] {
+        let (mut a, mut b) = (End::new(1), End::new(2));
+        a.sockets.advertise(newer.clone());
+        if newer_dials {
+            a.sockets.keep(&b.endpoint)
+        } else {
+            b.sockets.keep(&a.endpoint)
+        }
+        run_until(&mut a, &mut b, both_up);
+        a.send(b"ping");
+        b.send(b"pong");
+        run_until(&mut a, &mut b, |a, b| a.frames.len() + b.frames.len() == 2);
+        assert_eq!((a.ups, b.ups), (1, 1));
+        assert_eq!(b.sockets.capabilities(a.endpoint.key), Some(&newer));
+        assert_eq!(a.sockets.capabilities(b.endpoint.key), Some(&Capabilities::default()));
+    }
+}
+
+#[test]
 fn a_restarted_peer_replaces_its_stale_connection() {
     let (mut a, _silent) = pair();
     let mut restarted = End::new(2);
@@ -206,7 +228,7 @@ fn a_peer_that_does_not_read_is_dropped() {
         a.send(&[0; LARGEST_FRAME]);
         a.round();
     }
-    assert!((MOST_UNSENT / 2..=MOST_UNSENT).contains(&most));
+    assert!((MAX_UNSENT / 2..=MAX_UNSENT).contains(&most));
 }
 
 #[test]

@@ -47,6 +47,13 @@ pub trait Network {
     /// can be answered within the round.
     fn expedite(&mut self, _conn: Conn) {}
 
+    /// Marks a caller as a stranger. Strangers share a few connections and a little reading, and are closed when
+    /// others need the room. A connection that this end dialled is never restricted.
+    fn restrict(&mut self, _conn: Conn) {}
+
+    /// Undoes [`Network::restrict`]. It is cheap to repeat.
+    fn admit(&mut self, _conn: Conn) {}
+
     /// Bytes queued for this connection that the other end has had no room for.
     fn unsent(&self, conn: Conn) -> usize;
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use tallow_wire::{Conn, LARGEST_FRAME, NetEvent, Network, PublicKey};
 
+use crate::{Context, Machine};
+
 /// A connection that says more than this to a process that has not answered is closed.
 const MOST_HELD_BYTES: usize = LARGEST_FRAME;
 
@@ -19,7 +21,11 @@ struct Guest {
 impl Lobby {
     pub fn hold(&mut self, net: &mut dyn Network, event: NetEvent<'_>) {
         match event {
-            NetEvent::Up(conn, key) => drop(self.0.insert(conn, Guest { key, frames: Vec::new(), bytes: 0 })),
+            NetEvent::Up(conn, key) => {
+                // Who is a member is in the journal that is still being read.
+                net.restrict(conn);
+                self.0.insert(conn, Guest { key, frames: Vec::new(), bytes: 0 });
+            }
             NetEvent::Down(conn) => drop(self.0.remove(&conn)),
             NetEvent::Frame(conn, frame) => {
                 let Some(guest) = self.0.get_mut(&conn) else { return };
@@ -33,10 +39,11 @@ impl Lobby {
         }
     }
 
-    pub fn release(&mut self, mut deliver: impl FnMut(NetEvent<'_>)) {
+    pub fn release(&mut self, cx: &mut Context<'_>, machine: &mut impl Machine) {
         for (conn, guest) in std::mem::take(&mut self.0) {
-            deliver(NetEvent::Up(conn, guest.key));
-            guest.frames.iter().for_each(|frame| deliver(NetEvent::Frame(conn, frame)));
+            cx.net.admit(conn);
+            machine.on_net(cx, NetEvent::Up(conn, guest.key));
+            guest.frames.iter().for_each(|frame| machine.on_net(cx, NetEvent::Frame(conn, frame)));
         }
     }
 }

@@ -152,7 +152,7 @@ impl<M: Machine> Process<M> {
         if matches!(stage, Stage::Ready(_)) {
             let cx = &mut context(io, &mut self.writer);
             self.machine.start(cx);
-            self.lobby.release(|event| self.machine.on_net(cx, event));
+            self.lobby.release(cx, &mut self.machine);
         }
         Ok(stage)
     }

@@ -107,6 +107,14 @@ impl Network for Distant {
         self.sockets.expedite(conn);
     }
 
+    fn restrict(&mut self, conn: Conn) {
+        self.sockets.restrict(conn);
+    }
+
+    fn admit(&mut self, conn: Conn) {
+        self.sockets.admit(conn);
+    }
+
     fn unsent(&self, conn: Conn) -> usize {
         self.sockets.unsent(conn)
     }
