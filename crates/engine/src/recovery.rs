@@ -28,8 +28,7 @@ impl Node {
             Record::Lane(peer, method) => _ = self.lane(peer, method),
             Record::Counters(lane, counters) => self.books.replay(lane, counters),
             Record::Balance { account, method, credited, debited } => {
-                let balance = self.accounts.balance(account, method);
-                (balance.credited, balance.debited) = (Total(credited), Total(debited));
+                self.accounts.replay(account, method, Total(credited), Total(debited));
             }
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),

@@ -1,6 +1,6 @@
 //! What a node shows of itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use crate::books::{Counters, Lane, Load};
 use crate::history::Payout;
 use crate::node::Node;
 use crate::request::Refusal;
-use crate::settings::{Account, Limits};
+use crate::settings::Limits;
 
 const ACCOUNTS_PAGE: usize = 1_000;
 
@@ -117,8 +117,10 @@ pub struct LaneView {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountView {
     pub name: Name,
-    /// In the account's home method.
+    /// In the account's home method. A closed account has none, and this names one that it has held.
     pub address: Address,
+    /// It takes no money and pays none. It is listed until its balances are zero and its payments have ended.
+    pub closed: bool,
     pub balances: Vec<BalanceView>,
 }
 
@@ -168,18 +170,24 @@ impl Node {
     }
 
     pub(crate) fn account_view(&self, name: Name) -> Result<AccountView, Refusal> {
-        self.account(name).map(|account| self.view_of(name, account))
+        let (account, balances) = (self.account(name), self.accounts.view(name));
+        let closed = account.is_err();
+        let method = match account {
+            Ok(account) => account.method,
+            Err(_) if self.accounts.has_books(name) => balances[0].method,
+            Err(missing) => return Err(missing),
+        };
+        Ok(AccountView { name, address: Address { node: self.id, method, account: name }, closed, balances })
     }
 
     pub(crate) fn account_views(&self, after: Option<Name>) -> Vec<AccountView> {
-        let accounts =
-            self.settings.accounts.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        accounts.take(ACCOUNTS_PAGE).map(|(name, account)| self.view_of(*name, account)).collect()
-    }
-
-    fn view_of(&self, name: Name, account: &Account) -> AccountView {
-        let address = Address { node: self.id, method: account.method, account: name };
-        AccountView { name, address, balances: self.accounts.view(name) }
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let open = self.settings.accounts.range(range).map(|(name, _)| *name);
+        let mut names: BTreeSet<_> = open.take(ACCOUNTS_PAGE).collect();
+        let last = names.last().filter(|_| names.len() == ACCOUNTS_PAGE).copied();
+        let range = (range.0, last.map_or(Bound::Unbounded, Bound::Included));
+        names.extend(self.accounts.unsettled(range).take(ACCOUNTS_PAGE));
+        names.into_iter().take(ACCOUNTS_PAGE).filter_map(|name| self.account_view(name).ok()).collect()
     }
 }
 

@@ -73,6 +73,7 @@ impl Node {
         };
         let Receipt { taken, delivered, packets, closed, .. } = receipt;
         let is_news = if verdict == Verdict::Taken {
+            self.check_ceiling(to, passage.given)?;
             self.afford_receipt(cx, passage, to.method)?;
             true
         } else {
@@ -82,6 +83,15 @@ impl Node {
             Activity::Received(receipt).archive(cx, key);
         }
         Ok(Tally { verdict, taken, delivered, packets, closed })
+    }
+
+    pub(super) fn check_ceiling(&self, to: &Address, amount: Amount) -> Result<(), Rejection> {
+        self.accounts.check_ceiling(
+            to.account,
+            &self.settings.accounts[&to.account],
+            to.method,
+            amount.total(),
+        )
     }
 
     fn unseal(

@@ -113,6 +113,11 @@ impl Node {
                 Err(_) => sending.progress.attempt = None,
             }
         }
+        // Nothing more leaves a closed account. Its payment still asks the receiver what has arrived.
+        if now < sending.give_up_at && self.account(sending.progress.payment.order.account).is_err() {
+            sending.set_back(now, None, &Rejection::new(Code::F00_BAD_REQUEST, "the account was closed"));
+            sending.give_up(now);
+        }
         if let Some(state) = sending.final_state(now) {
             return self.end(cx, key, *sending, state);
         }

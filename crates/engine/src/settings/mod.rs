@@ -72,10 +72,10 @@ pub struct Account {
     /// The method of the account's own ILP packets. Its payments may use any.
     pub method: Method,
     pub token_sha256: TokenHash,
-    /// How far below zero the balance in `method` may go: the most that the account can cost the node.
+    /// How far below zero its own ILP packets may take the balance in `method`: the most that it can cost the node.
     #[serde(default)]
     pub overdraft: Total,
-    /// The balance above which no more packets are delivered to the account's own ILP client.
+    /// The most that the balance in `method` may reach, however the money comes.
     pub ceiling: Option<Total>,
     /// The largest of the account's own ILP packets.
     #[serde(default = "Account::default_largest_packet")]

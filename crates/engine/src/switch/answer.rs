@@ -136,13 +136,13 @@ impl Node {
         match transfer.from {
             Party::Lane(lane) => self.books.count_earned(lane, transfer.taken),
             Party::Account(account, method) => {
-                self.accounts.balance(account, method).debited += transfer.taken
+                self.accounts.count_debit(account, method, transfer.taken.total());
             }
         }
         match transfer.to {
             Party::Lane(lane) => self.books.count_owed(lane, transfer.given),
             Party::Account(account, method) => {
-                self.accounts.balance(account, method).credited += transfer.given
+                self.accounts.count_credit(account, method, transfer.given.total());
             }
         }
     }

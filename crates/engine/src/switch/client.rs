@@ -2,7 +2,7 @@
 
 use tallow_ilp::{Answer, Code, Prepare, Reject, address};
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Amount, Method, Name};
 use tallow_wire::{NodeId, Time, WallTime};
 
 use super::{Downstream, Flight, MARGIN, Upstream};
@@ -98,12 +98,8 @@ impl Node {
 
     pub(super) fn check_client_room(&mut self, name: Name, load: Load) -> Result<(), Rejection> {
         let account = &self.settings.accounts[&name];
+        self.accounts.check_ceiling(name, account, account.method, load.value)?;
         let balance = self.accounts.balance(name, account.method);
-        let after =
-            (balance.credited + balance.flying_out.value + load.value).saturating_sub(balance.debited);
-        if after > account.ceiling.unwrap_or(Total::MAX) {
-            return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account is at its ceiling"));
-        }
         if balance.flying_out.count >= account.count {
             return Err(Full::Count.into());
         }

@@ -79,6 +79,7 @@ impl Node {
         };
 
         if amount > Amount::ZERO {
+            self.check_ceiling(&to, amount)?;
             self.afford_receipt(cx, &passage, to.method)?;
         }
         self.note_arrival(cx, key, receipt, total, closes(&request));
