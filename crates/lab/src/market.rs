@@ -55,12 +55,21 @@ impl Market {
         // Its followers may trade other assets, so it hears of as many as a snapshot holds.
         let traded = Some(plan.traded(node)).filter(|traded| !traded.is_empty())?;
         let others = (0..plan.methods.len()).filter(|method| !traded.contains(method));
+        let errors = Self::errors(plan, node);
         let price = |method: usize| {
-            let steps = self.usd(method, at) * Price::STEPS as f64;
+            let steps = self.usd(method, at) * errors[method] * Price::STEPS as f64;
             Some((plan.methods[method].name.asset(), Price::from_steps(steps as u128)?))
         };
         let prices = traded.iter().copied().chain(others).take(MOST_PRICES).filter_map(price).collect();
         Some(Reading { prices, read_at })
+    }
+
+    /// By method: the factor by which a maker's feed is always wrong. Prices are in dollars, so that one is right.
+    pub fn errors(plan: &Plan, maker: usize) -> Vec<f64> {
+        let (deviation, mut rng) =
+            (plan.scenario.prices.maker_error_ppm / 1e6, plan.rng("maker error", maker));
+        let error = |method| if method == DOLLAR { 1.0 } else { (deviation * normal(&mut rng)).exp() };
+        (0..plan.methods.len()).map(error).collect()
     }
 
     /// What a payment lost against the true prices when it was due. `None` if nothing was sent.
@@ -82,6 +91,26 @@ mod tests {
     use super::*;
     use crate::plan::WARM_UP;
     use crate::plan::tests::{MEDIUM, plan};
+
+    #[test]
+    fn each_maker_reads_each_asset_with_a_lasting_error_of_its_own() {
+        let plan = plan(MEDIUM, "[prices]\nmaker_error_ppm = 1000", 1);
+        let market = Market::new(&plan);
+        let errors_ppm = |at| {
+            let readings = (0..15).filter_map(|maker| market.reading(&plan, maker, at, WallTime(0)));
+            let error = |reading: &Reading, method: usize| {
+                let read = reading.prices[&plan.methods[method].name.asset()].steps() as f64;
+                (read / Price::STEPS as f64 / market.usd(method, at)).ln() * 1e6
+            };
+            readings
+                .flat_map(|reading| (1..30).map(move |method| error(&reading, method)))
+                .collect::<Vec<_>>()
+        };
+        let (first, last) = (errors_ppm(Duration::ZERO), errors_ppm(plan.end()));
+        let deviation = (first.iter().map(|error| error * error).sum::<f64>() / first.len() as f64).sqrt();
+        assert!((850.0..1150.0).contains(&deviation), "{deviation}");
+        assert!(first.iter().zip(&last).all(|(first, last)| (first - last).abs() < 5.0));
+    }
 
     #[test]
     fn prices_open_as_planned_walk_at_their_volatility_and_jump_on_cue() {

@@ -12,11 +12,14 @@ use tallow_ledger::{Balance, Hold, HoldId, Movement, Order};
 use tallow_money::{Name, Round, Total};
 use tallow_wire::{PublicKey, encode, sha256};
 
-use crate::plan::{Plan, Process, customer};
+use crate::plan::{Plan, Process, WARM_UP, customer};
 use crate::traffic::Traffic;
 
 /// A node's money is left alone while it is within one part in this many of where it opened.
 const TOLERANCE: u128 = 1000;
+
+/// The longest between two readings of what lies in a hub's holds.
+pub const READING_PERIOD: Duration = Duration::from_secs(2);
 
 type AccountId = (PublicKey, Name);
 
@@ -28,6 +31,9 @@ pub struct Treasury {
     credited: BTreeMap<usize, Total>,
     traffic: Traffic,
     refills: u32,
+    hub: usize,
+    /// What lay in the hub's holds, at each reading in the measured time.
+    locked_usd: Vec<f64>,
 }
 
 struct Account {
@@ -43,7 +49,7 @@ impl Account {
     fn new(plan: &Plan, node: usize, method: usize) -> Self {
         let float = if method == plan.nodes[node].home { plan.float(node) } else { Total::ZERO };
         let opening = plan.opening_balance(node, method);
-        let closing_worth = opening.max(plan.holds_of(node, method)) + float;
+        let closing_worth = opening.max(plan.capital(node, method)) + float;
         // A node that is meant to be short does not get to fund holds from its customer's float.
         let worth = if plan.scenario.network.funding < 1.0 { opening } else { closing_worth };
         Self { node, method, worth, closing_worth }
@@ -67,6 +73,8 @@ impl Treasury {
             credited: customers.clone().map(|node| (node, plan.float(node))).collect(),
             traffic: Traffic::new(plan, customers),
             refills: 0,
+            hub,
+            locked_usd: Vec::new(),
         }
     }
 
@@ -137,6 +145,23 @@ impl Treasury {
         self.accounts.iter().filter_map(movement).collect()
     }
 
+    /// Takes a reading of the hub's holds. One that falls outside the measured time counts only while there is
+    /// no other, so that even the shortest run has one.
+    pub fn observe(&mut self, plan: &Plan, at: Duration, holds: impl IntoIterator<Item = (HoldId, Hold)>) {
+        if at < WARM_UP || at > plan.end() && !self.locked_usd.is_empty() {
+            return;
+        }
+        let kept_here = plan.methods.iter().filter(|method| method.hub == self.hub);
+        let methods: BTreeMap<_, _> = kept_here.map(|method| (method.name.asset(), method)).collect();
+        self.locked_usd
+            .push(holds.into_iter().map(|(id, hold)| methods[&id.asset].in_usd(hold.locked())).sum());
+    }
+
+    pub fn mean_locked_usd(&self) -> Option<f64> {
+        let readings = &self.locked_usd;
+        (!readings.is_empty()).then(|| readings.iter().sum::<f64>() / readings.len() as f64)
+    }
+
     /// By node: all that its customer has been given.
     pub fn credited(&self) -> &BTreeMap<usize, Total> {
         &self.credited
@@ -188,7 +213,7 @@ mod tests {
             let (home, largest) =
                 (plan.nodes[node].home, surplus(&plan, node, Total::MAX, Total::ZERO).unwrap());
             assert!(plan.home(node).in_usd(largest) > usd, "node{node} falls behind");
-            assert!(largest + plan.holds_of(node, home) < Account::new(&plan, node, home).worth);
+            assert!(largest + plan.capital(node, home) < Account::new(&plan, node, home).worth);
         }
     }
 

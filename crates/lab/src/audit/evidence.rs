@@ -9,6 +9,7 @@ use tallow_ledger::{Balance, Hold, HoldId};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 
+use super::Payouts;
 use super::prices::PriceRecord;
 use crate::market::Market;
 use crate::plan::Plan;
@@ -16,6 +17,7 @@ use crate::report::Histogram;
 use crate::scenario::Act;
 use crate::shortage::Split;
 use crate::traffic::Payment;
+use crate::treasury::Treasury;
 use crate::witness::{LaneTally, Witness};
 
 /// No conversion in a scenario is this many times better than the opening prices.
@@ -41,7 +43,10 @@ pub struct Evidence {
     pub senders_heard: BTreeSet<usize>,
     /// By node.
     pub customers: BTreeMap<usize, Customer>,
+    pub payouts: BTreeMap<usize, Payouts>,
     pub prices: BTreeMap<usize, PriceRecord>,
+    /// By hub: the mean of what lay in its holds over the measured time.
+    pub locked_usd: BTreeMap<usize, f64>,
     pub settlement_lags_ms: Histogram,
     pub split: Split,
     /// By hostile node.
@@ -78,8 +83,6 @@ pub struct Customer {
     /// The most that payments with no final answer can have taken from it, or brought it.
     pub doubtful_sent: Total,
     pub doubtful_received: Total,
-    /// Payouts that its node confirmed.
-    pub paid_out: Total,
     /// What its node said at the end, once no payout was pending.
     pub balance: Option<Total>,
     /// What its own account at the hub held after that.
@@ -89,6 +92,18 @@ pub struct Customer {
 impl Evidence {
     pub fn customer(&mut self, node: usize) -> &mut Customer {
         self.customers.entry(node).or_default()
+    }
+
+    pub fn payouts(&mut self, node: usize) -> &mut Payouts {
+        self.payouts.entry(node).or_default()
+    }
+
+    /// Takes what the treasury at one hub did and saw. All its orders must have been carried out.
+    pub fn add_treasury(&mut self, hub: usize, treasury: &Treasury) {
+        for (&node, &credited) in treasury.credited() {
+            self.customer(node).credited = credited;
+        }
+        self.locked_usd.extend(treasury.mean_locked_usd().map(|usd| (hub, usd)));
     }
 
     /// Takes the last answer to an order, once. With none, or one that is not final, the payment is in doubt.
@@ -226,6 +241,8 @@ impl Evidence {
         self.questioned.extend(other.questioned);
         self.claims.extend(other.claims);
         self.prices.extend(other.prices);
+        self.locked_usd.extend(other.locked_usd);
+        other.payouts.into_iter().for_each(|(node, theirs)| self.payouts(node).merge(theirs));
         for (node, theirs) in other.customers {
             let ours = self.customer(node);
             ours.credited += theirs.credited;
@@ -233,7 +250,6 @@ impl Evidence {
             ours.received += theirs.received;
             ours.doubtful_sent += theirs.doubtful_sent;
             ours.doubtful_received += theirs.doubtful_received;
-            ours.paid_out += theirs.paid_out;
             ours.balance = ours.balance.or(theirs.balance);
             ours.wallet = ours.wallet.or(theirs.wallet);
         }

@@ -4,12 +4,15 @@
 
 mod evidence;
 mod lanes;
+mod payouts;
 mod prices;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 pub use evidence::{Claim, Customer, Evidence, LaneEnd, Supply};
+pub use payouts::Payouts;
+use tallow_money::Total;
 
 use crate::plan::{Plan, Process};
 use crate::report::{Audit, Capital, Hostile, Report};
@@ -76,7 +79,14 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
 pub fn conclude(plan: &Plan, evidence: &Evidence, report: &mut Report) {
     let in_usd = |lane: usize, amount| plan.methods[plan.lanes[lane].method].in_usd(amount);
     let settled = evidence.holds.iter().map(|(&(lane, _), hold)| in_usd(lane, hold.captured));
+    let locked = (0..plan.hubs.len()).map(|hub| evidence.locked_usd.get(&hub).copied());
+    let locked_usd: Option<f64> = locked.sum();
+    let honest = evidence.payouts.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node));
+    let longest_wait = honest.filter_map(|(_, payouts)| payouts.longest_wait()).max();
     report.capital = Capital {
+        locked_usd,
+        locked_s: locked_usd.map(|usd| usd / plan.mean_offered_usd()).filter(|seconds| seconds.is_finite()),
+        longest_payout_wait_ms: longest_wait.map(|wait| wait.as_millis() as f64),
         hold_limits_usd: Some(plan.hold_limits_usd()),
         settled_usd: Some(settled.sum()),
         settlement_lag_ms_p99: evidence.settlement_lags_ms.quantile(0.99).map(|lag| lag as f64),
@@ -126,9 +136,10 @@ fn check_customers(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
         else {
             continue;
         };
-        if wallet < customer.paid_out {
+        let paid_out = evidence.payouts.get(&node).map_or(Total::ZERO, Payouts::confirmed);
+        if wallet < paid_out {
             found.settlements_lost += 1;
-            let (node, paid_out) = (Process::Node(node), customer.paid_out);
+            let node = Process::Node(node);
             found.violations.push(format!("P6: {node} confirmed payouts of {paid_out}, and paid {wallet}"));
         }
         let (has, due) = (balance + wallet + sent, credited + received);

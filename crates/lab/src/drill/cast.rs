@@ -20,6 +20,7 @@ use tallow_server::{Harness, run_hub, run_mirror, run_node};
 use tallow_wire::{Now, PublicKey, decode, encode};
 
 use super::distance::Distant;
+use super::meter::Metered;
 use super::notes::Notes;
 use crate::hostile::{self, Brief};
 use crate::layer::Layered;
@@ -56,6 +57,10 @@ fn script_file(folder: &ProcessFolder) -> PathBuf {
 /// It lies outside the data folder, so that no fault of the disk reaches it.
 pub fn witness_file(folder: &ProcessFolder) -> PathBuf {
     folder.0.join("witness")
+}
+
+pub fn meter_file(folder: &ProcessFolder) -> PathBuf {
+    folder.0.join("meter")
 }
 
 /// Only a node that was short has one.
@@ -115,7 +120,8 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
                 node,
                 &hostile::Part { key: &key, settings: &settings, brief: &brief, cue, tries },
             );
-            Ok(Layered::new(witness.kept_in(&witness_file(&folder))?, node))
+            let witness = witness.kept_in(&witness_file(&folder))?;
+            Ok(Layered::new(Metered::new(witness, &meter_file(&folder))?, node))
         }),
     }
 }

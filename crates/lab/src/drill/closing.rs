@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::cast::{split_file, witness_file};
 use crate::audit::Evidence;
 use crate::hostile::Brief;
-use crate::mesh::{Mesh, wall_time};
+use crate::mesh::Mesh;
 use crate::plan::{PlannedMethod, Process, customer};
 use crate::treasury::surplus;
 use crate::witness::Witness;
@@ -45,14 +45,13 @@ pub async fn keep_paying_out(mesh: Arc<Mesh>, node: usize) {
 async fn pay_out(mesh: &Mesh, node: usize, keep: Total) -> anyhow::Result<bool> {
     let balance = mesh.balance(node).await?.unwrap_or_default();
     let Some(amount) = surplus(&mesh.plan, node, balance, keep) else { return Ok(false) };
-    let payout = NewPayout {
-        key: mesh.clock.now().as_micros().to_string(),
-        method: None,
-        amount,
-        to: mesh.plan.wallet(node),
-    };
+    let asked_at = mesh.clock.now();
+    let payout =
+        NewPayout { key: asked_at.as_micros().to_string(), method: None, amount, to: mesh.plan.wallet(node) };
     let path = format!("/v1/accounts/{}/payouts", customer());
-    mesh.ask(node, |api| api.post::<Payout>(&path, &payout)).await.map(|_| true)
+    mesh.ask(node, |api| api.post::<Payout>(&path, &payout)).await?;
+    mesh.payouts.lock().expect("no holder panics").entry(node).or_default().confirm(asked_at, amount);
+    Ok(true)
 }
 
 /// Tries `step` on each node until it succeeds or patience runs out. Gives the results, and the last errors.
@@ -123,6 +122,7 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
         evidence.add_books(&mesh.plan, node, &books);
         evidence.customer(node).balance = Some(balance.unwrap_or_default());
     }
+    evidence.payouts = std::mem::take(&mut mesh.payouts.lock().expect("no holder panics"));
     failed.extend(silent);
     failed.retain(|&node, _| !mesh.plan.schedule.is_hostile(node));
     failed.into_iter().map(|(node, error)| format!("P6: node{node} did not pay out: {error:#}")).collect()
@@ -139,7 +139,7 @@ pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()
         if let Ok(split) = fs::read(split_file(&folder)) {
             evidence.split.merge(tallow_wire::decode(&split)?);
         }
-        evidence.add_prices(&mesh.plan, &mesh.market, wall_time() - mesh.clock.now(), node, &witness);
+        evidence.add_prices(&mesh.plan, &mesh.market, mesh.clock.epoch(), node, &witness);
     }
     Ok(())
 }

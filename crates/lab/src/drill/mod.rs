@@ -9,10 +9,11 @@ mod demo;
 mod distance;
 mod faults;
 mod load;
+mod meter;
 mod notes;
 mod progress;
 mod record;
-mod teller;
+mod treasurer;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -31,7 +32,7 @@ use crate::report::Report;
 use cast::Script;
 use faults::Faults;
 use notes::Notes;
-use teller::Teller;
+use treasurer::Treasurer;
 
 /// How long a machine listens for a run that is under way, before it takes part in a new one.
 const LISTEN: Duration = Duration::from_secs(1);
@@ -67,7 +68,7 @@ fn conduct(
     let cores = std::thread::available_parallelism()?.get();
     let record = Record { run, machine: site.index, cores, ..Record::default() };
     let drill =
-        Drill { mesh: mesh.clone(), notes: Notes::in_run(dir), tellers: Vec::new(), record, began, say };
+        Drill { mesh: mesh.clone(), notes: Notes::in_run(dir), treasurers: Vec::new(), record, began, say };
     let outcome = until_interrupted(&runtime()?, drill.run(prelude));
     mesh.children().kill_all();
     let record = outcome?.context("interrupted")??;
@@ -84,7 +85,7 @@ fn scratch_folder() -> anyhow::Result<tempfile::TempDir> {
 struct Drill {
     mesh: Arc<Mesh>,
     notes: Notes,
-    tellers: Vec<Teller>,
+    treasurers: Vec<Treasurer>,
     record: Record,
     began: Instant,
     say: Say,
@@ -121,6 +122,9 @@ impl Drill {
         mesh.children().kill(&Vec::from_iter(mesh.nodes().map(Process::Node)));
         if rejoined.is_none() {
             closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
+            let measured = self.record.run.start + WARM_UP..self.record.run.start + mesh.plan.end();
+            let meters = mesh.nodes().map(|node| cast::meter_file(&mesh.folder.of(Process::Node(node))));
+            self.record.witness_time = meters.map(|path| meter::spent(&path, &measured)).sum();
         }
         self.record.evidence.senders_heard.extend(mesh.nodes());
         self.read_ledgers().await
@@ -157,8 +161,8 @@ impl Drill {
         for process in mesh.processes() {
             Script::new(&mesh.plan, process).write(&mesh.folder.of(process))?;
         }
-        self.tellers = mesh.hubs().map(|hub| Teller::spawn(mesh, hub)).collect::<Result<_, _>>()?;
-        mesh.launch(until(|| mesh.clock.is_set() || self.tellers.iter().all(Teller::has_opened))).await
+        self.treasurers = mesh.hubs().map(|hub| Treasurer::spawn(mesh, hub)).collect::<Result<_, _>>()?;
+        mesh.launch(until(|| mesh.clock.is_set() || self.treasurers.iter().all(Treasurer::has_opened))).await
     }
 
     fn set_start(&mut self, start: WallTime) -> anyhow::Result<()> {
@@ -184,7 +188,7 @@ impl Drill {
 
         let healed = mesh.plan.schedule.changes().last().map_or(Duration::ZERO, |&(at, _)| at);
         mesh.clock.sleep_until(healed.min(mesh.plan.end() + HEALING)).await;
-        tokio::time::timeout(LONGEST_REFILL, until(|| self.tellers.iter().all(Teller::has_refilled)))
+        tokio::time::timeout(LONGEST_REFILL, until(|| self.treasurers.iter().all(Treasurer::has_refilled)))
             .await
             .ok();
         mesh.roll.meet(Stage::Drained).await;
@@ -201,8 +205,10 @@ impl Drill {
         let before = mesh.children().cpu_time().filter(|_| !rejoined);
         mesh.clock.sleep_until(mesh.plan.end()).await;
         let children = mesh.children();
-        self.record.cpu_time =
-            children.cpu_time().zip(before).map(|(after, before)| after.saturating_sub(before));
+        if let Some((after, before)) = children.cpu_time().zip(before) {
+            self.record.cpu_time = Some(after.all.saturating_sub(before.all));
+            self.record.load_time = Some(after.launcher.saturating_sub(before.launcher));
+        }
         for (all, own) in mesh.nodes().filter_map(|node| children.resident_kib(Process::Node(node))) {
             self.record.node_rss_kib.add(all as i64, 1);
             self.record.node_own_kib.add(own as i64, 1);
@@ -212,8 +218,8 @@ impl Drill {
     /// The ledgers are still once every machine's nodes have stopped. Mirrors stay until all are read.
     async fn read_ledgers(mut self) -> anyhow::Result<Record> {
         self.mesh.roll.meet(Stage::Settled).await;
-        for teller in self.tellers {
-            match tokio::task::spawn_blocking(|| teller.close()).await? {
+        for treasurer in self.treasurers {
+            match tokio::task::spawn_blocking(|| treasurer.close()).await? {
                 Ok(ledger) => self.record.evidence.merge(ledger),
                 Err(error) => self.record.violations.push(format!("{error:#}")),
             }

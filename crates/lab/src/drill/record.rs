@@ -12,9 +12,9 @@ use tallow_wire::{WallTime, decode, encode};
 
 use crate::audit::{Evidence, conclude};
 use crate::plan::Plan;
-use crate::report::{Histogram, Memory, Report, Tally};
+use crate::report::{Cpu, Histogram, Memory, Report, Tally};
 
-const HEADER: &[u8] = b"tallow drill record 1\n";
+const HEADER: &[u8] = b"tallow drill record 2\n";
 const COMPRESSION: u8 = 6;
 const LARGEST: usize = 1 << 30;
 
@@ -30,6 +30,9 @@ pub struct Record {
     /// Neither is known on a machine that rejoined. The CPU time covers the measured time.
     pub start_up: Option<Duration>,
     pub cpu_time: Option<Duration>,
+    /// The shares of it that went to the launcher, and to the witnesses.
+    pub load_time: Option<Duration>,
+    pub witness_time: Option<Duration>,
     pub node_rss_kib: Histogram,
     pub node_own_kib: Histogram,
 }
@@ -75,8 +78,11 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let absent: Vec<_> =
         machines.filter(|&machine| records.iter().all(|record| record.machine != machine)).collect();
     let start_up = records.iter().filter_map(|record| record.start_up).max();
-    let cpu_time =
-        records.iter().map(|record| record.cpu_time).sum::<Option<Duration>>().filter(|_| absent.is_empty());
+    let sum = |time: fn(&Record) -> Option<Duration>| {
+        records.iter().map(time).sum::<Option<Duration>>().filter(|_| absent.is_empty())
+    };
+    let cpu_time = sum(|record| record.cpu_time);
+    let (load_time, witness_time) = (sum(|record| record.load_time), sum(|record| record.witness_time));
     let mut all = Record::default();
     for record in records {
         all.tally.merge(&record.tally);
@@ -97,6 +103,11 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         node_own_mib: memory(&all.node_own_kib),
         ..all.tally.report(plan.scenario.traffic.seconds)
     };
+    let complete = Some(report.payments.complete).filter(|&complete| complete > 0);
+    let [cpu, load, witness] =
+        [cpu_time, load_time, witness_time].map(|time| Some(time?.as_secs_f64() * 1e6 / complete? as f64));
+    let mesh = cpu.zip(load).zip(witness).map(|((cpu, load), witness)| cpu - load - witness);
+    report.cpu_us_per_payment = Cpu { all: cpu, mesh, load, witness };
     conclude(plan, &all.evidence, &mut report);
     report.audit.violations.extend(all.violations);
     report.judge(&plan.scenario.expect);

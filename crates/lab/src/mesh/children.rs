@@ -21,6 +21,13 @@ const LAUNCHER: &str = "TALLOW_LAUNCHER";
 #[derive(Default)]
 pub struct Children(BTreeMap<Process, Child>);
 
+#[derive(Clone, Copy, Debug)]
+pub struct CpuTime {
+    /// Of the launcher and of all its children, living or dead.
+    pub all: Duration,
+    pub launcher: Duration,
+}
+
 /// Has the system kill this process when its launcher dies, however that dies. Without a launcher it does nothing.
 pub fn tether() -> anyhow::Result<()> {
     let Ok(launcher) = std::env::var(LAUNCHER) else { return Ok(()) };
@@ -80,18 +87,18 @@ impl Children {
         exited
     }
 
-    /// The CPU time of the launcher and of all its children, living or dead, where the system tells it.
-    pub fn cpu_time(&self) -> Option<Duration> {
-        let ticks = |id: u32| {
+    /// `None` unless the system tells it.
+    pub fn cpu_time(&self) -> Option<CpuTime> {
+        // After the name come user and system time, and then the same for reaped children.
+        let time = |id: u32, fields: usize| {
             let stat = fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
-            // After the name: user and system time, then the same for reaped children.
-            let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(4);
-            times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
+            let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(fields);
+            let ticks = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()?;
+            Some(Duration::from_secs_f64(ticks as f64 / clock_ticks_per_second() as f64))
         };
         let ids = self.0.values().map(Child::id).chain([std::process::id()]);
-        Some(Duration::from_secs_f64(
-            ids.map(ticks).sum::<Option<u64>>()? as f64 / clock_ticks_per_second() as f64,
-        ))
+        let all = ids.map(|id| time(id, 4)).sum::<Option<Duration>>()?;
+        Some(CpuTime { all, launcher: time(std::process::id(), 2)? })
     }
 
     /// All of a child's resident memory, and the part of it that is not shared with other processes.

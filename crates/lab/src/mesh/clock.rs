@@ -28,6 +28,11 @@ impl RunClock {
         self.0.get().map_or(Duration::ZERO, Instant::elapsed)
     }
 
+    /// The wall time at which it started.
+    pub fn epoch(&self) -> WallTime {
+        wall_time() - self.now()
+    }
+
     /// Only once the start is set.
     pub async fn sleep_until(&self, at: Duration) {
         tokio::time::sleep_until((*self.0.get().expect("the run has a start") + at).into()).await;

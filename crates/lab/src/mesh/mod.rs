@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
-pub use children::{Children, tether};
+pub use children::{Children, CpuTime, tether};
 pub use clock::{RunClock, wall_time};
 pub use folder::{Folder, ProcessFolder};
 pub use layout::{Layout, Site};
@@ -31,6 +31,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 pub use up::{Listing, down, up};
 
+use crate::audit::Payouts;
 use crate::market::Market;
 use crate::plan::{Plan, Process, customer};
 
@@ -49,6 +50,8 @@ pub struct Mesh {
     children: Mutex<Children>,
     pub layout: Layout,
     pub folder: Folder,
+    /// By node: the payouts that it confirmed to its customer.
+    pub payouts: Mutex<BTreeMap<usize, Payouts>>,
     arguments: Arguments,
     /// For this machine's nodes, with their admin tokens.
     apis: BTreeMap<usize, Client>,
@@ -77,6 +80,7 @@ impl Mesh {
             machine: site.index,
             roll: Roll::call(site, text, clock.clone())?,
             children: Mutex::default(),
+            payouts: Mutex::default(),
             plan,
             clock,
             layout,

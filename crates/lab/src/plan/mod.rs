@@ -6,6 +6,7 @@
 mod capital;
 mod demand;
 mod flows;
+mod grown;
 mod lanes;
 mod placement;
 mod schedule;
@@ -33,7 +34,7 @@ use tallow_money::Name;
 use tallow_wire::{NodeId, PublicKey, SecretKey, hmac};
 pub use world::{DOLLAR, PlannedMethod};
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Topology};
 
 /// Traffic runs for this long before any of it is counted.
 pub const WARM_UP: Duration = Duration::from_secs(2);
@@ -108,6 +109,8 @@ pub struct PlannedNode {
     pub load: f64,
     /// What it is expected to convert into and out of each method.
     pub swaps: BTreeMap<usize, Flows>,
+    /// By method: the dollars a second that its operator is told to expect. Empty if limits are planned.
+    pub volumes: BTreeMap<usize, f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,7 +134,10 @@ impl Plan {
     pub fn new(scenario: Scenario, machines: usize) -> Self {
         let methods = world::methods(&scenario.network);
         let mut nodes = world::nodes(&scenario);
-        topology::link(&scenario, &mut nodes);
+        match scenario.network.topology {
+            Topology::Cored => topology::link(&scenario, &mut nodes),
+            Topology::Grown => grown::link(&scenario, &mut nodes),
+        }
         let lanes = lanes::lay(&scenario.network, &mut nodes);
         let mut plan = Self {
             hubs: world::hubs(&scenario),

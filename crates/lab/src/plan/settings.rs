@@ -8,6 +8,7 @@ use tallow_money::{Amount, Name, Ppm, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
 use super::{DOLLAR, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
+use crate::scenario::Sizing;
 
 const SPREAD: Ppm = Ppm(500);
 pub(super) const SWAP_COST: Ppm = Ppm(2 * SPREAD.0);
@@ -91,23 +92,27 @@ impl Plan {
             let lanes = &mut peers.entry(peer.name()).or_insert_with(new).lanes;
             lanes.insert(self.methods[lane.method].name, self.limits(lane, node));
         }
-        let home = self.home(node);
-        let largest_packet = home.worth(self.scenario.limits.hold_floor_usd / 10.0).max(home.unit());
-        let account =
-            Account { largest_packet: largest_packet.saturating_amount(), ..Account::new(home.name, token) };
-        let makers = self.nodes.iter().filter(|node| node.is_maker());
-        let has_few_makers = makers.clone().count() <= FEW_MAKERS;
-        Settings {
+        let makers = || self.nodes.iter().filter(|node| node.is_maker()).map(|maker| maker.id);
+        let mut settings = Settings {
             fee_ppm: fee(&self.nodes[node]),
             hubs: self.hubs_of(node).into_iter().map(hub).collect(),
             peers,
-            accounts: [(customer(), account)].into(),
             maker: self.maker_settings(node),
-            trusted_makers: makers.clone().filter(|_| has_few_makers).map(|maker| maker.id).collect(),
-            dust: self.dust(node),
-            subscribe: makers.take(self.scenario.prices.subscriptions.into()).map(|maker| maker.id).collect(),
+            subscribe: makers().take(self.scenario.prices.subscriptions.into()).collect(),
             ..Settings::default()
+        };
+        let home = self.home(node);
+        let mut account = Account::new(home.name, token);
+        if self.scenario.limits.sizing == Sizing::Planned {
+            let largest_packet = home.worth(self.scenario.limits.hold_floor_usd / 10.0).max(home.unit());
+            account.largest_packet = largest_packet.saturating_amount();
+            settings.dust = self.dust(node);
+            if makers().count() <= FEW_MAKERS {
+                settings.trusted_makers = makers().collect();
+            }
         }
+        settings.accounts.insert(customer(), account);
+        settings
     }
 
     /// Empty, unless the scenario's smallest packets would be dust by default.
@@ -124,6 +129,14 @@ impl Plan {
         let cap =
             |hold: Total| Total((hold.0 as f64 * self.scenario.limits.cap_share) as u128).min(Total::MAX);
         let usual = Limits::for_hold(lane.hold[side]);
+        if self.scenario.limits.sizing == Sizing::Operator {
+            let cap = cap(usual.hold);
+            return Limits {
+                cap,
+                largest_packet: usual.largest_packet.min(cap.saturating_amount()),
+                ..usual
+            };
+        }
         // Prices move, so the largest packet that is offered needs room to spare.
         let needed = method.worth(2.0 * method.packet_usd(&self.scenario.traffic)[1]);
         let packets = lane.flows.iter().map(|flows| flows.at_most().packets).fold(0.0, f64::max);
@@ -146,12 +159,14 @@ impl Plan {
     pub fn maker_settings(&self, node: usize) -> Option<MakerSettings> {
         let (maker, traded, prices) = (&self.nodes[node], self.traded(node), &self.scenario.prices);
         let dollar = &self.methods[DOLLAR];
-        let flow_usd =
-            |method| maker.swaps.get(&method).map_or(0.0, |flows| flows.at_most().usd) * self.highest_surge();
+        let flow_usd = |method| match maker.volumes.get(&method) {
+            Some(&volume) => volume,
+            None => maker.swaps.get(&method).map_or(0.0, |flows| flows.at_most().usd) * self.highest_surge(),
+        };
         let least_usd = DEPTH_PAYMENTS * self.largest_payment_usd();
         // Money that a peer has yet to capture shows as a position, so the holds count too.
         let position_usd = |method: usize| {
-            let holds_usd = self.methods[method].in_usd(self.holds_of(node, method));
+            let holds_usd = self.methods[method].in_usd(self.capital(node, method));
             least_usd + holds_usd + flow_usd(method) * (POSITION_S + 2.0 * self.unrestored_s())
         };
         let busiest_usd = traded.iter().map(|&method| flow_usd(method)).reduce(f64::max)?;

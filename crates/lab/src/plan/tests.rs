@@ -79,11 +79,60 @@ fn odd_networks_are_planned_with_routes_and_valid_settings() {
         "nodes = 12\nhubs = 2\nmethods = 70\ncountries = 3\nmaker_share = 1\nfollower_share = 1",
         "nodes = 30\nhubs = 2\nmethods = 3\ncountries = 5\npeers = [2, 5]\ntreasury_s = 0",
         "nodes = 30\nhubs = 1\nmethods = 1\ncountries = 5\npeers = [4, 4]\nmaker_share = 0",
+        "nodes = 200\nhubs = 4\nmethods = 9\ncountries = 5\npeers = [2, 8]",
     ] {
-        let plan = plan(network, "packet_usd = [0, 0]", 1);
-        check_settings(&plan);
-        assert!(routed_share(&plan) > 0.9999, "{network}: {}", routed_share(&plan));
+        for (topology, sizing) in [("cored", "planned"), ("grown", "operator")] {
+            let network = format!("{network}\ntopology = '{topology}'");
+            let plan = plan(&network, &format!("packet_usd = [0, 0]\n[limits]\nsizing = '{sizing}'"), 1);
+            check_settings(&plan);
+            assert!(routed_share(&plan) > 0.9999, "{network}: {}", routed_share(&plan));
+        }
     }
+}
+
+#[test]
+fn a_grown_network_reaches_both_bounds_and_is_blind_to_countries() {
+    let plan = plan(&format!("{MEDIUM}\ntopology = 'grown'"), "", 1);
+    let degrees = Vec::from_iter(plan.nodes.iter().map(|node| node.peers.len()));
+    assert!(degrees.is_sorted_by(|a, b| a >= b));
+    assert_eq!([degrees[0], degrees[299]], [200, 10]);
+    assert!(degrees[14] > 2 * degrees[150], "the tail is not heavy: {degrees:?}");
+
+    let links: BTreeSet<_> = plan.lanes.iter().map(|lane| lane.ends).collect();
+    let inside = links.iter().filter(|[a, b]| plan.nodes[*a].country == plan.nodes[*b].country).count();
+    assert!(8 * inside < links.len(), "{inside} of {} links are inside a country", links.len());
+    assert!(routed_share(&plan) > 0.9999);
+}
+
+#[test]
+fn without_foresight_limits_follow_only_from_a_rough_volume() {
+    let surge = "[[event]]\nat_s = 3\nkind = 'surge'\ntimes = 2\nfor_s = 1";
+    let plan = plan(MEDIUM, &format!("[limits]\nsizing = 'operator'\nhold_s = 4\n{surge}"), 1);
+    let near = |usd: f64, wanted: f64| (usd - wanted).abs() <= 1.0;
+    let mut errors = Vec::new();
+    for (node, method) in
+        (0..300).flat_map(|node| plan.methods_of(node).into_iter().map(move |at| (node, at)))
+    {
+        let (volume, planned) = (plan.nodes[node].volumes[&method], &plan.methods[method]);
+        errors.extend(Some(volume / plan.true_volume_usd(node, method)).filter(|_| volume > 0.0));
+        let capital = 4.0 * volume + 1000.0 * plan.lanes_in(node, method).count() as f64;
+        assert!(near(planned.in_usd(plan.capital(node, method)) / 4.0, capital / 4.0));
+        assert!(near(planned.in_usd(plan.opening_balance(node, method)) / 16.0, capital / 4.0));
+        for lane in plan.lanes_in(node, method) {
+            let limits = plan.limits(lane, node);
+            assert!(near(planned.in_usd(limits.hold), (capital / 3.0).max(1000.0)));
+            let usual = tallow_engine::Limits::for_hold(limits.hold);
+            assert_eq!(tallow_engine::Limits { cap: usual.cap, ..limits }, usual);
+        }
+    }
+    errors.sort_by(f64::total_cmp);
+    let [least, median, most] = [0, errors.len() / 2, errors.len() - 1].map(|place| errors[place]);
+    assert!((0.5..0.52).contains(&least) && (0.9..1.1).contains(&median) && (1.95..2.0).contains(&most));
+
+    let busiest = ranked(plan.demand.sends.iter().copied())[0];
+    let home = plan.nodes[busiest].home;
+    assert!(plan.true_volume_usd(busiest, home) > 1.99 * flows::offered(&plan, busiest).usd);
+    assert!((plan.mean_offered_usd() / plan.hold_budget_usd() * 32.0 - 1.05).abs() < 1e-6);
 }
 
 #[test]

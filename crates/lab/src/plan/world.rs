@@ -52,6 +52,12 @@ impl PlannedMethod {
         Total(units).min(Total::MAX).round_to(self.decimals, Round::Down)
     }
 
+    /// The same, rounded up.
+    pub fn worth_at_least(&self, usd: f64) -> Total {
+        let amount = self.worth(usd);
+        if self.in_usd(amount) < usd { amount + self.unit() } else { amount }
+    }
+
     /// At the opening price.
     pub fn in_usd(&self, amount: impl Into<Total>) -> f64 {
         amount.into().to_f64() * self.usd
@@ -124,6 +130,7 @@ pub fn nodes(scenario: &Scenario) -> Vec<PlannedNode> {
                 key,
                 id: key.node_id(),
                 swaps: BTreeMap::new(),
+                volumes: BTreeMap::new(),
                 country,
                 home: other.copied().unwrap_or(country % methods),
                 pricing: if node < makers { Pricing::Feed } else { Pricing::Relay },

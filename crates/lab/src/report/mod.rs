@@ -26,6 +26,8 @@ pub struct Report {
     pub hubs_up: HubsUp,
     pub mean_hops: Option<f64>,
     pub latency_ms: Latency,
+    /// Without the packets that were refused, which are quick.
+    pub fulfilled_latency_ms: Latency,
     pub payments: Payments,
     pub senders_served_share: Option<f64>,
     pub capital: Capital,
@@ -34,6 +36,7 @@ pub struct Report {
     pub cores: Option<usize>,
     pub start_up_s: Option<f64>,
     pub cpu_us_per_hop: Option<f64>,
+    pub cpu_us_per_payment: Cpu,
     pub node_rss_mib: Memory,
     /// Without the program's code, which all processes share.
     pub node_own_mib: Memory,
@@ -64,6 +67,7 @@ pub struct Payments {
     pub offered: u64,
     pub complete: u64,
     pub partial: u64,
+    pub complete_per_s: f64,
     pub complete_share: Option<f64>,
     pub cost_ppm_p50: Option<i64>,
 }
@@ -71,8 +75,24 @@ pub struct Payments {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Capital {
     pub hold_limits_usd: Option<f64>,
+    /// The mean of all that lay in holds, by the hubs' ledgers.
+    pub locked_usd: Option<f64>,
+    /// The same in seconds of the offered value.
+    pub locked_s: Option<f64>,
     pub settled_usd: Option<f64>,
     pub settlement_lag_ms_p99: Option<f64>,
+    /// From a customer's request to the line in its statement at the hub, or to the end if there is none.
+    pub longest_payout_wait_ms: Option<f64>,
+}
+
+/// For each complete payment. `mesh` is what is left of `all` without the lab's two shares.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cpu {
+    pub all: Option<f64>,
+    pub mesh: Option<f64>,
+    /// The launcher: customers, treasury and price feeds.
+    pub load: Option<f64>,
+    pub witness: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -188,15 +208,22 @@ impl fmt::Display for Report {
             "packets   {fulfilled} of {offered} ({share}%), {fulfilled_per_s:.0}/s over {hops} hops"
         )?;
         writeln!(f, "          rejected {rejected:?}, unanswered {unanswered}, excluded {excluded}")?;
-        let Payments { offered, complete, partial, .. } = payments;
+        let Payments { offered, complete, partial, complete_per_s, .. } = payments;
         let (share, served) = (percent(payments.complete_share), percent(self.senders_served_share));
         writeln!(
             f,
-            "payments  {complete} of {offered} ({share}%), {partial} partial; {served}% of senders served"
+            "payments  {complete} of {offered} ({share}%), {complete_per_s:.0}/s, {partial} partial; {served}% of senders served"
         )?;
         let Latency { p50, p99, p999, max } = self.latency_ms;
         let [p50, p99, p999, max] = [p50, p99, p999, max].map(|ms| figure(ms, 1));
         writeln!(f, "latency   p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")?;
+        let [p50, p99] =
+            [self.fulfilled_latency_ms.p50, self.fulfilled_latency_ms.p99].map(|ms| figure(ms, 1));
+        writeln!(f, "          of fulfilled packets: p50 {p50} ms, p99 {p99} ms")?;
+        let Capital { locked_usd, locked_s, longest_payout_wait_ms, .. } = self.capital;
+        let (usd, seconds) = (figure(locked_usd, 0), figure(locked_s, 1));
+        let wait = figure(longest_payout_wait_ms.map(|ms| ms / 1e3), 1);
+        writeln!(f, "capital   {usd} USD locked, {seconds} s of the offered value; longest payout {wait} s")?;
         if self.hubs_up.offered < self.offered {
             let HubsUp { offered, fulfilled_share, p99_ms } = self.hubs_up;
             let (share, p99) = (percent(fulfilled_share), figure(p99_ms, 1));
@@ -211,6 +238,9 @@ impl fmt::Display for Report {
                     .map(|value| figure(value, 1));
             write!(f, "cost      {processes} processes on {cores} cores, ready in {start} s; ")?;
             writeln!(f, "{cpu} µs of CPU a hop; median node {rss} MiB, {own} of them its own")?;
+            let Cpu { all, mesh, load, witness } = self.cpu_us_per_payment;
+            let [all, mesh, load, witness] = [all, mesh, load, witness].map(|us| figure(us, 0));
+            writeln!(f, "          {all} µs a payment: mesh {mesh}, load {load}, witness {witness}")?;
         }
         if !self.hostile.is_empty() {
             let tries: u64 = self.hostile.iter().flat_map(|peer| peer.tried.values()).sum();

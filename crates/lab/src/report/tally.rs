@@ -30,6 +30,7 @@ pub struct Tally {
     /// By the second in which the packets were due.
     seconds: BTreeMap<u32, Packets>,
     hubs_up: Packets,
+    fulfilled_latency_us: Histogram,
     senders: BTreeMap<usize, Served>,
     unanswered: u64,
     excluded: u64,
@@ -61,7 +62,7 @@ impl Packets {
         let Some(answer) = answer else { return };
         let fulfilled = u64::from(answer.fulfilled).min(offered);
         self.fulfilled += fulfilled;
-        self.latency_us.add(answer.at.saturating_sub(payment.due).as_micros() as i64, offered);
+        self.latency_us.add(answer.latency_us(payment), offered);
         if fulfilled < offered {
             *self.rejected.entry(answer.code.into()).or_default() += offered - fulfilled;
         }
@@ -76,9 +77,21 @@ impl Packets {
         self.latency_us.merge(&other.latency_us);
     }
 
-    fn latency_ms(&self, share: f64) -> Option<f64> {
-        self.latency_us.quantile(share).map(|us| us as f64 / 1e3)
+    fn p99_ms(&self) -> Option<f64> {
+        latency_ms(&self.latency_us).p99
     }
+}
+
+impl Answer<'_> {
+    fn latency_us(&self, payment: &Payment) -> i64 {
+        self.at.saturating_sub(payment.due).as_micros() as i64
+    }
+}
+
+fn latency_ms(latency_us: &Histogram) -> Latency {
+    let [p50, p99, p999, max] =
+        [0.5, 0.99, 0.999, 1.0].map(|share| Some(latency_us.quantile(share)? as f64 / 1e3));
+    Latency { p50, p99, p999, max }
 }
 
 impl Tally {
@@ -101,6 +114,7 @@ impl Tally {
 
         let fulfilled = u64::from(answer.fulfilled).min(offered);
         sender.fulfilled += fulfilled;
+        self.fulfilled_latency_us.add(answer.latency_us(payment), fulfilled);
         self.hops += fulfilled * u64::from(answer.hops);
         if let Some(cost_ppm) = answer.cost_ppm {
             self.cost_ppm.add(cost_ppm, 1);
@@ -129,6 +143,7 @@ impl Tally {
             ours.fulfilled += theirs.fulfilled;
         }
         self.hubs_up.merge(&other.hubs_up);
+        self.fulfilled_latency_us.merge(&other.fulfilled_latency_us);
         self.unanswered += other.unanswered;
         self.excluded += other.excluded;
         self.hops += other.hops;
@@ -158,20 +173,17 @@ impl Tally {
             hubs_up: HubsUp {
                 offered: self.hubs_up.offered,
                 fulfilled_share: ratio(self.hubs_up.fulfilled, self.hubs_up.offered),
-                p99_ms: self.hubs_up.latency_ms(0.99),
+                p99_ms: self.hubs_up.p99_ms(),
             },
             mean_hops: ratio(self.hops, all.fulfilled),
-            latency_ms: Latency {
-                p50: all.latency_ms(0.5),
-                p99: all.latency_ms(0.99),
-                p999: all.latency_ms(0.999),
-                max: all.latency_ms(1.0),
-            },
+            latency_ms: latency_ms(&all.latency_us),
+            fulfilled_latency_ms: latency_ms(&self.fulfilled_latency_us),
             rejected: all.rejected,
             payments: Payments {
                 offered: self.payments,
                 complete: self.complete,
                 partial: self.partial,
+                complete_per_s: self.complete as f64 / seconds,
                 complete_share: ratio(self.complete, self.payments),
                 cost_ppm_p50: self.cost_ppm.quantile(0.5),
             },
@@ -183,7 +195,7 @@ impl Tally {
 
     fn second(&self, s: u32) -> Second {
         let packets = self.seconds.get(&s).cloned().unwrap_or_default();
-        let p99_ms = packets.latency_ms(0.99);
+        let p99_ms = packets.p99_ms();
         Second {
             s,
             offered: packets.offered,
@@ -230,6 +242,7 @@ mod tests {
         assert_eq!([report.payments.offered, report.payments.complete, report.payments.partial], [3, 1, 1]);
         assert_eq!((report.senders_served_share, report.mean_hops), (Some(0.5), Some(3.0)));
         assert_eq!((report.hubs_up.offered, report.hubs_up.fulfilled_share), (8, Some(0.5)));
+        assert_eq!(report.fulfilled_latency_ms.p50.map(f64::floor), Some(8.0));
         assert_eq!(report.latency_ms.max, Some(1500.0));
         assert_eq!(Vec::from_iter(report.timeline.iter().map(|second| second.offered)), [8, 4]);
     }

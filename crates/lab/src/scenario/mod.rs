@@ -65,11 +65,34 @@ pub struct Network {
     pub mirrors: usize,
     #[serde(default)]
     pub wan_ms: [f64; 2],
+    #[serde(default)]
+    pub topology: Topology,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Topology {
+    /// Makers form a dense core, and most other links stay inside a country.
+    #[default]
+    Cored,
+    /// By preferential attachment, blind to countries.
+    Grown,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Sizing {
+    /// From the traffic that each lane will carry.
+    #[default]
+    Planned,
+    /// From a rough idea of the node's own volume, which is all that a real operator has.
+    Operator,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Limits {
+    pub sizing: Sizing,
     pub hold_s: f64,
     pub hold_floor_usd: f64,
     pub cap_share: f64,
@@ -77,7 +100,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { hold_s: 20.0, hold_floor_usd: 1000.0, cap_share: 0.5 }
+        Self { sizing: Sizing::Planned, hold_s: 20.0, hold_floor_usd: 1000.0, cap_share: 0.5 }
     }
 }
 
@@ -87,13 +110,20 @@ pub struct Prices {
     pub reprice_ms: u32,
     pub valid_ms: u32,
     pub volatility_ppm: f64,
+    pub maker_error_ppm: f64,
     /// Every node subscribes to this many of the best-connected makers, whether it uses them or not.
     pub subscriptions: u8,
 }
 
 impl Default for Prices {
     fn default() -> Self {
-        Self { reprice_ms: 1000, valid_ms: 3000, volatility_ppm: 100.0, subscriptions: 0 }
+        Self {
+            reprice_ms: 1000,
+            valid_ms: 3000,
+            volatility_ppm: 100.0,
+            maker_error_ppm: 0.0,
+            subscriptions: 0,
+        }
     }
 }
 
@@ -171,6 +201,7 @@ impl Scenario {
         within("reprice_ms", self.prices.reprice_ms.into(), 1.0..=LONGEST_S * 1e3)?;
         within("valid_ms", self.prices.valid_ms.into(), 1.0..=LONGEST_S * 1e3)?;
         within("volatility_ppm", self.prices.volatility_ppm, 0.0..=1e6)?;
+        within("maker_error_ppm", self.prices.maker_error_ppm, 0.0..=1e6)?;
         self.events.iter().try_for_each(Event::check)?;
         match self.expect.keys().find(|field| !crate::report::has_number(field)) {
             Some(field) => Err(ScenarioError::Expect(field.clone())),

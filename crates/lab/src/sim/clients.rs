@@ -46,7 +46,8 @@ enum Ask {
     Repeat(Payment, Box<tallow_engine::Payment>),
     Operate(Box<Request>),
     Surplus,
-    Payout(Total),
+    /// With when it was first asked for.
+    Payout(Duration, Total),
     /// Whether payouts are pending, and if none is, the closing balance.
     Status,
     Balance,
@@ -164,9 +165,9 @@ impl<'a> Clients<'a> {
             }
             (Ask::Surplus, Ok(Reply::Account(view))) => {
                 let spare = surplus(self.plan, node, self.balance(node, &view), self.plan.float(node));
-                spare.into_iter().for_each(|amount| self.ask(mesh, node, Ask::Payout(amount)));
+                spare.into_iter().for_each(|amount| self.ask(mesh, node, Ask::Payout(at, amount)));
             }
-            (Ask::Payout(amount), Ok(_)) => self.evidence.customer(node).paid_out += amount,
+            (Ask::Payout(asked_at, amount), Ok(_)) => self.evidence.payouts(node).confirm(asked_at, amount),
             (Ask::Status, Ok(Reply::Status(status))) if status.pending_payouts == 0 => {
                 self.ask(mesh, node, Ask::Balance);
             }
@@ -229,7 +230,7 @@ impl Ask {
             Self::Pay(payment) | Self::Probe(payment) | Self::Repeat(payment, _) => {
                 Request::Pay { order: payment.order(plan), wait: WAIT }
             }
-            Self::Payout(amount) => Request::Payout {
+            Self::Payout(_, amount) => Request::Payout {
                 account: customer(),
                 key: ticket.0.to_string(),
                 method: plan.home(node).name,

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Io, Service};
-use tallow_ledger::{Frame, FromHub, LARGEST_BATCH, Order, Refusal, Reply, Request, ToHub};
+use tallow_ledger::{
+    Frame, FromHub, LARGEST_BATCH, Line, Order, Refusal, Reply, Request, STATEMENT_PAGE, ToHub,
+};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time};
 
 /// A batch with no answer by then is sent again, which also finds a connection that has died silently.
@@ -13,93 +15,127 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// Carries out orders in turn, sending each until the hub has answered it.
 #[derive(Default)]
 pub struct Operator {
-    desks: BTreeMap<PublicKey, Desk>,
+    links: BTreeMap<PublicKey, HubLink>,
     /// An operator's orders are all meant to succeed.
     pub refused: Vec<(Order, Refusal)>,
+    /// By account.
+    pub statements: BTreeMap<PublicKey, Vec<Line>>,
 }
 
-struct Desk {
+struct HubLink {
     hub: Endpoint,
     conn: Option<Conn>,
     orders: VecDeque<Order>,
-    /// Orders that have been answered. A batch's id is the number of its first order.
+    /// The accounts whose statements are to be read, once the orders are done.
+    unread: VecDeque<PublicKey>,
+    /// Orders and pages that have been answered. It is the id of the next request.
     answered: u64,
     send_at: Time,
 }
 
 impl Operator {
     pub fn new(hubs: impl IntoIterator<Item = Endpoint>) -> Self {
-        let desk = |hub| Desk { hub, conn: None, orders: VecDeque::new(), answered: 0, send_at: Time(0) };
-        Self { desks: hubs.into_iter().map(|hub| (hub.key, desk(hub))).collect(), refused: Vec::new() }
+        let link = |hub| HubLink {
+            hub,
+            conn: None,
+            orders: VecDeque::new(),
+            unread: VecDeque::new(),
+            answered: 0,
+            send_at: Time(0),
+        };
+        Self { links: hubs.into_iter().map(|hub| (hub.key, link(hub))).collect(), ..Self::default() }
     }
 
     pub fn order(&mut self, hub: PublicKey, orders: impl IntoIterator<Item = Order>) {
-        self.desks.get_mut(&hub).expect("it operates every hub").orders.extend(orders);
+        self.links.get_mut(&hub).expect("it operates every hub").orders.extend(orders);
+    }
+
+    pub fn read_statement(&mut self, hub: PublicKey, account: PublicKey) {
+        self.links.get_mut(&hub).expect("it operates every hub").unread.push_back(account);
     }
 
     pub fn is_done_at(&self, hub: PublicKey) -> bool {
-        self.desks[&hub].orders.is_empty()
+        self.links[&hub].is_done()
     }
 
     pub fn is_done(&self) -> bool {
-        self.desks.values().all(|desk| desk.orders.is_empty())
+        self.links.values().all(HubLink::is_done)
     }
 
-    fn desk_on(&mut self, conn: Conn) -> Option<&mut Desk> {
-        self.desks.values_mut().find(|desk| desk.conn == Some(conn))
+    fn link_on(&mut self, conn: Conn) -> Option<&mut HubLink> {
+        self.links.values_mut().find(|link| link.conn == Some(conn))
     }
 
     fn on_frame(&mut self, conn: Conn, frame: &[u8]) {
-        let Ok(FromHub::Answer { id, reply: Reply::Batch(outcomes) }) = FromHub::from_bytes(frame) else {
-            return;
-        };
-        let Some(desk) = self.desk_on(conn).filter(|desk| desk.answered == id) else { return };
-        desk.answered += outcomes.len() as u64;
-        desk.send_at = Time(0);
-        let answered = desk.orders.drain(..outcomes.len()).zip(outcomes);
-        let refused: Vec<_> = answered.filter_map(|(order, outcome)| Some((order, outcome.err()?))).collect();
-        self.refused.extend(refused);
+        let Ok(FromHub::Answer { id, reply }) = FromHub::from_bytes(frame) else { return };
+        let mut links = self.links.values_mut();
+        let Some(link) = links.find(|link| link.conn == Some(conn) && link.answered == id) else { return };
+        match reply {
+            Reply::Batch(outcomes) => {
+                let answered = link.orders.drain(..outcomes.len()).zip(outcomes);
+                self.refused.extend(answered.filter_map(|(order, outcome)| Some((order, outcome.err()?))));
+            }
+            Reply::Statement(lines) => {
+                self.statements.entry(link.unread[0]).or_default().extend(&lines);
+                link.unread.pop_front_if(|_| lines.len() < STATEMENT_PAGE);
+            }
+            _ => return,
+        }
+        link.answered += 1;
+        link.send_at = Time(0);
     }
 }
 
-impl Desk {
+impl HubLink {
+    fn is_done(&self) -> bool {
+        self.orders.is_empty() && self.unread.is_empty()
+    }
+
     fn deadline(&self) -> Option<Time> {
-        (self.conn.is_some() && !self.orders.is_empty()).then_some(self.send_at)
+        (self.conn.is_some() && !self.is_done()).then_some(self.send_at)
     }
 }
 
 impl Service for Operator {
     fn start(&mut self, io: &mut Io<'_>) {
-        self.desks.values().for_each(|desk| io.net.keep(&desk.hub));
+        self.links.values().for_each(|link| io.net.keep(&link.hub));
     }
 
     fn on_net(&mut self, _: &mut Io<'_>, event: NetEvent<'_>) {
         match event {
             NetEvent::Up(conn, key) => {
-                if let Some(desk) = self.desks.get_mut(&key) {
-                    (desk.conn, desk.send_at) = (Some(conn), Time(0));
+                if let Some(link) = self.links.get_mut(&key) {
+                    (link.conn, link.send_at) = (Some(conn), Time(0));
                 }
             }
             NetEvent::Frame(conn, frame) => self.on_frame(conn, frame),
-            NetEvent::Down(conn) => self.desk_on(conn).into_iter().for_each(|desk| desk.conn = None),
+            NetEvent::Down(conn) => self.link_on(conn).into_iter().for_each(|link| link.conn = None),
         }
     }
 
     fn end_round(&mut self, io: &mut Io<'_>) {
-        for desk in self.desks.values_mut() {
-            let Some(conn) = desk.conn.filter(|_| desk.deadline().is_some_and(|due| due <= io.now.time))
+        for link in self.links.values_mut() {
+            let Some(conn) = link.conn.filter(|_| link.deadline().is_some_and(|due| due <= io.now.time))
             else {
                 continue;
             };
-            let orders = desk.orders.iter().take(LARGEST_BATCH).copied().collect();
-            let request = Request::Batch { sequence: 0, orders };
-            io.net.send(conn, &ToHub { id: desk.answered, request }.to_bytes());
-            desk.send_at = io.now.time + PATIENCE;
+            let request = match link.unread.front() {
+                Some(&account) if link.orders.is_empty() => Request::Statement {
+                    account,
+                    after: self.statements.get(&account).map_or(0, Vec::len) as u64,
+                },
+                _ => Request::Batch {
+                    sequence: 0,
+                    orders: link.orders.iter().take(LARGEST_BATCH).copied().collect(),
+                },
+            };
+            io.net.send(conn, &ToHub { id: link.answered, request }.to_bytes());
+            link.send_at = io.now.time + PATIENCE;
         }
     }
 
     fn deadline(&self) -> Option<Time> {
-        self.desks.values().filter_map(Desk::deadline).min()
+        self.links.values().filter_map(HubLink::deadline).min()
     }
 
     fn is_ready(&self) -> bool {

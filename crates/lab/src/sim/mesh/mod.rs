@@ -167,9 +167,14 @@ impl Mesh {
     }
 
     pub fn order(&mut self, hub: PublicKey, orders: impl IntoIterator<Item = Order>) {
+        self.instruct(|operator| operator.order(hub, orders));
+    }
+
+    /// Gives the hubs' operator work.
+    pub fn instruct(&mut self, instruct: impl FnOnce(&mut Operator)) {
         let id = self.processes.len();
         if let Running::Operator(operator) = &mut self.hosts[id].running {
-            operator.order(hub, orders);
+            instruct(operator);
         }
         self.wake(id);
     }

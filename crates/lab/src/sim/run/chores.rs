@@ -9,9 +9,10 @@ use tallow_money::{Method, Total};
 use tallow_wire::{Time, earliest};
 
 use super::{OWN, Run};
-use crate::plan::{Process, Target};
+use crate::plan::{Process, Target, WARM_UP};
 use crate::scenario::{Disk, Fault};
 use crate::sim::Notice;
+use crate::treasury::READING_PERIOD;
 
 /// The age of an old disk.
 const OLD_DISK: Duration = Duration::from_secs(10);
@@ -19,6 +20,7 @@ const OLD_DISK: Duration = Duration::from_secs(10);
 pub(super) enum Chore {
     Feed,
     Treasury,
+    ReadHolds,
     Check,
     Change(Process),
     CopyDisk(Process),
@@ -39,6 +41,7 @@ impl Run<'_> {
             self.chores.add(origin + at, Chore::Change(process));
         }
         self.chores.add(origin + self.plan.treasury_period(), Chore::Treasury);
+        self.chores.add(origin + WARM_UP, Chore::ReadHolds);
         self.chores.add(origin, Chore::Check);
         self.repeat(Chore::Reset, self.options.resets_per_s);
         self.repeat(Chore::Tinker, self.options.changes_per_s);
@@ -102,6 +105,15 @@ impl Run<'_> {
             Chore::Treasury => {
                 self.run_treasury();
                 self.chores.add(now + self.plan.treasury_period(), Chore::Treasury);
+            }
+            Chore::ReadHolds => {
+                let at = self.clock();
+                for (hub, treasury) in self.treasuries.iter_mut().enumerate() {
+                    if let Some(ledger) = self.mesh.ledger(hub) {
+                        treasury.observe(self.plan, at, ledger.holds());
+                    }
+                }
+                self.chores.add(now + READING_PERIOD, Chore::ReadHolds);
             }
             Chore::Check => self.check(),
             Chore::Change(process) => self.change(process),

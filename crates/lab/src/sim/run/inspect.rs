@@ -2,12 +2,9 @@
 
 use tallow_engine::Engine;
 
-use tallow_wire::Time;
-
 use super::{Chore, GLANCE, Run};
 use crate::audit::{Evidence, Moment, audit};
 use crate::plan::Process;
-use crate::sim::mesh::FIRST_WALL;
 
 impl Run<'_> {
     /// What the wires and the books show at this instant.
@@ -30,9 +27,8 @@ impl Run<'_> {
 
     pub(super) fn evidence(&self) -> Evidence {
         let mut evidence = self.lanes(self.clients.evidence.clone());
-        let epoch = FIRST_WALL + self.origin.unwrap_or_default().since(Time(0));
         for node in 0..self.plan.nodes.len() {
-            evidence.add_prices(self.plan, self.market, epoch, node, &self.mesh.node(node).layer);
+            evidence.add_prices(self.plan, self.market, self.epoch(), node, &self.mesh.node(node).layer);
         }
         for (hub, ledger) in (0..self.plan.hubs.len()).filter_map(|hub| Some((hub, self.mesh.ledger(hub)?))) {
             evidence.add_ledger(self.plan, hub, ledger.balances(), ledger.holds());

@@ -9,12 +9,12 @@ use std::time::Duration;
 use chores::Chore;
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Request, Ticket};
-use tallow_wire::Time;
+use tallow_wire::{Time, WallTime};
 
 use super::agenda::Agenda;
 use super::cast::{self, Acts, Short};
 use super::clients::Clients;
-use super::mesh::{Hardware, Mesh};
+use super::mesh::{FIRST_WALL, Hardware, Mesh};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
 use crate::plan::{HEALING, Plan, Process};
@@ -100,6 +100,7 @@ pub fn run(plan: &Plan, options: Options) -> Result<Outcome, String> {
     run.calm_down(origin);
     run.demand_progress();
     run.settle();
+    run.read_statements();
     Ok(run.outcome(origin))
 }
 
@@ -151,11 +152,9 @@ impl Run<'_> {
     }
 
     fn settle(&mut self) {
-        for (hub, treasury) in self.plan.hubs.iter().zip(&mut self.treasuries) {
-            self.mesh.order(hub.key, treasury.refills(self.plan, Duration::MAX));
-            for (&node, &credited) in treasury.credited() {
-                self.clients.evidence.customer(node).credited = credited;
-            }
+        for (hub, treasury) in self.treasuries.iter_mut().enumerate() {
+            self.mesh.order(self.plan.hubs[hub].key, treasury.refills(self.plan, Duration::MAX));
+            self.clients.evidence.add_treasury(hub, treasury);
         }
         self.wait(LONGEST_PHASE, |run| run.mesh.operator().is_done() && run.clients.is_idle());
         self.wait(LONGEST_PHASE, |run| {
@@ -167,6 +166,22 @@ impl Run<'_> {
             }
             done
         });
+    }
+
+    fn read_statements(&mut self) {
+        let plan = self.plan;
+        let wallets = Vec::from_iter((0..plan.nodes.len()).map(|node| plan.wallet(node)));
+        for (node, &wallet) in wallets.iter().enumerate() {
+            self.mesh
+                .instruct(|operator| operator.read_statement(plan.hubs[plan.home(node).hub].key, wallet));
+        }
+        self.wait(LONGEST_PHASE, |run| run.mesh.operator().is_done());
+        let (epoch, now) = (self.epoch(), self.clock());
+        for (node, wallet) in wallets.iter().enumerate() {
+            if let Some(lines) = self.mesh.operator().statements.get(wallet) {
+                self.clients.evidence.payouts(node).add_statement(lines, epoch, now);
+            }
+        }
     }
 
     /// Honest nodes that still have payouts pending. One that is kept short of money may.
@@ -205,6 +220,11 @@ impl Run<'_> {
 
     fn all_honest(&self) -> bool {
         !(0..self.plan.nodes.len()).any(|node| self.plan.schedule.is_hostile(node))
+    }
+
+    /// The wall time at which the run's clock started.
+    fn epoch(&self) -> WallTime {
+        FIRST_WALL + self.origin.unwrap_or_default().since(Time(0))
     }
 
     /// The run's clock.

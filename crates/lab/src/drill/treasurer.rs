@@ -11,13 +11,13 @@ use tallow_server::{HubClient, HubError};
 
 use crate::audit::Evidence;
 use crate::mesh::{Mesh, carry_out};
-use crate::treasury::Treasury;
+use crate::treasury::{READING_PERIOD, Treasury};
 
 const PAUSE: Duration = Duration::from_millis(20);
 /// After the traffic, payouts may be waiting for money.
 const CLOSING_PERIOD: Duration = Duration::from_secs(1);
 
-pub struct Teller {
+pub struct Treasurer {
     signs: Arc<Signs>,
     thread: JoinHandle<anyhow::Result<Evidence>>,
 }
@@ -29,7 +29,7 @@ struct Signs {
     closing: AtomicBool,
 }
 
-struct Desk {
+struct Worker {
     mesh: Arc<Mesh>,
     signs: Arc<Signs>,
     client: HubClient,
@@ -37,21 +37,23 @@ struct Desk {
     /// Orders that the hub has yet to confirm.
     backlog: Vec<Order>,
     restored: Duration,
+    read: Duration,
 }
 
-impl Teller {
+impl Treasurer {
     pub fn spawn(mesh: &Arc<Mesh>, hub: usize) -> anyhow::Result<Self> {
         let (signs, treasury) = (Arc::<Signs>::default(), Treasury::new(&mesh.plan, hub));
         let (client, backlog) = (mesh.hub_client(hub)?, treasury.opening(&mesh.plan));
-        let desk = Desk {
+        let worker = Worker {
             mesh: mesh.clone(),
             signs: signs.clone(),
             client,
             treasury,
             backlog,
             restored: Duration::ZERO,
+            read: Duration::ZERO,
         };
-        let work = move || desk.work(hub).with_context(|| format!("the treasury failed at hub{hub}"));
+        let work = move || worker.work(hub).with_context(|| format!("the treasury failed at hub{hub}"));
         Ok(Self { signs, thread: thread::Builder::new().name("treasury".into()).spawn(work)? })
     }
 
@@ -72,7 +74,7 @@ impl Teller {
     }
 }
 
-impl Desk {
+impl Worker {
     fn work(mut self, hub: usize) -> anyhow::Result<Evidence> {
         while !self.signs.closing.load(Ordering::Relaxed) {
             match self.round() {
@@ -85,8 +87,11 @@ impl Desk {
         carry_out(&mut self.client, &self.backlog)?;
         let mut evidence = Evidence::default();
         evidence.add_ledger(&self.mesh.plan, hub, self.client.balances(None)?, self.client.holds(None)?);
-        for (&node, &credited) in self.treasury.credited() {
-            evidence.customer(node).credited = credited;
+        evidence.add_treasury(hub, &self.treasury);
+        let Mesh { plan, clock, .. } = &*self.mesh;
+        for &node in self.treasury.credited().keys() {
+            let lines = self.client.statement(plan.wallet(node), 0)?;
+            evidence.payouts(node).add_statement(&lines, clock.epoch(), clock.now());
         }
         Ok(evidence)
     }
@@ -101,8 +106,14 @@ impl Desk {
         self.signs.refilled.store(is_over, Ordering::Relaxed);
 
         let period = if is_over { CLOSING_PERIOD } else { plan.treasury_period() };
-        if at >= self.restored + period {
-            let (balances, holds) = (self.client.balances(None)?, self.client.holds(None)?);
+        let is_due = at >= self.restored + period;
+        if !is_due && at < self.read + READING_PERIOD {
+            return Ok(());
+        }
+        let (balances, holds) = (self.client.balances(None)?, self.client.holds(None)?);
+        self.treasury.observe(plan, at, holds.iter().copied());
+        self.read = at;
+        if is_due {
             self.client.orders(&self.treasury.restore(plan, at, balances, holds))?;
             self.restored = at;
         }
