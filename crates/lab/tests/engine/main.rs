@@ -2,6 +2,7 @@
 
 mod agreement;
 mod dust;
+mod newer_peers;
 mod operator;
 mod outages;
 mod outside;

@@ -2,6 +2,7 @@
 
 mod monitoring;
 mod restoring;
+mod upgrading;
 mod world;
 
 use std::fs;

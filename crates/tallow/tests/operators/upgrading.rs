@@ -1,0 +1,175 @@
+//! Data folders that the released version wrote, opened by this one. `tests/fixtures/record.py` tells their story.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use tallow_money::Total;
+
+use crate::world::{World, eventually, four_free_ports};
+
+const OPERATORS: [(&str, u16); 4] = [("hub", 19700), ("alice", 19710), ("bob", 19720), ("carol", 19730)];
+
+/// The folders, moved to free ports, and what the released version showed before it was killed.
+fn unpack() -> (World, Value) {
+    let world = World::empty();
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/version-1.tar.xz");
+    let unpacked = Command::new("tar").arg("-xof").arg(archive).current_dir(world.path(".")).status();
+    assert!(unpacked.unwrap().success());
+    let ports = OPERATORS.map(|(_, old)| (old, four_free_ports()));
+    let relocate = |config: String| {
+        let moves = ports.iter().flat_map(|(old, new)| (0..4).map(move |next| (old + next, new + next)));
+        moves.fold(config.replace("$ROOT", world.path(".").to_str().unwrap()), |config, (old, new)| {
+            config.replace(&format!("127.0.0.1:{old}"), &format!("127.0.0.1:{new}"))
+        })
+    };
+    for (operator, _) in OPERATORS {
+        let configs = ["", "mirror-1/", "mirror-2/"].map(|folder| format!("{operator}/{folder}tallow.toml"));
+        configs.iter().filter(|file| world.path(file).exists()).for_each(|file| world.edit(file, relocate));
+    }
+    let shown = serde_json::from_slice(&fs::read(world.path("shown.json")).unwrap()).unwrap();
+    (world, shown)
+}
+
+fn start(world: &mut World, operator: &str) {
+    for mirror in ["mirror-1", "mirror-2"] {
+        if world.path(operator).join(mirror).exists() {
+            world.start(operator, &format!("tallow mirror -c {mirror}/tallow.toml"));
+        }
+    }
+    world.start(operator, if operator == "hub" { "tallow hub" } else { "tallow node" });
+}
+
+/// Asks until the node answers.
+fn get(world: &World, operator: &str, path: &str) -> Value {
+    let config = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
+    let config: toml::Table = config.parse().unwrap();
+    let [listen, token] = ["listen", "admin_token"].map(|key| config["api"][key].as_str().unwrap());
+    let mut answer = String::new();
+    eventually(&format!("{operator} answers {path}"), || {
+        let Ok(mut stream) = TcpStream::connect(listen) else { return false };
+        answer.clear();
+        write!(stream, "GET /v1{path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).is_ok() && answer.split(' ').nth(1) == Some("200")
+    });
+    serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+fn history(world: &World, operator: &str, account: &str) -> Vec<Value> {
+    let (mut entries, mut before) = (Vec::new(), String::new());
+    loop {
+        let page = get(world, operator, &format!("/accounts/{account}/history?limit=1000{before}"));
+        entries.extend_from_slice(page["entries"].as_array().unwrap());
+        let Some(next) = page["next"].as_str() else { return entries };
+        before = format!("&before={next}");
+    }
+}
+
+/// This version may show further fields.
+fn covers(new: &Value, old: &Value) -> bool {
+    match (new, old) {
+        (Value::Object(_), Value::Object(old)) => old.iter().all(|(key, old)| covers(&new[key], old)),
+        (Value::Array(new), Value::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| covers(new, old))
+        }
+        _ => new == old,
+    }
+}
+
+fn dollars(balances: &Value) -> Total {
+    let usd = balances.as_array().unwrap().iter().find(|balance| balance["method"] == "USD@york");
+    usd.unwrap()["balance"].as_str().unwrap().parse().unwrap()
+}
+
+/// With no peer or hub up, nothing can have moved.
+fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
+    let shown = &shown["nodes"][operator];
+    for (account, old) in shown["accounts"].as_object().unwrap() {
+        let balances = &get(world, operator, &format!("/accounts/{account}"))["balances"];
+        let amounts =
+            |all: &Value| Vec::from_iter(all.as_array().unwrap().iter().map(|one| one["balance"].clone()));
+        assert_eq!(amounts(balances), amounts(&old["balances"]), "{operator}'s {account}");
+        // The payment to an outside receiver may have timed out since.
+        let mut entries = history(world, operator, account);
+        entries.retain(|entry| entry["sent"]["order"]["key"] != "outside");
+        let old = old["history"].as_array().unwrap();
+        assert_eq!(entries.len(), old.len(), "{operator}'s {account}");
+        entries.iter().zip(old).for_each(|(new, old)| assert!(covers(new, old), "{new} was {old}"));
+    }
+    let settings = get(world, operator, "/settings");
+    for key in ["fee_ppm", "quote_band_ppm", "routes", "maker", "subscribe", "trusted_makers", "dust"] {
+        assert!(covers(&settings[key], &shown["settings"][key]), "{operator}'s {key} is {}", settings[key]);
+    }
+    for (name, old) in shown["settings"]["peers"].as_object().unwrap() {
+        assert!(covers(&settings["peers"][name]["lanes"], &old["lanes"]), "{operator}'s lanes with {name}");
+    }
+}
+
+#[test]
+fn what_version_1_stored_opens_with_the_same_balances_history_and_settings() {
+    let (mut world, shown) = unpack();
+    for operator in ["alice", "bob", "carol"] {
+        // The second start reads what the first one added to the old records.
+        for _ in 0..2 {
+            start(&mut world, operator);
+            assert_shows_the_same(&world, operator, &shown);
+            if operator == "bob" {
+                let risk = &get(&world, operator, "/prices")["risk"];
+                assert!(covers(&risk["positions"], &shown["prices"]["risk"]["positions"]), "{risk}");
+            }
+            world.kill_all(operator);
+        }
+    }
+}
+
+#[test]
+fn a_lost_folder_comes_back_from_mirrors_that_version_1_wrote() {
+    let (mut world, shown) = unpack();
+    fs::remove_dir_all(world.path("alice/data")).unwrap();
+    start(&mut world, "alice");
+    assert_shows_the_same(&world, "alice", &shown);
+}
+
+#[test]
+fn after_an_upgrade_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
+    let (mut world, shown) = unpack();
+    OPERATORS.iter().for_each(|(operator, _)| start(&mut world, operator));
+    let name = |operator: &str, label: &str| shown["names"][operator][label].as_str().unwrap().to_owned();
+    let before = |operator: &str| dollars(&shown["nodes"][operator]["accounts"]["main"]["balances"]);
+    let balance = |operator| dollars(&get(&world, operator, "/accounts/main")["balances"]);
+
+    eventually("the payment that Carol took is complete", || {
+        get(&world, "alice", "/accounts/main/payments/unheard")["state"] == "complete"
+    });
+    eventually("the withdrawal is paid", || {
+        let is_paid =
+            |entry: &Value| entry["payout"]["key"] == "waiting" && entry["payout"]["state"] == "paid";
+        history(&world, "alice", "main").iter().any(is_paid)
+    });
+    let (carol, alice) = (name("carol", "address"), name("alice", "invite"));
+    fs::write(
+        world.path("alice/rows.csv"),
+        format!("to,amount\n{}", format!("{carol},0.06 USD\n").repeat(1000)),
+    )
+    .unwrap();
+    world.run("alice", "tallow pay --file rows.csv --key march");
+    world.run("alice", &format!("tallow pay {carol} 12.50 USD --key rent --memo 'März, \"rent\"'"));
+    world.run("alice", &format!("tallow payout {} 30 USD --key wages", name("carol", "key")));
+    world.run("bob", "tallow deposit 2000 USD --key float");
+    world.run("hub", &format!("tallow ledger deposit {alice} 5000 USD --key capital-alice"));
+    world.run("hub", &format!("tallow ledger deposit {alice} 3000 USD --customer main --key float"));
+    // A new deposit is read after any that the old keys made.
+    world.run("hub", &format!("tallow ledger deposit {alice} 1 USD --customer main --key new"));
+    eventually("the new deposit is credited", || balance("alice") == before("alice") - Total::whole(32));
+    assert_eq!([balance("bob"), balance("carol")], [before("bob"), before("carol")]);
+
+    let books = world.json("hub", "tallow ledger balances");
+    let total = |field| -> Total {
+        let usd = books.as_array().unwrap().iter().filter(|row| row[0][1] == "USD");
+        usd.map(|row| row[1][field].as_str().unwrap().parse::<Total>().unwrap()).sum()
+    };
+    assert_eq!([total("deposited"), total("withdrawn")], [18_010, 50].map(Total::whole), "{books}");
+}
