@@ -10,7 +10,7 @@ use tallow_money::{Method, Name, Total};
 use crate::books::Load;
 use crate::frame::Rejection;
 use crate::payments::Throttle;
-use crate::settings::Account;
+use crate::settings::{Account, twins};
 use crate::store::Record;
 use crate::view::BalanceView;
 
@@ -91,6 +91,11 @@ impl Accounts {
     pub fn has_books(&self, account: Name) -> bool {
         self.balances(account)
             .any(|balance| balance.credited + balance.debited > Total::ZERO || !balance.is_settled())
+    }
+
+    /// The accounts with books whose names differ from this one only in case.
+    pub fn twins(&self, name: Name) -> impl Iterator<Item = Name> {
+        twins(&self.balances, name).into_iter().filter(|twin| self.has_books(*twin))
     }
 
     /// In order of name, the accounts that hold or owe money, or have some under way.

@@ -42,6 +42,7 @@ pub struct Node {
     /// The settings file as it was last applied, and as it is at this start.
     pub(crate) filed: Settings,
     unapplied: Option<Settings>,
+    baseline: Option<Settings>,
 
     pub(crate) books: Books,
     pub(crate) accounts: Accounts,
@@ -85,6 +86,7 @@ impl Node {
             settings: Settings::default(),
             filed: Settings::default(),
             unapplied: Some(settings),
+            baseline: None,
             books: Books::default(),
             accounts: Accounts::default(),
             links: Links::default(),
@@ -101,6 +103,11 @@ impl Node {
             draining: None,
             halted: None,
         })
+    }
+
+    /// Names the version from which the file was edited, in case that is not the one that the journal last read.
+    pub fn with_baseline(self, baseline: Option<Settings>) -> Self {
+        Self { baseline, ..self }
     }
 
     pub fn books(&self) -> &Books {
@@ -281,6 +288,7 @@ impl Machine for Node {
         self.funding.start(cx, self.key);
         self.connect_all(cx);
         if let Some(file) = self.unapplied.take() {
+            self.baseline.take().into_iter().for_each(|baseline| self.rebase_file(cx, &file, baseline));
             self.halted = self
                 .reload(cx, &file)
                 .err()

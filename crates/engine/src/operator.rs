@@ -1,5 +1,8 @@
 //! What an operator does to a running node. All of it is journalled, and nothing else changes a limit.
 
+mod file;
+mod rules;
+
 use std::borrow::Cow;
 
 use tallow_journal::{Context, Urgency};
@@ -14,15 +17,7 @@ use crate::store::Record;
 
 impl Node {
     pub(crate) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
-        if let Change::Account(name, Some(_)) = change
-            && !self.settings.accounts.contains_key(&name)
-            && self.accounts.has_books(name)
-        {
-            return Err(Refusal::Invalid(format!(
-                "a closed account named {name} still has its balances and history: \
-                 choose another name, or reopen it for its owner"
-            )));
-        }
+        self.check_not_closed(&self.settings, &change)?;
         self.check_and_make(cx, change)
     }
 
@@ -42,30 +37,11 @@ impl Node {
         Ok(())
     }
 
-    /// Applies all that was edited in the file, or none of it.
-    pub(crate) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
-        let edits = file.changes_since(&self.filed);
-        if edits.is_empty() {
-            return Ok(());
-        }
-        let changes: Vec<_> =
-            edits.iter().map(|edit| self.settings.narrow_edit(&self.filed, edit.clone())).collect();
-        let mut trial = self.settings.clone();
-        for change in &changes {
-            self.check_change(&trial, change)?;
-            trial.apply(change.clone());
-        }
-        for (edit, change) in edits.into_iter().zip(changes) {
-            Record::Filed(Cow::Borrowed(&edit)).append(cx, Urgency::Now);
-            self.filed.apply(edit);
-            self.make(cx, change);
-        }
-        Ok(())
-    }
-
     /// Adds to the settings' own checks those that need the node's key and books.
     fn check_change(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
         settings.check_change(change).map_err(Refusal::Invalid)?;
+        self.check_new_name(settings, change)?;
+        self.check_new_methods(settings, change)?;
         let cause = match change {
             Change::Peer(name, Some(peer)) if peer.key == self.key => {
                 format!("peer {name} has this node's own key")

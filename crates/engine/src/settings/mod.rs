@@ -1,9 +1,8 @@
 //! What an operator decides, and the changes that can be made to it while the node runs.
-//!
-//! These types are stored in the journal as well as read from TOML, so fields are only ever appended.
 
 mod check;
 mod edits;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +12,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
 use utoipa::ToSchema;
 
+pub(crate) use self::twins::twins;
 use crate::prices::MakerSettings;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -128,6 +128,25 @@ pub enum Change {
     Subscribe(BTreeSet<NodeId>),
     TrustedMakers(BTreeSet<NodeId>),
     Dust(BTreeMap<Name, Amount>),
+}
+
+impl Change {
+    /// The keys that lead to its entry in a config's `[node]` table.
+    pub fn place(&self) -> Vec<&str> {
+        match self {
+            Self::Fee(_) => vec!["fee_ppm"],
+            Self::QuoteBand(_) => vec!["quote_band_ppm"],
+            Self::Hub(name, _) => vec!["hubs", name.as_str()],
+            Self::Peer(name, _) => vec!["peers", name.as_str()],
+            Self::Lane(name, method, _) => vec!["peers", name.as_str(), "lanes", method.as_str()],
+            Self::Account(name, _) => vec!["accounts", name.as_str()],
+            Self::Route(prefix, _) => vec!["routes", prefix],
+            Self::Maker(_) => vec!["maker"],
+            Self::Subscribe(_) => vec!["subscribe"],
+            Self::TrustedMakers(_) => vec!["trusted_makers"],
+            Self::Dust(_) => vec!["dust"],
+        }
+    }
 }
 
 const fn default_count() -> u32 {

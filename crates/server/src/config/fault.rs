@@ -16,20 +16,7 @@ impl Fault {
     }
 
     pub fn in_settings((change, cause): (Change, String)) -> Self {
-        let place: &[&str] = match &change {
-            Change::Fee(_) => &["node", "fee_ppm"],
-            Change::Hub(name, _) => &["node", "hubs", name.as_str()],
-            Change::Peer(name, _) => &["node", "peers", name.as_str()],
-            Change::Lane(name, method, _) => &["node", "peers", name.as_str(), "lanes", method.as_str()],
-            Change::Account(name, _) => &["node", "accounts", name.as_str()],
-            Change::Route(prefix, _) => &["node", "routes", prefix],
-            Change::Maker(_) => &["node", "maker"],
-            Change::Subscribe(_) => &["node", "subscribe"],
-            Change::TrustedMakers(_) => &["node", "trusted_makers"],
-            Change::Dust(_) => &["node", "dust"],
-            Change::QuoteBand(_) => &["node", "quote_band_ppm"],
-        };
-        Self::new(place, cause)
+        Self::new(&[vec!["node"], change.place()].concat(), cause)
     }
 
     pub fn describe(&self, text: &str) -> String {

@@ -1,0 +1,73 @@
+//! How the settings file reaches the journal. Only its edits do, so it must be compared with the right version.
+
+use std::borrow::Cow;
+
+use tallow_journal::{Context, Urgency};
+
+use crate::node::Node;
+use crate::request::Refusal;
+use crate::settings::{Change, Settings};
+use crate::store::Record;
+
+/// Entries that one line of the log names.
+const MAX_LOGGED: usize = 20;
+
+impl Node {
+    /// Applies all that was edited in the file, or none of it.
+    pub(crate) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
+        let edits = file.changes_since(&self.filed);
+        if edits.is_empty() {
+            return Ok(());
+        }
+        let changes: Vec<_> =
+            edits.iter().map(|edit| self.settings.narrow_edit(&self.filed, edit.clone())).collect();
+        let mut trial = self.settings.clone();
+        for change in &changes {
+            self.check_not_closed(&trial, change)?;
+            self.check_change(&trial, change)?;
+            trial.apply(change.clone());
+        }
+        for (edit, change) in edits.into_iter().zip(changes) {
+            self.file(cx, edit);
+            self.make(cx, change);
+        }
+        Ok(())
+    }
+
+    /// A file that is fresh, or comes from a backup, does not descend from the version that the journal last read.
+    /// What it lacks was never deleted, and its older limits and tokens are no edits. So the journal's copy becomes
+    /// `baseline`, from which the file does descend, and the settings in force stay as they are.
+    pub(crate) fn rebase_file(&mut self, cx: &mut Context<'_>, file: &Settings, mut baseline: Settings) {
+        let is_new_node = self.filed == Settings::default() && self.settings == self.filed;
+        if is_new_node || *file == self.filed || baseline == self.filed {
+            return;
+        }
+        // An entry of which the node has no trace can only be an addition.
+        let known = [&self.filed, &self.settings];
+        baseline.hubs.retain(|name, _| known.iter().any(|known| known.hubs.contains_key(name)));
+        baseline.accounts.retain(|name, _| {
+            known.iter().any(|known| known.accounts.contains_key(name)) || self.accounts.has_books(*name)
+        });
+        baseline.peers.retain(|name, peer| {
+            known.iter().any(|known| known.peers.contains_key(name))
+                || self.links.find(peer.key.node_id()).is_some()
+        });
+
+        let differences = baseline.changes_since(&self.filed);
+        if !differences.is_empty() {
+            let entries: Vec<_> =
+                differences.iter().take(MAX_LOGGED).map(|it| it.place().join(".")).collect();
+            tracing::warn!(
+                count = differences.len(),
+                ?entries,
+                "the config is not the one that the journal last read, so these entries stay as the journal has them"
+            );
+        }
+        differences.into_iter().for_each(|difference| self.file(cx, difference));
+    }
+
+    fn file(&mut self, cx: &mut Context<'_>, edit: Change) {
+        Record::Filed(Cow::Borrowed(&edit)).append(cx, Urgency::Now);
+        self.filed.apply(edit);
+    }
+}

@@ -1,0 +1,89 @@
+//! The changes that are refused because of what the node already has. The API and the file are held to the same.
+//!
+//! A rule looks only at what a change brings in, so whatever an earlier release accepted still opens.
+
+use tallow_money::{Method, Name};
+
+use crate::node::Node;
+use crate::request::Refusal;
+use crate::settings::{Change, Settings, twins};
+
+impl Node {
+    /// A new owner must not be handed a closed account's money and history by its name.
+    pub(super) fn check_not_closed(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
+        match change {
+            Change::Account(name, Some(_))
+                if !settings.accounts.contains_key(name) && self.accounts.has_books(*name) =>
+            {
+                Err(Refusal::Invalid(format!(
+                    "a closed account named {name} still has its balances and history: \
+                     choose another name, or reopen it for its owner with `tallow account add --reopen`"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn check_new_name(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
+        let Settings { accounts, peers, hubs, .. } = settings;
+        let (kind, name, taken) = match *change {
+            Change::Account(name, Some(_))
+                if !accounts.contains_key(&name) && !self.accounts.has_books(name) =>
+            {
+                (
+                    "account",
+                    name,
+                    twins(accounts, name).into_iter().chain(self.accounts.twins(name)).collect(),
+                )
+            }
+            Change::Peer(name, Some(_)) if !peers.contains_key(&name) => ("peer", name, twins(peers, name)),
+            Change::Hub(name, Some(_)) if !hubs.contains_key(&name) => ("hub", name, twins(hubs, name)),
+            _ => return Ok(()),
+        };
+        taken.first().map_or(Ok(()), |twin| {
+            Err(Refusal::Invalid(format!("{kind} {name} would be taken for {twin}: choose another name")))
+        })
+    }
+
+    pub(super) fn check_new_methods(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
+        let has_lane =
+            |peer, method| settings.peers.get(peer).is_some_and(|peer| peer.lanes.contains_key(method));
+        let was_made = |method| settings.maker.as_ref().is_some_and(|maker| maker.methods.contains(method));
+        let new: Vec<&Method> = match change {
+            Change::Account(name, Some(account)) => {
+                let is_new = settings.accounts.get(name).is_none_or(|known| known.method != account.method);
+                is_new.then_some(&account.method).into_iter().collect()
+            }
+            Change::Peer(name, Some(peer)) => {
+                peer.lanes.keys().filter(|method| !has_lane(name, method)).collect()
+            }
+            Change::Lane(name, method, Some(_)) if !has_lane(name, method) => vec![method],
+            Change::Maker(Some(maker)) => maker.methods.iter().filter(|method| !was_made(method)).collect(),
+            Change::Hub(hub, None) => return check_unused(settings, *hub),
+            _ => return Ok(()),
+        };
+        new.into_iter().try_for_each(|method| self.check_method(settings, *method))
+    }
+
+    /// Its hub is joined and, once that hub has said what it keeps, keeps the asset.
+    fn check_method(&self, settings: &Settings, method: Method) -> Result<(), Refusal> {
+        let hub = method.hub();
+        match settings.hubs.get(&hub) {
+            None => Err(Refusal::Invalid(format!("{method}: there is no hub named {hub}"))),
+            endpoint if endpoint == self.settings.hubs.get(&hub) => {
+                self.funding.decimals_of(method).map(drop)
+            }
+            Some(_) => Ok(()),
+        }
+    }
+}
+
+fn check_unused(settings: &Settings, hub: Name) -> Result<(), Refusal> {
+    let mut methods = settings.maker.iter().flat_map(|maker| &maker.methods);
+    let user = match settings.accounts.iter().find(|(_, account)| account.method.hub() == hub) {
+        Some((name, _)) => format!("account {name}"),
+        None if methods.any(|method| method.hub() == hub) => "the maker".into(),
+        None => return Ok(()),
+    };
+    Err(Refusal::Invalid(format!("{user} uses hub {hub}, so it cannot be removed")))
+}
