@@ -195,8 +195,9 @@ test("by default a pointer cannot lead to the node's own machine", async (t) => 
 
   for (const [pointer, cause] of [
     [to, /https/],
-    [`$${HOST}:${port}`, /not on the public/],
-    [`$localhost:${port}`, /not on the public/],
+    [`https://${HOST}:${port}`, /not on the public/],
+    [`https://localhost:${port}`, /not on the public/],
+    [`$localhost:${port}`, /no user, port/],
   ]) {
     await assert.rejects(send(payer, { to: pointer, amount: "1" }), cause);
   }

@@ -1,10 +1,13 @@
 //! The Bilateral Transfer Protocol (RFC 23): requests and responses over a WebSocket.
 
+use std::collections::HashSet;
+
 use crate::oer::{self, Malformed, Reader, Write};
 
 pub const OCTET_STREAM: u8 = 0;
 pub const TEXT: u8 = 1;
-const LARGEST_ERROR_DATA: usize = 8192;
+const MAX_ERROR_DATA: usize = 8192;
+const AUTH: Entry<'_> = Entry { name: b"auth", content_type: OCTET_STREAM, data: b"" };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Packet<'a> {
@@ -50,17 +53,27 @@ impl<'a> Packet<'a> {
 
     /// The Message that opens a connection.
     pub fn auth(request: u32, token: &'a str) -> Self {
-        let entries = vec![
-            Entry { name: b"auth", content_type: OCTET_STREAM, data: b"" },
-            Entry { name: b"auth_token", content_type: TEXT, data: token.as_bytes() },
-        ];
+        let entries = vec![AUTH, Entry { name: b"auth_token", content_type: TEXT, data: token.as_bytes() }];
         Self { request, call: Call::Message, entries }
     }
 
     /// The token, if this is a Message that opens a connection.
     pub fn auth_token(&self) -> Option<&'a [u8]> {
-        let opens = self.call == Call::Message && self.entries.first()?.name == b"auth";
+        let opens = self.call == Call::Message && *self.primary()? == AUTH;
         self.entry("auth_token").filter(|_| opens)
+    }
+
+    /// The ILP packet, if that is what this packet is about.
+    pub fn ilp_packet(&self) -> Option<&'a [u8]> {
+        self.primary().filter(|entry| entry.name == b"ilp").map(|entry| entry.data)
+    }
+
+    /// The sub-protocol that says what is asked. A packet in which a name repeats has none.
+    fn primary(&self) -> Option<&Entry<'a>> {
+        let mut names = HashSet::new();
+        let are_distinct =
+            self.entries.len() == 1 || self.entries.iter().all(|entry| names.insert(entry.name));
+        self.entries.first().filter(|_| are_distinct)
     }
 
     pub fn entry(&self, name: &str) -> Option<&'a [u8]> {
@@ -104,7 +117,7 @@ impl<'a> Packet<'a> {
                 code: body.array()?,
                 name: body.bytes()?,
                 triggered_at: body.bytes()?,
-                data: body.bytes_up_to(LARGEST_ERROR_DATA)?,
+                data: body.bytes_up_to(MAX_ERROR_DATA)?,
             },
             6 => Call::Message,
             7 => Call::Transfer { amount: body.u64()? },

@@ -93,6 +93,12 @@ impl<R> Pending<R> {
     }
 }
 
+impl<L: Copy, R> Labelled<L, R> {
+    pub fn label(&self) -> L {
+        self.0
+    }
+}
+
 impl<L: Copy + Unpin, R> Future for Labelled<L, R> {
     type Output = (L, Result<R, Unavailable>);
 

@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod config;
+mod directory;
 mod events;
 mod feed;
 mod fetch;

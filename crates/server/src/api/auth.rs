@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, header};
@@ -54,11 +53,9 @@ impl Operator {
 
 impl Customer {
     /// Takes the account's own token only. A stranger cannot tell whether the account exists.
-    pub fn admit(api: &Api, name: Name, token: &str) -> Result<Self, ApiError> {
+    fn admit(api: &Api, name: Name, token: &str) -> Result<Self, ApiError> {
         let offered = TokenHash::of(token);
-        let opens =
-            |account: &Arc<Account>| verify_slices_are_equal(&account.token_sha256.0, &offered.0).is_ok();
-        let account = api.directory.get(name).filter(opens).filter(|_| !token.is_empty());
+        let account = api.directory.unlock(name, &offered).filter(|_| !token.is_empty());
         account.map(|account| Self { name, account, token: Some(offered) }).ok_or_else(unauthorized)
     }
 

@@ -4,11 +4,11 @@ mod accounts;
 mod auth;
 mod batch;
 mod client;
-mod directory;
 mod error;
 mod events;
 mod extract;
 mod history;
+mod interledger;
 mod lines;
 mod listener;
 mod metrics;
@@ -24,30 +24,27 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::StatusCode;
-use tallow_engine::{Account, Invitations, Output, Request};
+use tallow_engine::{Invitations, Output, Request};
 use tallow_journal::JournalStatus;
-use tallow_money::Name;
 use tallow_wire::{NodeId, SecretKey};
 use tokio::sync::mpsc::UnboundedReceiver;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
-pub(crate) use auth::Customer;
 pub use auth::bearer;
 pub use batch::Outcome;
 pub use client::{Client, ClientError};
-use directory::Directory;
 pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
-pub(crate) use extract::{Json, Path, read_body};
 pub use history::HistoryPage;
-pub(crate) use listener::most_connections;
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Fee, Freeze, WriteOff};
 
 use crate::config::ApiConfig;
+use crate::directory::Directory;
 use crate::events::Events;
-use crate::interledger::{self, Links, Resolver};
+use crate::interledger::Links;
+use crate::interledger::pointer::Resolver;
 use crate::storage::HistoryReader;
 use crate::{Handle, NodeAccess, NodeHandle, Round};
 
@@ -60,10 +57,10 @@ pub(crate) struct Api {
     history: HistoryReader,
     events: Events,
     streams: events::Streams,
-    pub directory: Directory,
-    pub links: Links,
-    pub invitations: Invitations,
-    pub resolver: Resolver,
+    directory: Arc<Directory>,
+    links: Arc<Links>,
+    invitations: Invitations,
+    resolver: Resolver,
 }
 
 pub(crate) type Shared = axum::extract::State<Arc<Api>>;
@@ -87,24 +84,16 @@ impl Api {
         Ok(StatusCode::NO_CONTENT)
     }
 
-    fn set_account(self: &Arc<Self>, name: Name, account: Option<Account>) {
-        let token = account.as_ref().map(|account| account.token_sha256);
-        if self.directory.get(name).is_some_and(|known| Some(known.token_sha256) != token) {
-            self.links.stop_delivering_over_btp(name);
-        }
-        interledger::follow_account(self, name, account.as_ref());
-        self.directory.set(name, account);
-    }
-
     async fn follow(self: &Arc<Self>, mut rounds: UnboundedReceiver<Round>) {
         while let Some(Round { outputs, replies }) = rounds.recv().await {
             // These go first, so that a new account's token works by the time its owner is told of it.
             for output in outputs {
                 match output {
-                    Output::Account(name, account) => self.set_account(name, account),
-                    Output::Deliver { id, account, prepare } => {
-                        interledger::send(self, account, prepare, Some(id))
+                    Output::Account(name, account) => {
+                        self.links.follow_account(name, account.as_ref());
+                        self.directory.set(name, account);
                     }
+                    Output::Deliver { id, account, prepare } => self.links.send(account, prepare, Some(id)),
                     Output::Reply(..) | Output::Event(_) => {}
                 }
             }
@@ -138,7 +127,9 @@ pub(crate) async fn serve(
     let NodeAccess { node, journal, events, history, rounds } = access;
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
-    let (streams, directory, links, resolver) = Default::default();
+    let (streams, directory): (_, Arc<Directory>) = Default::default();
+    let links = Arc::new(Links::new(id, node.clone(), directory.clone(), listener::most_connections()));
+    let resolver = Resolver::new(config.private_pointers);
     let api = Arc::new(Api {
         config,
         id,

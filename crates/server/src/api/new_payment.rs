@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::auth::Customer;
 use super::{Api, ApiError};
-use crate::interledger::{is_pointer, stream_details};
+use crate::interledger::pointer::{is_pointer, stream_details};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -13,7 +13,6 @@ use utoipa_axum::routes;
 use super::auth::{Customer, Operator};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{Api, ApiError, Destination, NewPayment, Routes, Shared, ask};
-use crate::interledger::resolve;
 
 const USUAL_WAIT_S: u32 = 40;
 const LONGEST_WAIT_S: u32 = 3660;
@@ -103,7 +102,7 @@ async fn request_to_pointer(api: &Api, order: Order, wait: Duration) -> Result<R
     if api.node.ask(Request::Payment { account: order.account, key: order.key.clone() }).await?.is_ok() {
         return Ok(Request::Pay { order, wait });
     }
-    let details = resolve(api, &order.to.to_string()).await?.into();
+    let details = api.resolver.resolve(order.account, &order.to.to_string()).await?.details.into();
     Ok(Request::PayOutside { order, details, wait })
 }
 

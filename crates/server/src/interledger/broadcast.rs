@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallow_engine::{Account, Change, Gateway, Interledger, MESH_PREFIX, Request};
+use tallow_engine::{Change, Gateway, Interledger, MESH_PREFIX, Reply, Request};
 use tallow_ilp::ccp::{self, Control, Mode, Route, Update};
 use tallow_ilp::{Code, Prepare, Reject, address};
 use tallow_money::Name;
@@ -16,19 +16,18 @@ use tallow_wire::sha256;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{own_address, reject, send, wall_ms};
-use crate::api::{Api, ApiError, ask};
+use super::{Links, wall_ms};
 
 const HEARTBEAT: Duration = Duration::from_secs(30);
 const HOLD_DOWN_MS: u32 = 45_000;
-const MOST_LEARNED: usize = 1_000;
-const LONGEST_PATH: usize = 32;
+const MAX_LEARNED: usize = 1_000;
+const MAX_PATH_HOPS: usize = 32;
 /// Messages are taken at this pace, since each may write to the journal. More than the queue holds get T05.
 const PACE: Duration = Duration::from_millis(100);
-const MOST_QUEUED: usize = 16;
+const MAX_QUEUED: usize = 16;
 
 /// The task's inbox. Dropping it ends the task.
-pub struct Exchange(mpsc::Sender<News>);
+pub struct Inbox(mpsc::Sender<News>);
 
 enum News {
     /// The connector has connected, or its account has changed.
@@ -37,40 +36,40 @@ enum News {
     Update(Update),
 }
 
-pub fn follow_account(api: &Arc<Api>, name: Name, account: Option<&Account>) {
-    let speaks = |terms: &Interledger| !terms.accept_routes.is_empty() || !terms.advertise_routes.is_empty();
-    if !account.is_some_and(|account| speaks(&account.interledger)) {
-        return api.links.end_broadcast(name);
-    }
-    api.links.with(name, |link| {
+pub fn is_wanted(terms: &Interledger) -> bool {
+    !terms.accept_routes.is_empty() || !terms.advertise_routes.is_empty()
+}
+
+/// Starts the account's task, or has it read the account's terms again.
+pub fn start(links: &Arc<Links>, name: Name) {
+    links.with(name, |link| {
         link.broadcast.get_or_insert_with(|| {
-            let (sender, inbox) = mpsc::channel(MOST_QUEUED);
-            tokio::spawn(Speaker::new(api.clone(), name).run(inbox));
-            Exchange(sender)
+            let (sender, inbox) = mpsc::channel(MAX_QUEUED);
+            tokio::spawn(Speaker::new(links.clone(), name).run(inbox));
+            Inbox(sender)
         });
     });
-    greet(api, name);
+    greet(links, name);
 }
 
-pub fn greet(api: &Api, name: Name) {
-    tell(api, name, News::Start).ok();
+pub fn greet(links: &Links, name: Name) {
+    tell(links, name, News::Start).ok();
 }
 
-pub fn hear(api: &Api, name: Name, prepare: &Prepare) -> Result<(), Reject> {
+pub fn hear(links: &Links, name: Name, prepare: &Prepare) -> Result<(), Reject> {
     let news = match prepare.destination.as_str() {
         ccp::CONTROL_DESTINATION => Control::decode(&prepare.data).map(News::Control),
         _ => Update::decode(&prepare.data).map(News::Update),
     };
-    tell(api, name, news.map_err(|malformed| reject(api, Code::F00_BAD_REQUEST, malformed))?)
+    tell(links, name, news.map_err(|malformed| links.reject(Code::F00_BAD_REQUEST, malformed))?)
 }
 
-fn tell(api: &Api, name: Name, news: News) -> Result<(), Reject> {
-    let queued =
-        api.links.with(name, |link| link.broadcast.as_ref().map(|inbox| inbox.0.try_send(news).is_ok()));
+fn tell(links: &Links, name: Name, news: News) -> Result<(), Reject> {
+    let queued = links.with(name, |link| link.broadcast.as_ref().map(|inbox| inbox.0.try_send(news).is_ok()));
     match queued {
         Some(true) => Ok(()),
-        Some(false) => Err(reject(api, Code::T05_RATE_LIMITED, "too many route messages")),
-        None => Err(reject(api, Code::F00_BAD_REQUEST, "this account exchanges no routes")),
+        Some(false) => Err(links.reject(Code::T05_RATE_LIMITED, "too many route messages")),
+        None => Err(links.reject(Code::F00_BAD_REQUEST, "this account exchanges no routes")),
     }
 }
 
@@ -95,8 +94,8 @@ impl Table {
             self.epoch = update.to_epoch;
             update.withdrawn.iter().for_each(|prefix| _ = self.prefixes.remove(prefix));
             for Route { prefix, path, .. } in update.new_routes {
-                let sound = path.len() <= LONGEST_PATH && !path.iter().any(|hop| hop == own_address);
-                if sound && is_allowed(&prefix, allowed) && self.prefixes.len() < MOST_LEARNED {
+                let sound = path.len() <= MAX_PATH_HOPS && !path.iter().any(|hop| hop == own_address);
+                if sound && is_allowed(&prefix, allowed) && self.prefixes.len() < MAX_LEARNED {
                     self.prefixes.insert(prefix);
                 } else {
                     self.prefixes.remove(&prefix);
@@ -128,7 +127,7 @@ fn is_allowed(prefix: &str, allowed: &[String]) -> bool {
 }
 
 struct Speaker {
-    api: Arc<Api>,
+    links: Arc<Links>,
     name: Name,
     terms: Interledger,
     heard: Table,
@@ -141,9 +140,9 @@ struct Speaker {
 }
 
 impl Speaker {
-    fn new(api: Arc<Api>, name: Name) -> Self {
+    fn new(links: Arc<Links>, name: Name) -> Self {
         let (terms, heard, advertised) = Default::default();
-        Self { api, name, terms, heard, in_step: false, mode: Mode::Sync, advertised }
+        Self { links, name, terms, heard, in_step: false, mode: Mode::Sync, advertised }
     }
 
     async fn run(mut self, mut inbox: mpsc::Receiver<News>) {
@@ -152,7 +151,7 @@ impl Speaker {
             match timeout_at(heartbeat, inbox.recv()).await {
                 Ok(None) => return,
                 Ok(Some(News::Start)) => {
-                    let Some(account) = self.api.directory.get(self.name) else { continue };
+                    let Some(account) = self.links.directory.get(self.name) else { continue };
                     (self.terms, self.heard, self.in_step) =
                         ((*account.interledger).clone(), Table::default(), false);
                     asked_back = false;
@@ -168,7 +167,7 @@ impl Speaker {
                     self.advertise();
                 }
                 Ok(Some(News::Update(update))) => {
-                    if let Err(ApiError { error }) = self.learn(update).await {
+                    if let Err(error) = self.learn(update).await {
                         tracing::warn!(account = %self.name, %error, "a connector's routes were not applied");
                     }
                 }
@@ -201,7 +200,7 @@ impl Speaker {
         if self.mode == Mode::Idle {
             return;
         }
-        let (speaker, listed) = (own_address(&self.api), &self.terms.advertise_routes);
+        let (speaker, listed) = (self.links.own_address(), &self.terms.advertise_routes);
         self.advertised.extend(listed.iter().cloned());
         let route = |prefix: &String| Route {
             prefix: prefix.clone(),
@@ -224,18 +223,20 @@ impl Speaker {
 
     fn send(&self, destination: &str, data: Vec<u8>) {
         let expiry = wall_ms() + HEARTBEAT.as_millis() as u64;
-        send(&self.api, self.name, Prepare::to_peer(destination, expiry, data), None);
+        self.links.send(self.name, Prepare::to_peer(destination, expiry, data), None);
     }
 
-    async fn learn(&mut self, update: Update) -> Result<(), ApiError> {
+    async fn learn(&mut self, update: Update) -> anyhow::Result<()> {
         let (allowed, latest) = (&self.terms.accept_routes, update.current_epoch);
-        self.in_step = self.heard.apply(update, allowed, &own_address(&self.api));
+        self.in_step = self.heard.apply(update, allowed, &self.links.own_address());
         if !self.in_step {
             self.ask_for_routes();
         } else if self.heard.epoch >= latest {
-            let routes = ask!(self.api, Request::Routes => Routes);
+            let Reply::Routes(routes) = self.links.node.ask(Request::Routes).await?? else {
+                unreachable!("the engine answers with its routes");
+            };
             let changes = self.heard.changes(&routes, allowed, Gateway::Account(self.name));
-            for reply in self.api.node.ask_all(changes.into_iter().map(Request::Change).collect()).await? {
+            for reply in self.links.node.ask_all(changes.into_iter().map(Request::Change).collect()).await? {
                 reply?;
             }
         }
@@ -276,7 +277,7 @@ mod tests {
             ("test.other", &[]),
             ("g.tallow.someone", &[]),
             ("g.loop", &["g.acme", OWN]),
-            ("g.far", &["g.hop"; LONGEST_PATH + 1]),
+            ("g.far", &["g.hop"; MAX_PATH_HOPS + 1]),
             ("g.not valid", &[]),
         ];
         let mut table = Table::default();

@@ -1,95 +1,194 @@
-//! ILP over HTTP, in the synchronous form that deployed software uses: the answer is the response's body.
+//! ILP over HTTP (RFC 35), in both of its forms.
+//!
+//! Deployed software gives the answer as the response's body. In the RFC's present form the response is a 202,
+//! and the answer is posted back under the Prepare's `Request-Id`. The other end chooses, packet by packet.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
-use axum::body::Body;
-use axum::extract::State;
-use axum::http::header;
-use axum::response::IntoResponse;
-use reqwest::{Client, RequestBuilder};
-use tallow_engine::Request;
+use anyhow::{Context, ensure};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue};
+use reqwest::{RequestBuilder, StatusCode, Url};
 use tallow_engine::frame::BundleId;
+use tallow_engine::{Account, Request};
 use tallow_ilp::{Answer, Code, LARGEST_PACKET, Prepare, decode_answer, encode_answer};
 use tallow_money::Name;
-use tokio::sync::Semaphore;
-use utoipa_axum::routes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+use uuid::Uuid;
 
-use super::links::{Unsent, conclude};
-use super::{Intake, answer_of, reject, take_in, wall_ms};
-use crate::api::{Api, ApiError, Customer, Routes, Shared, read_body};
+use super::links::Unsent;
+use super::open_requests::OpenRequests;
+use super::{Intake, Links, wall_ms};
+use crate::config::random_bytes;
 use crate::fetch::{client_builder, read_up_to};
 
-const OCTET_STREAM: &str = "application/octet-stream";
-/// Each takes a connection.
-const MOST_POSTS_PER_ACCOUNT: usize = 512;
+pub const OCTET_STREAM: &str = "application/octet-stream";
+pub const REQUEST_ID: &str = "request-id";
+pub const CALLBACK_URL: &str = "callback-url";
+/// For each account, of Prepares and again of callbacks. Each takes a connection.
+const MAX_POSTS: usize = 512;
+const CALLBACK_TIMEOUT: Duration = Duration::from_secs(2);
+const FIRST_CALLBACK_RETRY: Duration = Duration::from_millis(50);
+/// No deployed sender waits longer for an answer.
+const CALLBACK_PATIENCE: Duration = Duration::from_secs(30);
 
-pub fn routes() -> Routes {
-    Routes::new().routes(routes!(ilp_over_http))
+/// One account's requests, so that a slow connector holds up no other.
+pub(super) struct Link {
+    prepares: Arc<Semaphore>,
+    callbacks: Arc<Semaphore>,
+    open: OpenRequests<Uuid>,
 }
 
-/// Send one ILP Prepare, and get its Fulfill or Reject
-#[utoipa::path(
-    post,
-    path = "/v1/accounts/{account}/ilp",
-    request_body(content_type = "application/octet-stream"),
-    responses((status = OK, content_type = "application/octet-stream")),
-)]
-async fn ilp_over_http(
-    client: Customer,
-    State(api): Shared,
-    body: Body,
-) -> Result<impl IntoResponse, ApiError> {
-    let answer = match take_in(&api, &client, &read_body(body).await?) {
-        Intake::Answered(answer) => answer,
-        Intake::Forward(prepare) => {
-            answer_of(&api, api.node.ask(Request::Send { account: client.name, prepare }).await)
-        }
-    };
-    Ok(([(header::CONTENT_TYPE, OCTET_STREAM)], encode_answer(&answer)))
-}
-
-/// Made on first use, since most nodes never post a packet.
-#[derive(Default)]
-pub struct Outbound(OnceLock<reqwest::Result<Client>>);
-
-/// The room for one account's requests, so that a slow connector holds up no other.
-pub struct Posts(Arc<Semaphore>);
-
-impl Default for Posts {
+impl Default for Link {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MOST_POSTS_PER_ACCOUNT)))
+        let slots = || Arc::new(Semaphore::new(MAX_POSTS));
+        Self { prepares: slots(), callbacks: slots(), open: OpenRequests::default() }
     }
 }
 
-pub fn post(api: &Arc<Api>, name: Name, prepare: Prepare, bundle: Option<BundleId>) -> Result<(), Unsent> {
-    let absent = (Code::T01_PEER_UNREACHABLE, "the account's ILP client is not connected");
-    let account = api.directory.get(name).ok_or(absent)?;
-    let url = account.interledger.url.as_ref().ok_or(absent)?;
-    let client = api.links.http.0.get_or_init(|| client_builder().build()).as_ref();
-    let client = client.map_err(|_| (Code::T00_INTERNAL_ERROR, "the node cannot load its TLS roots"))?;
-    let place = api.links.with(name, |link| link.posts.0.clone().try_acquire_owned());
-    let place = place.map_err(|_| (Code::T02_PEER_BUSY, "the account's ILP client has too many packets"))?;
+/// Forwards a client's Prepare, and gives its answer.
+pub async fn answer(links: &Links, name: Name, account: &Account, packet: &[u8]) -> Answer {
+    match links.take_in(name, account, packet) {
+        Intake::Answered(answer) => answer,
+        Intake::Forward(prepare) => {
+            links.answer_of(links.node.ask(Request::Send { account: name, prepare }).await)
+        }
+    }
+}
 
-    let request = (client.post(url).header(header::CONTENT_TYPE, OCTET_STREAM))
-        .bearer_auth(account.interledger.token.as_deref().unwrap_or(""))
+/// Takes an answer that a client has posted back, and says whether its Prepare was open.
+pub fn take_answer(links: &Links, name: Name, request_id: &HeaderValue, answer: Answer) -> bool {
+    let id = Uuid::try_parse_ascii(request_id.as_bytes()).ok();
+    let bundle = id.and_then(|id| links.with(name, |link| link.http.open.remove(&id)));
+    links.conclude(bundle.map(|id| (id, answer)));
+    bundle.is_some()
+}
+
+/// Where a client wants the answer to one Prepare.
+pub struct Callback {
+    url: Url,
+    request_id: HeaderValue,
+}
+
+impl Callback {
+    /// The client chooses the URL and the node adds a token, so it must be on the server that the operator named.
+    pub fn new(
+        account: &Account,
+        url: &HeaderValue,
+        request_id: Option<&HeaderValue>,
+    ) -> anyhow::Result<Self> {
+        let request_id = request_id.context("a Callback-Url needs a Request-Id")?.clone();
+        let url =
+            url.to_str().ok().and_then(|url| Url::parse(url).ok()).context("the Callback-Url is no URL")?;
+        let known = account.interledger.url.as_deref().and_then(|known| Url::parse(known).ok());
+        ensure!(
+            known.is_some_and(|known| known.origin() == url.origin()),
+            "a Callback-Url must have the scheme, host and port of the account's interledger.url"
+        );
+        Ok(Self { url, request_id })
+    }
+
+    /// Forwards the Prepare and posts its answer. Returns false if the account has too many open.
+    pub fn spawn(self, links: Arc<Links>, name: Name, account: Arc<Account>, packet: Vec<u8>) -> bool {
+        let Ok(slot) = links.with(name, |link| link.http.callbacks.clone().try_acquire_owned()) else {
+            return false;
+        };
+        tokio::spawn(async move {
+            let answer = encode_answer(&answer(&links, name, &account, &packet).await);
+            if timeout(CALLBACK_PATIENCE, self.post(&links, &account, answer)).await != Ok(true) {
+                tracing::debug!(account = %name, "an ILP client did not take its answer");
+            }
+            drop(slot);
+        });
+        true
+    }
+
+    /// Tries again after a 5xx or no response, and says whether the answer was taken.
+    async fn post(&self, links: &Links, account: &Account, answer: Vec<u8>) -> bool {
+        let mut pause = FIRST_CALLBACK_RETRY;
+        while let Ok(request) = request(links, account, self.url.as_str()) {
+            let request = request.header(REQUEST_ID, &self.request_id).timeout(CALLBACK_TIMEOUT);
+            match request.body(answer.clone()).send().await {
+                Ok(response) if !response.status().is_server_error() => {
+                    return response.status().is_success();
+                }
+                _ => sleep(pause).await,
+            }
+            pause = CALLBACK_TIMEOUT.min(pause * 2);
+        }
+        false
+    }
+}
+
+fn request(links: &Links, account: &Account, url: &str) -> Result<RequestBuilder, Unsent> {
+    let client = links.http.get_or_init(|| client_builder().build()).as_ref();
+    let client = client.map_err(|_| (Code::T01_PEER_UNREACHABLE, "the node cannot load its TLS roots"))?;
+    let request = client.post(url).header(CONTENT_TYPE, OCTET_STREAM).header(ACCEPT, OCTET_STREAM);
+    Ok(request.bearer_auth(account.interledger.token.as_deref().unwrap_or("")))
+}
+
+pub(super) fn post(
+    links: &Arc<Links>,
+    name: Name,
+    prepare: Prepare,
+    bundle: Option<BundleId>,
+) -> Result<(), Unsent> {
+    let absent = (Code::T01_PEER_UNREACHABLE, "the account's ILP client is not connected");
+    let account = links.directory.get(name).ok_or(absent)?;
+    let id = uuid::Builder::from_random_bytes(random_bytes()).into_uuid();
+    let request = request(links, &account, account.interledger.url.as_ref().ok_or(absent)?)?
+        .header(REQUEST_ID, id.to_string())
         .timeout(Duration::from_millis(prepare.expires_at_ms.saturating_sub(wall_ms())))
         .body(prepare.encode());
-    let api = api.clone();
-    tokio::spawn(async move {
-        let answer = exchange(request).await.unwrap_or_else(|error| {
-            // The cause may name the operator's own hosts, so the sender is not told it.
-            tracing::debug!(account = %name, "ILP over HTTP failed: {error:#}");
-            Err(reject(&api, Code::T01_PEER_UNREACHABLE, "the account's ILP client gave no answer"))
-        });
-        conclude(&api, bundle.map(|id| (id, answer)));
-        drop(place);
+    let slot = links.with(name, |link| {
+        let slot = link.http.prepares.clone().try_acquire_owned().ok()?;
+        if let Some(bundle) = bundle {
+            link.http.open.insert(id, bundle, prepare.expires_at_ms);
+        }
+        Some(slot)
     });
+    let slot = slot.ok_or((Code::T02_PEER_BUSY, "the account's ILP client has too many packets"))?;
+    tokio::spawn(await_answer(links.clone(), name, id, request, slot));
     Ok(())
 }
 
-async fn exchange(request: RequestBuilder) -> anyhow::Result<Answer> {
-    let body = read_up_to(request.send().await?.error_for_status()?, LARGEST_PACKET).await?;
-    decode_answer(&body).context("the body is not a Fulfill or a Reject")
+async fn await_answer(
+    links: Arc<Links>,
+    name: Name,
+    id: Uuid,
+    request: RequestBuilder,
+    _slot: OwnedSemaphorePermit,
+) {
+    let answer = match exchange(request).await {
+        Ok(None) => return,
+        Ok(Some(answer)) => answer,
+        Err(error) => {
+            // The cause may name the operator's own hosts, so the sender is not told it.
+            tracing::debug!(account = %name, "ILP over HTTP failed: {error:#}");
+            Err(links.reject(code_for(&error), "the account's ILP client gave no answer"))
+        }
+    };
+    links.conclude(links.with(name, |link| link.http.open.remove(&id)).map(|bundle| (bundle, answer)));
+}
+
+/// `None` if the answer is to be posted back.
+async fn exchange(request: RequestBuilder) -> anyhow::Result<Option<Answer>> {
+    let response = request.send().await?.error_for_status()?;
+    let is_accepted = response.status() == StatusCode::ACCEPTED;
+    match decode_answer(&read_up_to(response, LARGEST_PACKET).await?) {
+        Err(_) if is_accepted => Ok(None),
+        decoded => decoded.map(Some).context("the body is not a Fulfill or a Reject"),
+    }
+}
+
+/// T00 and R00 tell the sender that the client may have acted on the packet. The others say that it did not.
+fn code_for(error: &anyhow::Error) -> Code {
+    match error.downcast_ref::<reqwest::Error>().map(|error| (error, error.status())) {
+        Some((error, _)) if error.is_connect() || error.is_builder() => Code::T01_PEER_UNREACHABLE,
+        Some((error, _)) if error.is_timeout() => Code::R00_TRANSFER_TIMED_OUT,
+        Some((_, Some(StatusCode::TOO_MANY_REQUESTS))) => Code::T02_PEER_BUSY,
+        Some((_, Some(status))) if status.is_client_error() => Code::T01_PEER_UNREACHABLE,
+        _ => Code::T00_INTERNAL_ERROR,
+    }
 }

@@ -1,66 +1,77 @@
 //! The ways to reach each account's own ILP client, and the choice between them.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use tallow_engine::Request;
 use tallow_engine::frame::BundleId;
+use tallow_engine::{Account, Request};
 use tallow_ilp::{Answer, Code, Prepare};
 use tallow_money::Name;
+use tallow_wire::NodeId;
+use tokio::sync::Semaphore;
 
-use super::{broadcast, btp, http, reject};
-use crate::api::Api;
+use super::{broadcast, btp, http};
+use crate::NodeHandle;
+use crate::directory::Directory;
 
-#[derive(Default)]
 pub struct Links {
+    pub(super) id: NodeId,
+    pub(super) node: NodeHandle,
+    pub(super) directory: Arc<Directory>,
+    pub(super) btp_slots: Arc<Semaphore>,
+    /// Made on first use, since most nodes never post a packet.
+    pub(super) http: OnceLock<reqwest::Result<reqwest::Client>>,
     accounts: Mutex<HashMap<Name, Link>>,
-    pub(super) btp: btp::Places,
-    pub(super) http: http::Outbound,
 }
 
 #[derive(Default)]
 pub(super) struct Link {
-    /// Oldest first. Any may send, and the newest receives.
-    pub sessions: Vec<Arc<btp::Session>>,
-    pub posts: http::Posts,
-    pub broadcast: Option<broadcast::Exchange>,
-}
-
-impl Links {
-    /// Only for an account that exists, since its link is kept.
-    pub(super) fn with<T>(&self, account: Name, act: impl FnOnce(&mut Link) -> T) -> T {
-        act(self.accounts().entry(account).or_default())
-    }
-
-    /// For connections whose token is no longer good. Each is closed when it next says anything.
-    pub fn stop_delivering_over_btp(&self, account: Name) {
-        self.accounts().entry(account).and_modify(|link| link.sessions.clear());
-    }
-
-    pub(super) fn end_broadcast(&self, account: Name) {
-        self.accounts().entry(account).and_modify(|link| link.broadcast = None);
-    }
-
-    fn accounts(&self) -> MutexGuard<'_, HashMap<Name, Link>> {
-        self.accounts.lock().expect("nothing panics while it holds the links")
-    }
-}
-
-/// Sends a packet to an account's client: over BTP if one is connected, or else to its URL. The engine hears
-/// the answer if the packet is one of its `bundle`s.
-pub fn send(api: &Arc<Api>, account: Name, prepare: Prepare, bundle: Option<BundleId>) {
-    let sent = match api.links.with(account, |link| link.sessions.last().cloned()) {
-        Some(session) => session.send(&prepare, bundle),
-        None => http::post(api, account, prepare, bundle),
-    };
-    if let Err((code, why)) = sent {
-        conclude(api, bundle.map(|id| (id, Err(reject(api, code, why)))));
-    }
+    pub btp: btp::Link,
+    pub http: http::Link,
+    pub broadcast: Option<broadcast::Inbox>,
 }
 
 /// Why a packet did not leave.
 pub(super) type Unsent = (Code, &'static str);
 
-pub(super) fn conclude(api: &Api, answers: impl IntoIterator<Item = (BundleId, Answer)>) {
-    api.node.insist(answers.into_iter().map(|(id, answer)| Request::Answer { id, answer }));
+impl Links {
+    pub fn new(id: NodeId, node: NodeHandle, directory: Arc<Directory>, max_connections: usize) -> Self {
+        let btp_slots = Arc::new(Semaphore::new(max_connections));
+        Self { id, node, directory, btp_slots, http: OnceLock::new(), accounts: Mutex::default() }
+    }
+
+    /// Comes before the directory has the account's new settings.
+    pub fn follow_account(self: &Arc<Self>, name: Name, account: Option<&Account>) {
+        let token = account.map(|account| account.token_sha256);
+        if self.directory.get(name).is_some_and(|known| Some(known.token_sha256) != token) {
+            self.accounts().entry(name).and_modify(|link| link.btp.stop_delivering());
+        }
+        if account.is_some_and(|account| broadcast::is_wanted(&account.interledger)) {
+            broadcast::start(self, name);
+        } else {
+            self.accounts().entry(name).and_modify(|link| link.broadcast = None);
+        }
+    }
+
+    /// Sends a packet to an account's client: over BTP if one is connected, or else to its URL. The engine hears
+    /// the answer if the packet is one of its `bundle`s.
+    pub fn send(self: &Arc<Self>, account: Name, prepare: Prepare, bundle: Option<BundleId>) {
+        let sent = self.with(account, |link| link.btp.send(&prepare, bundle));
+        if let Err((code, why)) = sent.unwrap_or_else(|| http::post(self, account, prepare, bundle)) {
+            self.conclude(bundle.map(|id| (id, Err(self.reject(code, why)))));
+        }
+    }
+
+    pub(super) fn conclude(&self, answers: impl IntoIterator<Item = (BundleId, Answer)>) {
+        self.node.insist(answers.into_iter().map(|(id, answer)| Request::Answer { id, answer }));
+    }
+
+    /// Only for an account that exists, since its link is kept.
+    pub(super) fn with<T>(&self, account: Name, act: impl FnOnce(&mut Link) -> T) -> T {
+        act(self.accounts().entry(account).or_default())
+    }
+
+    fn accounts(&self) -> MutexGuard<'_, HashMap<Name, Link>> {
+        self.accounts.lock().expect("nothing panics while it holds the links")
+    }
 }

@@ -1,0 +1,103 @@
+//! What an account's BTP connections share, and what outlasts each of them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::ws::Message;
+use tallow_engine::frame::BundleId;
+use tallow_ilp::btp::{Call, Packet};
+use tallow_ilp::{Code, Prepare};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
+
+use super::{MAX_UNWRITTEN, message};
+use crate::config::random_bytes;
+use crate::interledger::links::Unsent;
+use crate::interledger::open_requests::OpenRequests;
+
+/// Deployed clients wait this long for a response.
+const MAX_RESPONSE_AGE: Duration = Duration::from_secs(35);
+
+/// One authenticated connection, as those who send on it see it.
+pub(super) struct Connection {
+    pub outbox: mpsc::Sender<Message>,
+    pub opened_at: Instant,
+    pub has_late_responses: Notify,
+}
+
+/// A response whose request came on a connection that has ended.
+pub(super) struct LateResponse {
+    pub request: u32,
+    pub message: Message,
+    /// When that connection opened. One that is older is another client's.
+    pub after: Instant,
+    pub ready_at: Instant,
+}
+
+pub struct Link {
+    /// Oldest first. Any may send, and the newest receives.
+    connections: Vec<Arc<Connection>>,
+    last_request: u32,
+    pub(super) open: OpenRequests<u32>,
+    late: VecDeque<LateResponse>,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        // A client may still answer what the node asked before it restarted.
+        let last_request = u32::from_le_bytes(random_bytes());
+        Self { connections: Vec::new(), last_request, open: OpenRequests::default(), late: VecDeque::new() }
+    }
+}
+
+impl Link {
+    /// `None` if no client is connected.
+    pub fn send(&mut self, prepare: &Prepare, bundle: Option<BundleId>) -> Option<Result<(), Unsent>> {
+        let Ok(room) = self.connections.last()?.outbox.try_reserve() else {
+            return Some(Err((Code::T02_PEER_BUSY, "the account's ILP client is not keeping up")));
+        };
+        self.last_request = self.last_request.wrapping_add(1);
+        if let Some(bundle) = bundle {
+            self.open.insert(self.last_request, bundle, prepare.expires_at_ms);
+        }
+        room.send(message(&Packet::ilp(self.last_request, Call::Message, &prepare.encode())));
+        Some(Ok(()))
+    }
+
+    /// For connections whose token is no longer good. Each is closed when it next says anything.
+    pub fn stop_delivering(&mut self) {
+        self.connections.clear();
+    }
+
+    pub(super) fn connections(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub(super) fn connect(&mut self, connection: Arc<Connection>) {
+        connection.has_late_responses.notify_one();
+        self.connections.push(connection);
+    }
+
+    pub(super) fn disconnect(&mut self, connection: &Arc<Connection>) {
+        self.connections.retain(|other| !Arc::ptr_eq(other, connection));
+    }
+
+    /// Keeps the response for the client's next connection, which may be open already.
+    pub(super) fn keep(&mut self, response: LateResponse) {
+        if self.late.len() == MAX_UNWRITTEN {
+            self.late.pop_front();
+        }
+        self.late.push_back(response);
+        if let Some(newest) = self.connections.last() {
+            newest.has_late_responses.notify_one();
+        }
+    }
+
+    pub(super) fn take_late_responses(&mut self, connection: &Connection) -> VecDeque<LateResponse> {
+        let fresh = self.late.drain(..).filter(|late| late.ready_at.elapsed() < MAX_RESPONSE_AGE);
+        let (own, others) = fresh.partition(|late| late.after < connection.opened_at);
+        self.late = others;
+        own
+    }
+}

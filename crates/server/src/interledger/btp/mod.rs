@@ -1,0 +1,279 @@
+//! BTP (RFC 23): ILP packets both ways over one WebSocket. Whatever is ready is read, handed over or written at once.
+//!
+//! A request outlives its connection. A client that reconnects can answer it, or be answered, on the new one.
+
+mod link;
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::response::Response;
+use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use tallow_engine::{Account, Refusal, Reply, Request};
+use tallow_ilp::btp::{Call, Packet};
+use tallow_ilp::{Answer, Code, decode_answer, encode_answer, timestamp};
+use tallow_money::Name;
+use tallow_wire::TokenHash;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, interval_at, timeout};
+
+pub(super) use self::link::Link;
+use self::link::{Connection, LateResponse};
+use super::{Intake, Links, broadcast, wall_ms};
+use crate::{Labelled, Unavailable};
+
+const MAX_MESSAGE_BYTES: usize = 64 * 1024;
+const READ_BUFFER: usize = 16 * 1024;
+/// Beyond this the client's packets wait to be read, and packets for it get T02.
+const MAX_UNWRITTEN: usize = 16_384;
+const MESSAGES_AT_ONCE: usize = 1024;
+const AUTH_TIMEOUT: Duration = Duration::from_secs(5);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that says nothing between one ping and the next is gone.
+const PING_EVERY: Duration = Duration::from_secs(20);
+
+/// A BTP error's code and name.
+type ErrorKind = ([u8; 3], &'static [u8]);
+const NOT_ACCEPTED: ErrorKind = (*b"F00", b"NotAcceptedError");
+const UNREACHABLE: ErrorKind = (*b"T00", b"UnreachableError");
+
+/// Takes over the connection, unless the node has too many.
+pub fn accept(links: Arc<Links>, name: Name, upgrade: WebSocketUpgrade) -> Option<Response> {
+    let slot = links.btp_slots.clone().try_acquire_owned().ok()?;
+    let upgrade = upgrade.read_buffer_size(READ_BUFFER).max_message_size(MAX_MESSAGE_BYTES);
+    Some(upgrade.max_frame_size(MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
+        let Err(cause) = run(&links, name, socket).await;
+        tracing::debug!(account = %name, "a BTP connection ended: {cause:#}");
+        drop(slot);
+    }))
+}
+
+async fn run(links: &Links, name: Name, mut socket: WebSocket) -> anyhow::Result<Infallible> {
+    let (request, token) = authenticate(links, name, &mut socket).await?;
+    let (outbox, mut unwritten) = mpsc::channel(MAX_UNWRITTEN);
+    // It is written only once packets can reach the client.
+    outbox.try_send(message(&Packet { request, call: Call::Response, entries: Vec::new() }))?;
+    let connection =
+        Arc::new(Connection { outbox, opened_at: Instant::now(), has_late_responses: Notify::new() });
+    links.with(name, |link| link.btp.connect(connection.clone()));
+    broadcast::greet(links, name);
+
+    let (sink, source) = socket.split();
+    let mut reader = Reader { links, name, token, connection: &connection, open: FuturesUnordered::new() };
+    let ended = tokio::select! {
+        ended = reader.run(source) => ended,
+        ended = write(sink, &mut unwritten) => ended,
+    };
+
+    links.with(name, |link| link.btp.disconnect(&connection));
+    while let Ok(message) = unwritten.try_recv() {
+        reader.take_back(message);
+    }
+    while let Some((request, reply)) = reader.open.next().await {
+        reader.respond_later(request, response(request, &links.answer_of(reply)));
+    }
+    ended
+}
+
+/// Gives the first request's id and its token. A refusal closes the socket too: after an Error alone, deployed
+/// clients wait for ever.
+async fn authenticate(links: &Links, name: Name, socket: &mut WebSocket) -> anyhow::Result<(u32, TokenHash)> {
+    let first = timeout(AUTH_TIMEOUT, async {
+        loop {
+            if let Message::Binary(bytes) = socket.next().await.context("the client left")??
+                && let Ok(packet) = Packet::decode(&bytes)
+            {
+                let token = packet.auth_token().and_then(|token| str::from_utf8(token).ok());
+                return anyhow::Ok((
+                    packet.request,
+                    token.filter(|token| !token.is_empty()).map(TokenHash::of),
+                ));
+            }
+        }
+    });
+    let (request, token) = first.await.unwrap_or(Ok((0, None)))?;
+    // An account holds no more connections than it leaves free.
+    let has_slot = || links.with(name, |link| link.btp.connections()) <= links.btp_slots.available_permits();
+    let (kind, why) = match token.filter(|token| links.directory.unlock(name, token).is_some()) {
+        Some(token) if has_slot() => return Ok((request, token)),
+        Some(_) => (UNREACHABLE, "this account has too many BTP connections"),
+        None => (NOT_ACCEPTED, "the first message must carry this account's token, within 5 s"),
+    };
+    socket.send(error(request, kind, why)).await?;
+    socket.close().await?;
+    bail!(why)
+}
+
+async fn write(
+    mut sink: SplitSink<WebSocket, Message>,
+    unwritten: &mut mpsc::Receiver<Message>,
+) -> anyhow::Result<Infallible> {
+    let mut burst = Vec::new();
+    while unwritten.recv_many(&mut burst, MESSAGES_AT_ONCE).await > 0 {
+        let mut burst = futures_util::stream::iter(burst.drain(..).map(Ok));
+        timeout(WRITE_TIMEOUT, sink.send_all(&mut burst)).await.context("the client is not reading")??;
+    }
+    bail!("the connection is over")
+}
+
+fn message(packet: &Packet<'_>) -> Message {
+    Message::binary(packet.encode())
+}
+
+fn response(request: u32, answer: &Answer) -> Message {
+    message(&Packet::ilp(request, Call::Response, &encode_answer(answer)))
+}
+
+fn error(request: u32, (code, name): ErrorKind, why: &str) -> Message {
+    let now = timestamp::encode_variable(wall_ms());
+    let call = Call::Error { code, name, triggered_at: now.as_bytes(), data: why.as_bytes() };
+    message(&Packet { request, call, entries: Vec::new() })
+}
+
+struct Reader<'a> {
+    links: &'a Links,
+    name: Name,
+    token: TokenHash,
+    connection: &'a Connection,
+    /// The client's packets that the engine has, by request. The account's count bounds them.
+    open: FuturesUnordered<Labelled<u32, Result<Reply, Refusal>>>,
+}
+
+impl Reader<'_> {
+    async fn run(&mut self, source: SplitStream<WebSocket>) -> anyhow::Result<Infallible> {
+        let mut source = source.ready_chunks(MESSAGES_AT_ONCE);
+        let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
+        pings.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut heard = true;
+        loop {
+            tokio::select! {
+                burst = source.next() => {
+                    heard = true;
+                    self.read(burst.context("the client left")?).await?;
+                }
+                Some(first) = self.open.next() => self.pass_replies(first).await?,
+                () = self.connection.has_late_responses.notified() => self.pass_late_responses().await?,
+                _ = pings.tick() => {
+                    anyhow::ensure!(std::mem::take(&mut heard), "the client fell silent");
+                    self.write(Message::Ping(Default::default())).await?;
+                }
+            }
+        }
+    }
+
+    fn account(&self) -> anyhow::Result<Arc<Account>> {
+        self.links.directory.unlock(self.name, &self.token).context("the token was replaced")
+    }
+
+    async fn read(&mut self, burst: Vec<Result<Message, axum::Error>>) -> anyhow::Result<()> {
+        let account = self.account()?;
+        // BTP never answers what it cannot read.
+        let packets = burst.iter().filter_map(|message| match message {
+            Ok(Message::Binary(bytes)) => Packet::decode(bytes).ok(),
+            _ => None,
+        });
+        let (responses, requests): (Vec<_>, Vec<_>) =
+            packets.partition(|packet| matches!(packet.call, Call::Response | Call::Error { .. }));
+        // Answers go first: a Fulfill that is late upstream has already been paid for here.
+        let bundles: Vec<_> = self.links.with(self.name, |link| {
+            responses
+                .iter()
+                .filter_map(|packet| Some((link.btp.open.remove(&packet.request)?, packet)))
+                .collect()
+        });
+        self.links.conclude(bundles.into_iter().map(|(id, response)| (id, self.answer_in(response))));
+        self.take_requests(&account, requests).await?;
+        burst.into_iter().try_for_each(|message| message.map(drop)).context("the WebSocket failed")
+    }
+
+    fn answer_in(&self, response: &Packet<'_>) -> Answer {
+        let packet = response.ilp_packet().filter(|_| response.call == Call::Response);
+        packet.and_then(|packet| decode_answer(packet).ok()).unwrap_or_else(|| {
+            let is_temporary = matches!(response.call, Call::Error { code: [b'T', ..], .. });
+            let code = if is_temporary { Code::T01_PEER_UNREACHABLE } else { Code::F00_BAD_REQUEST };
+            Err(self.links.reject(code, "the account's ILP client took no packet"))
+        })
+    }
+
+    async fn take_requests(&mut self, account: &Account, packets: Vec<Packet<'_>>) -> anyhow::Result<()> {
+        let (mut numbers, mut forwards): (Vec<u32>, Vec<Request>) = Default::default();
+        for packet in packets {
+            let prepare = packet.ilp_packet().filter(|_| packet.call == Call::Message);
+            match prepare.map(|prepare| self.links.take_in(self.name, account, prepare)) {
+                Some(Intake::Forward(prepare)) => {
+                    numbers.push(packet.request);
+                    forwards.push(Request::Send { account: self.name, prepare });
+                }
+                Some(Intake::Answered(answer)) => self.write(response(packet.request, &answer)).await?,
+                None => {
+                    let why =
+                        "only a Message whose first sub-protocol is ilp is taken, and no name may repeat";
+                    self.write(error(packet.request, NOT_ACCEPTED, why)).await?;
+                }
+            }
+        }
+        match self.links.node.submit(forwards) {
+            Ok(replies) => {
+                self.open.extend(replies.into_iter().zip(numbers).map(|(reply, n)| reply.labelled(n)))
+            }
+            Err(why) => {
+                for request in numbers {
+                    self.write(response(request, &self.links.answer_of(Err(why)))).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn pass_replies(
+        &mut self,
+        first: (u32, Result<Result<Reply, Refusal>, Unavailable>),
+    ) -> anyhow::Result<()> {
+        let mut ready = Some(first);
+        while let Some((request, reply)) = ready {
+            self.write(response(request, &self.links.answer_of(reply))).await?;
+            ready = self.open.next().now_or_never().flatten();
+        }
+        Ok(())
+    }
+
+    async fn pass_late_responses(&mut self) -> anyhow::Result<()> {
+        self.account()?;
+        let responses = self.links.with(self.name, |link| link.btp.take_late_responses(self.connection));
+        // A client that uses an id again has forgotten its first request.
+        let reused: HashSet<_> = self.open.iter().map(Labelled::label).collect();
+        for late in responses.into_iter().filter(|late| !reused.contains(&late.request)) {
+            self.write(late.message).await?;
+        }
+        Ok(())
+    }
+
+    async fn write(&self, message: Message) -> anyhow::Result<()> {
+        // Yielding here would split one round's answers over many writes.
+        Ok(unconstrained(self.connection.outbox.send(message)).await?)
+    }
+
+    /// For what the connection ended without writing. A Prepare that never left need not wait for its expiry.
+    fn take_back(&self, message: Message) {
+        let Message::Binary(bytes) = &message else { return };
+        let Ok(Packet { request, call, .. }) = Packet::decode(bytes) else { return };
+        if call != Call::Message {
+            return self.respond_later(request, message.clone());
+        }
+        let bundle = self.links.with(self.name, |link| link.btp.open.remove(&request));
+        let gone = self.links.reject(Code::T01_PEER_UNREACHABLE, "the account's ILP client disconnected");
+        self.links.conclude(bundle.map(|id| (id, Err(gone))));
+    }
+
+    fn respond_later(&self, request: u32, message: Message) {
+        let late =
+            LateResponse { request, message, after: self.connection.opened_at, ready_at: Instant::now() };
+        self.links.with(self.name, |link| link.btp.keep(late));
+    }
+}
