@@ -59,6 +59,7 @@ impl Node {
             }
             Change::Lane(name, method, Some(_)) if !has_lane(name, method) => vec![method],
             Change::Maker(Some(maker)) => maker.methods.iter().filter(|method| !was_made(method)).collect(),
+            Change::Capital(method, Some(_)) if !settings.capital.contains_key(method) => vec![method],
             Change::Hub(hub, None) => return check_unused(settings, *hub),
             _ => return Ok(()),
         };
@@ -83,6 +84,7 @@ fn check_unused(settings: &Settings, hub: Name) -> Result<(), Refusal> {
     let user = match settings.accounts.iter().find(|(_, account)| account.method.hub() == hub) {
         Some((name, _)) => format!("account {name}"),
         None if methods.any(|method| method.hub() == hub) => "the maker".into(),
+        None if settings.capital.keys().any(|method| method.hub() == hub) => "a capital".into(),
         None => return Ok(()),
     };
     Err(Refusal::Invalid(format!("{user} uses hub {hub}, so it cannot be removed")))

@@ -72,6 +72,10 @@ impl Settings {
             Change::Dust(assets) if assets.len() > MOST_LISTED => {
                 Err(format!("set the dust of at most {MOST_LISTED} assets"))
             }
+            Change::Capital(method, Some(_)) if !self.hubs.contains_key(&method.hub()) => {
+                Err(format!("the capital of {method}: there is no hub named {}", method.hub()))
+            }
+            Change::Capital(method, Some(_)) => has_room(&self.capital, method, MOST_LISTED, "capitals"),
             Change::Subscribe(makers) if makers.len() > MOST_SUBSCRIPTIONS => {
                 Err(format!("subscribe to at most {MOST_SUBSCRIPTIONS} makers"))
             }

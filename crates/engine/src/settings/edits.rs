@@ -13,6 +13,7 @@ impl Settings {
         let (hubs_gone, hubs) = differences(&old.hubs, &self.hubs);
         let (peers_gone, peers) = differences(&old.peers, &self.peers);
         let (accounts_gone, accounts) = differences(&old.accounts, &self.accounts);
+        let (capital_gone, capital) = differences(&old.capital, &self.capital);
         let (routes_gone, routes) = differences(&old.routes, &self.routes);
 
         let mut changes: Vec<_> = routes_gone.map(|prefix| Change::Route(prefix, None)).collect();
@@ -40,6 +41,8 @@ impl Settings {
         let trusted = &self.trusted_makers;
         changes.extend((*trusted != old.trusted_makers).then(|| Change::TrustedMakers(trusted.clone())));
         changes.extend((self.dust != old.dust).then(|| Change::Dust(self.dust.clone())));
+        changes.extend(capital.map(|(method, capital)| Change::Capital(method, Some(capital))));
+        changes.extend(capital_gone.map(|method| Change::Capital(method, None)));
         changes.extend(hubs_gone.map(|name| Change::Hub(name, None)));
         changes
     }

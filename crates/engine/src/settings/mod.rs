@@ -34,6 +34,9 @@ pub struct Settings {
     pub trusted_makers: BTreeSet<NodeId>,
     /// By asset: payments of less than this are received only at a limited rate. Any other asset has 0.001.
     pub dust: BTreeMap<Name, Amount>,
+    /// The most that is prepaid in a method over all its lanes, and so the most that all peers together can take.
+    /// A method without one funds every lane to its hold limit.
+    pub capital: BTreeMap<Method, Total>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -128,6 +131,7 @@ pub enum Change {
     Subscribe(BTreeSet<NodeId>),
     TrustedMakers(BTreeSet<NodeId>),
     Dust(BTreeMap<Name, Amount>),
+    Capital(Method, Option<Total>),
 }
 
 impl Change {
@@ -145,6 +149,7 @@ impl Change {
             Self::Subscribe(_) => vec!["subscribe"],
             Self::TrustedMakers(_) => vec!["trusted_makers"],
             Self::Dust(_) => vec!["dust"],
+            Self::Capital(method, _) => vec!["capital", method.as_str()],
         }
     }
 }
@@ -166,6 +171,7 @@ impl Default for Settings {
             subscribe: BTreeSet::new(),
             trusted_makers: BTreeSet::new(),
             dust: BTreeMap::new(),
+            capital: BTreeMap::new(),
         }
     }
 }
@@ -238,6 +244,7 @@ impl Settings {
             Change::Subscribe(makers) => self.subscribe = makers,
             Change::TrustedMakers(makers) => self.trusted_makers = makers,
             Change::Dust(dust) => self.dust = dust,
+            Change::Capital(method, capital) => set(&mut self.capital, method, capital),
         }
     }
 

@@ -18,6 +18,7 @@ layout!(enum Change {
     8 => Subscribe(makers: BTreeSet<NodeId>),
     9 => TrustedMakers(makers: BTreeSet<NodeId>),
     10 => Dust(dust: BTreeMap<Name, Amount>),
+    11 => Capital(method: Method, capital: Option<Total>),
 });
 layout!(
     struct Endpoint {
