@@ -14,6 +14,7 @@ use tallow_money::Name;
 use tallow_wire::TokenHash;
 
 use super::extract::Path;
+use super::places::Holder;
 use super::{Api, ApiError, Cause};
 
 /// The node's operator.
@@ -71,7 +72,7 @@ impl Customer {
 impl FromRequestParts<Arc<Api>> for Operator {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        Self::admit(api, request)
+        Self::admit(api, request).inspect(|_| Holder::Operator.claim(request))
     }
 }
 
@@ -85,10 +86,11 @@ impl FromRequestParts<Arc<Api>> for Customer {
         let Path(Named { account: name }) = Path::from_request_parts(request, api).await?;
         // Until the node is ready the directory is empty, and a good token would look bad.
         api.node.ready()?;
-        Self::admit(api, name, bearer(&request.headers)).or_else(|_| {
+        let customer = Self::admit(api, name, bearer(&request.headers)).or_else(|_| {
             Operator::admit(api, request)?;
             let missing = || ApiError::new(Cause::NotFound, format!("there is no account named {name}"));
             Ok(Self { name, account: api.directory.get(name).ok_or_else(missing)?, token: None })
-        })
+        });
+        customer.inspect(|_| Holder::Account(name).claim(request))
     }
 }

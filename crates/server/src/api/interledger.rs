@@ -1,5 +1,8 @@
 //! The routes that other Interledger software uses: BTP, ILP over HTTP and SPSP.
 
+use std::sync::Arc;
+
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::extract::ws::WebSocketUpgrade;
@@ -16,6 +19,7 @@ use utoipa_axum::routes;
 
 use super::auth::Customer;
 use super::extract::{Json, Path, read_body};
+use super::places::{Holder, Place};
 use super::{Api, ApiError, Cause, Routes, Shared};
 use crate::config::random_bytes;
 use crate::interledger::btp;
@@ -45,13 +49,23 @@ pub fn routes() -> Routes {
 async fn open_btp(
     State(api): Shared,
     Path(name): Path<Name>,
+    Extension(place): Extension<Arc<Place>>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
     api.node.ready()?;
     let upgrade =
         upgrade.map_err(|_| ApiError::new(Cause::Unauthorized, "this route takes a BTP WebSocket"))?;
-    let full = || ApiError::new(Cause::Busy, "the node has too many BTP connections");
-    btp::accept(api.links.clone(), name, upgrade).ok_or_else(full)
+    Ok(btp::accept(api.links.clone(), name, upgrade, place))
+}
+
+impl btp::Slot for Arc<Place> {
+    fn claim(&self, account: Name) {
+        Place::claim(self, Holder::Account(account));
+    }
+
+    async fn evicted(&self) -> anyhow::Error {
+        Place::evicted(self).await
+    }
 }
 
 /// Send one ILP Prepare, or the Fulfill or Reject of one that was accepted with a 202

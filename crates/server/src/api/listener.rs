@@ -6,40 +6,37 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt;
-use rustix::process::{Resource, getrlimit};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tallow_net::FileLimit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::places::{Place, Places};
 use crate::config::TlsConfig;
 
-const MOST_CONNECTIONS: usize = 4096;
+/// HTTP and BTP together.
+const MAX_CONNECTIONS: usize = 8192;
 const CONNECTIONS_ON_OWN_THREAD: usize = 64;
-const MOST_WORKERS: usize = 4;
-const SLOWEST_HANDSHAKE: Duration = Duration::from_secs(10);
+const MAX_WORKERS: usize = 4;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that sends no whole request head for this long is closed.
-const LONGEST_IDLE: Duration = Duration::from_secs(60);
-const LONGEST_UNREAD_MS: u32 = 30_000;
-const LARGEST_BUFFER: usize = 128 * 1024;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const UNREAD_TIMEOUT_MS: u32 = 30_000;
+const MAX_BUFFER: usize = 128 * 1024;
 /// An accept fails when the process is out of files, and would fail again at once.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-
-/// For HTTP, and as many again for BTP. Strangers must not be able to use up the files that links and the
-/// history need.
-pub fn most_connections() -> usize {
-    let files = getrlimit(Resource::Nofile).current.and_then(|files| usize::try_from(files).ok());
-    files.map_or(MOST_CONNECTIONS, |files| (files / 4).min(MOST_CONNECTIONS))
-}
 
 pub struct Listener {
     socket: TcpListener,
@@ -51,7 +48,7 @@ impl Listener {
     pub fn new(socket: std::net::TcpListener, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
         socket.set_nonblocking(true)?;
         // The standard library leaves room for 128 to wait. Any more that come at once would lose a second each.
-        rustix::net::listen(&socket, MOST_CONNECTIONS as i32)?;
+        rustix::net::listen(&socket, MAX_CONNECTIONS as i32)?;
         let address = socket.local_addr()?;
         if tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
@@ -64,24 +61,37 @@ impl Listener {
     }
 
     pub async fn serve(mut self, router: Router) -> Infallible {
-        let most = most_connections();
-        let places = Arc::new(Semaphore::new(most));
+        let files = FileLimit::of_process();
+        // The other half is for links, the disk, and the requests that the node makes itself.
+        let places = Places::new(files.share(2, MAX_CONNECTIONS));
+        let mut has_warned = false;
         loop {
-            let accepted = self.socket.accept().await.and_then(|(stream, _)| stream.into_std());
-            match (accepted, places.clone().try_acquire_owned()) {
-                (Ok(stream), Ok(place)) => {
-                    let connection = connect(stream, self.tls.clone(), router.clone());
-                    self.runtime_for(most - places.available_permits()).spawn(async move {
-                        if let Err(error) = connection.await {
+            let accepted = self.socket.accept().await;
+            match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from))) {
+                Ok((stream, from)) if files.allows_caller(&stream) => {
+                    let place = Arc::new(places.take(from.ip().into()).await);
+                    let connection = connect(stream, self.tls.clone(), router.clone(), place.clone());
+                    self.runtime_for(places.taken()).spawn(async move {
+                        let ended = tokio::select! {
+                            ended = connection => ended,
+                            evicted = place.evicted() => Err(evicted),
+                        };
+                        if let Err(error) = ended {
                             tracing::debug!(%error, "an API connection ended");
                         }
-                        drop(place);
                     });
                 }
-                (Ok(_), Err(_)) => {
-                    tracing::debug!("the API has {most} connections, and closed a new one")
+                Ok(_) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            "the API is closing connections, too near the limit on open files: raise it"
+                        );
+                    }
+                    // The next caller gets the file that this frees.
+                    places.evict();
+                    tokio::task::yield_now().await;
                 }
-                (Err(error), _) => {
+                Err(error) => {
                     tracing::warn!(%error, "the API cannot accept a connection");
                     sleep(PAUSE_AFTER_FAILURE).await;
                 }
@@ -99,7 +109,7 @@ impl Listener {
 }
 
 fn start_workers() -> Handle {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_WORKERS);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
     match Builder::new_multi_thread().worker_threads(threads).thread_name("api").enable_all().build() {
         // They last as long as the process.
         Ok(workers) => Box::leak(Box::new(workers)).handle().clone(),
@@ -127,28 +137,35 @@ async fn connect(
     stream: std::net::TcpStream,
     tls: Option<TlsAcceptor>,
     router: Router,
+    place: Arc<Place>,
 ) -> anyhow::Result<()> {
     let stream = TcpStream::from_std(stream)?;
     stream.set_nodelay(true)?;
     // A batch may stay open for days, so only the kernel can tell that its client has gone or stopped reading.
     sockopt::set_socket_keepalive(&stream, true)?;
     #[cfg(target_os = "linux")]
-    sockopt::set_tcp_user_timeout(&stream, LONGEST_UNREAD_MS)?;
+    sockopt::set_tcp_user_timeout(&stream, UNREAD_TIMEOUT_MS)?;
     match tls {
-        Some(tls) => speak_http(timeout(SLOWEST_HANDSHAKE, tls.accept(stream)).await??, router).await,
-        None => speak_http(stream, router).await,
+        Some(tls) => speak_http(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, router, place).await,
+        None => speak_http(stream, router, place).await,
     }
 }
 
 async fn speak_http(
     io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
+    place: Arc<Place>,
 ) -> anyhow::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(place.clone());
+        router.call(request)
+    });
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE).max_buf_size(LARGEST_BUFFER);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER);
     // Most responses are small, and copying the body behind the head costs less than a vectored write.
     http.writev(false);
-    Ok(http.serve_connection(TokioIo::new(io), TowerToHyperService::new(router)).with_upgrades().await?)
+    Ok(http.serve_connection(TokioIo::new(io), service).with_upgrades().await?)
 }
 
 #[cfg(test)]
@@ -161,7 +178,7 @@ mod tests {
         let address = listener.socket.local_addr().unwrap();
         // Nothing accepts, so one that finds no room never connects.
         for _ in 0..512 {
-            std::net::TcpStream::connect_timeout(&address, SLOWEST_HANDSHAKE).unwrap();
+            std::net::TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT).unwrap();
         }
     }
 }

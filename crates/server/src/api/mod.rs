@@ -16,6 +16,7 @@ mod new_payment;
 mod openapi;
 mod operator;
 mod payments;
+mod places;
 #[cfg(test)]
 mod tests;
 
@@ -128,7 +129,7 @@ pub(crate) async fn serve(
     let listener = listener::Listener::new(listener, config.tls.as_ref())?;
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
     let (streams, directory): (_, Arc<Directory>) = Default::default();
-    let links = Arc::new(Links::new(id, node.clone(), directory.clone(), listener::most_connections()));
+    let links = Arc::new(Links::new(id, node.clone(), directory.clone()));
     let resolver = Resolver::new(config.private_pointers);
     let api = Arc::new(Api {
         config,

@@ -8,7 +8,6 @@ use tallow_engine::{Account, Request};
 use tallow_ilp::{Answer, Code, Prepare};
 use tallow_money::Name;
 use tallow_wire::NodeId;
-use tokio::sync::Semaphore;
 
 use super::{broadcast, btp, http};
 use crate::NodeHandle;
@@ -18,7 +17,6 @@ pub struct Links {
     pub(super) id: NodeId,
     pub(super) node: NodeHandle,
     pub(super) directory: Arc<Directory>,
-    pub(super) btp_slots: Arc<Semaphore>,
     /// Made on first use, since most nodes never post a packet.
     pub(super) http: OnceLock<reqwest::Result<reqwest::Client>>,
     accounts: Mutex<HashMap<Name, Link>>,
@@ -35,9 +33,8 @@ pub(super) struct Link {
 pub(super) type Unsent = (Code, &'static str);
 
 impl Links {
-    pub fn new(id: NodeId, node: NodeHandle, directory: Arc<Directory>, max_connections: usize) -> Self {
-        let btp_slots = Arc::new(Semaphore::new(max_connections));
-        Self { id, node, directory, btp_slots, http: OnceLock::new(), accounts: Mutex::default() }
+    pub fn new(id: NodeId, node: NodeHandle, directory: Arc<Directory>) -> Self {
+        Self { id, node, directory, http: OnceLock::new(), accounts: Mutex::default() }
     }
 
     /// Comes before the directory has the account's new settings.

@@ -1,5 +1,6 @@
 //! The installed binary, used as its operators use it.
 
+mod crowds;
 mod monitoring;
 mod restoring;
 mod upgrading;

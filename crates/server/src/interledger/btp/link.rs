@@ -70,10 +70,6 @@ impl Link {
         self.connections.clear();
     }
 
-    pub(super) fn connections(&self) -> usize {
-        self.connections.len()
-    }
-
     pub(super) fn connect(&mut self, connection: Arc<Connection>) {
         connection.has_late_responses.notify_one();
         self.connections.push(connection);

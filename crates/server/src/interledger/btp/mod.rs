@@ -41,21 +41,34 @@ const PING_EVERY: Duration = Duration::from_secs(20);
 /// A BTP error's code and name.
 type ErrorKind = ([u8; 3], &'static [u8]);
 const NOT_ACCEPTED: ErrorKind = (*b"F00", b"NotAcceptedError");
-const UNREACHABLE: ErrorKind = (*b"T00", b"UnreachableError");
 
-/// Takes over the connection, unless the node has too many.
-pub fn accept(links: Arc<Links>, name: Name, upgrade: WebSocketUpgrade) -> Option<Response> {
-    let slot = links.btp_slots.clone().try_acquire_owned().ok()?;
-    let upgrade = upgrade.read_buffer_size(READ_BUFFER).max_message_size(MAX_MESSAGE_BYTES);
-    Some(upgrade.max_frame_size(MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
-        let Err(cause) = run(&links, name, socket).await;
-        tracing::debug!(account = %name, "a BTP connection ended: {cause:#}");
-        drop(slot);
-    }))
+/// A connection's room at the listener, which is freed by dropping it.
+pub trait Slot: Send + Sync + 'static {
+    fn claim(&self, account: Name);
+
+    /// Ends when the connection must close.
+    fn evicted(&self) -> impl Future<Output = anyhow::Error> + Send;
 }
 
-async fn run(links: &Links, name: Name, mut socket: WebSocket) -> anyhow::Result<Infallible> {
-    let (request, token) = authenticate(links, name, &mut socket).await?;
+pub fn accept(links: Arc<Links>, name: Name, upgrade: WebSocketUpgrade, slot: impl Slot) -> Response {
+    let upgrade = upgrade.read_buffer_size(READ_BUFFER).max_message_size(MAX_MESSAGE_BYTES);
+    upgrade.max_frame_size(MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
+        let Err(cause) = run(&links, name, socket, slot).await;
+        tracing::debug!(account = %name, "a BTP connection ended: {cause:#}");
+    })
+}
+
+async fn run(
+    links: &Links,
+    name: Name,
+    mut socket: WebSocket,
+    slot: impl Slot,
+) -> anyhow::Result<Infallible> {
+    let (request, token) = tokio::select! {
+        accepted = authenticate(links, name, &mut socket) => accepted?,
+        evicted = slot.evicted() => return Err(evicted),
+    };
+    slot.claim(name);
     let (outbox, mut unwritten) = mpsc::channel(MAX_UNWRITTEN);
     // It is written only once packets can reach the client.
     outbox.try_send(message(&Packet { request, call: Call::Response, entries: Vec::new() }))?;
@@ -69,7 +82,10 @@ async fn run(links: &Links, name: Name, mut socket: WebSocket) -> anyhow::Result
     let ended = tokio::select! {
         ended = reader.run(source) => ended,
         ended = write(sink, &mut unwritten) => ended,
+        evicted = slot.evicted() => Err(evicted),
     };
+    // The listener may be waiting for it, and the packets below can take until they expire.
+    drop(slot);
 
     links.with(name, |link| link.btp.disconnect(&connection));
     while let Ok(message) = unwritten.try_recv() {
@@ -98,14 +114,11 @@ async fn authenticate(links: &Links, name: Name, socket: &mut WebSocket) -> anyh
         }
     });
     let (request, token) = first.await.unwrap_or(Ok((0, None)))?;
-    // An account holds no more connections than it leaves free.
-    let has_slot = || links.with(name, |link| link.btp.connections()) <= links.btp_slots.available_permits();
-    let (kind, why) = match token.filter(|token| links.directory.unlock(name, token).is_some()) {
-        Some(token) if has_slot() => return Ok((request, token)),
-        Some(_) => (UNREACHABLE, "this account has too many BTP connections"),
-        None => (NOT_ACCEPTED, "the first message must carry this account's token, within 5 s"),
-    };
-    socket.send(error(request, kind, why)).await?;
+    if let Some(token) = token.filter(|token| links.directory.unlock(name, token).is_some()) {
+        return Ok((request, token));
+    }
+    let why = "the first message must carry this account's token, within 5 s";
+    socket.send(error(request, NOT_ACCEPTED, why)).await?;
     socket.close().await?;
     bail!(why)
 }
