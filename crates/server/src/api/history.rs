@@ -12,7 +12,7 @@ use super::auth::Customer;
 use super::extract::{Json, Query};
 use super::{ApiError, Cause, Routes, Shared};
 use crate::events::Veil;
-use crate::storage::Page;
+use crate::storage::{Page, PageCursor};
 
 const USUAL_PAGE: usize = 100;
 const LARGEST_PAGE: usize = 1000;
@@ -23,7 +23,7 @@ pub fn routes() -> Routes {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryPage {
-    /// Most recently changed first.
+    /// Most recently changed first, as of the first page.
     pub entries: Vec<Activity>,
     /// The `before` of the next page. Only its absence marks the end: a page may be short before that.
     pub next: Option<String>,
@@ -34,8 +34,7 @@ pub struct HistoryPage {
 #[serde(deny_unknown_fields)]
 struct Paging {
     /// The `next` of the page before.
-    #[param(value_type = Option<String>)]
-    before: Option<u64>,
+    before: Option<String>,
     /// From 1 to 1,000. Defaults to 100.
     limit: Option<usize>,
 }
@@ -57,10 +56,18 @@ async fn history(
         return Err(ApiError::invalid(format!("limit must be from 1 to {LARGEST_PAGE}")));
     }
     let veil = api.events.veil;
-    let before = before.map(|hidden| veil.reveal(hidden));
+    let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     let read = tokio::task::spawn_blocking(move || api.history.page(customer.name.as_str(), before, limit));
     let page = read.await.map_err(io::Error::other).flatten();
     page.and_then(|page| decode_page(page, &veil)).map(Json).map_err(unreadable)
+}
+
+fn read_cursor(text: &str, veil: &Veil) -> Result<PageCursor, ApiError> {
+    let reveal = |hidden: &str| Some(veil.reveal(hidden.parse().ok()?));
+    let cursor = text
+        .split_once('-')
+        .and_then(|(row, newest)| Some(PageCursor { row: reveal(row)?, newest: reveal(newest)? }));
+    cursor.ok_or_else(|| ApiError::invalid("before is not a page's cursor"))
 }
 
 pub fn unreadable(error: io::Error) -> ApiError {
@@ -75,6 +82,6 @@ fn decode_page(Page { entries, next }: Page, veil: &Veil) -> io::Result<HistoryP
     let entries = entries.iter().map(|entry| Activity::read(&entry.value)).collect::<Result<_, _>>();
     Ok(HistoryPage {
         entries: entries.map_err(io::Error::other)?,
-        next: next.map(|next| veil.hide(next).to_string()),
+        next: next.map(|next| format!("{}-{}", veil.hide(next.row), veil.hide(next.newest))),
     })
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
-pub use history::{HistoryIndex, HistoryReader, Page, Stretch};
+pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch};
 
 /// No other process can use the folder while this lives.
 #[derive(Debug)]

@@ -5,6 +5,7 @@ use clap::{Args, Subcommand};
 use tallow_engine::{Limits, Peer, Settings};
 use tallow_money::{Amount, Name, Ppm, Total};
 use tallow_server::api::{Fee, Freeze, WriteOff};
+use tallow_wire::Endpoint;
 
 use super::remote::{Node, explain};
 use crate::setup::Invite;
@@ -13,19 +14,7 @@ use crate::sum::{Currency, Sum, SumWords};
 #[derive(Subcommand)]
 pub enum PeerAction {
     /// Peer with the node that sent you its invite. It must add yours too
-    Add {
-        #[arg(value_parser = Invite::of_node)]
-        invite: Invite,
-        /// Opens a lane with this hold limit, such as "1000 KES". May be repeated
-        #[arg(long = "hold", value_name = "AMOUNT", required = true)]
-        holds: Vec<Sum>,
-        /// What to call the peer [default: the name in the invite]
-        #[arg(long)]
-        name: Option<Name>,
-        /// Its claim on top-ups when money is short
-        #[arg(long, default_value_t = 1)]
-        weight: u16,
-    },
+    Add(NewPeer),
     /// Change a lane's limits, or open another lane
     Limits(LaneLimits),
     /// Stop new packets and top-ups with a peer
@@ -42,6 +31,22 @@ pub enum PeerAction {
     },
     /// Remove a peer. Its counters stay in the books
     Remove { peer: Name },
+}
+
+/// For a peer that the node has already, what is left out stays as it is.
+#[derive(Args)]
+pub struct NewPeer {
+    #[arg(value_parser = Invite::of_node)]
+    invite: Invite,
+    /// Opens a lane with this hold limit, such as "1000 KES". May be repeated. A new peer needs one
+    #[arg(long = "hold", value_name = "AMOUNT")]
+    holds: Vec<Sum>,
+    /// What to call the peer [default: the name in the invite]
+    #[arg(long)]
+    name: Option<Name>,
+    /// Its claim on top-ups when money is short [default: 1]
+    #[arg(long)]
+    weight: Option<u16>,
 }
 
 /// What is left out stays as it is, except that it shrinks with the hold.
@@ -78,10 +83,7 @@ pub struct SetFee {
 impl PeerAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         match self {
-            Self::Add { invite, holds, name, weight } => {
-                let peer = Peer { weight, ..Peer::new(invite.endpoint.key, Some(invite.endpoint.address)) };
-                add(node, name.unwrap_or(invite.name), peer, holds).await
-            }
+            Self::Add(peer) => peer.run(node).await,
             Self::Limits(limits) => limits.run(node).await,
             Self::Freeze { peer } => freeze(node, peer, true).await,
             Self::Unfreeze { peer } => freeze(node, peer, false).await,
@@ -109,17 +111,39 @@ impl PeerAction {
     }
 }
 
-async fn add(node: &Node, name: Name, mut peer: Peer, holds: Vec<Sum>) -> anyhow::Result<()> {
-    for hold in holds {
-        peer.lanes.insert(node.method(hold.currency).await?, Limits::for_hold(hold.total));
+impl NewPeer {
+    async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let Endpoint { key, address } = self.invite.endpoint;
+        let (known_as, known) =
+            node.settings().await?.peers.into_iter().find(|(_, peer)| peer.key == key).unzip();
+        ensure!(known.is_some() || !self.holds.is_empty(), "a new peer needs a lane: open one with --hold");
+        let name = self.name.or(known_as).unwrap_or(self.invite.name);
+        let mut known = known.unwrap_or_else(|| Peer::new(key, None));
+        let mut peer = Peer { weight: self.weight.unwrap_or(known.weight), ..Peer::new(key, Some(address)) };
+        for Sum { total: hold, currency } in self.holds {
+            let method = node.method(currency).await?;
+            let limits = known.lanes.get(&method).map_or(Limits::for_hold(hold), |old| with_hold(*old, hold));
+            ensure!(peer.lanes.insert(method, limits).is_none(), "--hold names {method} twice");
+        }
+        known.lanes.extend(&peer.lanes);
+        let bounds: Vec<_> =
+            known.lanes.iter().map(|(method, limits)| format!("{} {method}", limits.bound())).collect();
+        let verb = if known_as.is_some() { "Updated" } else { "Added" };
+        let done = format!("{verb} {name}, who can cost you at most {}", bounds.join(" and "));
+        node.put(&format!("/v1/peers/{name}"), &peer, done).await
     }
-    // A peer that is added again keeps the lanes that are not named, and they count too.
-    let mut lanes = node.settings().await?.peers.remove(&name).map(|known| known.lanes).unwrap_or_default();
-    lanes.extend(&peer.lanes);
-    let bounds: Vec<_> =
-        lanes.iter().map(|(method, limits)| format!("{} {method}", limits.bound())).collect();
-    let done = format!("Added {name}, who can cost you at most {}", bounds.join(" and "));
-    node.put(&format!("/v1/peers/{name}"), &peer, done).await
+}
+
+/// The other limits shrink with the hold, and never grow with it.
+fn with_hold(old: Limits, hold: Total) -> Limits {
+    with_cap(
+        Limits { hold, ..old },
+        if hold < old.hold { old.cap.min(Limits::for_hold(hold).cap) } else { old.cap },
+    )
+}
+
+fn with_cap(old: Limits, cap: Total) -> Limits {
+    Limits { cap, largest_packet: old.largest_packet.min(cap.saturating_amount()), ..old }
 }
 
 async fn freeze(node: &Node, peer: Name, frozen: bool) -> anyhow::Result<()> {
@@ -136,12 +160,8 @@ impl LaneLimits {
         let old =
             old.with_context(|| format!("there is no {method} lane with {peer}: open one with --hold"))?;
         let hold = self.hold.unwrap_or(old.hold);
-        let cap = self.cap.unwrap_or(if hold < old.hold {
-            old.cap.min(Limits::for_hold(hold).cap)
-        } else {
-            old.cap
-        });
-        let largest_packet = self.largest_packet.unwrap_or(old.largest_packet.min(cap.saturating_amount()));
+        let cap = self.cap.unwrap_or(with_hold(old, hold).cap);
+        let largest_packet = self.largest_packet.unwrap_or(with_cap(old, cap).largest_packet);
         let limits = Limits { hold, cap, largest_packet, count: self.count.unwrap_or(old.count), ..old };
         let done = format!("{method} with {peer}: hold {hold}, cap {cap}, largest packet {largest_packet}");
         node.put(&format!("/v1/peers/{peer}/lanes/{method}"), &limits, done).await

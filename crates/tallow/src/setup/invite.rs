@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
@@ -93,13 +94,17 @@ impl FromStr for HostPort {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let is_host = |host: &str| {
-            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_:[]".contains(c))
+        let is_host = |host: &str| match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+            Some(address) => address.parse::<Ipv6Addr>().is_ok(),
+            None if host.chars().all(|c| c.is_ascii_digit() || c == '.') => host.parse::<Ipv4Addr>().is_ok(),
+            None => host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c)),
         };
         let parts = text.rsplit_once(':').filter(|(host, _)| is_host(host));
         let parsed =
             parts.and_then(|(host, port)| Some(Self { host: host.into(), port: port.parse().ok()? }));
-        parsed.filter(|parsed| parsed.port != 0).with_context(|| format!("{text:?} is not a host:port"))
+        parsed.filter(|parsed| parsed.port != 0).with_context(|| {
+            format!("{text:?} is not a host:port, such as node.example:7700 or [2001:db8::1]:7700")
+        })
     }
 }
 
@@ -114,6 +119,18 @@ mod tests {
     use tallow_wire::PublicKey;
 
     use super::*;
+
+    #[test]
+    fn an_address_has_a_host_and_a_port_that_cannot_be_mistaken() {
+        for text in ["alice.example:7700", "192.0.2.1:7700", "[2001:db8::1]:7700"] {
+            assert_eq!(HostPort::from_str(text).unwrap().to_string(), text);
+        }
+        let bare = ["2001:db8::1", "::1", "2001:db8::1:7700", "[2001:db8::1]", "[alice]:7700"];
+        for text in bare.into_iter().chain([":7700", "alice", "alice:0", "192.0.2:7700", "192.0.2.300:7700"])
+        {
+            assert!(HostPort::from_str(text).is_err(), "{text}");
+        }
+    }
 
     #[test]
     fn an_invite_reads_back_and_any_slip_is_noticed() {

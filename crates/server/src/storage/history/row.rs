@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use tallow_journal::{Entry, EntryKey};
 
-/// A salted hash of a key or an owner.
+/// A salted hash of a key, an owner or an offset.
 pub type Name = u128;
 
 /// Keeps customers from choosing keys that crowd one bucket, or a value that passes for a row.
@@ -25,6 +25,11 @@ impl Salt {
 
     pub fn name_owner(self, owner: &str) -> Name {
         SipHasher13::new_with_keys(self.0, 1).hash(owner.as_bytes()).into()
+    }
+
+    /// Leads to the row that the one at `offset` replaced.
+    pub fn name_replaced_by(self, offset: u64) -> Name {
+        SipHasher13::new_with_keys(self.0, 2).hash(&offset.to_le_bytes()).into()
     }
 }
 

@@ -65,11 +65,37 @@ fn a_later_entry_replaces_one_with_the_same_key() {
 }
 
 #[test]
+fn an_entry_that_changes_between_two_pages_is_listed_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = filled(folder.path());
+    let reader = index.reader();
+    let changed = |number, version| Entry { value: vec![version; FLUSH_BYTES / 4], ..entry(number) };
+    let mut change = |number, version| {
+        index.add(vec![changed(number, version)], COUNT + 1).unwrap();
+        index.finish_flush().unwrap();
+    };
+    [6, 9, 6].into_iter().for_each(|number| change(number, 1));
+    let first = reader.page("ana", None, 1).unwrap();
+    for version in 2..=5 {
+        [3, 6, 9, 3 * COUNT].into_iter().for_each(|number| change(number, version));
+    }
+    let rest = reader.page("ana", first.next, usize::MAX).unwrap();
+
+    let unchanged = (12..COUNT).rev().filter(|number| number % 3 == 0).map(entry);
+    let expected = [changed(9, 5)].into_iter().chain(unchanged).chain([changed(3, 5), entry(0)]);
+    assert!(first.entries == [changed(6, 1)] && rest.entries.into_iter().eq(expected));
+}
+
+#[test]
 fn a_cursor_opens_only_its_owners_history() {
     let folder = tempfile::tempdir().unwrap();
     let reader = filled(folder.path()).reader();
     let cursor = reader.page("ana", None, 1).unwrap().next.unwrap();
-    for wrong in [cursor, cursor + 1, 0, 5, u64::MAX] {
+    let own = reader.page("bo", None, 1).unwrap().next.unwrap();
+    let rows = [cursor.row, cursor.row + 1, 0, 5, u64::MAX];
+    for wrong in
+        rows.into_iter().flat_map(|row| [PageCursor { row, ..own }, PageCursor { newest: row, ..own }])
+    {
         assert_eq!(reader.page("bo", Some(wrong), 1).unwrap_err().kind(), io::ErrorKind::InvalidInput);
     }
     assert!(!folder.path().join("damaged").exists());
