@@ -1,7 +1,7 @@
 //! What an account's history lists.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
@@ -23,11 +23,15 @@ pub struct Payment {
     pub at: WallTime,
     pub state: PaymentState,
     /// Unknown until the first quote, if the order gave a slippage.
-    pub minimum: Option<Amount>,
+    pub minimum: Option<Total>,
     /// Taken from the account.
-    pub sent: Amount,
+    pub sent: Total,
     /// Credited to the receiver, by its own authenticated word.
-    pub delivered: Amount,
+    pub delivered: Total,
+    /// What the receiver may have taken beyond `sent`, once the payment is abandoned. It stays reserved.
+    pub in_doubt: Total,
+    /// What was in doubt when the operator chose to bear it. The account has it back.
+    pub written_off: Total,
     /// Packets that the receiver took.
     pub packets: u32,
     /// Bundles that left this node.
@@ -59,7 +63,7 @@ pub enum PaymentState {
     Partial,
     /// Nothing arrived, nothing will, and nothing was charged.
     Failed,
-    /// Ended by the operator. More than `delivered` may have arrived.
+    /// Stopped by the operator. More than `delivered` may have arrived: see `in_doubt` and `written_off`.
     Abandoned,
 }
 
@@ -77,9 +81,9 @@ pub struct Receipt {
     pub method: Method,
     pub at: WallTime,
     /// Credited to the account so far.
-    pub delivered: Amount,
+    pub delivered: Total,
     /// How much of the sender's amount that stands for, in the sender's method. An outside sender does not say.
-    pub taken: Amount,
+    pub taken: Total,
     pub packets: u32,
     /// Nothing more will be taken.
     pub closed: bool,

@@ -212,7 +212,9 @@ impl Engine for Node {
         // `None`: the part that took the request will answer it.
         let later = |()| None;
         let reply = match request {
-            Request::Quote { from, to, amount } => self.quote(cx, ticket, from, to, amount).map(later),
+            Request::Quote { from, to, amount, mode } => {
+                self.quote(cx, ticket, (from, to), amount, mode).map(later)
+            }
             Request::Pay { order, wait } => self.pay(cx, ticket, order, None, wait).map(later),
             Request::PayOutside { order, details, wait } => {
                 self.pay(cx, ticket, order, Some(*details), wait).map(later)
@@ -229,7 +231,10 @@ impl Engine for Node {
                 Ok(None)
             }
             Request::Payment { account, key } => self.find_payment(cx, account, &key).map(Some),
-            Request::Abandon { account, key } => self.abandon(cx, account, &key).map(Some),
+            Request::Pending { account, after, limit } => {
+                Ok(Some(self.payments.list(cx, account, after, limit)))
+            }
+            Request::Abandon { account, key, doubt } => self.abandon(cx, account, &key, doubt).map(Some),
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)
             }

@@ -1,10 +1,12 @@
 //! What a customer asks to have paid.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Method, Name, Ppm};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
 use crate::payee::Payee;
+
+pub(crate) const DEFAULT_SLIPPAGE: Ppm = Ppm(10_000);
 
 /// A payment, or a swap if `to` is the sender's own account in another method.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -15,7 +17,7 @@ pub struct Order {
     pub from: Method,
     pub to: Payee,
     /// What the account pays, fees included.
-    pub amount: Amount,
+    pub amount: Total,
     pub minimum: Minimum,
     pub mode: Mode,
     /// The largest part. Without it, parts are as large as the route allows.
@@ -29,7 +31,7 @@ pub struct Order {
 #[serde(rename_all = "snake_case")]
 pub enum Minimum {
     /// The least that must arrive, in the receiver's method.
-    Amount(Amount),
+    Amount(Total),
     /// This far under the node's quote at the start, rounded down.
     Slippage(Ppm),
 }

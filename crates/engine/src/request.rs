@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Fulfill, Prepare, Reject, address};
+use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
-use tallow_wire::{NodeId, PublicKey};
+use tallow_wire::{NodeId, PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
 use crate::event::Event;
 use crate::frame::BundleId;
 use crate::history::{Credit, Payment};
+use crate::order::DEFAULT_SLIPPAGE;
 pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
 use crate::prices::{Adjustment, PricesView, Reading};
@@ -23,11 +25,29 @@ pub const LONGEST_KEY: usize = 128;
 pub const LONGEST_MEMO: usize = 256;
 /// Each packet costs the node work, and costs the customer nothing.
 const MOST_PACKETS_ORDERED: u64 = 100_000;
+
 pub const LONGEST_TIMEOUT_S: u32 = 3600;
 
 /// Chosen by the caller. Each request gets exactly one [`Output::Reply`] with its ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
+
+/// What becomes of the amount that an abandoned payment's receiver may have taken.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// It stays reserved until the receiver says.
+    #[default]
+    Reserve,
+    /// The account gets it back, at the operator's cost.
+    WriteOff,
+    /// The account pays it: the operator has learnt in some other way that it arrived.
+    Charge,
+}
+
+/// A place in the list of pending payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PendingCursor(pub(crate) Name, pub(crate) WallTime, pub(crate) EntryKey);
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -35,7 +55,8 @@ pub enum Request {
     Quote {
         from: Method,
         to: Address,
-        amount: Amount,
+        amount: Total,
+        mode: Mode,
     },
     /// Answers [`Reply::Payment`] when the payment ends, or after `wait` with the payment still pending.
     Pay {
@@ -53,10 +74,17 @@ pub enum Request {
         account: Name,
         key: String,
     },
-    /// The operator ends a payment whose receiver will not say what arrived. Answers [`Reply::Payment`].
+    /// A page of the payments that are pending or in doubt, by account and then oldest first. Answers [`Reply::Pending`].
+    Pending {
+        account: Option<Name>,
+        after: Option<PendingCursor>,
+        limit: usize,
+    },
+    /// The operator stops a payment whose receiver will not say what arrived. Answers [`Reply::Payment`].
     Abandon {
         account: Name,
         key: String,
+        doubt: Doubt,
     },
     /// The operator adds to a customer's balance, once for each key. Answers [`Reply::Credit`].
     Credit {
@@ -124,6 +152,8 @@ pub enum Reply {
     Done,
     Quote(Quote),
     Payment(Box<Payment>),
+    /// With the cursor of the next page, if there is one.
+    Pending(Vec<Payment>, Option<PendingCursor>),
     Credit(Credit),
     Payout(PayoutView),
     Packet(Result<Fulfill, Reject>),
@@ -139,9 +169,11 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Quote {
     pub from: Method,
-    pub amount: Amount,
+    pub amount: Total,
     pub to: Address,
-    pub delivered: Amount,
+    pub delivered: Total,
+    /// Why the payment must state its `minimum`, if one on the default slippage would fail.
+    pub needs_minimum: Option<String>,
     pub route: Vec<QuotedHop>,
 }
 
@@ -150,7 +182,7 @@ pub struct Quote {
 pub struct QuotedHop {
     pub node: NodeId,
     pub method: Method,
-    pub amount: Amount,
+    pub amount: Total,
 }
 
 /// The request changed nothing, and its key is still free.
@@ -194,15 +226,15 @@ impl Order {
         key: impl Into<String>,
         from: Method,
         to: impl Into<Payee>,
-        amount: Amount,
+        amount: impl Into<Total>,
     ) -> Self {
         Self {
             account,
             key: key.into(),
             from,
             to: to.into(),
-            amount,
-            minimum: Minimum::Slippage(Ppm(10_000)),
+            amount: amount.into(),
+            minimum: Minimum::Slippage(DEFAULT_SLIPPAGE),
             mode: Mode::Whole,
             packet: None,
             memo: String::new(),
@@ -212,9 +244,12 @@ impl Order {
 
     pub(crate) fn check(&self) -> Result<(), Refusal> {
         check_key(&self.key)?;
-        let cause = if self.amount == Amount::ZERO || self.packet == Some(Amount::ZERO) {
+        let cause = if self.amount == Total::ZERO || self.packet == Some(Amount::ZERO) {
             "the amount and the packet size must be above zero".into()
-        } else if self.packet.is_some_and(|packet| self.amount.0.div_ceil(packet.0) > MOST_PACKETS_ORDERED) {
+        } else if self
+            .packet
+            .is_some_and(|packet| self.amount.0.div_ceil(packet.0.into()) > MOST_PACKETS_ORDERED.into())
+        {
             format!("the packet size would make more than {MOST_PACKETS_ORDERED} packets")
         } else if matches!(self.minimum, Minimum::Slippage(slippage) if slippage > Ppm::WHOLE) {
             "the slippage is over 1,000,000 ppm".into()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::prices::{MOST_PRICES, Price, Reading};
-use tallow_money::Amount;
+use tallow_money::Total;
 use tallow_wire::WallTime;
 
 use crate::plan::{DOLLAR, Plan, Pricing, Process, Schedule, Target};
@@ -73,11 +73,11 @@ impl Market {
     }
 
     /// What a payment lost against the true prices when it was due. `None` if nothing was sent.
-    pub fn cost_ppm(&self, plan: &Plan, payment: &Payment, sent: Amount, delivered: Amount) -> Option<i64> {
+    pub fn cost_ppm(&self, plan: &Plan, payment: &Payment, sent: Total, delivered: Total) -> Option<i64> {
         let worth =
-            |amount: Amount, node: usize| amount.0 as f64 * self.usd(plan.nodes[node].home, payment.due);
+            |amount: Total, node: usize| amount.0 as f64 * self.usd(plan.nodes[node].home, payment.due);
         let kept = worth(delivered, payment.receiver) / worth(sent, payment.sender);
-        (sent > Amount::ZERO).then(|| ((1.0 - kept) * 1e6).round() as i64)
+        (sent > Total::ZERO).then(|| ((1.0 - kept) * 1e6).round() as i64)
     }
 }
 

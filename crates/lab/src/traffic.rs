@@ -84,8 +84,8 @@ impl Payment {
     }
 
     /// How many of its packets went through, if the sender was charged `sent`.
-    pub fn packets_in(&self, sent: Amount) -> u32 {
-        (sent.min(self.amount()).0 / self.packet.0) as u32
+    pub fn packets_in(&self, sent: Total) -> u32 {
+        (sent.saturating_amount().min(self.amount()).0 / self.packet.0) as u32
     }
 
     /// Whether the scenario had both ends honest, running and not cut off when it was due.

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use clap::Args;
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Method, Name, Total};
 
 /// An asset, on a named hub or on whichever hub it is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,13 +58,6 @@ impl FromStr for Sum {
             bail!("{text:?} is not an amount and an asset, such as 12.50 USD")
         };
         Ok(Self { total: total.parse()?, currency: currency.parse()? })
-    }
-}
-
-impl Sum {
-    pub fn amount(self) -> anyhow::Result<Amount> {
-        ensure!(self.total <= Amount::MAX.total(), "one payment carries at most {}", Amount::MAX);
-        Ok(self.total.saturating_amount())
     }
 }
 

@@ -86,7 +86,7 @@ fn request(at: Place, ask: Ask, wall: WallTime) -> Request {
     match ask {
         Ask::Pay { key: name, to, amount, minimum, packet, way } => {
             let mut order = Order::new(account, name.to_string(), own, to.address(), amount.amount());
-            order.minimum = minimum.map_or(order.minimum, |minimum| Minimum::Amount(minimum.amount()));
+            order.minimum = minimum.map_or(order.minimum, |minimum| Minimum::Amount(minimum.total()));
             order.packet = packet.map(Number::amount);
             order.mode = if way == Way::Whole { Mode::Whole } else { Mode::Streamed };
             if way != Way::Outside {
@@ -95,7 +95,7 @@ fn request(at: Place, ask: Ask, wall: WallTime) -> Request {
             let details = Invitations::new(&key(to.node())).invite(&to.address(), [name; 16]).into();
             Request::PayOutside { order: Order { to: Payee::Outside("shop".into()), ..order }, details, wait }
         }
-        Ask::Quote(to, amount) => Request::Quote { from: own, to: to.address(), amount: amount.amount() },
+        Ask::Quote(to, amount) => Request::Quote { from: own, to: to.address(), amount: amount.total(), mode: Mode::Streamed },
         Ask::Send { to, amount, seconds, data_bytes } => {
             let prepare = Prepare {
                 amount: amount.amount().0,
@@ -106,7 +106,7 @@ fn request(at: Place, ask: Ask, wall: WallTime) -> Request {
             };
             Request::Send { account, prepare }
         }
-        Ask::Abandon { key } => Request::Abandon { account, key: key.to_string() },
+        Ask::Abandon { key } => Request::Abandon { account, key: key.to_string(), doubt: Default::default() },
         Ask::Credit { key, amount } => {
             Request::Credit { account, key: key.to_string(), method: own, amount: amount.total() }
         }

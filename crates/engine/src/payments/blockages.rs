@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tallow_money::{Amount, Method, Name};
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, Time};
 
 use crate::allowance::Allowance;
@@ -55,7 +55,7 @@ struct Blockage {
     since: Time,
     failed_at: Time,
     /// A smaller bundle may still fit.
-    least_failed: Amount,
+    least_failed: Total,
     /// The last failure was for load, which is the throttle's business at first.
     is_busy: bool,
     /// Payments that have not been tried take turns of their own: what stops the others may not stop them.
@@ -64,7 +64,7 @@ struct Blockage {
 }
 
 impl Blockages {
-    pub fn failed(&mut self, now: Time, corridor: Corridor, value: Amount, is_busy: bool) {
+    pub fn failed(&mut self, now: Time, corridor: Corridor, value: Total, is_busy: bool) {
         if now >= self.swept_at + FORGOTTEN {
             self.by_corridor.retain(|_, blockage| blockage.is_current(now));
             self.swept_at = now;
@@ -100,7 +100,7 @@ impl Blockages {
         &mut self,
         now: Time,
         corridor: &Corridor,
-        value: Amount,
+        value: Total,
         is_retry: bool,
         scouts: &mut Allowance,
     ) -> Turn {
@@ -120,7 +120,7 @@ impl Blockages {
 }
 
 impl Blockage {
-    fn new(now: Time, least_failed: Amount, is_busy: bool) -> Self {
+    fn new(now: Time, least_failed: Total, is_busy: bool) -> Self {
         Self {
             failures: 1,
             since: now,
@@ -140,7 +140,7 @@ impl Blockage {
         self.failures >= FAILURES && self.failed_at >= self.since + LASTING
     }
 
-    fn stops(&self, now: Time, value: Amount) -> bool {
+    fn stops(&self, now: Time, value: Total) -> bool {
         let is_blocked = if self.is_busy { self.has_lasted() } else { self.failures >= FAILURES };
         is_blocked && value >= self.least_failed && self.is_current(now)
     }
@@ -159,7 +159,7 @@ mod tests {
     /// The first corridor has failed for two seconds.
     fn blocked(is_busy: bool) -> (Blockages, Time) {
         let mut blockages = Blockages::default();
-        (0..5).for_each(|half| blockages.failed(Time(half * 500_000), corridor(1), Amount(100), is_busy));
+        (0..5).for_each(|half| blockages.failed(Time(half * 500_000), corridor(1), Total(100), is_busy));
         (blockages, Time(2_000_000))
     }
 
@@ -167,7 +167,7 @@ mod tests {
     fn a_blocked_corridor_lets_through_only_scouts_and_smaller_bundles_until_a_delivery() {
         let ((mut blockages, now), mut scouts) = (blocked(false), Strain::new().scouts);
         let mut turn = |blockages: &mut Blockages, receiver, value, is_retry| {
-            blockages.turn(now, &corridor(receiver), Amount(value), is_retry, &mut scouts)
+            blockages.turn(now, &corridor(receiver), Total(value), is_retry, &mut scouts)
         };
         for is_retry in [true, false] {
             assert_eq!(turn(&mut blockages, 1, 100, is_retry), Turn::Scout);

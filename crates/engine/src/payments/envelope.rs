@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_journal::EntryKey;
-use tallow_money::Amount;
+use tallow_money::{Amount, Total};
 use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac};
 
 use crate::address::Address;
@@ -26,11 +26,11 @@ const MOST_SECRETS: usize = 8_192;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Terms {
     /// The stretch of the sender's amount that the bundle stands for.
-    pub offset: Amount,
+    pub offset: Total,
     pub value: Amount,
     pub parts: u16,
     /// The least that the payment must have delivered in all, once this bundle is added.
-    pub least: Amount,
+    pub least: Total,
     /// Nothing follows this bundle.
     pub last: bool,
     /// When the sender stops trying, by its own clock, unless the receiver has asked for a later date. It never
@@ -43,8 +43,8 @@ pub(super) struct Terms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tally {
     pub verdict: Verdict,
-    pub taken: Amount,
-    pub delivered: Amount,
+    pub taken: Total,
+    pub delivered: Total,
     pub packets: u32,
     pub closed: bool,
 }

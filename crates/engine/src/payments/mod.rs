@@ -10,6 +10,7 @@
 mod blockages;
 mod dust;
 mod envelope;
+mod fees;
 mod orders;
 mod outcome;
 mod outside;
@@ -24,7 +25,7 @@ mod sending;
 mod strain;
 mod throttle;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use tallow_journal::EntryKey;
 use tallow_wire::{NodeId, SecretKey, Time, earliest};
@@ -33,6 +34,7 @@ use self::blockages::Blockages;
 use self::dust::Dust;
 use self::envelope::Secrets;
 pub(crate) use self::envelope::is_for_receiver;
+use self::fees::Fees;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::outside::is_invited;
 pub use self::outside::{Invitations, StreamDetails};
@@ -41,7 +43,7 @@ use self::quotes::Enquiry;
 use self::sending::Sending;
 use self::strain::Strain;
 pub(crate) use self::throttle::Throttle;
-use crate::request::Ticket;
+use crate::request::{PendingCursor, Ticket};
 use crate::timers::Timers;
 
 #[derive(Debug)]
@@ -49,12 +51,15 @@ pub(crate) struct Payments {
     pub outcomes: VecDeque<(EntryKey, Outcome)>,
     pub dust: Dust,
     sending: HashMap<EntryKey, Box<Sending>>,
+    /// The same payments, in the order in which they are listed.
+    listed: BTreeSet<PendingCursor>,
     retries: Timers<EntryKey>,
     /// Callers who would rather hear "pending" than wait longer.
     waits: Timers<(EntryKey, Ticket)>,
     /// Payments that wait for a maker's snapshot.
     unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
     enquiries: Vec<Enquiry>,
+    fees: Fees,
     secrets: Secrets,
     strain: Strain,
     blockages: Blockages,
@@ -67,6 +72,8 @@ impl Payments {
             outcomes: VecDeque::new(),
             dust: Dust::new(),
             sending: HashMap::new(),
+            listed: BTreeSet::new(),
+            fees: Fees::default(),
             retries: Timers::default(),
             waits: Timers::default(),
             unpriced: BTreeMap::new(),

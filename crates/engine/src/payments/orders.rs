@@ -1,16 +1,19 @@
 //! A payment as its caller sees it: accepted once for each key, reported on, and ended.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_money::Name;
+use tallow_money::{Amount, Name, Total};
+use tallow_wire::{Time, WallTime};
 
+use super::Payments;
 use super::sending::{Phase, Sending};
 use super::{Progress, StreamDetails};
 use crate::history::{Activity, Failure, Payment, PaymentState};
 use crate::node::Node;
-use crate::request::{Order, Refusal, Reply, Ticket};
+use crate::request::{Doubt, Order, PendingCursor, Refusal, Reply, Ticket};
 use crate::store::Record;
 use crate::store::entry_key;
 
@@ -33,7 +36,8 @@ impl Node {
         let (key, until) = (order.entry_key(), cx.now.time + wait);
         if let Some(sending) = self.payments.sending.get_mut(&key) {
             order.check_repeats(&sending.progress.payment.order)?;
-            let until = if sending.waiters.len() < MOST_WAITERS { until } else { cx.now.time };
+            let waits = sending.waiters.len() < MOST_WAITERS && !sending.progress.is_abandoned();
+            let until = if waits { until } else { cx.now.time };
             sending.waiters.push((until, ticket));
             self.payments.waits.set(until, (key, ticket));
             return Ok(());
@@ -50,14 +54,14 @@ impl Node {
         self.check_load(cx, &sending)?;
         sending.waiters.push((until, ticket));
         self.payments.waits.set(until, (key, ticket));
-        self.take_on(cx, &mut sending);
+        self.take_on(cx, key, &mut sending);
         self.advance(cx, key, sending);
         Ok(())
     }
 
     fn check_new(&self, order: &Order) -> Result<(), Refusal> {
         self.account(order.account)?;
-        let (available, needed) = (self.accounts.available(order.account, order.from), order.amount.total());
+        let (available, needed) = (self.accounts.available(order.account, order.from), order.amount);
         if available < needed {
             return Err(Refusal::Insufficient { method: order.from, available, needed });
         }
@@ -71,11 +75,12 @@ impl Node {
     }
 
     /// Sets aside what the payment may still spend, and starts its clock.
-    fn take_on(&mut self, cx: &Context<'_>, sending: &mut Sending) {
+    fn take_on(&mut self, cx: &Context<'_>, key: EntryKey, sending: &mut Sending) {
         let Payment { order, at, .. } = &sending.progress.payment;
         let balance = self.accounts.balance(order.account, order.from);
-        balance.reserved += sending.progress.remaining();
+        balance.reserved += sending.progress.reserved();
         balance.payments += 1;
+        self.payments.listed.insert(PendingCursor(order.account, *at, key));
         let timeout = Duration::from_secs(order.timeout_s.into());
         sending.taken_at = cx.now.time;
         sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));
@@ -87,7 +92,7 @@ impl Node {
             self.payments.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
         for key in keys {
             let mut sending = self.payments.sending.remove(&key).expect("just listed");
-            self.take_on(cx, &mut sending);
+            self.take_on(cx, key, &mut sending);
             sending.recover(cx.now.time);
             self.park(key, sending, Some(cx.now.time));
         }
@@ -101,7 +106,7 @@ impl Node {
     ) -> Result<Reply, Refusal> {
         let entry = entry_key(KIND, account, key);
         if let Some(sending) = self.payments.sending.get_mut(&entry) {
-            return Ok(sending.report(cx));
+            return Ok(Reply::Payment(sending.report(cx).into()));
         }
         match Activity::find(cx, &entry) {
             Some(Activity::Sent(payment)) => Ok(Reply::Payment(payment)),
@@ -109,23 +114,46 @@ impl Node {
         }
     }
 
+    /// Nothing more is sent, and the account gets back all that cannot have arrived. The rest stays reserved until
+    /// the receiver says what it took, or the operator settles it.
     pub(crate) fn abandon(
         &mut self,
         cx: &mut Context<'_>,
         account: Name,
         key: &str,
+        doubt: Doubt,
     ) -> Result<Reply, Refusal> {
         let entry = entry_key(KIND, account, key);
-        if self
-            .payments
-            .sending
-            .get(&entry)
-            .is_some_and(|sending| matches!(sending.phase, Phase::Flying { .. }))
-        {
+        let Some(sending) = self.payments.sending.get(&entry) else {
+            return self.find_payment(cx, account, key);
+        };
+        let is_flying = matches!(&sending.phase, Phase::Flying { .. })
+            && sending.progress.attempt.as_ref().is_some_and(|attempt| attempt.value > Amount::ZERO);
+        if is_flying && doubt != Doubt::Reserve {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
-        if let Some(sending) = self.payments.sending.remove(&entry) {
+        let mut sending = self.payments.sending.remove(&entry).expect("just found");
+        let progress = &mut sending.progress;
+        let was_reserved = progress.reserved();
+        (progress.payment.state, progress.payment.in_doubt) = (PaymentState::Abandoned, progress.doubt());
+        self.accounts.balance(account, progress.payment.order.from).reserved -=
+            was_reserved - progress.reserved();
+
+        if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
+            self.end(cx, entry, *sending, state);
+        } else if doubt != Doubt::Reserve {
+            let (reached, in_doubt) = (sending.progress.reached, sending.progress.doubt());
+            if doubt == Doubt::Charge {
+                self.spend(&mut sending, reached);
+                self.accounts.debit(cx, account, sending.progress.payment.order.from, in_doubt);
+            } else {
+                sending.progress.payment.written_off = in_doubt;
+            }
             self.end(cx, entry, *sending, PaymentState::Abandoned);
+        } else {
+            sending.record(cx);
+            self.publish(cx, entry, sending.progress.payment.clone(), std::mem::take(&mut sending.waiters));
+            self.payments.sending.insert(entry, sending);
         }
         self.find_payment(cx, account, key)
     }
@@ -135,7 +163,7 @@ impl Node {
         while let Some((key, ticket)) = self.payments.waits.pop_due(cx.now.time) {
             let sending = self.payments.sending.get_mut(&key).expect("a payment that ends cancels its waits");
             sending.waiters.retain(|(_, waiter)| *waiter != ticket);
-            let reply = sending.report(cx);
+            let reply = Reply::Payment(sending.report(cx).into());
             self.reply(cx, ticket, Ok(reply));
         }
     }
@@ -149,13 +177,14 @@ impl Node {
     ) {
         self.payments.retries.reset(&mut sending.retry_at, None, key);
         self.give_up_place(cx.now.time, &mut sending);
-        let unspent = sending.progress.remaining();
-        let mut payment = Box::new(sending.progress.payment);
+        let unspent = sending.progress.reserved();
+        let mut payment = sending.progress.payment;
+        self.payments.listed.remove(&PendingCursor(payment.order.account, payment.at, key));
         let balance = self.accounts.balance(payment.order.account, payment.order.from);
         balance.reserved -= unspent;
         balance.payments -= 1;
 
-        payment.state = state;
+        (payment.state, payment.in_doubt) = (state, Total::ZERO);
         if state == PaymentState::Complete {
             payment.failure = None;
             self.traffic.payments_complete += 1;
@@ -169,11 +198,42 @@ impl Node {
             }
         }
         Record::PaymentEnded(key).append(cx, Urgency::Now);
+        self.publish(cx, key, payment, sending.waiters);
+    }
+
+    /// Puts the payment in the history, and answers those who wait for it.
+    fn publish(
+        &mut self,
+        cx: &mut Context<'_>,
+        key: EntryKey,
+        payment: Payment,
+        waiters: Vec<(Time, Ticket)>,
+    ) {
+        let payment = Box::new(payment);
         Activity::Sent(payment.clone()).archive(cx, key);
-        for (until, ticket) in sending.waiters {
+        for (until, ticket) in waiters {
             self.payments.waits.cancel(until, (key, ticket));
             self.reply(cx, ticket, Ok(Reply::Payment(payment.clone())));
         }
+    }
+}
+
+impl Payments {
+    pub fn list(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Option<Name>,
+        after: Option<PendingCursor>,
+        limit: usize,
+    ) -> Reply {
+        let first = account.map(|account| PendingCursor(account, WallTime(0), EntryKey::default()));
+        let start = after.max(first).map_or(Bound::Unbounded, Bound::Excluded);
+        let mut places = (self.listed.range((start, Bound::Unbounded)))
+            .take_while(|place| account.is_none_or(|account| place.0 == account));
+        let page: Vec<_> = places.by_ref().take(limit).collect();
+        let next = places.next().and(page.last()).map(|last| **last);
+        let report = |place: &PendingCursor| self.sending.get_mut(&place.2).expect("it is listed").report(cx);
+        Reply::Pending(page.into_iter().map(report).collect(), next)
     }
 }
 

@@ -3,7 +3,7 @@
 use tallow_ilp::Code;
 use tallow_ilp::stream::Kind;
 use tallow_journal::Context;
-use tallow_money::{Amount, Ppm, Round};
+use tallow_money::{Amount, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::envelope::{Tally, Verdict};
@@ -74,7 +74,8 @@ impl Node {
                 if !moved {
                     sending.turned_away(now, verdict);
                 }
-                let arrived = sending.progress.payment.delivered.saturating_sub(delivered);
+                let arrived =
+                    sending.progress.payment.delivered.saturating_sub(delivered).saturating_amount();
                 let expected =
                     plan.as_ref().filter(|_| verdict == Some(Verdict::Taken)).map(|plan| plan.delivered);
                 routes::Outcome::Delivered {
@@ -90,6 +91,9 @@ impl Node {
         if moved {
             (sending.setbacks, sending.fetches) = (0, 0);
             self.payments.strain.earn_tries();
+            if let Some(plan) = plan.as_ref().filter(|plan| plan.value > Amount::ZERO) {
+                self.payments.fees.note(now, &sending.want(), plan);
+            }
             sending.window = Amount(sending.window.0.saturating_mul(2));
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {
@@ -99,11 +103,12 @@ impl Node {
     }
 
     /// Moves the payment's `sent` up to `until`, out of what it had reserved, and returns the step.
-    pub(super) fn spend(&mut self, sending: &mut Sending, until: Amount) -> Amount {
+    pub(super) fn spend(&mut self, sending: &mut Sending, until: Total) -> Total {
         let payment = &mut sending.progress.payment;
         let step = until.saturating_sub(payment.sent);
         self.accounts.balance(payment.order.account, payment.order.from).reserved -= step;
         payment.sent = payment.sent.max(until);
+        payment.in_doubt = payment.in_doubt.saturating_sub(step);
         step
     }
 
@@ -112,8 +117,8 @@ impl Node {
         let taken = tally.taken.min(sending.progress.reached);
         let uncharged = self.spend(sending, taken);
         let (told, payment) = (&mut sending.progress.told, &mut sending.progress.payment);
-        if uncharged > Amount::ZERO {
-            self.accounts.debit(cx, payment.order.account, payment.order.from, uncharged.total());
+        if uncharged > Total::ZERO {
+            self.accounts.debit(cx, payment.order.account, payment.order.from, uncharged);
         }
         if taken >= *told {
             (*told, payment.delivered, payment.packets) = (taken, tally.delivered, tally.packets);

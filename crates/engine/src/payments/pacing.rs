@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::Amount;
+use tallow_money::Total;
 use tallow_wire::Time;
 
 use super::Throttle;
@@ -44,7 +44,7 @@ impl Node {
         sending: &mut Sending,
     ) -> Result<(), Option<Time>> {
         self.give_up_place(now, sending);
-        let (corridor, value) = (sending.progress.corridor(), sending.shipment(now).value);
+        let (corridor, value) = (sending.progress.corridor(), sending.shipment(now, None).value);
         if let Some(until) = self.put_off(now, &key, sending, value) {
             return Err(Some(until));
         }
@@ -54,7 +54,7 @@ impl Node {
     }
 
     /// Until when a try of `value` must wait, if it must.
-    fn put_off(&mut self, now: Time, key: &EntryKey, sending: &mut Sending, value: Amount) -> Option<Time> {
+    fn put_off(&mut self, now: Time, key: &EntryKey, sending: &mut Sending, value: Total) -> Option<Time> {
         let (corridor, strain) = (sending.progress.corridor(), &mut self.payments.strain);
         let (delay, is_retry) = (sending.delay.take(), sending.setbacks > 0);
         // Retries after a busy answer are the throttle's to pace.

@@ -2,16 +2,17 @@
 
 use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name, Ppm, Rate, Round};
+use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::NodeId;
 
-use crate::books::{Books, Load};
+use super::fees::fee_of;
+use crate::books::{Books, Lane, Load};
 use crate::frame::{MOST_PARTS, Rejection};
 use crate::link::Links;
 use crate::node::Node;
 use crate::prices::{self, Prices, QuoteError, Quoted};
-use crate::routes::{NoRoute, Path, Routes, Want};
-use crate::settings::Settings;
+use crate::routes::{NoRoute, Path, Routes, Step, Want};
+use crate::settings::{Limits, Settings};
 use crate::store::Party;
 use crate::switch::{Switch, no_lane};
 
@@ -24,12 +25,14 @@ pub(super) struct Shipment<'a> {
     pub want: Want<'a>,
     /// Who pays. A quote has nobody, and does not ask whether the first lane has room.
     pub account: Option<Name>,
-    pub value: Amount,
+    pub value: Total,
     /// Less than `value` will do.
     pub divisible: bool,
     pub packet: Amount,
-    /// The least that each unit sent must deliver.
-    pub minimum: Option<Rate>,
+    /// The least that must arrive, and of how much. A bundle must deliver its share of that.
+    pub minimum: Option<(Total, Total)>,
+    /// The most that the relays may take together.
+    pub max_fee: Ppm,
     /// The plan's quote will become the payment's minimum, and nobody will look at it first.
     pub sets_minimum: bool,
 }
@@ -146,7 +149,10 @@ impl Node {
 
 impl Surveyor<'_, '_> {
     fn fit(&mut self, path: &Path, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
-        let (mut value, mut too_large) = (shipment.value, None);
+        if !shipment.divisible && shipment.value > Amount::MAX.total() {
+            return Err(too_large());
+        }
+        let (mut value, mut too_large) = (shipment.value.saturating_amount(), None);
         let plan = loop {
             match self.size(path, shipment, value) {
                 Ok(plan) => break plan,
@@ -161,9 +167,18 @@ impl Surveyor<'_, '_> {
                 }
             }
         };
+        let fee = fee_of(path);
+        if fee > shipment.max_fee {
+            let percent = Total::unit(4).0 * u128::from(fee.0);
+            let message = format!(
+                "the route's fees of {}% are more than the slippage above those of the last minute: state a minimum",
+                Total(percent)
+            );
+            return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
+        }
         if shipment
             .minimum
-            .is_some_and(|rate| value.convert(rate, Round::Up).is_none_or(|least| plan.delivered < least))
+            .is_some_and(|(least, of)| plan.delivered.total() < least.share(value.total(), of, Round::Up))
         {
             let message =
                 format!("the best route delivers {} for {value}, which is under the minimum", plan.delivered);
@@ -178,10 +193,7 @@ impl Surveyor<'_, '_> {
     }
 
     fn size(&mut self, path: &Path, shipment: &Shipment<'_>, value: Amount) -> Result<Plan, Unfit> {
-        let too_large = || {
-            let message = "the payment is too large to be in flight at once: send it streamed";
-            Unfit::Size(Stuck::ForGood(Rejection::new(Code::F08_AMOUNT_TOO_LARGE, message)))
-        };
+        let too_large = || Unfit::Size(too_large());
         let (amounts, delivered) = self.price(path, shipment, value)?;
         let mut parts = value.0.div_ceil(shipment.packet.0).max(1);
         for (step, amount) in path.steps.iter().zip(&amounts) {
@@ -192,7 +204,9 @@ impl Surveyor<'_, '_> {
             let limit = if converted { HEADROOM.take_from(step.largest_packet) } else { step.largest_packet };
             parts = parts.max(amount.0.div_ceil(limit.0.max(1)));
         }
-        if parts > MOST_PARTS as u64 {
+        let own_lane = path.steps.first().and_then(|step| self.own_lane(step)).zip(amounts.first());
+        if parts > MOST_PARTS as u64 || own_lane.is_some_and(|(lane, amount)| is_beyond(lane, *amount, parts))
+        {
             return Err(too_large());
         }
         Ok(Plan { path: path.clone(), value, parts: parts as u16, amounts, delivered })
@@ -245,11 +259,13 @@ impl Surveyor<'_, '_> {
     fn needs_reserve(&self, fitted: &Result<Plan, Stuck>) -> bool {
         let first_lane = || {
             let plan = fitted.as_ref().ok()?;
-            let step = plan.path.steps.first()?;
-            let lane = self.links[self.links.find(step.node)?].lane(step.method)?;
-            Some((&self.books[lane], *plan.amounts.first()?))
+            Some((self.own_lane(plan.path.steps.first()?)?, *plan.amounts.first()?))
         };
         first_lane().is_some_and(|(lane, amount)| lane.needs_reserve(amount.total()))
+    }
+
+    fn own_lane(&self, step: &Step) -> Option<&Lane> {
+        Some(&self.books[self.links[self.links.find(step.node)?].lane(step.method)?])
     }
 
     fn check_first_lane(&mut self, path: &Path, from: Party, load: Load) -> Result<(), Rejection> {
@@ -268,9 +284,21 @@ impl Surveyor<'_, '_> {
 
 impl Plan {
     /// What `expected`, an amount on this bundle's way, comes to if all of `amount` goes at the same rate.
-    pub fn scaled(&self, expected: Amount, amount: Amount) -> Option<Amount> {
-        expected.convert(Rate::new(amount.0, self.value.0)?, Round::Down)
+    pub fn scaled(&self, expected: Amount, amount: Total) -> Option<Total> {
+        expected.total().scale(amount, self.value.total(), Round::Down)
     }
+}
+
+fn too_large() -> Stuck {
+    let message = "the payment is too large to be in flight at once: send it streamed";
+    Stuck::ForGood(Rejection::new(Code::F08_AMOUNT_TOO_LARGE, message))
+}
+
+/// An announcement gives neither a lane's hold nor its count, but this node knows its own.
+fn is_beyond(lane: &Lane, amount: Amount, parts: u64) -> bool {
+    let is_beyond =
+        |limits: &Limits| amount.total() > limits.hold.max(lane.exposure()) || parts > limits.count.into();
+    lane.open_limits().is_some_and(|limits| limits.hold > Total::ZERO && is_beyond(limits))
 }
 
 /// Each node from this one to the destination, with the methods in which it takes and gives.

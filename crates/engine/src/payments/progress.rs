@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tallow_money::{Amount, Method, Round};
+use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use super::blockages::Corridor;
 use super::envelope::{Envelope, Terms};
+use super::fees::{fee_of, left_after};
 use super::plan::Plan;
 use crate::frame::{Hop, MOST_PARTS};
 use crate::history::{Payment, PaymentState};
@@ -27,15 +28,17 @@ impl Progress {
             at,
             state: PaymentState::Pending,
             minimum,
-            sent: Amount::ZERO,
-            delivered: Amount::ZERO,
+            sent: Total::ZERO,
+            delivered: Total::ZERO,
+            in_doubt: Total::ZERO,
+            written_off: Total::ZERO,
             packets: 0,
             attempts: 0,
             hops: 0,
             failure: None,
             outside_asset: None,
         };
-        let (reached, told) = (Amount::ZERO, Amount::ZERO);
+        let (reached, told) = (Total::ZERO, Total::ZERO);
         Self { payment, receiver: None, attempt: None, reached, told, date, outside }
     }
 
@@ -57,24 +60,42 @@ impl Progress {
         self.outside.as_ref().is_none_or(|outside| self.payment.outside_asset == Some(outside.exit.1.asset()))
     }
 
-    pub(super) fn remaining(&self) -> Amount {
+    pub(super) fn remaining(&self) -> Total {
         self.payment.order.amount.saturating_sub(self.payment.sent)
     }
 
+    /// What the receiver may have taken beyond what the account has paid.
+    pub(super) fn doubt(&self) -> Total {
+        self.reached.saturating_sub(self.payment.sent)
+    }
+
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.payment.state == PaymentState::Abandoned
+    }
+
+    /// What the payment may still cost its account.
+    pub(super) fn reserved(&self) -> Total {
+        if self.is_abandoned() { self.doubt() } else { self.remaining() }
+    }
+
     /// The share of the minimum that falls to this much of the amount.
-    pub(super) fn least(&self, of: Amount, round: Round) -> Amount {
+    pub(super) fn least(&self, of: Total, round: Round) -> Total {
         self.payment.minimum.unwrap_or_default().share(of, self.payment.order.amount, round)
     }
 
-    /// The first plan is the quote under which a slippage sets the minimum. `None` if that quote overflows.
-    pub(super) fn next_attempt(&mut self, plan: &Plan) -> Option<Attempt> {
+    /// The first plan, at the `lowest_fee` if that is lower than its own, is the quote under which a slippage sets the
+    /// minimum. `None` if that quote overflows.
+    pub(super) fn next_attempt(&mut self, plan: &Plan, lowest_fee: Option<Ppm>) -> Option<Attempt> {
         if let (None, Minimum::Slippage(slippage)) = (self.payment.minimum, self.payment.order.minimum)
             && plan.value > Amount::ZERO
         {
-            self.payment.minimum =
-                Some(slippage.take_from(plan.scaled(plan.delivered, self.payment.order.amount)?));
+            let fee = fee_of(&plan.path);
+            let quote = plan.scaled(plan.delivered, self.payment.order.amount)?;
+            let quote =
+                quote.scale(left_after(lowest_fee.unwrap_or(fee).min(fee)), left_after(fee), Round::Down)?;
+            self.payment.minimum = Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down));
         }
-        let least = self.least(plan.value, Round::Down).min(plan.delivered);
+        let least = self.least(plan.value.total(), Round::Down).saturating_amount().min(plan.delivered);
         let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| Hop {
             node: step.node,
             method: step.method,
@@ -104,8 +125,11 @@ impl Progress {
         let parts = u64::from(attempt.parts);
         let seal = |index| {
             let amount = Amount(attempt.value.0 / parts + u64::from(index < attempt.value.0 % parts));
-            let least =
-                if order.mode == Mode::Streamed { self.least(amount, Round::Down) } else { Amount::ZERO };
+            let least = if order.mode == Mode::Streamed {
+                self.least(amount.total(), Round::Down).saturating_amount()
+            } else {
+                Amount::ZERO
+            };
             (
                 amount,
                 envelope.seal_part(attempt.first_sequence() + index, least, (index == 0).then_some(&terms)),
@@ -125,8 +149,8 @@ impl Progress {
 }
 
 impl Attempt {
-    pub fn end(&self) -> Amount {
-        self.offset.checked_add(self.value).expect("an attempt lies inside its payment's amount")
+    pub fn end(&self) -> Total {
+        self.offset + self.value
     }
 
     /// The STREAM sequence number of its first part.

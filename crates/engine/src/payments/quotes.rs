@@ -1,13 +1,15 @@
-//! Quotes: what a payment would deliver, with nothing sent.
+//! Quotes: what a payment would deliver, with nothing sent. One is planned just as its payment would be.
 
 use tallow_journal::Context;
-use tallow_money::{Amount, Method};
+use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::NodeId;
 
+use super::fees::combined;
 use super::plan::{Plan, Shipment, Stuck};
 use crate::address::Address;
 use crate::frame::Rejection;
 use crate::node::Node;
+use crate::order::{DEFAULT_SLIPPAGE, Mode};
 use crate::request::{Output, Quote, QuotedHop, Refusal, Reply, Ticket};
 use crate::routes::{Path, Want};
 
@@ -20,7 +22,10 @@ pub(super) struct Enquiry {
     ticket: Ticket,
     from: Method,
     to: Address,
-    amount: Amount,
+    amount: Total,
+    mode: Mode,
+    /// Why a payment on the default slippage cannot go, once that is known.
+    needs_minimum: Option<String>,
     awaited: Option<(NodeId, Path)>,
     avoid: Vec<Path>,
     fetches: u8,
@@ -31,17 +36,21 @@ impl Node {
         &mut self,
         cx: &Context<'_>,
         ticket: Ticket,
-        from: Method,
-        to: Address,
-        amount: Amount,
+        (from, to): (Method, Address),
+        amount: Total,
+        mode: Mode,
     ) -> Result<(), Refusal> {
-        if amount == Amount::ZERO {
+        if amount == Total::ZERO {
             return Err(Refusal::Invalid("the amount must be above zero".into()));
         }
         if self.payments.enquiries.len() >= MOST_WAITING {
             return Err(Refusal::Busy("too many quotes are waiting for prices"));
         }
-        self.enquire(cx, Enquiry { ticket, from, to, amount, awaited: None, avoid: Vec::new(), fetches: 0 });
+        let (needs_minimum, awaited, avoid) = Default::default();
+        self.enquire(
+            cx,
+            Enquiry { ticket, from, to, amount, mode, needs_minimum, awaited, avoid, fetches: 0 },
+        );
         Ok(())
     }
 
@@ -57,22 +66,35 @@ impl Node {
     fn enquire(&mut self, cx: &Context<'_>, mut enquiry: Enquiry) {
         let Enquiry { ticket, from, to, amount, .. } = enquiry;
         let want = Want { from, to: to.node, to_method: to.method, avoid: &enquiry.avoid };
+        let (divisible, sets_minimum) = (enquiry.mode != Mode::Whole, enquiry.needs_minimum.is_none());
+        let lowest_fee =
+            self.payments.fees.lowest(cx.now.time, &want, if divisible { Total::ZERO } else { amount });
         let shipment = Shipment {
             want,
             account: None,
             value: amount,
-            divisible: true,
+            divisible,
             packet: Amount::MAX,
             minimum: None,
-            sets_minimum: false,
+            max_fee: lowest_fee
+                .filter(|_| sets_minimum)
+                .map_or(Ppm::WHOLE, |fee| combined([fee, DEFAULT_SLIPPAGE])),
+            sets_minimum,
         };
         let quote = match self.plan(cx, &shipment) {
-            Ok(plan) => quote(&plan, from, to, amount)
-                .ok_or_else(|| Refusal::Invalid("more would arrive than an amount can hold".into())),
+            Ok(plan) => {
+                self.payments.fees.note(cx.now.time, &want, &plan);
+                quote(&plan, enquiry)
+                    .ok_or_else(|| Refusal::Invalid("more would arrive than an account can hold".into()))
+            }
             Err(Stuck::Unpriced(maker, path)) if enquiry.fetches < MOST_FETCHES => {
                 enquiry.fetches += 1;
                 enquiry.awaited = Some((maker, path));
                 return self.payments.enquiries.push(enquiry);
+            }
+            Err(stuck) if sets_minimum => {
+                (enquiry.needs_minimum, enquiry.fetches) = (Some(Rejection::from(stuck).reject.message), 0);
+                return self.enquire(cx, enquiry);
             }
             Err(stuck) => Err(Refusal::Unreachable(Rejection::from(stuck).reject.message)),
         };
@@ -80,7 +102,7 @@ impl Node {
     }
 }
 
-fn quote(plan: &Plan, from: Method, to: Address, amount: Amount) -> Option<Quote> {
+fn quote(plan: &Plan, Enquiry { from, to, amount, needs_minimum, .. }: Enquiry) -> Option<Quote> {
     let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| {
         Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, amount)? })
     });
@@ -89,6 +111,7 @@ fn quote(plan: &Plan, from: Method, to: Address, amount: Amount) -> Option<Quote
         amount,
         to,
         delivered: plan.scaled(plan.delivered, amount)?,
+        needs_minimum,
         route: route.collect::<Option<_>>()?,
     })
 }

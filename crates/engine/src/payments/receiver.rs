@@ -3,7 +3,7 @@
 use tallow_ilp::stream::Kind;
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
-use tallow_money::Amount;
+use tallow_money::{Amount, Total};
 use tallow_wire::sha256;
 
 use super::envelope::{Envelope, Tally, Terms, Verdict, contents, sender_of};
@@ -64,7 +64,7 @@ impl Node {
         opened: &Opened,
     ) -> Result<Tally, Rejection> {
         let (key, mut receipt) = Receipt::open(cx, to, destination);
-        let (is_unseen, was_closed) = (receipt.delivered == Amount::ZERO, receipt.closed);
+        let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
         let has_account = self.settings.accounts.contains_key(&to.account);
         let verdict = match self.payments.dust.later_date(opened.terms.date) {
@@ -152,10 +152,10 @@ fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bo
     if !has_account {
         return Verdict::NoAccount;
     }
-    let (Some(taken), Some(delivered)) = (offset.checked_add(value), receipt.delivered.checked_add(arrived))
-    else {
+    let (taken, delivered) = (offset + value, receipt.delivered + arrived);
+    if taken.max(delivered) > Total::MAX {
         return Verdict::Spent;
-    };
+    }
     if delivered < least || arrived == Amount::ZERO || !opened.parts_suffice {
         return Verdict::UnderMinimum;
     }

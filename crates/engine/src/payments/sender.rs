@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
+use tallow_money::Amount;
 use tallow_wire::{NodeId, Time, sha256};
 
 use super::envelope::Envelope;
@@ -45,7 +46,8 @@ impl Node {
     /// Runs last in every round, so that a Fulfill and the payment's progress commit together.
     pub(crate) fn absorb_outcomes(&mut self, cx: &mut Context<'_>) {
         while let Some((key, outcome)) = self.payments.outcomes.pop_front() {
-            let mut sending = self.payments.sending.remove(&key).expect("a payment outlives its bundle");
+            // A payment that is written off may leave a bundle of nothing behind.
+            let Some(mut sending) = self.payments.sending.remove(&key) else { continue };
             self.absorb(cx, &mut sending, outcome);
             if sending.progress.exit().0 == self.id && sending.final_state(cx.now.time).is_none() {
                 // This node's own receiver answers at once, so the next bundle waits for the next round.
@@ -162,13 +164,19 @@ impl Node {
     }
 
     fn attempt(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: &mut Sending) -> Result<(), Stuck> {
-        let plan = self.plan(cx, &sending.shipment(cx.now.time))?;
+        let (now, fees) = (cx.now.time, &self.payments.fees);
+        let lowest_fee = sending.lowest_fee(now, fees);
+        let plan = self.plan(cx, &sending.shipment(now, lowest_fee))?;
+        if sending.progress.payment.minimum.is_none() && plan.value > Amount::ZERO {
+            self.payments.fees.note(now, &sending.want(), &plan);
+        }
         let progress = &mut sending.progress;
         let (to, _) = progress.exit();
         let announced = || Some(self.routes.node(to)?.exchange_key);
         progress.receiver = progress.receiver.or_else(|| self.payments.secrets.receiver(to, announced));
-        let attempt =
-            progress.next_attempt(&plan).ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
+        let attempt = progress
+            .next_attempt(&plan, lowest_fee)
+            .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         let value = attempt.value;
         self.send(cx, key, sending, attempt, Some(plan))
             .map_err(|rejection| Stuck::AtFirstLane(value, rejection))

@@ -4,15 +4,16 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Position, Urgency};
-use tallow_money::{Amount, Rate};
+use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::Time;
 
 use super::envelope::Envelope;
+use super::fees::{Fees, combined};
 use super::plan::{Plan, Shipment};
 use super::{Progress, lesson};
 use crate::frame::Rejection;
-use crate::history::{Failure, PaymentState};
-use crate::request::{Mode, Reply, Ticket};
+use crate::history::{Failure, Payment, PaymentState};
+use crate::request::{Minimum, Mode, Ticket};
 use crate::routes::{Outcome, Path, Refusal, Want};
 use crate::store::Record;
 
@@ -37,7 +38,7 @@ pub(super) struct Sending {
     pub retry_at: Option<Time>,
     pub taken_at: Time,
     pub tried_at: Time,
-    pub tried_value: Amount,
+    pub tried_value: Total,
     /// Of makers' snapshots, since the payment last moved.
     pub fetches: u32,
     /// From then on, the payment only tries to close.
@@ -98,7 +99,7 @@ impl Sending {
             retry_at: None,
             taken_at: Time(0),
             tried_at: Time(0),
-            tried_value: Amount::ZERO,
+            tried_value: Total::ZERO,
             fetches: 0,
             give_up_at: Time(0),
             closed: false,
@@ -124,11 +125,11 @@ impl Sending {
     }
 
     /// Once a caller has been told of a payment, no crash may forget it.
-    pub fn report(&mut self, cx: &mut Context<'_>) -> Reply {
+    pub fn report(&mut self, cx: &mut Context<'_>) -> Payment {
         if !self.recorded {
             self.record(cx);
         }
-        Reply::Payment(Box::new(self.progress.payment.clone()))
+        self.progress.payment.clone()
     }
 
     pub fn set_back(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
@@ -158,14 +159,15 @@ impl Sending {
     /// An avoided route may be the only one that is good enough, and a narrow bundle may lose too much to
     /// rounding. Returns whether there was either to forget.
     pub fn start_afresh(&mut self) -> bool {
-        let was_narrow = std::mem::replace(&mut self.window, Amount::MAX) < self.progress.remaining();
+        let was_narrow =
+            std::mem::replace(&mut self.window, Amount::MAX) < self.progress.remaining().saturating_amount();
         !std::mem::take(&mut self.avoid).is_empty() || was_narrow
     }
 
     /// What is left goes in even steps of at most `largest`, so that the last is not dust.
-    pub fn next_step(&self, largest: Amount) -> Amount {
+    pub fn next_step(&self, largest: Amount) -> Total {
         let left = self.progress.remaining().0;
-        Amount(left.div_ceil(left.div_ceil(largest.min(self.window).0).max(1)))
+        Total(left.div_ceil(left.div_ceil(largest.min(self.window).0.into()).max(1)))
     }
 
     pub fn give_up(&mut self, now: Time) {
@@ -173,19 +175,20 @@ impl Sending {
     }
 
     fn is_closing(&self, now: Time) -> bool {
-        now >= self.give_up_at || self.progress.remaining() == Amount::ZERO
+        now >= self.give_up_at || self.progress.is_abandoned() || self.progress.remaining() == Total::ZERO
     }
 
     /// How the payment has ended, if its account is exact.
     pub fn final_state(&self, now: Time) -> Option<PaymentState> {
-        let Progress { payment, told, outside, .. } = &self.progress;
+        let Progress { payment, told, reached, outside, .. } = &self.progress;
         // An outside receiver keeps no tally that it could be asked for.
-        let needs_closing = payment.attempts > 0 && outside.is_none();
+        let needs_closing =
+            payment.attempts > 0 && outside.is_none() && !(self.progress.is_abandoned() && told == reached);
         let is_short = outside.is_some() && Some(payment.delivered) < payment.minimum;
-        if self.progress.remaining() == Amount::ZERO && (*told == payment.sent || self.closed) && !is_short {
+        if self.progress.remaining() == Total::ZERO && (*told == payment.sent || self.closed) && !is_short {
             Some(PaymentState::Complete)
         } else if self.closed || (!needs_closing && self.is_closing(now)) {
-            Some(if payment.sent == Amount::ZERO { PaymentState::Failed } else { PaymentState::Partial })
+            Some(if payment.sent == Total::ZERO { PaymentState::Failed } else { PaymentState::Partial })
         } else {
             None
         }
@@ -206,29 +209,43 @@ impl Sending {
         pause / 2 + pause * u32::from(key[self.setbacks as usize % key.len()]) / 512
     }
 
-    pub fn shipment(&self, now: Time) -> Shipment<'_> {
+    pub fn want(&self) -> Want<'_> {
+        let (to, to_method) = self.progress.exit();
+        Want { from: self.progress.payment.order.from, to, to_method, avoid: &self.avoid }
+    }
+
+    /// What the payment's slippage is measured from, until its minimum is set.
+    pub fn lowest_fee(&self, now: Time, fees: &Fees) -> Option<Ppm> {
+        let Payment { order, minimum, .. } = &self.progress.payment;
+        let bundle = if order.mode == Mode::Whole { order.amount } else { Total::ZERO };
+        minimum.is_none().then(|| fees.lowest(now, &self.want(), bundle))?
+    }
+
+    pub fn shipment(&self, now: Time, lowest_fee: Option<Ppm>) -> Shipment<'_> {
         let payment = &self.progress.payment;
         let order = &payment.order;
         let divisible = order.mode == Mode::Streamed;
-        let (to, to_method) = self.progress.exit();
         let value = match (self.is_closing(now), divisible) {
-            (true, _) => Amount::ZERO,
+            (true, _) => Total::ZERO,
             // An outside receiver is first asked for its scale, and then gets one packet at a time.
             _ if let Some(outside) = &self.progress.outside => {
-                outside.scale.map_or(Amount::ZERO, |_| self.next_step(self.packet))
+                outside.scale.map_or(Total::ZERO, |_| self.next_step(self.packet))
             }
             (false, true) => self.next_step(Amount::MAX),
             (false, false) => self.progress.remaining(),
         };
         Shipment {
-            want: Want { from: order.from, to, to_method, avoid: &self.avoid },
+            want: self.want(),
             account: Some(order.account),
             value,
             divisible,
             packet: self.packet,
             sets_minimum: payment.minimum.is_none(),
-            minimum: (payment.minimum.filter(|_| self.progress.is_quoted()))
-                .and_then(|minimum| Rate::new(minimum.0, order.amount.0)),
+            minimum: payment.minimum.filter(|_| self.progress.is_quoted()).map(|least| (least, order.amount)),
+            max_fee: match (order.minimum, lowest_fee) {
+                (Minimum::Slippage(slippage), Some(fee)) if value > Total::ZERO => combined([fee, slippage]),
+                _ => Ppm::WHOLE,
+            },
         }
     }
 }

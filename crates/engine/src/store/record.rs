@@ -18,6 +18,10 @@ use crate::routes::Profile;
 use crate::settings::Change;
 
 #[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a record lives on the stack only until it is written or replayed"
+)]
 pub(crate) enum Record<'a> {
     /// Rule 4: one record counts both sides of a bundle, and keeps the answer for a peer that asks again.
     Fulfilled(Transfer, Option<KeptFulfill<'a>>),
@@ -98,9 +102,9 @@ pub(crate) struct Progress {
     /// The bundle in flight. After a restart it is sent again exactly as it was.
     pub attempt: Option<Attempt>,
     /// The most that the receiver can have taken.
-    pub reached: Amount,
+    pub reached: Total,
     /// How much of `payment.sent` the receiver has accounted for in `payment.delivered`.
-    pub told: Amount,
+    pub told: Total,
     /// When the sender gives up, as it tells the receiver.
     pub date: WallTime,
     pub outside: Option<Box<Outside>>,
@@ -109,7 +113,7 @@ pub(crate) struct Progress {
 #[derive(Clone, Debug)]
 pub(crate) struct Attempt {
     pub number: u32,
-    pub offset: Amount,
+    pub offset: Total,
     /// A bundle of nothing closes the payment.
     pub value: Amount,
     pub parts: u16,

@@ -1,7 +1,7 @@
 //! The rows of the history. Each entry's value is one [`Activity`].
 
 use tallow_journal::{Context, Entry, EntryKey, Position};
-use tallow_money::{Amount, Name};
+use tallow_money::{Name, Total};
 use tallow_wire::{Malformed, sha256, with_encoded};
 
 use super::codec::{read_whole, with_written};
@@ -41,7 +41,7 @@ impl Activity {
         let (owner, at) = match self {
             Self::Sent(payment) => (payment.order.account.as_str(), payment.at),
             // A payment that was closed before anything arrived is in nobody's history.
-            Self::Received(receipt) if receipt.delivered == Amount::ZERO => ("", receipt.at),
+            Self::Received(receipt) if receipt.delivered == Total::ZERO => ("", receipt.at),
             Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
             Self::Credit(credit) => (credit.account.as_str(), credit.at),
             Self::Payout(payout) => (payout.account.as_str(), payout.at),

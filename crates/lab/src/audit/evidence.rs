@@ -122,8 +122,8 @@ impl Evidence {
             return;
         }
 
-        let [amount, sent, delivered] = [told.order.amount, told.sent, told.delivered].map(|a| a.total().0);
-        let least = told.minimum.map_or(0, |minimum| minimum.total().0 * sent / amount);
+        let [amount, sent, delivered] = [told.order.amount, told.sent, told.delivered].map(|a| a.0);
+        let least = told.minimum.map_or(0, |minimum| minimum.0 * sent / amount);
         self.swaps_below_minimum += u64::from(delivered < least);
         let fits = match told.state {
             Complete => sent == amount,

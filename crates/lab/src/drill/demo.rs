@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use tallow_engine::{Address, Minimum, Order, PaymentState, Quote, QuotedHop};
-use tallow_money::{Amount, Method};
+use tallow_money::{Method, Total};
 use tallow_server::api::Destination;
 
 use super::{Record, conduct};
@@ -113,7 +113,7 @@ async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
         number: u64::MAX,
         due: Default::default(),
         packets: 1,
-        packet: quote.amount,
+        packet: quote.amount.saturating_amount(),
         whole: true,
     };
     let told = pay(mesh, sender, Order { packet: None, ..payment.order(plan) }).await?;
@@ -132,7 +132,7 @@ async fn refuse_swap(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     let other = plan.methods_of(node).into_iter().find(|&method| method != plan.nodes[node].home);
     let to = Address { method: plan.methods[other.context("no second method")?].name, ..plan.address(node) };
     let Quote { from, amount, delivered, .. } = quote(mesh, node, to).await?;
-    let minimum = Amount(delivered.0 + delivered.0 / 20);
+    let minimum = Total(delivered.0 + delivered.0 / 20);
     println!("\n2. A swap of {} that asks for 5% more than the market gives.\n", money(plan, amount, from));
     println!(
         "   Quoted {}; the minimum is {}.",
@@ -146,16 +146,16 @@ async fn refuse_swap(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
         ..Order::new(customer(), "swap", from, to, amount)
     };
     let told = pay(mesh, node, order).await?;
-    let failure = told.failure.filter(|_| told.sent == Amount::ZERO).context("the swap was not refused")?;
+    let failure = told.failure.filter(|_| told.sent == Total::ZERO).context("the swap was not refused")?;
     println!("   Refused with {}: {}. Nothing was charged.", failure.code, failure.message);
     Ok(())
 }
 
-fn money(plan: &Plan, amount: Amount, method: Method) -> String {
+fn money(plan: &Plan, amount: Total, method: Method) -> String {
     let decimals = plan
         .methods
         .iter()
         .find(|planned| planned.name == method)
         .map_or(2, |planned| planned.decimals.min(4));
-    format!("{:.*} {method}", decimals.into(), amount.total().to_f64())
+    format!("{:.*} {method}", decimals.into(), amount.to_f64())
 }

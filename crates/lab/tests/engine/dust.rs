@@ -90,7 +90,7 @@ fn assert_hoard_is_refused(rig: &mut Rig, release: &Cell<bool>) {
     release.set(true);
     let payment = rig.pay(3, 1, units(7));
     assert_eq!(payment.state, PaymentState::Complete);
-    assert_eq!(rig.lane(1, 2).counters.earned, payment.delivered.total());
+    assert_eq!(rig.lane(1, 2).counters.earned, payment.delivered);
 }
 
 fn set_skew(rig: &mut Rig, node: usize, skew_ms: i64) {

@@ -8,6 +8,7 @@ mod outages;
 mod outside;
 mod packets;
 mod payments;
+mod promised;
 mod reserves;
 mod restarts;
 mod streams;

@@ -46,7 +46,7 @@ fn a_crash_anywhere_on_the_way_pays_no_packet_twice() {
         let payment = rig.payment(again);
         assert_eq!((payment.state, payment.packets), (PaymentState::Complete, 10), "seed {seed}");
         let gains = (gain(&mut rig, 0), gain(&mut rig, 2));
-        assert_eq!(gains, (-i128::from(units(100).0), payment.delivered.0.into()), "seed {seed}");
+        assert_eq!(gains, (-i128::from(units(100).0), payment.delivered.0 as i128), "seed {seed}");
     }
 }
 
@@ -99,7 +99,7 @@ fn a_receiver_that_takes_less_than_the_minimum_does_not_make_a_payment_complete(
     let details = StreamDetails { destination: format!("{}.client", Rig::address(0)), secret: [0; 32] };
     let order = Order {
         mode: Mode::Streamed,
-        minimum: Minimum::Amount(units(10)),
+        minimum: Minimum::Amount(units(10).total()),
         ..Order::new(customer(), "key", Rig::method(), Payee::Outside("$wallet.example".into()), units(10))
     };
     let keys = Keys::new(&details.secret);
@@ -115,7 +115,10 @@ fn a_receiver_that_takes_less_than_the_minimum_does_not_make_a_payment_complete(
         rig.send(0, Request::Answer { id, answer: Ok(fulfill) });
     }
     let payment = rig.payment(ticket);
-    assert_eq!((payment.state, payment.delivered, code(&payment)), (PaymentState::Partial, units(5), "F04"));
+    assert_eq!(
+        (payment.state, payment.delivered, code(&payment)),
+        (PaymentState::Partial, units(5).total(), "F04")
+    );
 }
 
 fn next_delivery(rig: &mut Rig) -> (BundleId, Prepare) {

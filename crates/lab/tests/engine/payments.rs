@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallow_engine::frame::{Frame, Rejection};
-use tallow_engine::{Address, Minimum, Mode, Order, PaymentState, Refusal, Reply, Request};
+use tallow_engine::{Address, Doubt, Minimum, Mode, Order, PaymentState, Refusal, Reply, Request};
 use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Process, customer};
@@ -20,16 +20,14 @@ fn a_payment_is_charged_delivered_less_fees_and_settled_at_the_hub() {
     let order = Order { packet: Some(units(10)), ..rig.order(2, units(100)) };
     let payment = pay(&mut rig, 0, order);
 
-    let delivered: Amount = "99.99".parse().unwrap();
+    let delivered: Total = "99.99".parse().unwrap();
     assert_eq!(
         (payment.state, payment.sent, payment.delivered),
-        (PaymentState::Complete, units(100), delivered)
+        (PaymentState::Complete, Total::whole(100), delivered)
     );
     assert_eq!((payment.packets, payment.hops), (10, 2));
-    assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (-i128::from(units(100).0), delivered.0.into()));
-    rig.run_until(|rig| {
-        (rig.hold(0, 1).captured, rig.hold(1, 2).captured) == (Total::whole(100), delivered.total())
-    });
+    assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (-i128::from(units(100).0), delivered.0 as i128));
+    rig.run_until(|rig| (rig.hold(0, 1).captured, rig.hold(1, 2).captured) == (Total::whole(100), delivered));
 }
 
 #[test]
@@ -45,7 +43,7 @@ fn a_key_names_one_payment_for_ever() {
     rig.heal(Process::Node(0));
     assert_eq!(pay(&mut rig, 0, order.clone()), first);
     assert_eq!(gain(&mut rig, 1), units(5).0.into());
-    let other = rig.begin(0, Order { amount: units(6), ..order });
+    let other = rig.begin(0, Order { amount: Total::whole(6), ..order });
     assert!(matches!(rig.wait(other), Err(Refusal::KeyReused(_))));
 }
 
@@ -72,13 +70,10 @@ fn a_minimum_of_exactly_the_amount_is_met_and_one_unit_more_costs_nothing() {
             packet: Some(Amount(7)),
             ..rig.order(1, Amount(100))
         };
-        let (exact, more) = (order(Amount(100)), order(Amount(101)));
-        assert_eq!(pay(&mut rig, 0, exact).delivered, Amount(100));
+        let (exact, more) = (order(Total(100)), order(Total(101)));
+        assert_eq!(pay(&mut rig, 0, exact).delivered, Total(100));
         let refused = pay(&mut rig, 0, more);
-        assert_eq!(
-            (refused.state, refused.sent, code(&refused)),
-            (PaymentState::Failed, Amount::ZERO, "F04")
-        );
+        assert_eq!((refused.state, refused.sent, code(&refused)), (PaymentState::Failed, Total::ZERO, "F04"));
     }
     assert_eq!(gain(&mut rig, 0), -200);
 }
@@ -93,7 +88,7 @@ fn a_whole_payment_over_the_cap_is_refused_and_a_streamed_one_outlasts_its_credi
     let streamed = pay(&mut rig, 0, order);
     assert_eq!(streamed.state, PaymentState::Complete);
     assert!(streamed.packets >= 35, "no packet is over the lanes' limit of 100");
-    assert_eq!(gain(&mut rig, 2), streamed.delivered.0.into());
+    assert_eq!(gain(&mut rig, 2), streamed.delivered.0 as i128);
 }
 
 #[test]
@@ -104,10 +99,10 @@ fn a_streamed_payment_that_runs_out_of_credit_says_exactly_what_arrived() {
     let payment = pay(&mut rig, 0, order);
 
     assert_eq!((payment.state, code(&payment)), (PaymentState::Partial, "T04"));
-    assert!(units(500) < payment.sent && payment.sent <= units(1_000), "sent {}", payment.sent);
+    assert!(Total::whole(500) < payment.sent && payment.sent <= Total::whole(1_000), "sent {}", payment.sent);
     assert_eq!(
         (gain(&mut rig, 0), gain(&mut rig, 1)),
-        (-i128::from(payment.sent.0), payment.delivered.0.into())
+        (-(payment.sent.0 as i128), payment.delivered.0 as i128)
     );
 }
 
@@ -147,7 +142,7 @@ fn a_receiver_takes_no_bundle_with_a_part_missing() {
         true
     };
     let mut rig = Rig::line(3).layer(1, move || Tamper(drop_a_part)).start(9);
-    let any_amount = Minimum::Amount(Amount::ZERO);
+    let any_amount = Minimum::Amount(Total::ZERO);
     let order =
         Order { packet: Some(units(1)), minimum: any_amount, timeout_s: 1, ..rig.order(2, units(10)) };
     assert_eq!(code(&pay(&mut rig, 0, order)), "F06");
@@ -167,7 +162,7 @@ fn a_fulfill_that_a_hop_turns_into_a_reject_is_found_out_and_not_paid_again() {
     assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
     assert_eq!(
         (gain(&mut rig, 0), gain(&mut rig, 2)),
-        (-i128::from(units(10).0), payment.delivered.0.into())
+        (-i128::from(units(10).0), payment.delivered.0 as i128)
     );
 }
 
@@ -182,7 +177,7 @@ fn a_fulfill_stripped_of_its_data_is_followed_by_a_query() {
     let mut rig = Rig::line(3).layer(1, move || Tamper(strip)).start(11);
     let payment = rig.pay(0, 2, units(10));
     assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
-    assert_eq!(gain(&mut rig, 2), payment.delivered.0.into());
+    assert_eq!(gain(&mut rig, 2), payment.delivered.0 as i128);
 }
 
 #[test]
@@ -208,7 +203,8 @@ fn only_the_operator_ends_a_payment_whose_receiver_is_gone() {
     let order = Order { timeout_s: 1, ..rig.order(2, units(10)) };
     let ticket = rig.begin(0, order.clone());
     rig.run(SECOND * 30);
-    rig.run_until(|rig| rig.ask(0, Request::Abandon { account: customer(), key: order.key.clone() }).is_ok());
+    let abandon = Request::Abandon { account: customer(), key: order.key, doubt: Doubt::WriteOff };
+    rig.run_until(|rig| rig.ask(0, abandon.clone()).is_ok());
     assert_eq!(rig.payment(ticket).state, PaymentState::Abandoned);
     assert_eq!(status(&mut rig, 0).pending_payments, 0);
 }

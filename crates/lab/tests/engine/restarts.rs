@@ -28,7 +28,7 @@ fn crash_at_every_moment(victims: &[usize], disk: Disk, mode: Mode) {
 
         let payment = pay(&mut rig, 0, order);
         assert_eq!(payment.state, PaymentState::Complete, "at moment {moment}");
-        (sent, delivered) = (sent + i128::from(payment.sent.0), delivered + i128::from(payment.delivered.0));
+        (sent, delivered) = (sent + payment.sent.0 as i128, delivered + payment.delivered.0 as i128);
         assert_eq!((gain(&mut rig, 0), gain(&mut rig, 3)), (-sent, delivered), "at moment {moment}");
         for payer in 0..3 {
             assert_eq!(drift(&mut rig, payer, payer + 1), Total::ZERO, "lane {payer} at moment {moment}");
@@ -181,7 +181,7 @@ impl Layer for Replayer {
 fn a_replay_just_after_a_restart_costs_only_the_replayer() {
     let mut rig = Rig::line(3).layer(0, Replayer::default).start(4);
     let payment = rig.pay(0, 2, units(50));
-    let (sent, delivered) = (payment.sent.total(), payment.delivered.total());
+    let (sent, delivered) = (payment.sent, payment.delivered);
     rig.kill(Process::Node(1), Disk::Kept);
     rig.heal(Process::Node(1));
     rig.run_until(|rig| rig.hold(0, 1).captured == sent + sent);

@@ -15,7 +15,7 @@ fn stream(payer: usize, narrow: fn(&mut Limits), amount: Amount, packet: Option<
     let order = Order { mode: Mode::Streamed, packet, ..rig.order(2, amount) };
     let payment = pay(&mut rig, 0, order);
     assert_eq!(payment.state, PaymentState::Complete, "lane {payer}: {payment:?}");
-    assert_eq!(gain(&mut rig, 2), payment.delivered.0.into());
+    assert_eq!(gain(&mut rig, 2), payment.delivered.0 as i128);
 }
 
 #[test]

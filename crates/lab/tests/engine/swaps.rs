@@ -68,11 +68,16 @@ fn a_payment_delivers_what_was_quoted_wherever_the_maker_stands() {
         let order = in_euros(&mut rig, to, units(100));
         let Ok(Reply::Quote(quote)) = rig.ask(
             from,
-            Request::Quote { from: order.from, to: *order.to.address().unwrap(), amount: order.amount },
+            Request::Quote {
+                from: order.from,
+                to: *order.to.address().unwrap(),
+                amount: order.amount,
+                mode: order.mode,
+            },
         ) else {
             panic!("no quote from {from} to {to}")
         };
-        assert!(units(79) < quote.delivered && quote.delivered < units(80), "{quote:?}");
+        assert!(Total::whole(79) < quote.delivered && quote.delivered < Total::whole(80), "{quote:?}");
         let payment = pay(
             &mut rig,
             from,
@@ -110,7 +115,7 @@ fn the_only_maker_of_a_pair_does_not_set_the_minimum_unless_it_is_trusted() {
     assert_eq!((refused.state, code(&refused), refused.attempts), (PaymentState::Failed, "T99", 0));
 
     price_the_euro(&mut rig, "1000");
-    let stated = Order { minimum: Minimum::Amount(Amount(1)), ..in_euros(&mut rig, 2, units(100)) };
+    let stated = Order { minimum: Minimum::Amount(Total(1)), ..in_euros(&mut rig, 2, units(100)) };
     assert_eq!(pay(&mut rig, 0, stated).state, PaymentState::Complete);
 }
 
@@ -188,9 +193,9 @@ fn a_maker_that_repeats_a_conversion_after_a_crash_owes_no_more_than_the_next_ho
 
         let payment = rig.payment(ticket);
         let (owed, earned) = (counters(&mut rig, 1, 2).owed, counters(&mut rig, 2, 1).earned);
-        assert_eq!((payment.state, earned), (PaymentState::Complete, payment.delivered.total()));
+        assert_eq!((payment.state, earned), (PaymentState::Complete, payment.delivered));
         assert_eq!(owed, earned, "at moment {moment}");
-        repeated |= payment.delivered < units(80) && status(&mut rig, 1).traffic.packets_sent > 0;
+        repeated |= payment.delivered < Total::whole(80) && status(&mut rig, 1).traffic.packets_sent > 0;
     }
     assert!(repeated, "no crash fell between the next hop's Fulfill and the maker's record of it");
 }

@@ -8,12 +8,13 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Body, Certificate, Method as Verb, RequestBuilder, Response, Url, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tallow_engine::{Payment, Quote};
-use tallow_money::{Amount, Method, Name};
+use tallow_engine::{Mode, Payment, Quote};
+use tallow_money::{Method, Name, Total};
 
 use super::batch::NDJSON;
 use super::lines::{Lines, write_line};
 use super::payments::Enquiry;
+use super::payments::pending::{MAX_PAGE, PendingPage};
 use super::{ApiError, Destination, NewPayment, Outcome, Problem};
 use crate::fetch::client_builder;
 
@@ -96,15 +97,27 @@ impl Client {
         call(self.request(Verb::DELETE, path)).await
     }
 
+    /// For a whole payment.
     pub async fn quote(
         &self,
         account: Name,
         from: Option<Method>,
         to: Destination,
-        amount: Amount,
+        amount: impl Into<Total>,
+    ) -> Result<Quote, ClientError> {
+        self.quote_in_mode(account, from, to, amount, Mode::Whole).await
+    }
+
+    pub async fn quote_in_mode(
+        &self,
+        account: Name,
+        from: Option<Method>,
+        to: Destination,
+        amount: impl Into<Total>,
+        mode: Mode,
     ) -> Result<Quote, ClientError> {
         let request = self.request(Verb::GET, &format!("/v1/accounts/{account}/quote"));
-        call(request.query(&Enquiry { from, to, amount })).await
+        call(request.query(&Enquiry { from, to, amount: amount.into(), mode })).await
     }
 
     /// Waits up to 40 s for the payment to end.
@@ -115,6 +128,19 @@ impl Client {
     pub async fn payment(&self, account: Name, key: &str) -> Result<Payment, ClientError> {
         let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
         self.get(&format!("/v1/accounts/{account}/payments/{key}")).await
+    }
+
+    /// The oldest of the account's payments that are pending or in doubt, up to `wanted`.
+    pub async fn pending(&self, account: Name, wanted: usize) -> Result<Vec<Payment>, ClientError> {
+        let (mut pending, mut after) = (Vec::new(), Some(String::new()));
+        while let Some(cursor) = after.filter(|_| pending.len() < wanted) {
+            let limit = (wanted - pending.len()).min(MAX_PAGE);
+            let PendingPage { payments, next } =
+                self.get(&format!("/v1/accounts/{account}/payments?limit={limit}{cursor}")).await?;
+            pending.extend(payments);
+            after = next.map(|next| format!("&after={next}"));
+        }
+        Ok(pending)
     }
 
     /// Sends payments as they come, over one request, and gives each outcome as it comes. An outcome's `line`

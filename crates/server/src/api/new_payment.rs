@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request};
-use tallow_money::{Amount, Method, Name, Ppm};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
 use super::auth::Customer;
@@ -39,10 +39,10 @@ pub struct NewPayment {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_secret: Option<String>,
     /// What the account pays, fees included.
-    pub amount: Amount,
+    pub amount: Total,
     /// The least that must arrive, in the receiver's method.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub minimum: Option<Amount>,
+    pub minimum: Option<Total>,
     /// Instead of a minimum: how far under the node's quote it lies. Defaults to 10,000, which is 1%.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slippage_ppm: Option<Ppm>,
@@ -110,13 +110,14 @@ impl Destination {
 
 impl NewPayment {
     /// A whole payment from the home method, with the default slippage and timeout.
-    pub fn new(key: impl Into<String>, to: Destination, amount: Amount) -> Self {
+    pub fn new(key: impl Into<String>, to: Destination, amount: impl Into<Total>) -> Self {
         Self {
             key: key.into(),
             from: None,
             to,
             shared_secret: None,
-            amount,
+            amount: amount.into(),
+
             minimum: None,
             slippage_ppm: None,
             mode: Mode::default(),

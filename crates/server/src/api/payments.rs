@@ -1,12 +1,14 @@
 //! The routes for quotes, payments and swaps.
 
+pub(super) mod pending;
+
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Order, Payee, Payment, PaymentState, Quote, Request};
-use tallow_money::{Amount, Method, Name};
+use tallow_engine::{Doubt, Mode, Order, Payee, Payment, PaymentState, Quote, Request};
+use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -23,6 +25,7 @@ pub fn routes() -> Routes {
         .routes(routes!(pay))
         .routes(routes!(payment))
         .routes(routes!(abandon))
+        .merge(pending::routes())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -42,7 +45,19 @@ pub struct Enquiry {
     /// A Tallow address, or a method for a swap.
     #[param(value_type = String)]
     pub to: Destination,
-    pub amount: Amount,
+    pub amount: Total,
+    /// That of the payment. Defaults to `whole`.
+    #[serde(default)]
+    pub mode: Mode,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Abandon {
+    /// What becomes of the amount that may have arrived. Defaults to `reserve`.
+    #[serde(default)]
+    doubt: Doubt,
 }
 
 impl Wait {
@@ -54,7 +69,7 @@ impl Wait {
     }
 }
 
-/// What would arrive now, and by which route
+/// What would arrive now, and by which route. It is refused if such a payment cannot go
 #[utoipa::path(get, path = "/v1/accounts/{account}/quote", params(Enquiry), responses((status = OK, body = Quote)))]
 async fn quote(
     sender: Customer,
@@ -65,7 +80,7 @@ async fn quote(
     let Payee::Mesh(to) = ask.to.payee(&api, sender.name) else {
         return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
     };
-    Ok(Json(ask!(api, Request::Quote { from, to, amount: ask.amount } => Quote)))
+    Ok(Json(ask!(api, Request::Quote { from, to, amount: ask.amount, mode: ask.mode } => Quote)))
 }
 
 /// Pay or swap, once for each key
@@ -116,16 +131,18 @@ async fn payment(
     Ok(Json(*ask!(api, Request::Payment { account, key } => Payment)))
 }
 
-/// End a pending payment whose receiver will not say what arrived
+/// Stop a pending payment whose receiver will not say what arrived
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/payments/{key}/abandon",
+    params(Abandon),
     responses((status = OK, body = Payment)),
 )]
 async fn abandon(
     _: Operator,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
+    Query(Abandon { doubt }): Query<Abandon>,
 ) -> Result<Json<Payment>, ApiError> {
-    Ok(Json(*ask!(api, Request::Abandon { account, key } => Payment)))
+    Ok(Json(*ask!(api, Request::Abandon { account, key, doubt } => Payment)))
 }

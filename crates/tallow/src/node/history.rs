@@ -1,5 +1,7 @@
 //! An account's payments, receipts, credits and payouts.
 
+use std::collections::HashSet;
+
 use clap::Args;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tallow_engine::{Activity, Credit, Order, Payment, Payout, PayoutState, Receipt};
@@ -15,7 +17,7 @@ const LARGEST_PAGE: usize = 1000;
 
 #[derive(Args)]
 pub struct Payments {
-    /// How many to show, newest first
+    /// How many to show: pending payments, and then the rest, newest first
     #[arg(long, default_value_t = 20)]
     limit: usize,
 }
@@ -23,19 +25,35 @@ pub struct Payments {
 #[derive(Args)]
 pub struct OnePayment {
     key: String,
-    /// End it, if it is pending because its receiver will not say what arrived
+    /// Stop it, if its receiver will not say what arrived. What is in doubt stays reserved until the receiver does
     #[arg(long)]
     abandon: bool,
+    /// Give the account back what is in doubt, at the operator's cost
+    #[arg(long, requires = "abandon")]
+    write_off: bool,
+    /// Charge the account for what is in doubt, since it is known to have arrived
+    #[arg(long, requires = "abandon", conflicts_with = "write_off")]
+    charge: bool,
 }
 
 impl Payments {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let mut entries = Vec::new();
-        read(node, self.limit, |page| {
-            entries.extend(page);
+        let mut pending = node.client.pending(node.account, self.limit).await.map_err(explain)?;
+        let mut ended = Vec::new();
+        read(node, self.limit - pending.len(), |page| {
+            ended.extend(page);
             Ok(())
         })
         .await?;
+        // A payment may have ended between the two requests.
+        let keys: HashSet<_> = (ended.iter())
+            .filter_map(
+                |entry| if let Activity::Sent(payment) = entry { Some(&payment.order.key) } else { None },
+            )
+            .collect();
+        pending.retain(|payment| !keys.contains(&payment.order.key));
+        let entries: Vec<_> =
+            pending.into_iter().rev().map(|payment| Activity::Sent(payment.into())).chain(ended).collect();
         node.format.show(&entries, |entries| table(HEADER, entries.iter().map(cells)))
     }
 }
@@ -44,7 +62,14 @@ impl OnePayment {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let payment = if self.abandon {
             let key = utf8_percent_encode(&self.key, NON_ALPHANUMERIC);
-            node.client.post(&node.account_path(&format!("/payments/{key}/abandon")), &()).await
+            let doubt = if self.write_off {
+                "write_off"
+            } else if self.charge {
+                "charge"
+            } else {
+                "reserve"
+            };
+            node.client.post(&node.account_path(&format!("/payments/{key}/abandon?doubt={doubt}")), &()).await
         } else {
             node.client.payment(node.account, &self.key).await
         };

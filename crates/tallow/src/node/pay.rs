@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use tallow_engine::{Address, Mode, Payment, PaymentState};
-use tallow_money::{Amount, Method, Ppm, Total};
+use tallow_money::{Method, Ppm, Total};
 use tallow_server::api::{ClientError, Destination, NewPayment};
 
 use super::batch::{self, FileOptions};
@@ -27,6 +27,9 @@ pub struct Quote {
     to: String,
     #[command(flatten)]
     sum: SumWords,
+    /// Quote a payment that may arrive in parts
+    #[arg(long)]
+    streamed: bool,
 }
 
 #[derive(Args)]
@@ -98,13 +101,13 @@ fn percent(text: &str) -> anyhow::Result<Ppm> {
 }
 
 /// An amount, which may name its asset, and must then name the receiver's.
-pub fn minimum(text: &str, arrives: Method) -> anyhow::Result<Amount> {
+pub fn minimum(text: &str, arrives: Method) -> anyhow::Result<Total> {
     if !text.contains(char::is_whitespace) {
         return Ok(text.parse()?);
     }
     let sum: Sum = text.parse()?;
     ensure!(sum.currency.among(&[arrives].into()).ok() == Some(arrives), "the minimum must be in {arrives}");
-    sum.amount()
+    Ok(sum.total)
 }
 
 impl Terms {
@@ -130,12 +133,20 @@ impl Quote {
             Destination::Own(node.method(self.to.parse()?).await?)
         };
         let from = sum.currency.among(&node.account_methods().await?)?;
-        let quote = node.client.quote(node.account, Some(from), to, sum.amount()?).await.map_err(explain)?;
+        let mode = if self.streamed { Mode::Streamed } else { Mode::Whole };
+        let quote = node
+            .client
+            .quote_in_mode(node.account, Some(from), to, sum.total, mode)
+            .await
+            .map_err(explain)?;
         node.format.show(&quote, |quote| {
             let route = quote.route.iter().map(|hop| row![hop.node, hop.amount, hop.method]);
             let route = table(["node", "receives", "method"], route);
+            let caveat =
+                quote.needs_minimum.as_ref().map(|cause| format!("\nIt needs --min: {}", printable(cause)));
+            let caveat = caveat.unwrap_or_default();
             format!(
-                "{} {} would deliver {} {}\n\n{route}",
+                "{} {} would deliver {} {}{caveat}\n\n{route}",
                 quote.amount, quote.from, quote.delivered, quote.to.method
             )
         })
@@ -173,7 +184,7 @@ impl Single {
             from: Some(sum.currency.among(&node.account_methods().await?)?),
             minimum: self.min.map(least).transpose()?,
             memo: self.memo.unwrap_or_default(),
-            ..NewPayment::new(&key, to, sum.amount()?)
+            ..NewPayment::new(&key, to, sum.total)
         };
         let waiting = spinner_with_key("Paying", &key);
         let sent = self.terms.send(node, payment).await;
@@ -187,7 +198,11 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     node.format.show(payment, |payment| {
         let Payment { order, sent, delivered, state, .. } = payment;
         let (key, to) = (printable(&order.key), payment.delivered_in());
-        format!("{state:?}: sent {sent} {}, delivered {delivered} {to} (key {key})", order.from)
+        let doubts = [(payment.in_doubt, "in doubt and reserved"), (payment.written_off, "written off")];
+        let doubts = doubts.iter().filter(|(amount, _)| *amount > Total::ZERO);
+        let doubt: String =
+            doubts.map(|(amount, what)| format!(", {amount} {} {what}", order.from)).collect();
+        format!("{state:?}: sent {sent} {}, delivered {delivered} {to}{doubt} (key {key})", order.from)
     })?;
     match exit_for(payment.state) {
         None => Ok(()),

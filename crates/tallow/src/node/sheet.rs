@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use csv::{ReaderBuilder, StringRecord, Trim};
 use data_encoding::HEXLOWER;
 use tallow_engine::{Address, LONGEST_KEY, LONGEST_MEMO};
-use tallow_money::{Amount, Method};
+use tallow_money::{Method, Total};
 use tallow_server::api::{Destination, NewPayment};
 use tallow_wire::sha256;
 
@@ -121,8 +121,8 @@ impl Sheet<'_> {
             ["to", "amount", "asset", "memo", "minimum"].map(|name| cell(name).unwrap_or(""));
         let (to, own_key) = (to.parse::<Address>()?, cell("key"));
         let sum: Sum = format!("{} {asset}", self.number(amount)?).trim().parse()?;
-        let (from, amount) = (sum.currency.among(self.methods)?, sum.amount()?);
-        ensure!(amount > Amount::ZERO, "the amount is zero");
+        let (from, amount) = (sum.currency.among(self.methods)?, sum.total);
+        ensure!(amount > Total::ZERO, "the amount is zero");
         ensure!(memo.len() <= LONGEST_MEMO, "the memo is over {LONGEST_MEMO} bytes");
         let key = self.key(line, own_key, format!("{to} {amount} {from}"))?;
         let payment = NewPayment {
@@ -179,7 +179,7 @@ mod tests {
     const TO: &str = "g.tallow.aaaaaaaaaaaaaaaaaaaaaaaaaa.KES.nairobi.amina";
     const CLEAN: &str = "to,amount,asset,memo\nTO,12.50,KES,rent\nTO,12.50,KES,rent\nTO,7,KES,Zoë\n";
 
-    fn payments(text: &str, decimal: Option<Decimal>) -> anyhow::Result<Vec<(String, Amount, String)>> {
+    fn payments(text: &str, decimal: Option<Decimal>) -> anyhow::Result<Vec<(String, Total, String)>> {
         let methods = ["KES@nairobi".parse().unwrap()].into();
         let rows = read(text.replace("TO", TO).as_bytes(), &methods, Some("march"), decimal)?;
         Ok(rows.into_iter().map(|row| (row.payment.key, row.payment.amount, row.payment.memo)).collect())
@@ -193,7 +193,7 @@ mod tests {
         for saved in [
             format!("\u{feff}{}", CLEAN.replace('\n', "\r\n")),
             format!(",,,\n{}", CLEAN.replace('\n', "\n\n,,,\n")),
-            CLEAN.replace("to,amount,asset", "To, Amount ,Currency"),
+            CLEAN.replace("to,amount,asset", "To, Total ,Currency"),
             CLEAN.replace(',', ";"),
             CLEAN.replace(',', "\t").replace("12.50", "12.5"),
             CLEAN.replace(",asset", "").replace(",KES", " kes"),

@@ -5,7 +5,7 @@ use data_encoding::BASE64URL_NOPAD;
 use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
 use tallow_ilp::{Code, Reject};
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, SCALE};
+use tallow_money::{Amount, SCALE, Total};
 use tallow_wire::{SecretKey, hmac, sha256};
 
 use super::StreamDetails;
@@ -70,7 +70,7 @@ impl Node {
         let preimage = envelope.preimage(data);
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
         let acceptable = sha256(&preimage) == condition && amount.0 >= request.amount && !receipt.closed;
-        let total = receipt.delivered.checked_add(amount).filter(|_| acceptable);
+        let total = Some(receipt.delivered + amount).filter(|total| acceptable && *total <= Total::MAX);
         let frames = reply_frames(&request, &receipt, total.unwrap_or(receipt.delivered));
         let kind = if total.is_some() { Kind::Fulfill } else { Kind::Reject };
         let reply = envelope.seal(&Packet { kind, sequence: request.sequence, amount: amount.0, frames });
@@ -98,11 +98,11 @@ impl Node {
         cx: &mut Context<'_>,
         key: EntryKey,
         before: Receipt,
-        total: Amount,
+        total: Total,
         closed: bool,
     ) {
         let paid = total > before.delivered;
-        if paid || (closed && total > Amount::ZERO) {
+        if paid || (closed && total > Total::ZERO) {
             let packets = before.packets.saturating_add(paid.into());
             Activity::Received(Receipt { delivered: total, packets, closed, ..before }).archive(cx, key);
         }
@@ -113,7 +113,7 @@ fn closes(request: &Packet) -> bool {
     request.frames.iter().any(|frame| matches!(frame, Frame::ConnectionClose { .. }))
 }
 
-fn reply_frames(request: &Packet, receipt: &Receipt, total: Amount) -> Vec<Frame> {
+fn reply_frames(request: &Packet, receipt: &Receipt, total: Total) -> Vec<Frame> {
     let mut frames = Vec::new();
     if request.frames.iter().any(|frame| matches!(frame, Frame::ConnectionNewAddress { .. })) {
         frames.push(Frame::ConnectionAssetDetails { code: receipt.method.asset().to_string(), scale: SCALE });
@@ -121,7 +121,11 @@ fn reply_frames(request: &Packet, receipt: &Receipt, total: Amount) -> Vec<Frame
         frames.push(Frame::ConnectionMaxData { max_offset: 0 });
     }
     if request.frames.iter().any(|frame| matches!(frame, Frame::StreamMoney { stream: 1, .. })) {
-        frames.push(Frame::StreamMaxMoney { stream: 1, receive_max: u64::MAX, total_received: total.0 });
+        frames.push(Frame::StreamMaxMoney {
+            stream: 1,
+            receive_max: u64::MAX,
+            total_received: total.saturating_amount().0,
+        });
     }
     if receipt.closed {
         frames.push(Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() });

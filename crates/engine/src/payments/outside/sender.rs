@@ -6,7 +6,7 @@
 use tallow_ilp::Code;
 use tallow_ilp::stream::{Frame, Kind, Packet};
 use tallow_journal::Context;
-use tallow_money::{Amount, Name, Ppm, Round, SCALE};
+use tallow_money::{Amount, Name, Ppm, Round, SCALE, Total};
 use tallow_wire::Time;
 
 use super::StreamDetails;
@@ -25,7 +25,7 @@ use crate::store::Outside;
 /// An amount in the receiver's units must fit 64 bits, which at a finer scale is less than one whole unit.
 const FINEST_SCALE: u8 = 19;
 /// Room at the receiver for less than one such part of the payment is not worth a packet.
-const DUST: u64 = 1_000_000;
+const DUST: u128 = 1_000_000;
 
 impl Outside {
     /// The least that must arrive is counted over the whole payment, so no packet fails for rounding alone.
@@ -66,7 +66,7 @@ fn sequence(attempt: &Attempt) -> u64 {
 }
 
 fn least(progress: &Progress, attempt: &Attempt) -> Amount {
-    progress.least(attempt.end(), Round::Up).saturating_sub(progress.payment.delivered)
+    progress.least(attempt.end(), Round::Up).saturating_sub(progress.payment.delivered).saturating_amount()
 }
 
 /// Saturates, so a minimum that is too large for the receiver's units is never met.
@@ -163,7 +163,7 @@ impl Sending {
         let least = least(&self.progress, attempt);
         let arrived = reply.map_or(least, |reply| self.outside().arrived(reply));
         let Progress { payment, told, .. } = &mut self.progress;
-        payment.delivered = payment.delivered.checked_add(arrived).unwrap_or(Amount::MAX);
+        payment.delivered = (payment.delivered + arrived).min(Total::MAX);
         payment.packets += 1;
         *told = payment.sent;
         (self.setbacks, self.window) = (0, Amount(self.window.0.saturating_mul(2)));
@@ -190,7 +190,8 @@ impl Sending {
         }
         let fits = |room| attempt.value.share(Amount(room), Amount(reply.amount), Round::Down);
         let smaller = room.filter(|room| *room < reply.amount).map(fits);
-        if let Some(packet) = smaller.filter(|packet| packet.0 > self.progress.payment.order.amount.0 / DUST)
+        if let Some(packet) =
+            smaller.filter(|packet| packet.total().0 > self.progress.payment.order.amount.0 / DUST)
         {
             self.packet = packet;
         }

@@ -12,7 +12,7 @@ layout!(
         key: String,
         from: Method,
         to: Payee,
-        amount: Amount,
+        amount: Total,
         minimum: Minimum,
         mode: Mode,
         packet: Option<Amount>,
@@ -28,7 +28,7 @@ layout!(
         account: Name,
     }
 );
-layout!(enum Minimum { 0 => Amount(amount: Amount), 1 => Slippage(slippage: Ppm) });
+layout!(enum Minimum { 0 => Amount(amount: Total), 1 => Slippage(slippage: Ppm) });
 layout!(enum Mode { 0 => Whole, 1 => Streamed });
 
 layout!(
@@ -36,9 +36,13 @@ layout!(
         order: Order,
         at: WallTime,
         state: PaymentState,
-        minimum: Option<Amount>,
-        sent: Amount,
-        delivered: Amount,
+        minimum: Option<Total>,
+        sent: Total,
+        delivered: Total,
+        #[since(2, Total::ZERO)]
+        in_doubt: Total,
+        #[since(2, Total::ZERO)]
+        written_off: Total,
         packets: u32,
         attempts: u32,
         hops: u8,
@@ -59,8 +63,8 @@ layout!(
         payment: Payment,
         receiver: Option<ExchangeKey>,
         attempt: Option<Attempt>,
-        reached: Amount,
-        told: Amount,
+        reached: Total,
+        told: Total,
         date: WallTime,
         outside: Option<Box<Outside>>,
     }
@@ -68,7 +72,7 @@ layout!(
 layout!(
     struct Attempt {
         number: u32,
-        offset: Amount,
+        offset: Total,
         value: Amount,
         parts: u16,
         route: Vec<Hop>,

@@ -121,6 +121,8 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         at: WallTime(0),
         state,
         minimum: None,
+        in_doubt: Default::default(),
+        written_off: Default::default(),
         sent,
         delivered,
         packets: 1,

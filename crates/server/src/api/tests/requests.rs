@@ -12,7 +12,7 @@ async fn a_payment_takes_its_key_from_the_header_and_the_rest_from_defaults() {
     let response = tokio::spawn(request.body("\u{feff}{\"to\": \"USD@york\", \"amount\": \"12.50\"}").send());
 
     let (order, caller) = rig.orders(1).await.remove(0);
-    assert_eq!((order.key.as_str(), order.amount), ("rent", Amount(12_500_000_000)));
+    assert_eq!((order.key.as_str(), order.amount), ("rent", Amount(12_500_000_000).total()));
     let to = order.to.address().unwrap();
     assert_eq!((order.from.as_str(), to.method.as_str()), ("KES@nairobi", "USD@york"));
     assert_eq!((to.account, order.minimum), (name("amina"), Minimum::Slippage(Ppm(10_000))));
