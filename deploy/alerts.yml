@@ -39,7 +39,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The maker has no live price, and converts nothing: check its feed"
+          summary: "The maker has no live price for an asset that it trades: check its feed"
       - alert: TallowLossBudgetNearlySpent
         expr: tallow_maker_loss / tallow_maker_loss_budget > 0.8
         labels: { severity: critical }

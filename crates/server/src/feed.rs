@@ -9,13 +9,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use reqwest::Response;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallow_engine::Request;
-use tallow_engine::prices::Reading;
+use tallow_engine::prices::{Price, Reading};
 use tallow_money::Name;
 use tallow_wire::WallTime;
 use tokio::time::MissedTickBehavior;
+use utoipa::ToSchema;
 
 use crate::NodeHandle;
 use crate::config::FeedConfig;
@@ -28,10 +29,16 @@ const SHORTEST_PERIOD_MS: u64 = 10;
 /// `{"read_at": 1799148000000, "prices": {"KES": "0.00775", "EUR": 1.08}}`. Other keys are ignored.
 #[derive(Deserialize)]
 struct Document<'a> {
-    read_at: Option<WallTime>,
+    read_at: Option<f64>,
     /// Raw, so that a bare number never passes through a float.
     #[serde(borrow)]
-    prices: BTreeMap<Name, &'a RawValue>,
+    prices: BTreeMap<String, &'a RawValue>,
+}
+
+/// The entries that a reading goes without, and why. Each stops only its own asset.
+#[derive(Debug, Default, PartialEq, Serialize, ToSchema)]
+pub struct Skipped {
+    pub skipped: BTreeMap<String, String>,
 }
 
 enum Source {
@@ -50,22 +57,30 @@ pub async fn poll(config: Option<FeedConfig>, node: NodeHandle) -> anyhow::Resul
     }
     let mut ticks = tokio::time::interval(Duration::from_millis(every_ms));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut is_failing = false;
+    let (mut is_failing, mut last_skipped) = (false, Skipped::default());
     loop {
         ticks.tick().await;
         let outcome = pass_on(&source, &node).await;
         match (&outcome, is_failing) {
             (Err(error), false) => tracing::warn!("the price feed is failing: {error:#}"),
-            (Ok(()), true) => tracing::info!("the price feed works again"),
+            (Ok(_), true) => tracing::info!("the price feed works again"),
             _ => {}
         }
         is_failing = outcome.is_err();
+        if let Ok(skipped) = outcome {
+            let is_new = |(asset, _): &(&String, _)| !last_skipped.skipped.contains_key(*asset);
+            if let Some((asset, cause)) = skipped.skipped.iter().find(is_new) {
+                tracing::warn!(?asset, ?cause, all = skipped.skipped.len(), "the price feed has a bad entry");
+            }
+            last_skipped = skipped;
+        }
     }
 }
 
-async fn pass_on(source: &Source, node: &NodeHandle) -> anyhow::Result<()> {
-    node.ask(Request::Feed(source.read().await?)).await??;
-    Ok(())
+async fn pass_on(source: &Source, node: &NodeHandle) -> anyhow::Result<Skipped> {
+    let (reading, skipped) = source.read().await?;
+    node.ask(Request::Feed(reading)).await??;
+    Ok(skipped)
 }
 
 impl Source {
@@ -78,7 +93,7 @@ impl Source {
         Ok(Self::Url(client_builder().timeout(TIMEOUT).build()?, url))
     }
 
-    async fn read(&self) -> anyhow::Result<Reading> {
+    async fn read(&self) -> anyhow::Result<(Reading, Skipped)> {
         match self {
             Self::File(path) => {
                 let owned = path.clone();
@@ -94,7 +109,7 @@ impl Source {
     }
 }
 
-fn read_file(path: &str) -> anyhow::Result<Reading> {
+fn read_file(path: &str) -> anyhow::Result<(Reading, Skipped)> {
     let file = File::open(path)?;
     let modified = WallTime(0) + file.metadata()?.modified()?.duration_since(UNIX_EPOCH)?;
     let mut bytes = Vec::new();
@@ -102,20 +117,26 @@ fn read_file(path: &str) -> anyhow::Result<Reading> {
     parse(&bytes, Some(modified))
 }
 
-fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<Reading> {
+/// `modified` dates a document that has no `read_at`. A price of `null` is as good as none.
+pub fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<(Reading, Skipped)> {
     ensure!(bytes.len() <= LARGEST_FEED, "the feed is over {LARGEST_FEED} bytes");
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     let document: Document<'_> = serde_json::from_slice(text).context("the feed is not the JSON expected")?;
-    let price = |(asset, raw): (Name, &RawValue)| {
-        Ok((asset, raw.get().trim_matches('"').parse().with_context(|| format!("for {asset}"))?))
-    };
-    Ok(Reading {
-        prices: document.prices.into_iter().map(price).collect::<anyhow::Result<_>>()?,
-        read_at: document
-            .read_at
-            .or(modified)
-            .context("the feed needs read_at, in milliseconds since 1970")?,
-    })
+    let read_at = document.read_at.map(|ms| WallTime(ms as u64)).or(modified);
+    let read_at = read_at.context("the feed needs read_at, in milliseconds since 1970")?;
+    let (mut prices, mut skipped) = (BTreeMap::new(), BTreeMap::new());
+    for (asset, raw) in document.prices.into_iter().filter(|(_, raw)| raw.get() != "null") {
+        match parse_entry(&asset, raw) {
+            Ok((asset, price)) => _ = prices.insert(asset, price),
+            Err(cause) => _ = skipped.insert(asset, cause.to_string()),
+        }
+    }
+    Ok((Reading { prices, read_at }, Skipped { skipped }))
+}
+
+fn parse_entry(asset: &str, raw: &RawValue) -> anyhow::Result<(Name, Price)> {
+    let quoted = serde_json::from_str::<String>(raw.get());
+    Ok((asset.parse()?, quoted.as_deref().unwrap_or(raw.get()).parse()?))
 }
 
 #[cfg(test)]
@@ -135,10 +156,21 @@ mod tests {
         std::io::Write::write_all(&mut file, text.as_bytes()).unwrap();
         file.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(1000)).unwrap();
 
-        let reading = Source::new(file.path().display().to_string()).unwrap().read().await.unwrap();
+        let (reading, _) = Source::new(file.path().display().to_string()).unwrap().read().await.unwrap();
         assert_eq!(reading.read_at, WallTime(1_000_000));
         assert_eq!(price(&reading, "KES"), "0.00775");
         assert_eq!(price(&reading, "BTC"), "9007199.254740993001");
+    }
+
+    #[test]
+    fn one_bad_price_stops_one_asset_and_any_valid_json_is_read() {
+        let text =
+            br#"{"read_at": 1.799148e12, "prices": {"XPT": null, "IRR": 1.2e-06, "K\u0045S": "0.0077\u0035",
+            "EUR": -1, "XAU": {"bid": 1}, "GBP": "n/a", "not an asset": 1, "JPY": "\"1\""}}"#;
+        let (reading, Skipped { skipped }) = parse(text, None).unwrap();
+        assert_eq!((reading.read_at, reading.prices.len()), (WallTime(1_799_148_000_000), 2));
+        assert_eq!([price(&reading, "IRR"), price(&reading, "KES")], ["0.0000012", "0.00775"]);
+        assert_eq!(Vec::from_iter(skipped.keys()), ["EUR", "GBP", "JPY", "XAU", "not an asset"]);
     }
 
     #[tokio::test]
@@ -164,7 +196,6 @@ mod tests {
         let feeds = axum::Router::new()
             .route("/dated", get(async || r#"{"base": "USD", "read_at": 5, "prices": {"EUR": 1.08}}"#))
             .route("/undated", get(async || r#"{"prices": {"EUR": 1.08}}"#))
-            .route("/negative", get(async || r#"{"read_at": 5, "prices": {"EUR": -1}}"#))
             .route("/large", get(async || " ".repeat(2 * LARGEST_FEED)));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -172,10 +203,9 @@ mod tests {
         let read =
             async |path| Source::new(format!("http://{address}/{path}?key=secret")).unwrap().read().await;
 
-        let reading = read("dated").await.unwrap();
+        let (reading, _) = read("dated").await.unwrap();
         assert_eq!((reading.read_at, price(&reading, "EUR").as_str()), (WallTime(5), "1.08"));
-        for (path, cause) in [("undated", "read_at"), ("negative", "EUR"), ("large", "over"), ("gone", "404")]
-        {
+        for (path, cause) in [("undated", "read_at"), ("large", "over"), ("gone", "404")] {
             let error = format!("{:#}", read(path).await.unwrap_err());
             assert!(error.contains(cause) && !error.contains("secret"), "{error}");
         }

@@ -18,6 +18,7 @@ const NOTICES = {
   hold_low: ["Hold low", "warn"],
   account_short: ["Account short", "warn"],
   stale_price: ["Stale price", "warn"],
+  asset_halted: ["Asset halted", "warn"],
   loss_limit: ["Loss limit", "bad"],
   drift: ["Drift", "bad"],
 };
@@ -147,7 +148,7 @@ function latest(notices, peers) {
     .map(({ at, type, data = {} }) => [
       el("span.note", when(at)),
       badge(...(NOTICES[type] ?? [type, "plain"])),
-      [data.peer && nameOf(data.peer), data.hub, " ", el("span.note", data.method)],
+      [data.peer && nameOf(data.peer), data.hub, " ", el("span.note", data.method ?? data.asset)],
     ]);
   return table(["Time", "What", "~Where"], rows, "Nothing to report.");
 }

@@ -56,15 +56,19 @@ impl Price {
 impl FromStr for Price {
     type Err = PriceError;
 
-    /// Drops decimals after the twelfth: feeds often print more than they know.
+    /// Takes JSON's notation, exponents included. Drops decimals after the twelfth: feeds often print more than
+    /// they know.
     fn from_str(text: &str) -> Result<Self, PriceError> {
-        let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
+        let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+        let (whole, fraction) = number.split_once('.').unwrap_or((number, "0"));
         let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|b| b.is_ascii_digit());
-        (is_digits(whole) && is_digits(fraction))
-            .then(|| format!("{whole}{fraction:0<DECIMALS$.DECIMALS$}"))
-            .and_then(|steps| steps.parse().ok())
-            .map(Self)
-            .ok_or_else(|| PriceError(text.into()))
+        let steps = || {
+            let width = (whole.len() + DECIMALS).checked_add_signed(exponent.parse::<i8>().ok()?.into())?;
+            let digits: String =
+                whole.chars().chain(fraction.chars()).chain(std::iter::repeat('0')).take(width).collect();
+            digits.parse().ok().filter(|_| is_digits(whole) && is_digits(fraction))
+        };
+        steps().map(Self).ok_or_else(|| PriceError(text.into()))
     }
 }
 
@@ -100,7 +104,12 @@ mod tests {
             assert_eq!(text.parse::<Price>().unwrap().to_string(), text);
         }
         assert_eq!("0.1234567890129".parse::<Price>().unwrap().to_string(), "0.123456789012");
-        for text in ["", "0", "0.0000000000001", "-1", "+1", "1e3", "1.", ".5", "18446745", "NaN"] {
+        for (text, plain) in [("1.2e-6", "0.0000012"), ("1E+3", "1000"), ("775e-5", "0.00775")] {
+            assert_eq!(text.parse::<Price>().unwrap().to_string(), plain);
+        }
+        for text in
+            ["", "0", "0.0000000000001", "-1", "+1", "1e8", "1e-13", "1e", "1.", ".5", "18446745", "NaN"]
+        {
             assert!(text.parse::<Price>().is_err(), "{text:?}");
         }
     }

@@ -175,8 +175,25 @@ fn lanes(out: &mut Out, peers: &[PeerView]) -> fmt::Result {
 
 fn prices(out: &mut Out, status: &Status, prices: &PricesView) -> fmt::Result {
     let own = prices.snapshots.first().filter(|snapshot| snapshot.maker == status.id);
-    let live = prices.risk.as_ref().map(|_| ([], flag(own.is_some_and(|own| own.left_ms > 0))));
-    out.each(Gauge, "price_live", "Whether this maker has a price that has not expired", live)?;
+    let ladders = || own.filter(|own| own.left_ms > 0).map(|own| own.ladders.iter());
+    let is_live = ladders().is_some_and(|mut ladders| ladders.all(|ladder| ladder.mid.is_some()));
+    let live = prices.risk.as_ref().map(|_| ([], flag(is_live)));
+    out.each(
+        Gauge,
+        "price_live",
+        "Whether this maker has a live price for every asset that it trades",
+        live,
+    )?;
+    let halted = ladders()
+        .into_iter()
+        .flatten()
+        .map(|it| ([("method", it.method.to_string())], flag(it.mid.is_none())));
+    out.each(
+        Gauge,
+        "price_halted",
+        "Whether this maker has no price that it believes for the method",
+        halted,
+    )?;
     let age = own.map(|own| ([], f64::from(own.age_ms) / 1e3));
     out.each(Gauge, "price_age_seconds", "Age of the feed reading behind this maker's price", age)?;
     out.one(Gauge, "price_snapshots", "Makers' snapshots that are held", prices.snapshots.len() as f64)?;

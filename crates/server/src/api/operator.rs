@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
@@ -15,8 +17,9 @@ use utoipa_axum::routes;
 
 use super::accounts::HIDDEN;
 use super::auth::Operator;
-use super::extract::{Json, Path};
+use super::extract::{Json, Path, read_body};
 use super::{ApiError, Routes, Shared, ask};
+use crate::feed::Skipped;
 
 type Done = Result<StatusCode, ApiError>;
 
@@ -269,16 +272,22 @@ async fn prices(_: Operator, State(api): Shared) -> Result<Json<PricesView>, Api
     Ok(Json(*ask!(api, Request::Prices => Prices)))
 }
 
-/// Let a maker that has reached a limit go on
+/// Pull a maker's quotes, or let one that has stopped go on
 #[utoipa::path(post, path = "/v1/maker/adjustments", request_body = Adjustment, responses((status = NO_CONTENT)))]
 async fn adjust(_: Operator, State(api): Shared, Json(adjustment): Json<Adjustment>) -> Done {
     api.order(Request::Adjust(adjustment)).await
 }
 
 /// Give a maker a reading of market prices
-#[utoipa::path(post, path = "/v1/feed", request_body = Reading, responses((status = NO_CONTENT)))]
-async fn feed(_: Operator, State(api): Shared, Json(reading): Json<Reading>) -> Done {
-    api.order(Request::Feed(reading)).await
+#[utoipa::path(post, path = "/v1/feed", request_body = Reading, responses(
+    (status = NO_CONTENT),
+    (status = OK, description = "The reading is in use, without some of its entries", body = Skipped),
+))]
+async fn feed(_: Operator, State(api): Shared, body: Body) -> Result<Response, ApiError> {
+    let parsed = crate::feed::parse(&read_body(body).await?, None);
+    let (reading, skipped) = parsed.map_err(|error| ApiError::invalid(format!("{error:#}")))?;
+    let done = api.order(Request::Feed(reading)).await?;
+    Ok(if skipped.skipped.is_empty() { done.into_response() } else { Json(skipped).into_response() })
 }
 
 /// Refuse new work until the next start, and answer when nothing is in flight
