@@ -1,13 +1,13 @@
 //! Events as a server-sent stream, which resumes from the `id` of the last one that was read.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
@@ -17,11 +17,11 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::auth::{Customer, Operator};
-use super::extract::{Json, Query};
+use super::extract::{Json, Path, Query};
 use super::history::unreadable;
 use super::lines::write_line;
 use super::{Api, ApiError, Cause, Routes, Shared};
-use crate::events::{Cursor, Event, Follower};
+use crate::events::{Cursor, Event, Follower, WebhookView};
 
 /// For each account, and for the operator.
 const MOST_STREAMS: usize = 8;
@@ -31,7 +31,12 @@ const LATEST_NOTICES: usize = 100;
 const EVENT_STREAM: &str = "text/event-stream";
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(all_events)).routes(routes!(account_events)).routes(routes!(notices))
+    Routes::new()
+        .routes(routes!(all_events))
+        .routes(routes!(account_events))
+        .routes(routes!(notices))
+        .routes(routes!(webhooks))
+        .routes(routes!(discard))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -91,6 +96,26 @@ async fn account_events(
 async fn notices(_: Operator, State(api): Shared) -> Json<Vec<Event>> {
     let latest = api.events.notices.after(0).into_iter().rev().take(LATEST_NOTICES);
     Json(latest.map(|notice| Event::of_notice(notice, Cursor::default())).collect())
+}
+
+/// Each webhook's trouble, and the events that its server has refused
+#[utoipa::path(get, path = "/v1/webhooks", responses((status = OK, body = BTreeMap<String, WebhookView>)))]
+async fn webhooks(_: Operator, State(api): Shared) -> Json<BTreeMap<Name, WebhookView>> {
+    Json(api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.view())).collect())
+}
+
+/// Stop trying to deliver a refused event
+#[utoipa::path(delete, path = "/v1/webhooks/{webhook}/events/{id}", responses((status = NO_CONTENT)))]
+async fn discard(
+    _: Operator,
+    State(api): Shared,
+    Path((name, id)): Path<(Name, String)>,
+) -> Result<StatusCode, ApiError> {
+    let hook = api.events.webhooks.all().get(&name).cloned();
+    let hook =
+        hook.ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no webhook named {name}")))?;
+    let unsaved = || ApiError::new(Cause::Unavailable, "the webhook's file cannot be written: see the log");
+    hook.discard(&id).await.then_some(StatusCode::NO_CONTENT).ok_or_else(unsaved)
 }
 
 impl Resume {

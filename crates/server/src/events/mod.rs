@@ -19,11 +19,12 @@ use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
 use tallow_journal::Entry;
 use tallow_money::Name;
 use tallow_wire::{SecretKey, WallTime};
+use tokio::task::spawn_blocking;
 
 pub use cursor::Cursor;
 pub use notices::{Notice, Notices};
 pub use veil::Veil;
-pub use webhooks::Webhooks;
+pub use webhooks::{Hooks, WebhookView, Webhooks};
 
 use crate::storage::HistoryReader;
 
@@ -62,26 +63,44 @@ pub struct Events {
     history: HistoryReader,
     pub veil: Veil,
     pub notices: Arc<Notices>,
+    pub webhooks: Arc<Hooks>,
 }
 
+#[derive(Clone)]
 pub struct Follower {
     events: Events,
     /// Without one, it gets every account's events and the notices.
     account: Option<Name>,
+    /// How far it has read, through everyone's rows. Without one, the first read starts from now.
+    position: Option<Cursor>,
+    /// After the last event that it gave. Other accounts' business does not move it.
     cursor: Cursor,
     caught_up: bool,
 }
 
 impl Events {
     pub fn new(history: HistoryReader, key: &SecretKey) -> Self {
-        Self { history, veil: Veil::new(key), notices: Arc::default() }
+        Self { history, veil: Veil::new(key), notices: Arc::default(), webhooks: Arc::default() }
     }
 
     /// Starts from now, unless it is given a cursor.
     pub fn follow(&self, account: Option<Name>, after: Option<Cursor>) -> Follower {
-        let notice = if account.is_none() { self.notices.last() } else { 0 };
-        let cursor = after.unwrap_or_else(|| Cursor { place: self.veil.hide(self.history.end()), notice });
-        Follower { events: self.clone(), account, cursor, caught_up: false }
+        Follower {
+            events: self.clone(),
+            account,
+            position: after,
+            cursor: after.unwrap_or_default(),
+            caught_up: false,
+        }
+    }
+
+    /// The cursor after the latest event that such a follower would have had. It may read the disk.
+    fn latest(&self, account: Option<Name>) -> io::Result<Cursor> {
+        let (place, notice) = match account {
+            Some(account) => (self.history.end_of(account.as_str())?, 0),
+            None => (self.history.end(), self.notices.last()),
+        };
+        Ok(Cursor { place: self.veil.hide(place), notice })
     }
 
     /// It may read the disk.
@@ -103,20 +122,31 @@ impl Events {
 impl Follower {
     /// Resumes after all that has been read.
     pub fn cursor(&self) -> Cursor {
-        self.cursor
+        if self.account.is_some() { self.cursor } else { self.position() }
+    }
+
+    /// Resumes as the cursor does, with less to read. It moves with every account's events, so no customer sees it.
+    fn position(&self) -> Cursor {
+        self.position.unwrap_or_default()
     }
 
     fn place(&self) -> u64 {
-        self.events.veil.reveal(self.cursor.place)
+        self.events.veil.reveal(self.position().place)
     }
 
     /// The next batch, which may be empty. A cursor that the history never gave is
     /// [`io::ErrorKind::InvalidInput`]. Nothing is skipped if the call is dropped or fails.
     pub async fn read(&mut self) -> io::Result<Vec<Event>> {
-        let (source, account, cursor) = (self.events.clone(), self.account, self.cursor);
+        let (source, account) = (self.events.clone(), self.account);
+        let Some(position) = self.position else {
+            self.cursor = spawn_blocking(move || source.latest(account)).await??;
+            self.position = Some(self.cursor);
+            return Ok(Vec::new());
+        };
         let end = self.events.history.end();
-        let (events, cursor) = tokio::task::spawn_blocking(move || source.read(account, cursor)).await??;
-        self.cursor = cursor;
+        let (events, position) = spawn_blocking(move || source.read(account, position)).await??;
+        self.position = Some(position);
+        self.cursor = events.last().map_or(self.cursor, |last| last.cursor);
         self.caught_up = self.place() >= end;
         Ok(events)
     }
@@ -128,7 +158,7 @@ impl Follower {
         }
         tokio::select! {
             () = self.events.history.grown_past(self.place()) => {}
-            () = self.events.notices.given_after(self.cursor.notice), if self.account.is_none() => {}
+            () = self.events.notices.given_after(self.position().notice), if self.account.is_none() => {}
         }
     }
 }

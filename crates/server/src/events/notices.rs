@@ -12,7 +12,7 @@ use tallow_wire::WallTime;
 use tokio::sync::Notify;
 
 /// The oldest makes way for a new one.
-const MOST_KEPT: usize = 1024;
+const MAX_NOTICES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
@@ -24,7 +24,7 @@ pub struct Notice {
 
 #[derive(Default)]
 pub struct Notices {
-    kept: Mutex<VecDeque<Notice>>,
+    latest: Mutex<VecDeque<Notice>>,
     given: Notify,
 }
 
@@ -32,29 +32,29 @@ impl Notices {
     /// Wakes no thread unless someone is waiting.
     pub fn add(&self, event: Event) {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let mut kept = self.kept();
-        let number = kept.back().map_or(0, |last| last.number + 1).max(now.as_micros() as u64);
-        if kept.len() >= MOST_KEPT {
-            kept.pop_front();
+        let mut latest = self.latest();
+        let number = latest.back().map_or(0, |last| last.number + 1).max(now.as_micros() as u64);
+        if latest.len() >= MAX_NOTICES {
+            latest.pop_front();
         }
-        kept.push_back(Notice { number, at: WallTime(0) + now, event });
-        drop(kept);
+        latest.push_back(Notice { number, at: WallTime(0) + now, event });
+        drop(latest);
         self.given.notify_waiters();
     }
 
     /// Takes back what an earlier process had, before any is added.
     pub fn restore(&self, notices: Vec<Notice>) {
-        *self.kept() = notices.into();
+        *self.latest() = notices.into();
     }
 
     pub fn last(&self) -> u64 {
-        self.kept().back().map_or(0, |last| last.number)
+        self.latest().back().map_or(0, |last| last.number)
     }
 
     /// Oldest first.
     pub fn after(&self, number: u64) -> Vec<Notice> {
-        let kept = self.kept();
-        kept.range(kept.partition_point(|notice| notice.number <= number)..).cloned().collect()
+        let latest = self.latest();
+        latest.range(latest.partition_point(|notice| notice.number <= number)..).cloned().collect()
     }
 
     pub async fn given_after(&self, number: u64) {
@@ -67,8 +67,8 @@ impl Notices {
         }
     }
 
-    fn kept(&self) -> MutexGuard<'_, VecDeque<Notice>> {
-        self.kept.lock().expect("nothing panics while it holds the notices")
+    fn latest(&self) -> MutexGuard<'_, VecDeque<Notice>> {
+        self.latest.lock().expect("nothing panics while it holds the notices")
     }
 }
 
@@ -79,12 +79,12 @@ mod tests {
     #[test]
     fn a_flood_keeps_only_the_latest_and_each_has_its_own_number() {
         let notices = Notices::default();
-        (0..3 * MOST_KEPT).for_each(|_| notices.add(Event::StalePrice));
+        (0..3 * MAX_NOTICES).for_each(|_| notices.add(Event::StalePrice));
         let seen = notices.last();
         notices.add(Event::LossLimit);
 
         let all = notices.after(0);
-        assert_eq!(all.len(), MOST_KEPT);
+        assert_eq!(all.len(), MAX_NOTICES);
         assert!(all.is_sorted_by(|earlier, later| earlier.number < later.number));
         assert_eq!(
             Vec::from_iter(notices.after(seen).into_iter().map(|notice| notice.event)),

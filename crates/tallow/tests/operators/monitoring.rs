@@ -151,6 +151,25 @@ fn a_customer_sees_only_its_own_events_and_only_while_its_token_lasts() {
     assert_eq!(stream.event(), None);
 }
 
+#[test]
+fn an_idle_customer_s_cursor_stays_still_and_resumes_at_its_next_event() {
+    let world = World::after_the_guide();
+    let opened = world.json("bob", "tallow account add amina KES");
+    let [token, address] = ["token", "address"].map(|field| opened[field].as_str().unwrap());
+    let open = |query: &str| ask_bob(&world, &format!("/v1/accounts/amina/events{query}"), Some(token));
+    let cursor = |query: &str| open(query).rest.lines().next().unwrap().unwrap().replace("id: ", "");
+
+    for memo in ["first", "second"] {
+        let idle = cursor("");
+        pay_bob(&world, "private");
+        let resume = format!("?after={idle}");
+        assert_eq!([cursor(""), cursor(&resume)], [idle.clone(), idle]);
+        world.run("alice", &format!("tallow pay {address} 1 KES --memo {memo}"));
+        let (next, event) = open(&resume).event().unwrap();
+        assert_eq!((&event["data"]["memo"], next), (&memo.into(), cursor("")));
+    }
+}
+
 /// Takes one delivery, checks its signature, and gives its events.
 fn take_delivery(shop: &TcpListener, status: u16) -> Vec<Value> {
     let mut caller = None;

@@ -28,6 +28,12 @@ impl HistoryReader {
         self.layers().recent.end()
     }
 
+    /// The place after the owner's latest row, or the start if it has none.
+    pub fn end_of(&self, owner: &str) -> io::Result<u64> {
+        let Some(offset) = self.locate(self.salt.name_owner(owner))? else { return Ok(0) };
+        Ok(offset + self.known_row(offset)?.encode(self.salt).len() as u64)
+    }
+
     /// Returns once there is something after `place`.
     pub async fn grown_past(&self, place: u64) {
         loop {

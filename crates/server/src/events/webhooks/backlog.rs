@@ -1,0 +1,160 @@
+//! The events that a webhook's server has not taken, in one queue for each subject, and when to try each again.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+use tallow_engine::Event as Notice;
+use tokio::time::Instant;
+use utoipa::ToSchema;
+
+use crate::events::{Body, Event};
+
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(60);
+
+/// An event, ready to be posted.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Parcel {
+    pub id: String,
+    /// Events that share it stay in order.
+    pub subject: String,
+    pub event: Box<RawValue>,
+}
+
+impl From<&Event> for Parcel {
+    fn from(event: &Event) -> Self {
+        let subject = match &event.body {
+            Body::Notice(Notice::PeerUp { peer } | Notice::PeerDown { peer }) => format!("peer {peer}"),
+            Body::Notice(Notice::HubUp { hub } | Notice::HubDown { hub }) => format!("hub {hub}"),
+            _ => event.subject.as_ref().unwrap_or(&event.id).clone(),
+        };
+        Self {
+            id: event.id.clone(),
+            subject,
+            event: to_raw_value(event).expect("our own types have string keys"),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct RefusedEvent {
+    #[schema(value_type = Object)]
+    event: Box<RawValue>,
+    /// By itself, since the node started. An event that waits behind another of its subject has none.
+    tries: u32,
+    error: Option<String>,
+}
+
+struct Entry {
+    number: u64,
+    parcel: Arc<Parcel>,
+    tries: u32,
+    error: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    queues: HashMap<String, VecDeque<Entry>>,
+    /// The subjects that are not being posted, by when they are due. `None`, the first, is an untried event.
+    schedule: BTreeSet<(Option<Instant>, u64, String)>,
+    len: usize,
+    last_number: u64,
+    /// Rises whenever an event comes or goes.
+    pub version: u64,
+}
+
+/// How long to wait after this many failures in a row.
+pub fn pause_after(failures: u32) -> Duration {
+    MAX_RETRY_PAUSE.min(FIRST_RETRY * (1 << failures.saturating_sub(1).min(16)))
+}
+
+impl Backlog {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn holds_up(&self, parcel: &Parcel) -> bool {
+        self.queues.contains_key(&parcel.subject)
+    }
+
+    /// After a crash the cursor may give again what is here already.
+    pub fn push(&mut self, parcel: Parcel) {
+        self.last_number += 1;
+        if !self.holds_up(&parcel) {
+            self.schedule.insert((None, self.last_number, parcel.subject.clone()));
+        }
+        let queue = self.queues.entry(parcel.subject.clone()).or_default();
+        if queue.iter().all(|entry| entry.parcel.id != parcel.id) {
+            queue.push_back(Entry { number: self.last_number, parcel: parcel.into(), tries: 0, error: None });
+            (self.len, self.version) = (self.len + 1, self.version + 1);
+        }
+    }
+
+    /// When the next event is due, which is `Some(None)` for one that has not been tried by itself.
+    pub fn next_due(&self) -> Option<Option<Instant>> {
+        self.schedule.first().map(|(due, ..)| *due)
+    }
+
+    /// Its subject is out of the schedule until [`Backlog::finish`].
+    pub fn begin(&mut self) -> Option<Arc<Parcel>> {
+        let (.., subject) = self.schedule.pop_first()?;
+        let first = self.queues[&subject].front().map(|entry| entry.parcel.clone());
+        first.or_else(|| self.queues.remove(&subject).and(None))
+    }
+
+    pub fn finish(&mut self, parcel: &Parcel, outcome: Result<(), String>) {
+        let queue = self.queues.get_mut(&parcel.subject).expect("a subject stays while it is being posted");
+        let mut due = None;
+        match (queue.front_mut().filter(|first| first.parcel.id == parcel.id), outcome) {
+            (None, _) => {}
+            (Some(_), Ok(())) => {
+                queue.pop_front();
+                (self.len, self.version) = (self.len - 1, self.version + 1);
+            }
+            (Some(first), Err(error)) => {
+                (first.tries, first.error) = (first.tries + 1, Some(error));
+                due = Some(Instant::now() + pause_after(first.tries));
+            }
+        }
+        match queue.front() {
+            Some(first) => _ = self.schedule.insert((due, first.number, parcel.subject.clone())),
+            None => _ = self.queues.remove(&parcel.subject),
+        }
+    }
+
+    /// Gives up on an event, so that the next of its subject can go. A queue that this empties goes at its turn.
+    pub fn discard(&mut self, id: &str) {
+        for (subject, queue) in &mut self.queues {
+            let Some(index) = queue.iter().position(|entry| entry.parcel.id == id) else { continue };
+            queue.remove(index);
+            (self.len, self.version) = (self.len - 1, self.version + 1);
+            if let Some(turn) = self.schedule.iter().find(|turn| index == 0 && turn.2 == *subject).cloned() {
+                self.schedule.remove(&turn);
+                self.schedule.insert((None, turn.1, turn.2));
+            }
+        }
+    }
+
+    /// Oldest first.
+    fn entries(&self) -> impl Iterator<Item = &Entry> {
+        let mut entries: Vec<_> = self.queues.values().flatten().collect();
+        entries.sort_unstable_by_key(|entry| entry.number);
+        entries.into_iter()
+    }
+
+    pub fn parcels(&self) -> Vec<Parcel> {
+        self.entries().map(|entry| Parcel::clone(&entry.parcel)).collect()
+    }
+
+    pub fn view(&self, limit: usize) -> Vec<RefusedEvent> {
+        let view = |entry: &Entry| RefusedEvent {
+            event: entry.parcel.event.clone(),
+            tries: entry.tries,
+            error: entry.error.clone(),
+        };
+        self.entries().take(limit).map(view).collect()
+    }
+}

@@ -1,0 +1,87 @@
+//! One request to a webhook's server, signed as Standard Webhooks are.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Context;
+use data_encoding::{BASE64, BASE64_NOPAD, HEXLOWER};
+use reqwest::StatusCode;
+use reqwest::header::CONTENT_TYPE;
+use tallow_wire::{hmac, sha256};
+
+use super::backlog::Parcel;
+use crate::config::WebhookConfig;
+use crate::fetch::client_builder;
+
+const TIMEOUT: Duration = Duration::from_secs(15);
+/// The standard writes a secret as this, and then its key in base64.
+const SECRET_PREFIX: &str = "whsec_";
+
+pub struct Endpoint {
+    url: String,
+    key: Vec<u8>,
+    http: reqwest::Client,
+}
+
+pub struct Failure {
+    pub blame: Blame,
+    pub message: String,
+}
+
+/// What a failure is likely to be about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Blame {
+    Server,
+    Events,
+    /// A server that is ill, and one that an event makes crash or hang, look alike.
+    Unknown,
+}
+
+impl Endpoint {
+    pub fn new(config: &WebhookConfig) -> anyhow::Result<Self> {
+        let key = match config.secret.as_str().strip_prefix(SECRET_PREFIX) {
+            Some(key) => (BASE64_NOPAD.decode(key.trim_end_matches('=').as_bytes()).ok())
+                .with_context(|| format!("a secret that starts with {SECRET_PREFIX} must go on in base64"))?,
+            None => config.secret.as_str().into(),
+        };
+        let mut http = client_builder().timeout(TIMEOUT);
+        if config.url.starts_with("http:") {
+            http = http.tls_certs_only([]);
+        }
+        Ok(Self { url: config.url.clone(), key, http: http.build()? })
+    }
+
+    pub async fn post(&self, parcels: &[Parcel]) -> Result<(), Failure> {
+        let (ids, events): (Vec<_>, Vec<_>) =
+            parcels.iter().map(|parcel| (&*parcel.id, parcel.event.get())).unzip();
+        // A server may skip an id that it has seen, so two requests share one only if they hold the same events.
+        let id = format!("msg_{}", HEXLOWER.encode(&sha256(ids.join(" ").as_bytes())[..16]));
+        let body = format!(r#"{{"events":[{}]}}"#, events.join(","));
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let signature = hmac(&self.key, format!("{id}.{now}.{body}").as_bytes());
+        let request = (self.http.post(&self.url))
+            .header(CONTENT_TYPE, "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", now)
+            .header("webhook-signature", format!("v1,{}", BASE64.encode(&signature)))
+            .body(body);
+        let status = request.send().await.map_err(Failure::of_error)?.status();
+        if status.is_success() { Ok(()) } else { Err(Failure::of_status(status)) }
+    }
+}
+
+impl Failure {
+    fn of_error(error: reqwest::Error) -> Self {
+        let blame = if error.is_connect() { Blame::Server } else { Blame::Unknown };
+        // A URL can hold a password.
+        Self { blame, message: format!("{:#}", anyhow::Error::new(error.without_url())) }
+    }
+
+    fn of_status(status: StatusCode) -> Self {
+        let blame = match status {
+            StatusCode::TOO_MANY_REQUESTS => Blame::Server,
+            _ if status.is_client_error() => Blame::Events,
+            _ => Blame::Unknown,
+        };
+        Self { blame, message: format!("the server answered {status}") }
+    }
+}

@@ -1,0 +1,141 @@
+//! Posts events to the operator's servers: at least once, and those of one subject in order.
+//!
+//! A webhook keeps its cursor, and the events before it that its server has not taken. Losing the folder
+//! repeats events, and skips none.
+
+mod backlog;
+mod endpoint;
+mod files;
+mod hook;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::Context;
+use tallow_money::Name;
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+
+use self::endpoint::Endpoint;
+use self::files::{load, save};
+pub use self::hook::{Hook, WebhookView};
+use super::{Events, Follower, Notices};
+use crate::config::WebhookConfig;
+
+/// A crash can forget the notices of this long before it.
+const SAVE_NOTICES_EVERY: Duration = Duration::from_millis(250);
+const NOTICES: &str = "notices.json";
+
+/// The webhooks in force, for the API to show.
+#[derive(Default)]
+pub struct Hooks(Mutex<BTreeMap<Name, Arc<Hook>>>);
+
+impl Hooks {
+    pub fn all(&self) -> MutexGuard<'_, BTreeMap<Name, Arc<Hook>>> {
+        self.0.lock().expect("nothing panics while it holds the webhooks")
+    }
+}
+
+/// Starts and stops webhooks as the config changes. Any thread may use it.
+#[derive(Clone)]
+pub struct Webhooks(Arc<Mutex<Supervisor>>);
+
+struct Supervisor {
+    folder: PathBuf,
+    events: Events,
+    /// Known once the node has its whole history.
+    runtime: Option<Handle>,
+    tasks: BTreeMap<Name, Task>,
+    notice_keeper: Option<AbortHandle>,
+}
+
+enum Task {
+    Waiting(Arc<Hook>, Box<Follower>),
+    Running(AbortHandle),
+}
+
+impl Webhooks {
+    /// Comes before the node gives its first notice.
+    pub fn open(
+        configs: BTreeMap<Name, WebhookConfig>,
+        folder: PathBuf,
+        events: Events,
+    ) -> anyhow::Result<Self> {
+        if !configs.is_empty() {
+            events.notices.restore(load(&folder.join(NOTICES))?.unwrap_or_default());
+        }
+        let supervisor =
+            Supervisor { folder, events, runtime: None, tasks: BTreeMap::new(), notice_keeper: None };
+        let webhooks = Self(Arc::new(Mutex::new(supervisor)));
+        webhooks.reload(configs).map(|()| webhooks)
+    }
+
+    /// Comes once the node has its whole history.
+    pub fn start(&self) {
+        let mut supervisor = self.supervisor();
+        supervisor.runtime = Some(Handle::current());
+        supervisor.spawn_waiting();
+    }
+
+    /// Puts exactly these webhooks in force, or changes nothing. One that stays goes on from where it is.
+    pub fn reload(&self, configs: BTreeMap<Name, WebhookConfig>) -> anyhow::Result<()> {
+        let supervisor = &mut *self.supervisor();
+        let (old, mut hooks) = (supervisor.events.webhooks.all().clone(), BTreeMap::new());
+        let (mut kept, mut added) = (BTreeMap::new(), Vec::new());
+        for (name, config) in configs {
+            let endpoint = Endpoint::new(&config).with_context(|| format!("webhook {name}"))?;
+            if let Some(hook) = old.get(&name).filter(|hook| hook.account == config.account) {
+                kept.insert(name, endpoint);
+                hooks.insert(name, hook.clone());
+            } else {
+                let (hook, cursor) = Hook::open(name, &config, endpoint, &supervisor.folder)?;
+                let follower = supervisor.events.follow(config.account, Some(cursor));
+                added.push((name, Task::Waiting(hook.clone(), Box::new(follower))));
+                hooks.insert(name, hook);
+            }
+        }
+        for (_, task) in supervisor.tasks.extract_if(.., |name, _| !kept.contains_key(name)) {
+            if let Task::Running(task) = task {
+                task.abort();
+            }
+        }
+        supervisor.tasks.extend(added);
+        kept.into_iter().for_each(|(name, endpoint)| hooks[&name].set_endpoint(endpoint));
+        *supervisor.events.webhooks.all() = hooks;
+        supervisor.spawn_waiting();
+        Ok(())
+    }
+
+    fn supervisor(&self) -> MutexGuard<'_, Supervisor> {
+        self.0.lock().expect("nothing panics while it holds the webhooks")
+    }
+}
+
+impl Supervisor {
+    fn spawn_waiting(&mut self) {
+        let Some(runtime) = &self.runtime else { return };
+        for task in self.tasks.values_mut() {
+            if let Task::Waiting(hook, follower) = task {
+                *task = Task::Running(runtime.spawn(hook.clone().run(*follower.clone())).abort_handle());
+            }
+            let keep = || keep_notices(self.events.notices.clone(), self.folder.join(NOTICES));
+            self.notice_keeper.get_or_insert_with(|| runtime.spawn(keep()).abort_handle());
+        }
+    }
+}
+
+/// So that those not yet delivered outlast a restart.
+async fn keep_notices(notices: Arc<Notices>, path: PathBuf) {
+    let mut saved = 0;
+    loop {
+        notices.given_after(saved).await;
+        saved = notices.last();
+        save(&path, notices.after(0)).await;
+        sleep(SAVE_NOTICES_EVERY).await;
+    }
+}

@@ -1,0 +1,180 @@
+//! Webhooks over a real history and real sockets, in front of a shop that each test makes choosy.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{HeaderMap, StatusCode};
+use data_encoding::BASE64;
+use serde_json::Value;
+use tallow_engine::Event as Notice;
+use tallow_wire::{SecretKey, hmac};
+use tokio::time::{sleep, timeout};
+
+use super::Webhooks;
+use crate::config::WebhookConfig;
+use crate::events::Events;
+use crate::storage::HistoryIndex;
+
+const KEY: [u8; 24] = [0xfb; 24];
+
+#[derive(Default)]
+struct Shop {
+    /// How it answers a request that holds this event. Without a status it hangs.
+    refuses: Option<(&'static str, Option<StatusCode>)>,
+    taken: Vec<String>,
+}
+
+struct Rig {
+    shop: Arc<Mutex<Shop>>,
+    config: WebhookConfig,
+    events: Events,
+    webhooks: Webhooks,
+    folder: tempfile::TempDir,
+}
+
+/// Such as `hub_up york`.
+fn label(event: &Value) -> String {
+    [&event["type"], &event["data"]["hub"]].map(|text| text.as_str().unwrap()).join(" ")
+}
+
+async fn receive(shop: Arc<Mutex<Shop>>, headers: HeaderMap, body: String) -> StatusCode {
+    let header = |name: &str| headers[name].to_str().unwrap();
+    let signed = [header("webhook-id"), header("webhook-timestamp"), &body].join(".");
+    if header("webhook-signature") != format!("v1,{}", BASE64.encode(&hmac(&KEY, signed.as_bytes()))) {
+        return StatusCode::UNAUTHORIZED;
+    }
+    let body: Value = serde_json::from_str(&body).unwrap();
+    let labels: Vec<_> = body["events"].as_array().unwrap().iter().map(label).collect();
+    let refusal =
+        shop.lock().unwrap().refuses.filter(|(refused, _)| labels.iter().any(|label| label == refused));
+    match refusal {
+        Some((_, Some(status))) => return status,
+        Some((_, None)) => std::future::pending().await,
+        None => shop.lock().unwrap().taken.extend(labels),
+    }
+    StatusCode::OK
+}
+
+impl Rig {
+    async fn start(refuses: Option<(&'static str, Option<StatusCode>)>) -> Self {
+        let shop = Arc::new(Mutex::new(Shop { refuses, taken: Vec::new() }));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = WebhookConfig {
+            url: format!("http://{}", listener.local_addr().unwrap()),
+            secret: format!("whsec_{}", BASE64.encode(&KEY)).try_into().unwrap(),
+            account: None,
+            after: Default::default(),
+        };
+        let served = shop.clone();
+        let router = Router::new().fallback(move |headers, body| receive(served.clone(), headers, body));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let folder = tempfile::tempdir().unwrap();
+        let history = HistoryIndex::open(&folder.path().join("history")).unwrap().reader();
+        let events = Events::new(history, &SecretKey::from_seed([1; 32]));
+        let webhooks = Webhooks::open(BTreeMap::new(), folder.path().into(), events.clone()).unwrap();
+        webhooks.start();
+        let rig = Self { shop, config, events, webhooks, folder };
+        rig.reload();
+        rig
+    }
+
+    fn reload(&self) {
+        self.webhooks.reload([("shop".parse().unwrap(), self.config.clone())].into()).unwrap();
+    }
+
+    fn give(&self, labels: &[&str]) {
+        for (kind, hub) in labels.iter().filter_map(|label| label.split_once(' ')) {
+            let hub = hub.parse().unwrap();
+            self.events.notices.add(if kind == "hub_up" {
+                Notice::HubUp { hub }
+            } else {
+                Notice::HubDown { hub }
+            });
+        }
+    }
+
+    fn hook(&self) -> Arc<super::Hook> {
+        self.events.webhooks.all().values().next().unwrap().clone()
+    }
+
+    fn refused(&self) -> Vec<Value> {
+        serde_json::to_value(self.hook().view()).unwrap()["events"].as_array().unwrap().clone()
+    }
+
+    async fn until(&self, holds: impl Fn(&Self) -> bool) {
+        let wait = async {
+            while !holds(self) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let in_time = timeout(Duration::from_secs(30), wait).await.is_ok();
+        assert!(in_time, "taken: {:?}, refused: {:?}", self.shop.lock().unwrap().taken, self.refused());
+    }
+
+    async fn until_taken(&self, labels: &[&str]) {
+        self.until(|rig| rig.shop.lock().unwrap().taken == labels).await;
+    }
+}
+
+/// The shop will not take the second event, so the fourth must wait and the others must not.
+async fn refuse_one(status: Option<StatusCode>) -> Rig {
+    let rig = Rig::start(Some(("hub_down york", status))).await;
+    rig.give(&["hub_up lima", "hub_down york", "hub_up oslo", "hub_up york"]);
+    rig.until_taken(&["hub_up lima", "hub_up oslo"]).await;
+    rig.give(&["hub_down lima"]);
+    rig.until_taken(&["hub_up lima", "hub_up oslo", "hub_down lima"]).await;
+    rig.until(|rig| rig.refused().len() == 2).await;
+    assert_eq!(
+        Vec::from_iter(rig.refused().iter().map(|shown| label(&shown["event"]))),
+        ["hub_down york", "hub_up york"]
+    );
+    rig
+}
+
+#[tokio::test]
+async fn a_refused_event_holds_up_only_its_subject_and_is_tried_again_after_a_restart() {
+    let rig = refuse_one(Some(StatusCode::NOT_FOUND)).await;
+    rig.until(|rig| rig.refused()[0]["tries"].as_u64() > Some(1)).await;
+    assert_eq!(rig.refused()[0]["error"], "the server answered 404 Not Found");
+    let last = format!("-{}\"", rig.events.notices.last());
+    let file = |name| std::fs::read_to_string(rig.folder.path().join(name)).unwrap_or_default();
+    rig.until(|_| file("shop.cursor").contains(&last) && !file("shop.refused").contains("oslo")).await;
+
+    rig.webhooks.reload(BTreeMap::new()).unwrap();
+    *rig.shop.lock().unwrap() = Shop::default();
+    rig.reload();
+    rig.until_taken(&["hub_down york", "hub_up york"]).await;
+    rig.until(|rig| rig.refused().is_empty()).await;
+}
+
+#[tokio::test]
+async fn an_event_that_crashes_or_hangs_the_shop_holds_up_no_other() {
+    tokio::join!(refuse_one(Some(StatusCode::INTERNAL_SERVER_ERROR)), refuse_one(None));
+}
+
+#[tokio::test]
+async fn discarding_an_event_lets_the_next_of_its_subject_go() {
+    let rig = refuse_one(Some(StatusCode::GONE)).await;
+    rig.shop.lock().unwrap().taken.clear();
+    assert!(rig.hook().discard(rig.refused()[0]["event"]["id"].as_str().unwrap()).await);
+    rig.until_taken(&["hub_up york"]).await;
+}
+
+#[tokio::test]
+async fn a_standard_secret_signs_with_its_decoded_key_and_can_be_replaced() {
+    let mut rig = Rig::start(None).await;
+    let right =
+        std::mem::replace(&mut rig.config.secret, "another-long-secret".to_string().try_into().unwrap());
+    rig.reload();
+    rig.give(&["hub_up york"]);
+    rig.until(|rig| rig.refused().len() == 1).await;
+
+    rig.config.secret = "whsec_not*base64*at*all".to_string().try_into().unwrap();
+    let refusal = rig.webhooks.reload([("shop".parse().unwrap(), rig.config.clone())].into()).unwrap_err();
+    assert!(format!("{refusal:#}").contains("base64"));
+    rig.config.secret = right;
+    rig.reload();
+    rig.until_taken(&["hub_up york"]).await;
+}
