@@ -1,22 +1,21 @@
 //! How other threads put requests to the thread that runs the logic.
 
-use std::mem;
+mod queue;
+
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
 
-/// Requests that may wait for the next round. More are refused.
-const MOST_QUEUED: usize = 32_768;
-/// Once a request has waited this long, the logic is overloaded, and more are refused.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+use self::queue::FairQueue;
+pub(crate) use self::queue::{FromParty, Party};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unavailable {
-    #[error("the node has too many requests waiting: try again shortly")]
+    #[error("too many of your requests are waiting: try again shortly")]
     Busy,
     #[error("the node is still catching up with its mirrors: try again shortly")]
     Starting,
@@ -29,28 +28,14 @@ pub enum Unavailable {
 pub(crate) type Letter<Q, R> = (Q, Option<oneshot::Sender<R>>);
 
 struct Queue<Q, R> {
-    letters: Vec<Letter<Q, R>>,
-    /// When the first of them came.
-    since: Instant,
+    letters: FairQueue<Letter<Q, R>>,
     closed: Option<Unavailable>,
 }
 
 impl<Q, R> Queue<Q, R> {
     fn closed(why: Unavailable) -> Self {
-        Self { letters: Vec::new(), since: Instant::now(), closed: Some(why) }
+        Self { letters: FairQueue::new(), closed: Some(why) }
     }
-
-    fn has_room(&self, more: usize) -> bool {
-        self.letters.len() + more <= MOST_QUEUED
-            && (self.letters.is_empty() || self.since.elapsed() < LONGEST_WAIT)
-    }
-}
-
-/// Whether a full queue refuses a request.
-#[derive(PartialEq)]
-enum Claim {
-    IfRoom,
-    Always,
 }
 
 struct Shared<Q, R> {
@@ -64,7 +49,7 @@ impl<Q, R> Shared<Q, R> {
     }
 }
 
-/// Cheap to clone. Requests reach the logic in the order that they were sent.
+/// Cheap to clone. Each party's requests reach the logic in the order that they were sent.
 pub struct Handle<Q, R>(Arc<Shared<Q, R>>);
 
 impl<Q, R> Clone for Handle<Q, R> {
@@ -109,10 +94,15 @@ impl<L: Copy + Unpin, R> Future for Labelled<L, R> {
     }
 }
 
-impl<Q, R> Handle<Q, R> {
+impl<Q: FromParty, R> Handle<Q, R> {
     pub async fn ask(&self, request: Q) -> Result<R, Unavailable> {
+        self.ask_for(request.party(), request).await
+    }
+
+    /// For a request that does not say whose it is.
+    pub async fn ask_for(&self, party: Party, request: Q) -> Result<R, Unavailable> {
         let (sender, receiver) = oneshot::channel();
-        self.post([(request, Some(sender))], Claim::IfRoom)?;
+        self.post(|queue| queue.push(Instant::now(), party, [(request, Some(sender))].into_iter()))?;
         Pending(receiver).await
     }
 
@@ -125,22 +115,27 @@ impl<Q, R> Handle<Q, R> {
         Ok(replies)
     }
 
-    /// Queues all of the requests or none, for a caller that takes each reply as it comes.
+    /// Queues all of one party's requests or none, for a caller that takes each reply as it comes.
     pub fn submit(&self, requests: Vec<Q>) -> Result<Vec<Pending<R>>, Unavailable> {
+        let party = requests.first().map_or(Party::Operator, Q::party);
         let (letters, pending): (Vec<_>, _) = (requests.into_iter())
             .map(|request| {
                 let (sender, receiver) = oneshot::channel();
                 ((request, Some(sender)), Pending(receiver))
             })
             .unzip();
-        self.post(letters, Claim::IfRoom).map(|()| pending)
+        self.post(|queue| queue.push(Instant::now(), party, letters.into_iter())).map(|()| pending)
     }
 
     /// Queues requests that end work in flight, however long the queue is. That work bounds them.
     pub fn insist(&self, requests: impl IntoIterator<Item = Q>) {
         let letters: Vec<_> = requests.into_iter().map(|request| (request, None)).collect();
         // It fails only once the node has stopped, and its work with it.
-        self.post(letters, Claim::Always).ok();
+        self.post(|queue| {
+            queue.push_urgent(letters.into_iter());
+            true
+        })
+        .ok();
     }
 
     /// Ends the start, and with it the refusals.
@@ -153,23 +148,15 @@ impl<Q, R> Handle<Q, R> {
         self.0.queue().closed.map_or(Ok(()), Err)
     }
 
-    fn post(
-        &self,
-        letters: impl IntoIterator<Item = Letter<Q, R>, IntoIter: ExactSizeIterator>,
-        claim: Claim,
-    ) -> Result<(), Unavailable> {
-        let (letters, mut queue) = (letters.into_iter(), self.0.queue());
+    /// `push` says whether there was room.
+    fn post(&self, push: impl FnOnce(&mut FairQueue<Letter<Q, R>>) -> bool) -> Result<(), Unavailable> {
+        let mut queue = self.0.queue();
         queue.closed.map_or(Ok(()), Err)?;
-        if claim == Claim::IfRoom && !queue.has_room(letters.len()) {
-            return Err(Unavailable::Busy);
-        }
-        let first = queue.letters.is_empty() && letters.len() > 0;
-        if first {
-            queue.since = Instant::now();
-        }
-        queue.letters.extend(letters);
+        let was_empty = queue.letters.is_empty();
+        push(&mut queue.letters).then_some(()).ok_or(Unavailable::Busy)?;
+        let is_first = was_empty && !queue.letters.is_empty();
         drop(queue);
-        if first {
+        if is_first {
             self.0.waker.wake_by_ref();
         }
         Ok(())
@@ -190,7 +177,12 @@ impl<Q, R> Inbox<Q, R> {
     }
 
     pub fn take(&self) -> Vec<Letter<Q, R>> {
-        mem::take(&mut self.0.queue().letters)
+        self.take_about(usize::MAX)
+    }
+
+    /// Nothing wakes the logic for those that are left, so it must come back until it gets none.
+    pub fn take_about(&self, wanted: usize) -> Vec<Letter<Q, R>> {
+        self.0.queue().letters.take(wanted)
     }
 }
 
@@ -211,7 +203,7 @@ mod tests {
         assert_eq!(handle.submit(vec![()]).err(), Some(Unavailable::Starting));
         handle.open();
         handle.submit(vec![()]).unwrap();
-        assert_eq!(handle.submit(vec![(); MOST_QUEUED]).err(), Some(Unavailable::Busy));
+        assert_eq!(handle.submit(vec![(); queue::MAX_QUEUED / 2]).err(), Some(Unavailable::Busy));
         assert_eq!(inbox.take().len(), 1);
         drop(inbox);
         assert_eq!(handle.submit(vec![()]).err(), Some(Unavailable::Stopping));

@@ -9,13 +9,13 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, header};
 use serde::Deserialize;
-use tallow_engine::Account;
+use tallow_engine::{Account, Request};
 use tallow_money::Name;
 use tallow_wire::TokenHash;
 
 use super::extract::Path;
 use super::places::Holder;
-use super::{Api, ApiError, Cause};
+use super::{Api, ApiError, Cause, ask};
 
 /// The node's operator.
 pub struct Operator;
@@ -26,6 +26,11 @@ pub struct Customer {
     pub account: Arc<Account>,
     /// The account's token, unless the operator's was used.
     token: Option<TokenHash>,
+}
+
+/// The same, except that the operator may also name an account that is closed.
+pub struct Viewer {
+    pub name: Name,
 }
 
 /// Older ILP clients leave out the word `Bearer`.
@@ -79,18 +84,37 @@ impl FromRequestParts<Arc<Api>> for Operator {
 impl FromRequestParts<Arc<Api>> for Customer {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        #[derive(Deserialize)]
-        struct Named {
-            account: Name,
-        }
-        let Path(Named { account: name }) = Path::from_request_parts(request, api).await?;
-        // Until the node is ready the directory is empty, and a good token would look bad.
-        api.node.ready()?;
-        let customer = Self::admit(api, name, bearer(&request.headers)).or_else(|_| {
-            Operator::admit(api, request)?;
-            let missing = || ApiError::new(Cause::NotFound, format!("there is no account named {name}"));
-            Ok(Self { name, account: api.directory.get(name).ok_or_else(missing)?, token: None })
-        });
-        customer.inspect(|_| Holder::Account(name).claim(request))
+        let (name, customer) = admit_to_account(api, request).await?;
+        customer
+            .ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no open account named {name}")))
     }
+}
+
+impl FromRequestParts<Arc<Api>> for Viewer {
+    type Rejection = ApiError;
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let (name, customer) = admit_to_account(api, request).await?;
+        if customer.is_none() {
+            // Only the engine knows a closed account from one that never was.
+            ask!(api, Request::Account(name) => Account);
+        }
+        Ok(Self { name })
+    }
+}
+
+/// The name in the path, and its account if that is open.
+async fn admit_to_account(api: &Arc<Api>, request: &mut Parts) -> Result<(Name, Option<Customer>), ApiError> {
+    #[derive(Deserialize)]
+    struct Named {
+        account: Name,
+    }
+    let Path(Named { account: name }) = Path::from_request_parts(request, api).await?;
+    // Until the node is ready the directory is empty, and a good token would look bad.
+    api.node.ready()?;
+    let customer = Customer::admit(api, name, bearer(&request.headers)).map(Some).or_else(|_| {
+        Operator::admit(api, request)?;
+        Ok::<_, ApiError>(api.directory.get(name).map(|account| Customer { name, account, token: None }))
+    })?;
+    Holder::Account(name).claim(request);
+    Ok((name, customer))
 }

@@ -1,10 +1,13 @@
 //! Many payments in one request: a line in for each, and a line out as each ends.
 //!
 //! Both directions stream, so the request may be a file or may stay open for days. Whatever is ready
-//! goes to the engine in one hand-over and to the client in one write.
+//! goes to the engine in one hand-over and to the client in one write. An account's batches take turns, so
+//! together they get as much of the API's time as one would.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Payment, Refusal, Reply, Request};
+use tokio::task::yield_now;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -23,13 +27,16 @@ use super::auth::Customer;
 use super::extract::{Query, parse_json};
 use super::lines::{Lines, write_line};
 use super::payments::Wait;
+use super::shares::Share;
 use super::{Api, ApiError, Cause, NewPayment, Problem, Routes, Shared};
 use crate::Labelled;
 
 pub const NDJSON: &str = "application/x-ndjson";
-const LONGEST_LINE: usize = 8 * 1024;
-/// Payments of one request that may be without an outcome. Beyond this, its lines wait to be read.
-const MOST_OPEN: usize = 65_536;
+const MAX_LINE: usize = 8 * 1024;
+/// Payments in one account's batches that may be without an outcome. Beyond this, their lines wait to be read.
+const MAX_OPEN: usize = 65_536;
+/// What a batch may have open whatever the account's others hold.
+const MIN_OPEN: usize = 16;
 /// The most lines for one hand-over, and about the most bytes for one write.
 const LINES_AT_ONCE: usize = 1024;
 const BYTES_AT_ONCE: usize = 256 * 1024;
@@ -52,6 +59,7 @@ pub struct Outcome {
 struct Batch {
     api: Arc<Api>,
     sender: Customer,
+    share: Arc<Share>,
     wait: Duration,
     /// `None` once nothing more will be read.
     input: Option<BodyDataStream>,
@@ -63,8 +71,35 @@ struct Batch {
 }
 
 impl Batch {
-    fn poll_output(&mut self, cx: &mut Context<'_>) -> Poll<Option<Vec<u8>>> {
-        while self.has_room() && (self.submit_lines() || self.read_more(cx)) {}
+    /// The next outcomes, or `None` after the last.
+    async fn next(&mut self) -> Option<Vec<u8>> {
+        loop {
+            let can_submit = poll_fn(|cx| self.poll_progress(cx)).await;
+            if can_submit {
+                let share = self.share.clone();
+                let _turn = share.parsing.lock().await;
+                self.submit_lines();
+                // Every other connection is served before this account has its next turn.
+                yield_now().await;
+            }
+            if !self.output.is_empty() || !can_submit {
+                return Some(std::mem::take(&mut self.output)).filter(|output| !output.is_empty());
+            }
+        }
+    }
+
+    /// Ready once there are lines to submit, which it says, or outcomes to write, or nothing left to do.
+    fn poll_progress(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+        self.gather_outcomes(cx);
+        let has_room = self.room() > 0;
+        while has_room && !self.lines.has_line() && self.read_more(cx) {}
+        let can_submit = has_room && self.lines.has_line();
+        let is_over = self.input.is_none() && self.open.is_empty();
+        if can_submit || is_over || !self.output.is_empty() { Poll::Ready(can_submit) } else { Poll::Pending }
+    }
+
+    fn gather_outcomes(&mut self, cx: &mut Context<'_>) {
+        let before = self.open.len();
         while self.output.len() < BYTES_AT_ONCE
             && let Poll::Ready(Some((line, reply))) = self.open.poll_next_unpin(cx)
         {
@@ -77,35 +112,29 @@ impl Batch {
                 Err(unavailable) => self.refuse(line, unavailable.into()),
             }
         }
-        if !self.output.is_empty() {
-            Poll::Ready(Some(std::mem::take(&mut self.output)))
-        } else if self.input.is_none() && self.open.is_empty() {
-            Poll::Ready(None)
-        } else {
-            Poll::Pending
-        }
+        self.share.open.fetch_sub(before - self.open.len(), Relaxed);
     }
 
-    fn has_room(&self) -> bool {
-        self.open.len() < MOST_OPEN && self.output.len() < BYTES_AT_ONCE
+    /// How many more payments it may open.
+    fn room(&self) -> usize {
+        MAX_OPEN.saturating_sub(self.share.open.load(Relaxed)).max(MIN_OPEN.saturating_sub(self.open.len()))
     }
 
     /// Called when no whole line is waiting. Says whether there may be one now.
     fn read_more(&mut self, cx: &mut Context<'_>) -> bool {
-        if self.lines.waiting() > LONGEST_LINE {
+        if self.lines.waiting() > MAX_LINE {
             self.stop_reading(line_too_long());
         }
         let Some(Poll::Ready(chunk)) = self.input.as_mut().map(|input| input.poll_next_unpin(cx)) else {
             return false;
         };
-        match (self.sender.renew(&self.api), chunk) {
-            (Ok(()), Some(Ok(chunk))) => self.lines.push(&chunk),
-            (Ok(()), None) => {
+        match chunk {
+            Some(Ok(chunk)) => self.lines.push(&chunk),
+            Some(Err(broken)) => self.stop_reading(ApiError::invalid(broken)),
+            None => {
                 self.lines.push(b"\n");
                 self.input = None;
             }
-            (Ok(()), Some(Err(broken))) => self.stop_reading(ApiError::invalid(broken)),
-            (Err(revoked), _) => self.stop_reading(revoked),
         }
         true
     }
@@ -115,11 +144,12 @@ impl Batch {
         self.refuse(self.next_line, why);
     }
 
-    /// Says whether there were any.
-    fn submit_lines(&mut self) -> bool {
-        let first = self.next_line;
+    fn submit_lines(&mut self) {
+        if let Err(revoked) = self.sender.renew(&self.api) {
+            return self.stop_reading(revoked);
+        }
         let (mut numbers, mut requests) = (Vec::new(), Vec::new());
-        for line in (first..).take(LINES_AT_ONCE) {
+        for line in (self.next_line..).take(LINES_AT_ONCE.min(self.room())) {
             let Some(text) = self.lines.pop() else { break };
             self.next_line += 1;
             match self.request(text.trim_ascii()) {
@@ -134,19 +164,19 @@ impl Batch {
         if !requests.is_empty() {
             match self.api.node.submit(requests) {
                 Ok(replies) => {
+                    self.share.open.fetch_add(replies.len(), Relaxed);
                     self.open
                         .extend(numbers.into_iter().zip(replies).map(|(line, reply)| reply.labelled(line)));
                 }
                 Err(why) => numbers.into_iter().for_each(|line| self.refuse(line, why.into())),
             }
         }
-        self.next_line > first
     }
 
     fn request(&self, text: &[u8]) -> Result<Option<Request>, ApiError> {
         match text.len() {
             0 => Ok(None),
-            1..=LONGEST_LINE => {
+            1..=MAX_LINE => {
                 parse_json::<NewPayment>(text)?.into_request(&self.api, &self.sender, self.wait).map(Some)
             }
             _ => Err(line_too_long()),
@@ -158,8 +188,14 @@ impl Batch {
     }
 }
 
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.share.open.fetch_sub(self.open.len(), Relaxed);
+    }
+}
+
 fn line_too_long() -> ApiError {
-    ApiError::new(Cause::TooLarge, format!("a line is over {LONGEST_LINE} bytes"))
+    ApiError::new(Cause::TooLarge, format!("a line is over {MAX_LINE} bytes"))
 }
 
 /// Make many payments, one JSON object to a line
@@ -180,6 +216,7 @@ async fn batch(
     body: Body,
 ) -> Result<impl IntoResponse, ApiError> {
     let mut batch = Batch {
+        share: api.shares.of(sender.name),
         api,
         sender,
         wait: wait.duration()?,
@@ -190,8 +227,9 @@ async fn batch(
         output: Vec::new(),
     };
     // A client that sent `Expect: 100-continue` is told to go on only if the body is read before the answer starts.
-    std::future::poll_fn(|cx| Poll::Ready(batch.read_more(cx))).await;
-    tokio::task::yield_now().await;
-    let outcomes = stream::poll_fn(move |cx| batch.poll_output(cx)).map(Ok::<_, Infallible>);
+    poll_fn(|cx| Poll::Ready(batch.read_more(cx))).await;
+    yield_now().await;
+    let outcomes =
+        stream::unfold(batch, async |mut batch| Some((batch.next().await?, batch))).map(Ok::<_, Infallible>);
     Ok(([(header::CONTENT_TYPE, NDJSON)], Body::from_stream(outcomes)))
 }

@@ -8,7 +8,7 @@ use tallow_engine::Activity;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use super::auth::Customer;
+use super::auth::Viewer;
 use super::extract::{Json, Query};
 use super::{ApiError, Cause, Routes, Shared};
 use crate::events::Veil;
@@ -47,7 +47,7 @@ struct Paging {
     responses((status = OK, body = HistoryPage)),
 )]
 async fn history(
-    customer: Customer,
+    Viewer { name }: Viewer,
     State(api): Shared,
     Query(Paging { before, limit }): Query<Paging>,
 ) -> Result<Json<HistoryPage>, ApiError> {
@@ -57,7 +57,12 @@ async fn history(
     }
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
-    let read = tokio::task::spawn_blocking(move || api.history.page(customer.name.as_str(), before, limit));
+    let share = api.shares.of(name);
+    let turn = share.disk_reads.clone().acquire_owned().await;
+    let read = tokio::task::spawn_blocking(move || {
+        let _held_even_if_the_caller_leaves = (share, turn);
+        api.history.page(name.as_str(), before, limit)
+    });
     let page = read.await.map_err(io::Error::other).flatten();
     page.and_then(|page| decode_page(page, &veil)).map(Json).map_err(unreadable)
 }

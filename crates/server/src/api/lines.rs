@@ -17,6 +17,10 @@ impl Lines {
         Some(self.0.split_to(end + 1).freeze())
     }
 
+    pub fn has_line(&self) -> bool {
+        self.0.contains(&b'\n')
+    }
+
     /// The bytes that have not been popped.
     pub fn waiting(&self) -> usize {
         self.0.len()

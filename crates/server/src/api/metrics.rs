@@ -22,7 +22,7 @@ use tallow_money::Total;
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::{Api, ApiError, Routes, Shared, ask};
+use super::{Api, ApiError, Cause, Routes, Shared, ask};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -30,15 +30,18 @@ pub fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
 }
 
-/// Metrics for Prometheus. A node that is catching up gives only the journal's
+/// Metrics for Prometheus. A node that is catching up, or cannot commit, gives only the journal's
 #[utoipa::path(
     get,
     path = "/metrics",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")),
 )]
 async fn metrics(_: Operator, State(api): Shared) -> Result<impl IntoResponse, ApiError> {
+    let node = match Views::of(&api).await {
+        Err(error) if error.error.code != Cause::Unavailable => return Err(error),
+        views => views.ok(),
+    };
     let journal = api.journal.ask(()).await?;
-    let node = if api.node.ready().is_ok() { Some(Views::of(&api).await?) } else { None };
     let (mut registry, mut body) = (Registry::with_prefix("tallow"), String::new());
     registry.register_collector(Box::new(Scrape { journal, node }));
     text::encode(&mut body, &registry).expect("a string takes all that is written");
@@ -60,6 +63,7 @@ struct Views {
 
 impl Views {
     async fn of(api: &Api) -> Result<Self, ApiError> {
+        api.check_ready().await?;
         let (status, peers, prices) = tokio::try_join!(
             async { Ok::<_, ApiError>(ask!(api, Request::Status => Status)) },
             async { Ok(ask!(api, Request::Peers => Peers)) },

@@ -7,6 +7,7 @@ mod client;
 mod error;
 mod events;
 mod extract;
+mod health;
 mod history;
 mod interledger;
 mod lines;
@@ -17,11 +18,13 @@ mod openapi;
 mod operator;
 mod payments;
 mod places;
+mod shares;
 #[cfg(test)]
 mod tests;
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use axum::Router;
 use axum::http::StatusCode;
@@ -55,9 +58,11 @@ pub(crate) struct Api {
     pub id: NodeId,
     pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
+    was_stalled: AtomicBool,
     history: HistoryReader,
     events: Events,
     streams: events::Streams,
+    shares: shares::Shares,
     directory: Arc<Directory>,
     links: Arc<Links>,
     invitations: Invitations,
@@ -70,7 +75,7 @@ pub(crate) type Routes = OpenApiRouter<Arc<Api>>;
 /// Puts a request to the engine, and gives what the named kind of `Reply` holds.
 macro_rules! ask {
     ($api:expr, $request:expr => $kind:ident) => {
-        match $api.node.ask($request).await?? {
+        match $api.ask($request).await? {
             tallow_engine::Reply::$kind(value) => value,
             other => unreachable!("expected Reply::{}, got {other:?}", stringify!($kind)),
         }
@@ -81,7 +86,7 @@ pub(crate) use ask;
 impl Api {
     /// For a request whose reply says only that it is done.
     async fn order(&self, request: Request) -> Result<StatusCode, ApiError> {
-        self.node.ask(request).await??;
+        self.ask(request).await?;
         Ok(StatusCode::NO_CONTENT)
     }
 
@@ -136,9 +141,11 @@ pub(crate) async fn serve(
         id,
         node,
         journal,
+        was_stalled: AtomicBool::new(false),
         history,
         events,
         streams,
+        shares: shares::Shares::default(),
         directory,
         links,
         invitations,

@@ -93,10 +93,10 @@ async fn health() -> StatusCode {
     StatusCode::NO_CONTENT
 }
 
-/// Whether the node has caught up with its mirrors, and takes requests
+/// Whether the node has caught up with its mirrors, and can commit
 #[utoipa::path(get, path = "/ready", security(()), responses((status = NO_CONTENT)))]
 async fn ready(State(api): Shared) -> Done {
-    api.node.ready()?;
+    api.check_ready().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

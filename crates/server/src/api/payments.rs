@@ -7,14 +7,15 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Doubt, Mode, Order, Payee, Payment, PaymentState, Quote, Request};
+use tallow_engine::{Doubt, Mode, Order, Payee, Payment, PaymentState, Quote, Reply, Request};
 use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::auth::{Customer, Operator};
+use super::auth::{Customer, Operator, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
-use super::{Api, ApiError, Destination, NewPayment, Routes, Shared, ask};
+use super::{Api, ApiError, Cause, Destination, NewPayment, Routes, Shared, ask};
+use crate::handle::Party;
 
 const USUAL_WAIT_S: u32 = 40;
 const LONGEST_WAIT_S: u32 = 3660;
@@ -80,7 +81,11 @@ async fn quote(
     let Payee::Mesh(to) = ask.to.payee(&api, sender.name) else {
         return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
     };
-    Ok(Json(ask!(api, Request::Quote { from, to, amount: ask.amount, mode: ask.mode } => Quote)))
+    let request = Request::Quote { from, to, amount: ask.amount, mode: ask.mode };
+    let Reply::Quote(quote) = api.ask_for(Party::Account(sender.name), request).await? else {
+        unreachable!("a quote is answered with a quote");
+    };
+    Ok(Json(quote))
 }
 
 /// Pay or swap, once for each key
@@ -114,8 +119,10 @@ async fn pay(
 
 /// A repeat is answered from the books, even if the receiver's server has gone since.
 async fn request_to_pointer(api: &Api, order: Order, wait: Duration) -> Result<Request, ApiError> {
-    if api.node.ask(Request::Payment { account: order.account, key: order.key.clone() }).await?.is_ok() {
-        return Ok(Request::Pay { order, wait });
+    match api.ask(Request::Payment { account: order.account, key: order.key.clone() }).await {
+        Ok(_) => return Ok(Request::Pay { order, wait }),
+        Err(unknown) if unknown.error.code == Cause::NotFound => {}
+        Err(other) => return Err(other),
     }
     let details = api.resolver.resolve(order.account, &order.to.to_string()).await?.details.into();
     Ok(Request::PayOutside { order, details, wait })
@@ -124,7 +131,7 @@ async fn request_to_pointer(api: &Api, order: Order, wait: Duration) -> Result<R
 /// One payment, by its key
 #[utoipa::path(get, path = "/v1/accounts/{account}/payments/{key}", responses((status = OK, body = Payment)))]
 async fn payment(
-    _: Customer,
+    _: Viewer,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
 ) -> Result<Json<Payment>, ApiError> {

@@ -104,12 +104,11 @@ async fn lanes(node: &Node) -> anyhow::Result<()> {
 
 async fn balances(node: &Node) -> anyhow::Result<()> {
     let accounts = accounts::all(node).await?;
-    write([row!["account", "method", "balance", "overdrawn", "reserved"]])?;
+    write([row!["account", "method", "balance", "overdrawn", "reserved", "closed"]])?;
     write(accounts.iter().flat_map(|account| {
-        account
-            .balances
-            .iter()
-            .map(|view| row![account.name, view.method, view.balance, view.overdrawn, view.reserved])
+        account.balances.iter().map(|view| {
+            row![account.name, view.method, view.balance, view.overdrawn, view.reserved, account.closed]
+        })
     }))
 }
 

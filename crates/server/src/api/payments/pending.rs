@@ -9,7 +9,7 @@ use tallow_wire::{decode, encode};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use crate::api::auth::{Customer, Operator};
+use crate::api::auth::{Operator, Viewer};
 use crate::api::extract::{Json, Query};
 use crate::api::{Api, ApiError, Routes, Shared};
 
@@ -46,11 +46,11 @@ struct Paging {
     responses((status = OK, body = PendingPage)),
 )]
 async fn pending_of_account(
-    customer: Customer,
+    viewer: Viewer,
     State(api): Shared,
     Query(paging): Query<Paging>,
 ) -> Result<Json<PendingPage>, ApiError> {
-    page(&api, Some(customer.name), paging).await
+    page(&api, Some(viewer.name), paging).await
 }
 
 /// The same for all accounts
@@ -73,8 +73,7 @@ async fn page(api: &Api, account: Option<Name>, paging: Paging) -> Result<Json<P
         cursor.ok_or_else(|| ApiError::invalid("after is not the next of an earlier page"))
     };
     let after = paging.after.map(read).transpose()?;
-    let Reply::Pending(payments, next) = api.node.ask(Request::Pending { account, after, limit }).await??
-    else {
+    let Reply::Pending(payments, next) = api.ask(Request::Pending { account, after, limit }).await? else {
         unreachable!("a list is answered with a list");
     };
     Ok(Json(PendingPage { payments, next: next.map(|next| BASE64URL_NOPAD.encode(&encode(&next))) }))

@@ -96,3 +96,34 @@ async fn a_client_that_waits_for_100_continue_is_told_to_go_on() {
     socket.read_exact(&mut status).await.unwrap();
     assert_eq!(&status, b"HTTP/1.1 100");
 }
+
+#[tokio::test]
+async fn an_accounts_batches_cannot_fill_the_queue_for_others() {
+    let rig = Rig::start().await;
+    let body: String = (0..20_000).map(|number| line(&number.to_string()) + "\n").collect();
+    let flood = async || {
+        let response = rig.request(Verb::POST, BATCHES, AMINA).body(body.clone()).send().await.unwrap();
+        response.bytes_stream()
+    };
+    // The engine takes nothing, so the first outcome is a refusal for want of room.
+    let mut floods = stream::select_all(futures_util::future::join_all([(); 8].map(|()| flood())).await);
+    assert!(String::from_utf8_lossy(&floods.next().await.unwrap().unwrap()).contains("busy"));
+
+    let rent = rig.request(Verb::POST, "/v1/accounts/bruno/payments", BRUNO).body(line("rent")).send();
+    let rent = tokio::spawn(rent);
+    // Each poll takes one of the flood's turns, of which there are thousands.
+    let order = loop {
+        assert!(!rent.is_finished(), "the other account was refused");
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        let found = rig.requests.take_about(1).into_iter().find_map(|letter| match letter {
+            (Request::Pay { order, .. }, Some(caller)) if order.key == "rent" => Some((order, caller)),
+            _ => None,
+        });
+        if let Some(order) = found {
+            break order;
+        }
+    };
+    end(order, PaymentState::Complete);
+    assert_eq!(rent.await.unwrap().unwrap().status(), StatusCode::OK);
+    assert!(!rig.requests.take().is_empty(), "it waited behind the whole flood");
+}

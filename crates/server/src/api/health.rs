@@ -1,0 +1,84 @@
+//! What is wrong with the node, and how a request ends that would wait on a journal which cannot commit.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tallow_engine::{Reply, Request};
+use tallow_journal::JournalStatus;
+use tokio::time::sleep;
+
+use super::{Api, ApiError, Cause};
+use crate::handle::{FromParty, Party};
+
+/// A journal that has committed nothing for this long has stalled.
+const STALL: Duration = Duration::from_secs(2);
+/// A request that changes something rides out a shorter stall, since giving up leaves its outcome unknown.
+const LONG_STALL: Duration = Duration::from_secs(30);
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+
+impl Api {
+    pub(super) async fn ask(&self, request: Request) -> Result<Reply, ApiError> {
+        self.ask_for(request.party(), request).await
+    }
+
+    /// A reply waits until all that it shows is durable, so none comes while the journal cannot commit.
+    pub(super) async fn ask_for(&self, party: Party, request: Request) -> Result<Reply, ApiError> {
+        let only_reads = only_reads(&request);
+        // Or each poll of a long outage would leave its reply waiting in the node's memory.
+        if only_reads && self.was_stalled.load(Relaxed) {
+            self.check_commits(STALL).await?;
+        }
+        let stall = async {
+            loop {
+                sleep(CHECK_EVERY).await;
+                if let Err(stalled) = self.check_commits(if only_reads { STALL } else { LONG_STALL }).await {
+                    return stalled;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.node.ask_for(party, request) => Ok(reply??),
+            stalled = stall => Err(stalled),
+        }
+    }
+
+    /// Whether the node has caught up with its mirrors, and can commit.
+    pub(super) async fn check_ready(&self) -> Result<(), ApiError> {
+        self.node.ready()?;
+        let Ok(journal) = self.journal.ask(()).await else { return Ok(()) };
+        obstacle(&journal).map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+    }
+
+    async fn check_commits(&self, patience: Duration) -> Result<(), ApiError> {
+        let Ok(journal) = self.journal.ask(()).await else { return Ok(()) };
+        self.was_stalled.store(journal.lag >= STALL, Relaxed);
+        let cause = obstacle(&journal).filter(|_| journal.lag >= patience);
+        cause.map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+    }
+}
+
+fn only_reads(request: &Request) -> bool {
+    use Request::{Account, Accounts, Payment, Peers, Pending, Prices, Quote, Routes, Settings, Status};
+    matches!(request, Status | Peers | Prices | Settings | Routes | Account(_) | Accounts { .. })
+        || matches!(request, Payment { .. } | Pending { .. } | Quote { .. })
+}
+
+/// Why the journal cannot commit, if it cannot. It can do without one copy.
+pub fn obstacle(journal: &JournalStatus) -> Option<String> {
+    let (down, all) =
+        (journal.mirrors.iter().filter(|mirror| !mirror.connected).count(), journal.mirrors.len());
+    if down > 1 {
+        Some(format!(
+            "{down} of the node's {all} mirrors are down, so it can record nothing and takes no new work"
+        ))
+    } else if journal.lag >= STALL {
+        let copies = if all == 0 { "its disk is" } else { "its mirrors or its disk are" };
+        Some(format!(
+            "the node has been unable to record anything for {} s: {copies} not answering",
+            journal.lag.as_secs()
+        ))
+    } else {
+        None
+    }
+}
