@@ -314,13 +314,13 @@ fn stops<'a>(
 }
 
 fn unfit(maker: NodeId, error: QuoteError) -> Unfit {
-    use prices::Refusal::{NoDepth, Nothing, Overflow, PositionLimit};
+    use prices::Refusal::{NoDepth, Nothing, OverDepth, Overflow, PositionLimit};
     match error {
         QuoteError::Missing => Unfit::Unpriced(maker),
         QuoteError::Refused(refusal @ (NoDepth | PositionLimit)) => {
             Unfit::Size(Stuck::ForNow(refusal.into()))
         }
-        QuoteError::Refused(refusal @ Overflow) => Unfit::Size(Stuck::ForGood(refusal.into())),
+        QuoteError::Refused(refusal @ (Overflow | OverDepth)) => Unfit::Size(Stuck::ForGood(refusal.into())),
         QuoteError::Refused(refusal @ Nothing) => Unfit::Other(Stuck::ForGood(refusal.into())),
         QuoteError::Refused(refusal) => Unfit::Other(Stuck::ForNow(refusal.into())),
     }
@@ -341,12 +341,13 @@ impl From<prices::Refusal> for Rejection {
     /// Only a T code makes ILP clients try again.
     fn from(refusal: prices::Refusal) -> Self {
         use prices::Refusal::{
-            LossLimit, NoDepth, Nothing, OffMarket, Overflow, PositionLimit, Stale, Unconfirmed, UnknownPair,
+            LossLimit, NoDepth, Nothing, OffMarket, OverDepth, Overflow, PositionLimit, Stale, Unconfirmed,
+            UnknownPair,
         };
         let code = match refusal {
             Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
             Overflow => Code::F08_AMOUNT_TOO_LARGE,
-            NoDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
+            NoDepth | OverDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
             Stale | LossLimit | OffMarket | Unconfirmed | UnknownPair => Code::T99_APPLICATION_ERROR,
         };
         Self::new(code, refusal.to_string())

@@ -74,6 +74,8 @@ pub enum Refusal {
     Nothing,
     #[error("the amount converts to more than a packet can carry")]
     Overflow,
+    #[error("the amount is more than the maker's whole ladder: send it in pieces")]
+    OverDepth,
 }
 
 /// A swap as the ladders price it, whatever their depth.
@@ -129,7 +131,13 @@ impl Board {
     /// What `amount` buys at the top of the ladders.
     pub fn quote(&self, from: Method, to: Method, amount: Amount) -> Result<Amount, Refusal> {
         let swap = self.swap(from, to, amount, &[])?;
-        if swap.fits { Ok(swap.given) } else { Err(Refusal::NoDepth) }
+        if swap.fits { Ok(swap.given) } else { Err(self.why_not(&swap)) }
+    }
+
+    /// For a swap that does not fit. A ladder that has been drawn down fills again, but never beyond its last rung.
+    pub(super) fn why_not(&self, swap: &Swap) -> Refusal {
+        let is_over = u128::from(swap.value.0) > u128::from(self.shape.rung.0) * u128::from(RUNGS);
+        if is_over { Refusal::OverDepth } else { Refusal::NoDepth }
     }
 
     /// `used` is the depth already taken from each ladder. Every rounding favours the maker.

@@ -129,7 +129,11 @@ impl Maker {
         let fill =
             Fill { from, to, taken, given: swap.given, value: swap.value, sequence: snapshot.head.sequence };
         self.risk.check(settings, &fill)?;
-        if swap.fits { Ok((fill, swap.bid_ladder, swap.ask_ladder)) } else { Err(Refusal::NoDepth) }
+        if swap.fits {
+            Ok((fill, swap.bid_ladder, swap.ask_ladder))
+        } else {
+            Err(snapshot.board.why_not(&swap))
+        }
     }
 
     pub fn convert(&mut self, now: Time, from: Method, to: Method, taken: Amount) -> Result<Fill, Refusal> {

@@ -200,3 +200,16 @@ fn pending_payments_are_listed_oldest_first_until_they_end() {
     rig.run_until(|rig| pending(rig).is_empty());
     assert!(gain(&mut rig, 2) > units(4).0.into());
 }
+
+#[test]
+fn a_whole_payment_that_is_larger_than_the_ladder_is_not_quoted_and_fails_at_once() {
+    let (mut rig, euros) = market("EUR", 5_000);
+    feed(&mut rig, euros, "1.25");
+    let to = Address { method: euros, ..Rig::address(2) }.into();
+    let order = Order { to, ..rig.order(2, units(6_000)) };
+    assert!(matches!(quote(&mut rig, &order), Err(Refusal::Unreachable(_))));
+    let began = rig.mesh.now();
+    let refused = pay(&mut rig, 0, order);
+    assert_eq!((refused.state, refused.attempts), (PaymentState::Failed, 0));
+    assert!(rig.mesh.now().since(began) < SECOND);
+}
