@@ -59,7 +59,7 @@ fn a_prepare_takes_depth_and_a_reject_returns_it() {
 
     mesh.run(1000);
     mesh.nodes[0].prices.cancel(fills[1]);
-    assert_eq!(mesh.convert(0, usd(), eur(), whole(401)), Err(Refusal::NoDepth), "old depth is not added");
+    assert_eq!(mesh.convert(0, usd(), eur(), whole(401)), Err(Refusal::OverDepth), "old depth is not added");
     assert_eq!(mesh.trade(0, usd(), eur(), whole(400)), Ok(whole(394)));
 }
 
