@@ -1,19 +1,19 @@
 //! `tallow sim`: a scenario, or many random ones, in the deterministic simulator.
 
-use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use tallow_lab::plan::Plan;
-use tallow_lab::scenario::Scenario;
+use tallow_lab::scenario;
 use tallow_lab::sim::{self, Draw, Hardware, Options, Outcome};
 use tracing::Level;
 
-use crate::lab::ReportFiles;
+use crate::lab::{ReportFiles, read_scenario};
 use crate::output::print;
 
 #[derive(Args)]
@@ -26,7 +26,13 @@ pub struct Sim {
     /// Run this many random scenarios, on all cores
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["file", "report", "html", "log"])]
     seeds: Option<u64>,
-    /// Make each frame cost the node that reads it this long, so that nodes can be overloaded
+    /// Change any key of the file, such as traffic.seconds=10
+    #[arg(long, value_name = "KEY=VALUE", requires = "file")]
+    set: Vec<String>,
+    /// The cores that all processes share [default: 32, and 256 for 3,000 nodes]
+    #[arg(long, requires = "file")]
+    cores: Option<NonZeroUsize>,
+    /// Make each frame cost the node that reads it this much more
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0, requires = "file")]
     frame_us: u16,
     #[command(flatten)]
@@ -44,15 +50,21 @@ impl Sim {
         if let Some(level) = self.log {
             tallow_server::start_logs(level, false);
         }
-        let Outcome { report, fingerprint, rounds, in_flight_at_kills_usd: in_flight, .. } = match &self.file
-        {
-            Some(file) => play(file, self.seed, Duration::from_micros(self.frame_us.into()))?,
-            None => {
-                let draw = Draw::new(self.seed.unwrap_or(1));
-                print(format_args!("{}\n# {:?}\n", draw.scenario, draw.options))?;
-                draw.run()
-            }
-        };
+        let Outcome { report, fingerprint, rounds, cores_busy, in_flight_at_kills_usd: in_flight, .. } =
+            match &self.file {
+                Some(file) => {
+                    let edits = Vec::from_iter(
+                        self.seed.map(|seed| format!("seed={seed}")).into_iter().chain(self.set),
+                    );
+                    let frame = Duration::from_micros(self.frame_us.into());
+                    play(file, &edits, Hardware { frame, cores: self.cores, ..Hardware::default() })?
+                }
+                None => {
+                    let draw = Draw::new(self.seed.unwrap_or(1));
+                    print(format_args!("{}\n# {:?}\n", draw.scenario, draw.options))?;
+                    draw.run()
+                }
+            };
         let subject = self
             .file
             .map_or_else(|| format!("seed {}", self.seed.unwrap_or(1)), |file| file.display().to_string());
@@ -64,18 +76,18 @@ impl Sim {
                 "kills     {in_flight:.2} USD was in flight, and the drift is {share:.3}% of that"
             ))?;
         }
-        print(format_args!("replay    {rounds} rounds, fingerprint {fingerprint:08x}"))?;
+        print(format_args!(
+            "replay    {rounds} rounds, {cores_busy:.1} cores busy, fingerprint {fingerprint:08x}"
+        ))?;
         ensure!(report.audit.violations.is_empty(), "the audit found violations");
         Ok(())
     }
 }
 
-fn play(file: &Path, seed: Option<u64>, frame: Duration) -> anyhow::Result<Outcome> {
-    let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let mut scenario: Scenario = text.parse().with_context(|| format!("in {}", file.display()))?;
-    scenario.seed = seed.unwrap_or(scenario.seed);
-    let options = Options { hardware: Hardware { frame, ..Hardware::default() }, ..Options::default() };
-    sim::run(&Plan::new(scenario, 1), options).map_err(|cause| anyhow!(cause))
+fn play(file: &Path, edits: &[String], hardware: Hardware) -> anyhow::Result<Outcome> {
+    let text = scenario::edit(&read_scenario(file)?, edits)?;
+    let options = Options { hardware, ..Options::default() };
+    sim::run(&Plan::new(text.parse()?, 1), options).map_err(|cause| anyhow!(cause))
 }
 
 fn sweep(first: u64, count: u64) -> anyhow::Result<()> {

@@ -93,10 +93,9 @@ impl Mesh {
         if !matches!(self.balance(node).await, Ok(Some(_))) {
             return Err(unready(progress, "has not got its customer's money".into()));
         }
-        let to = plan.address(plan.demand.draw_receiver(node, &mut plan.rng("first quote", node)));
-        let amount =
-            plan.home(node).worth(plan.home(node).packet_usd(&plan.scenario.traffic)[1]).saturating_amount();
+        let (to, amount) = plan.first_quote(node);
         let quote = self.ask(node, |api| api.quote(customer(), None, Destination::Address(to), amount));
-        quote.await.map(drop).map_err(|error| unready(progress + 1, format!("cannot quote: {error:#}")))
+        let cause = quote.await.map_or_else(|error| Some(format!("{error:#}")), |quote| quote.needs_minimum);
+        cause.map_or(Ok(()), |cause| Err(unready(progress + 1, format!("cannot quote: {cause}"))))
     }
 }

@@ -56,6 +56,13 @@ impl Plan {
         Address { node: self.nodes[node].id, method: self.home(node).name, account: customer() }
     }
 
+    /// What a node must be able to quote before the run starts: its largest packet, to a likely receiver.
+    pub fn first_quote(&self, node: usize) -> (Address, Amount) {
+        let to = self.address(self.demand.draw_receiver(node, &mut self.rng("first quote", node)));
+        let home = self.home(node);
+        (to, home.worth(home.packet_usd(&self.scenario.traffic)[1]).saturating_amount())
+    }
+
     /// The customer's own account at its home hub. Payouts go there, and nothing leaves it.
     pub fn wallet(&self, node: usize) -> PublicKey {
         secret_key(self.scenario.seed, format_args!("wallet{node}")).public()

@@ -5,6 +5,7 @@
 mod agenda;
 mod cast;
 mod clients;
+mod cpu;
 mod disk;
 mod mesh;
 mod network;
@@ -14,6 +15,7 @@ mod random;
 mod rig;
 mod run;
 
+pub use cpu::Costs;
 pub use mesh::{Hardware, Mesh, Notice};
 pub use random::{Draw, sweep};
 pub use rig::{Layout, Rig};

@@ -1,11 +1,14 @@
 //! What a simulated process runs: the same services as a real one.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Settings};
 use tallow_journal::memory::MemoryHistory;
 use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service};
 use tallow_ledger::Hub;
+use tallow_server::config::ProcessConfig;
+use tallow_server::pacing::MIRROR_ROUND;
 use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
 use super::mesh::Hardware;
@@ -38,6 +41,16 @@ pub enum Running {
 }
 
 impl Program {
+    pub fn longest_round(&self) -> Duration {
+        match self.role {
+            Role::Node { .. } | Role::Hub(_) => {
+                Duration::from_millis(ProcessConfig::default_longest_round_ms().into())
+            }
+            Role::Mirror { .. } => MIRROR_ROUND,
+            Role::Operator { .. } => Duration::ZERO,
+        }
+    }
+
     pub fn load(&self, Hardware { sizes, eager, .. }: Hardware, entropy: u64) -> Result<Running, String> {
         let journal = || JournalSettings {
             sizes,

@@ -1,6 +1,7 @@
 //! Small scenarios drawn from a seed, and the sweep that runs many of them.
 
 use std::fmt::Write;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -11,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_journal::{Eager, Sizes};
 
+use super::cpu::Costs;
 use super::mesh::Hardware;
 use super::run::{Options, Outcome, run};
 use crate::plan::Plan;
@@ -67,15 +69,20 @@ impl Draw {
             write!(scenario, "\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\n{event}\n")
                 .expect("a string grows");
         }
-        let hardware = Hardware {
+        let mut hardware = Hardware {
             delay: dice.micros(&[50, 200, 2_000, 10_000]),
             sync: dice.micros(&[100, 500, 5_000, 20_000]),
             round: dice.micros(&[100, 1_000, 5_000]),
-            frame: Duration::ZERO,
             commits_early: seed.is_multiple_of(4),
             sizes: Sizes { log_bytes: dice.one_of(&[1 << 10, 8 << 10, 64 << 10]), ..Sizes::SMALL },
             eager: dice.one_of(&[Eager::Mirrors, Eager::Mirrors, Eager::OwnDisk]),
+            ..Hardware::steady()
         };
+        // A third of the runs pay for their work, on so few cores that they wait for one.
+        if seed.is_multiple_of(3) {
+            let cores = NonZeroUsize::new(1 + seed as usize / 3 % 2);
+            hardware = Hardware { costs: Costs::MEASURED, cores, round: Duration::ZERO, ..hardware };
+        }
         let (resets_per_s, changes_per_s) =
             (dice.one_of(&[0.0, 0.0, 2.0, 20.0]), dice.one_of(&[0.0, 0.0, 2.0]));
         Self { scenario, options: Options { hardware, resets_per_s, changes_per_s } }

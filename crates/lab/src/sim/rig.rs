@@ -70,7 +70,7 @@ impl Layout {
                 .peers
                 .insert(Process::Node(peer).name(), Peer { lanes, ..Peer::new(key, Some(address)) });
         }
-        Self { settings, hardware: Hardware::default(), funds: Rig::FUNDS, wraps: BTreeMap::new() }
+        Self { settings, hardware: Hardware::steady(), funds: Rig::FUNDS, wraps: BTreeMap::new() }
     }
 
     /// Puts a node inside a new layer at each of its starts.

@@ -98,7 +98,7 @@ impl ProcessConfig {
         Duration::from_millis(self.longest_round_ms.into())
     }
 
-    const fn default_longest_round_ms() -> u8 {
+    pub const fn default_longest_round_ms() -> u8 {
         10
     }
 }

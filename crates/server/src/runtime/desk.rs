@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::vec;
 
 use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Ticket};
@@ -11,16 +11,10 @@ use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
+use super::pacing::Intake;
 use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};
 use crate::storage::HistoryReader;
-
-/// A round takes in requests for this long. A payment needs several rounds, so a backlog that made rounds long
-/// would delay it several times over.
-const INTAKE: Duration = Duration::from_millis(2);
-/// When other work has made the rounds long anyway, requests get this part of its time, so that they are not starved.
-const PARTS_OF_OTHER_WORK: u32 = 3;
-const LONGEST_INTAKE: Duration = Duration::from_millis(20);
 
 pub type Answer = Result<Reply, Refusal>;
 
@@ -57,8 +51,7 @@ pub struct Desk {
     requests: Inbox<Request, Answer>,
     /// Taken from `requests`, and left for the next round.
     backlog: vec::IntoIter<Letter<Request, Answer>>,
-    /// When the last round stopped taking them in, if it left any.
-    cut_short: Option<Instant>,
+    intake: Intake,
     journal: Inbox<(), JournalStatus>,
     rounds: mpsc::UnboundedSender<Round>,
     notices: Arc<Notices>,
@@ -79,13 +72,13 @@ impl Desk {
         let notices = events.notices.clone();
         let access =
             NodeAccess { node: requests.handle(), journal: journal.handle(), events, history, rounds };
-        let (backlog, cut_short, outputs, own, waiting) = Default::default();
+        let (backlog, intake, outputs, own, waiting) = Default::default();
         let last_ticket = Ticket(0);
         (
             Self {
                 requests,
                 backlog,
-                cut_short,
+                intake,
                 journal,
                 rounds: sender,
                 notices,
@@ -125,9 +118,7 @@ impl Desk {
         }
         process.call(&mut driver.io(), |engine, cx| {
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
-            let began = Instant::now();
-            let other_work = self.cut_short.map_or(Duration::ZERO, |at| began - at);
-            let intake = (other_work / PARTS_OF_OTHER_WORK).clamp(INTAKE, LONGEST_INTAKE);
+            let (began, intake) = (Instant::now(), self.intake.allowance(cx.now.time));
             let asked = std::iter::from_fn(|| {
                 // Filling up before the time is checked leaves no request in the inbox without a round to come.
                 if self.backlog.len() == 0 {
@@ -141,7 +132,7 @@ impl Desk {
                 self.waiting.extend(waiter.map(|waiter| (self.last_ticket, waiter)));
                 engine.request(cx, self.last_ticket, request);
             }
-            self.cut_short = (self.backlog.len() > 0).then(Instant::now);
+            self.intake.end(cx.now.time + began.elapsed(), self.backlog.len() > 0);
         });
     }
 

@@ -11,13 +11,9 @@ use tallow_journal::{Io, Service};
 use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey, Time, WallTime, earliest};
 
-use super::Harness;
-use super::crowding::Crowding;
-use super::pace::Pace;
+use super::pacing::Pace;
+use super::{Harness, cpus};
 use crate::storage::{DataFolder, ThreadedDisk};
-
-/// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
-const EARLY_COMMIT: Duration = Duration::from_millis(4);
 
 pub struct Driver<'a> {
     harness: &'a dyn Harness,
@@ -26,7 +22,6 @@ pub struct Driver<'a> {
     waker: Waker,
     started: Instant,
     pace: Pace,
-    crowding: Crowding,
     ready: bool,
 }
 
@@ -50,7 +45,6 @@ impl<'a> Driver<'a> {
             disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
             started: Instant::now(),
             pace: Pace::new(longest_round),
-            crowding: Crowding::default(),
             ready: false,
         })
     }
@@ -77,24 +71,19 @@ impl<'a> Driver<'a> {
     /// Waits until a round is due, at `latest` if that is set, and steps through all that has arrived.
     pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<()> {
         let now = self.now().time;
-        let crowding = self.crowding.share(now);
-        let pause = self.pace.pause(now, crowding).max(self.pace.nap(now, crowding));
-        // A caller with a backlog has nothing to gain by letting more gather.
-        let pause = latest.map_or(pause, |latest| pause.min(latest.since(now)));
+        let pause = self.pace.rest(now, latest, cpus::read);
         if !pause.is_zero() {
             thread::sleep(pause);
             self.pace.woke_late(self.now().time.since(now + pause));
         }
         let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));
         self.net.wait(timeout).context("cannot wait for the network")?;
-        let mut committed_at = self.now().time;
-        self.pace.begin_round(committed_at);
+        self.pace.begin_round(self.now().time);
         loop {
             // A frame may carry its sender's clock, so it must never be given a time from before it was read.
             let (now, disk) = (self.now(), &mut self.disk);
             self.net.deliver(&mut |net, event| service.on_net(&mut Io { now, net, disk }, event));
-            if now.time >= committed_at + EARLY_COMMIT {
-                committed_at = now.time;
+            if self.pace.commits_early(now.time) {
                 service.commit_early(&mut self.io());
             }
             if !self.net.read_more() {

@@ -3,16 +3,15 @@
 //! The calling thread runs the logic and its sockets, in rounds. Disk writes have threads of their own, and one
 //! side thread takes signals and serves HTTP.
 
-mod crowding;
+mod cpus;
 mod desk;
 mod driver;
 mod node;
-mod pace;
+pub mod pacing;
 mod side;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallow_journal::{JournalSettings, Machine, Mirror, Process, Sizes};
 use tallow_ledger::Hub;
@@ -25,10 +24,8 @@ pub use desk::{NodeAccess, NodeHandle, Round};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
 pub use node::run_node;
+use pacing::MIRROR_ROUND;
 use side::{Side, Signal};
-
-/// A mirror's delay adds to its clients', and its syncs batch its work already.
-const MIRROR_ROUND: Duration = Duration::ZERO;
 
 /// Stands between a process and the world, so that a test can disturb either.
 pub trait Harness {

@@ -1,17 +1,18 @@
-//! One simulated machine's life: its starts, its rounds, its writes and its deaths.
+//! One simulated machine's life: its starts, its alarms, its writes and its deaths.
 
 use std::time::Duration;
 
 use rand::RngExt;
-use tallow_engine::{Engine, Request, Ticket};
+use tallow_engine::Engine;
 use tallow_journal::{FileId, Io};
 use tallow_wire::{Now, Time, WallTime};
 
+use super::round::{Rounds, Step};
 use super::{FIRST_WALL, Mesh, Notice};
 use crate::plan::Condition;
 use crate::scenario::Disk as Damage;
 use crate::sim::disk::Disk;
-use crate::sim::network::{HostId, Reach};
+use crate::sim::network::{Conns, HostId, Reach};
 use crate::sim::program::{Program, Running};
 
 /// A process that stops by itself is started again after this long, as a supervisor would do.
@@ -28,26 +29,23 @@ pub(super) struct Host {
     pub life: Option<Life>,
 }
 
-#[derive(Default)]
 pub(super) struct Life {
-    born: Time,
+    pub born: Time,
     pub ready: bool,
-    pub requests: Vec<(Ticket, Request)>,
-    free_at: Time,
-    round_is_due: bool,
+    pub rounds: Rounds,
     /// The earliest [`Task::Alarm`] on the agenda.
     alarm: Option<Time>,
 }
 
 pub(super) enum Task {
     Start,
-    Round,
+    Round(Step),
     Alarm,
     EndWrite(FileId),
 }
 
 impl Mesh {
-    fn schedule(&mut self, id: HostId, at: Time, task: Task) {
+    pub(super) fn schedule(&mut self, id: HostId, at: Time, task: Task) {
         self.agenda.add(at.max(self.now), (id, self.hosts[id].deaths, task));
     }
 
@@ -60,7 +58,7 @@ impl Mesh {
                 host.running.succeed(&mut earlier);
                 self.start(id);
             }
-            Task::Round => self.round(id),
+            Task::Round(step) => self.step(id, step),
             Task::Alarm => {
                 if let Some(life) = host.life.as_mut().filter(|life| life.alarm == Some(self.now)) {
                     life.alarm = None;
@@ -76,14 +74,15 @@ impl Mesh {
 
     pub(super) fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
-        host.life = Some(Life { born: self.now, ..Life::default() });
+        let rounds = Rounds::new(host.program.longest_round());
+        host.life = Some(Life { born: self.now, ready: false, rounds, alarm: None });
         let now = Now { time: Time(0), wall: host.wall(self.now) };
         host.running.service().start(&mut Io {
             now,
             net: &mut self.net.socket(id),
             disk: &mut host.disk.memory,
         });
-        self.net.flush();
+        self.net.flush(id, Conns::All);
         self.update_reach(id);
         self.wake(id);
     }
@@ -109,15 +108,7 @@ impl Mesh {
         }
     }
 
-    pub(super) fn wake(&mut self, id: HostId) {
-        if let Some(life) = self.hosts[id].life.as_mut().filter(|life| !life.round_is_due) {
-            life.round_is_due = true;
-            let at = life.free_at;
-            self.schedule(id, at, Task::Round);
-        }
-    }
-
-    fn set_alarm(&mut self, id: HostId) {
+    pub(super) fn set_alarm(&mut self, id: HostId) {
         let Host { running, life: Some(life), .. } = &mut self.hosts[id] else { return };
         let Some(due) = running.service().deadline().map(|due| life.born + due.since(Time(0))) else {
             return;
@@ -130,49 +121,16 @@ impl Mesh {
         }
     }
 
-    fn round(&mut self, id: HostId) {
-        let wall = self.hosts[id].wall(self.now);
-        let Host { running, disk, condition, life: Some(life), .. } = &mut self.hosts[id] else { return };
-        life.round_is_due = false;
-        if condition.paused {
-            return;
-        }
-        self.rounds += 1;
-
-        let _span = tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered();
-        let now = Now { time: Time(0) + self.now.since(life.born), wall };
-        let mut frames = 0;
-        self.net.read(id, |net, event| {
-            frames += 1;
-            let io = &mut Io { now, net, disk: &mut disk.memory };
-            running.service().on_net(io, event);
-            if self.hardware.commits_early {
-                running.service().commit_early(io);
-            }
-        });
-        let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
-        life.free_at = self.now + self.hardware.round;
-        if let Running::Node(process) = running {
-            life.free_at = life.free_at.max(self.now + self.hardware.frame * frames);
-            for (ticket, request) in life.requests.drain(..) {
-                process.call(io, |node, cx| node.request(cx, ticket, request));
-            }
-        }
-        running.service().end_round(io);
-
-        if let Some(cause) = running.service().halted().map(String::from) {
-            let disk_failed = disk.failed;
-            self.kill(id, Damage::Kept, Notice::Halted { cause, disk_failed });
-            return self.schedule(id, self.now + RESTART, Task::Start);
-        }
-        self.post_notices(id);
-        self.net.flush();
-        self.schedule_writes(id);
-        self.set_alarm(id);
-        self.wake_readers();
+    pub(super) fn stop_if_halted(&mut self, id: HostId) -> bool {
+        let Host { running, disk, .. } = &mut self.hosts[id];
+        let Some(cause) = running.service().halted().map(String::from) else { return false };
+        let disk_failed = disk.failed;
+        self.kill(id, Damage::Kept, Notice::Halted { cause, disk_failed });
+        self.schedule(id, self.now + RESTART, Task::Start);
+        true
     }
 
-    fn post_notices(&mut self, id: HostId) {
+    pub(super) fn post_notices(&mut self, id: HostId) {
         let Host { running, life: Some(life), .. } = &mut self.hosts[id] else { return };
         let Some(&process) = self.processes.get(id) else { return };
         if !life.ready && running.service().is_ready() {
@@ -185,10 +143,16 @@ impl Mesh {
         }
     }
 
-    fn schedule_writes(&mut self, id: HostId) {
+    pub(super) fn schedule_writes(&mut self, id: HostId) {
         while let Some(file) = self.hosts[id].disk.next_started() {
             let takes = self.hardware.sync.mul_f64(self.rng.random_range(1.0..2.0));
-            self.schedule(id, self.now + takes + self.hosts[id].condition.sync_delay, Task::EndWrite(file));
+            let mut start = self.now;
+            // Simulated logs are short, so that runs meet many checkpoints. Real ones are too rare to charge for.
+            if matches!(file, FileId::Log(_)) && !self.hardware.costs.sync.is_zero() {
+                start = self.cores.take(self.now, self.hardware.costs.sync);
+                self.cores.wait_for_disk(takes);
+            }
+            self.schedule(id, start + takes + self.hosts[id].condition.sync_delay, Task::EndWrite(file));
         }
     }
 }

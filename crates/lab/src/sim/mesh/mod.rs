@@ -1,8 +1,10 @@
 //! Simulated machines on a simulated network, under one clock. Everything that varies comes from one seed.
 
 mod host;
+mod round;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -14,6 +16,7 @@ use tallow_wire::{Endpoint, PublicKey, SecretKey, Time, WallTime, earliest};
 
 use self::host::{Host, Task};
 use super::agenda::Agenda;
+use super::cpu::{Cores, Costs};
 use super::network::{HostId, Net};
 use super::operator::Operator;
 use super::program::{Program, Role, Running};
@@ -31,9 +34,12 @@ pub struct Hardware {
     pub delay: Duration,
     /// A write and its sync, and up to as much again.
     pub sync: Duration,
-    /// The least time from one of a process's rounds to the next.
+    pub costs: Costs,
+    /// All processes share them. By default there are 32, or more for a network that would need several machines.
+    pub cores: Option<NonZeroUsize>,
+    /// The least time from one of a process's rounds to the next, whatever its pacing says.
     pub round: Duration,
-    /// What each frame that a node reads adds to its round. Without it, no load is too much.
+    /// What each frame costs a node on top of `costs`, so that a small network can be overloaded.
     pub frame: Duration,
     /// A process tries to commit after every frame, as a real one does now and then in a long round.
     pub commits_early: bool,
@@ -47,12 +53,26 @@ impl Default for Hardware {
         Self {
             delay: micros(200),
             sync: micros(500),
-            round: micros(1000),
+            costs: Costs::MEASURED,
+            cores: None,
+            round: Duration::ZERO,
             frame: Duration::ZERO,
             commits_early: false,
             sizes: Sizes::SMALL,
             eager: Eager::default(),
         }
+    }
+}
+
+impl Hardware {
+    /// Work is free and rounds are a millisecond apart, so that a test can count on when things happen.
+    pub fn steady() -> Self {
+        Self { costs: Costs::default(), round: Duration::from_millis(1), ..Self::default() }
+    }
+
+    /// 300 nodes get 32 cores, and 3,000 get 256, as in drills.
+    pub fn cores_for(&self, processes: usize) -> usize {
+        self.cores.map_or((processes / 16).next_power_of_two().max(32), usize::from)
     }
 }
 
@@ -79,6 +99,7 @@ pub struct Mesh {
     ids: BTreeMap<Process, HostId>,
     agenda: Agenda<(HostId, u32, Task)>,
     hardware: Hardware,
+    cores: Cores,
     rng: ChaCha8Rng,
     notices: VecDeque<(Process, Notice)>,
     outputs: Vec<Output>,
@@ -109,6 +130,7 @@ impl Mesh {
             now: Time(0),
             net: Net::new(&keys, Box::new(distance), hardware.delay, ChaCha8Rng::from_rng(&mut rng)),
             hosts: Vec::new(),
+            cores: Cores::new(hardware.cores_for(processes.len())),
             ids: processes.iter().copied().zip(0..).collect(),
             processes,
             agenda: Agenda::default(),
@@ -161,7 +183,8 @@ impl Mesh {
     pub fn request(&mut self, node: usize, ticket: Ticket, request: Request) -> bool {
         let id = self.ids[&Process::Node(node)];
         let Some(life) = self.hosts[id].life.as_mut().filter(|life| life.ready) else { return false };
-        life.requests.push((ticket, request));
+        life.rounds.requests.push_back((ticket, request));
+        self.cores.take(self.now, self.hardware.costs.api);
         self.wake(id);
         true
     }
@@ -228,6 +251,11 @@ impl Mesh {
 
     pub fn rounds(&self) -> u64 {
         self.rounds
+    }
+
+    /// What all work so far has been charged.
+    pub fn cpu_time(&self) -> Duration {
+        self.cores.spent()
     }
 
     /// Stands for every byte that was sent, and when.

@@ -14,7 +14,7 @@ use super::agenda::Agenda;
 
 /// What the kernels at both ends hold before a sender sees bytes as unsent.
 const WINDOW: usize = 256 * 1024;
-const MOST_UNSENT: usize = 4 * 1024 * 1024;
+const MAX_UNSENT: usize = 4 * 1024 * 1024;
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LAST_REDIAL: Duration = Duration::from_secs(1);
 
@@ -40,6 +40,12 @@ pub struct Reach {
     pub still: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Conns {
+    All,
+    Expedited,
+}
+
 pub struct Net {
     hosts: Vec<Host>,
     by_key: BTreeMap<PublicKey, HostId>,
@@ -50,8 +56,6 @@ pub struct Net {
     jitter: Duration,
     rng: ChaCha8Rng,
     now: Time,
-    /// Ends with frames from the present round.
-    written: Vec<usize>,
     woken: VecDeque<HostId>,
     sent: crc32fast::Hasher,
 }
@@ -61,7 +65,9 @@ struct Host {
     reach: Reach,
     open: BTreeMap<HostId, usize>,
     dials: BTreeMap<HostId, Dial>,
-    inbox: Vec<Arrival>,
+    inbox: VecDeque<Arrival>,
+    /// Its ends with frames from the present round.
+    written: Vec<usize>,
     /// Ends, its own or not, whose bytes wait for its cut to heal.
     held_up: Vec<usize>,
 }
@@ -77,6 +83,7 @@ struct End {
     open: bool,
     /// Its own process closed it, and so gets none of the frames that had already arrived.
     hung_up: bool,
+    expedited: bool,
     writing: Vec<u8>,
     /// Oldest first. An empty segment says that this end has closed.
     travelling: VecDeque<(Time, Vec<u8>)>,
@@ -95,7 +102,8 @@ impl Net {
             reach: Reach { still: true, ..Reach::default() },
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
-            inbox: Vec::new(),
+            inbox: VecDeque::new(),
+            written: Vec::new(),
             held_up: Vec::new(),
         };
         Self {
@@ -107,7 +115,6 @@ impl Net {
             jitter,
             rng,
             now: Time(0),
-            written: Vec::new(),
             woken: VecDeque::new(),
             sent: crc32fast::Hasher::new(),
         }
@@ -136,24 +143,35 @@ impl Net {
         self.woken.pop_front()
     }
 
-    /// Hands a process all that has arrived for it.
-    pub fn read(&mut self, host: HostId, mut each: impl FnMut(&mut Socket<'_>, NetEvent<'_>)) {
-        for arrival in self.take_inbox(host) {
-            arrival.events(|event| match event {
-                NetEvent::Frame(conn, _) if self.ends[conn.0 as usize].hung_up => {}
-                event => each(&mut self.socket(host), event),
-            });
-        }
+    /// How many reads it would take to empty a host's sockets.
+    pub fn unread(&self, host: HostId) -> usize {
+        self.hosts[host].inbox.len()
     }
 
-    fn take_inbox(&mut self, host: HostId) -> Vec<Arrival> {
-        let inbox = std::mem::take(&mut self.hosts[host].inbox);
-        for arrival in &inbox {
-            if let Arrival::Frames(conn, bytes) = arrival {
-                self.ends[conn.0 as usize ^ 1].unread -= bytes.len();
-            }
+    /// Hands a process what one read would give it, from any connection or only from an expedited one.
+    /// Says whether there was anything.
+    pub fn read(
+        &mut self,
+        host: HostId,
+        which: Conns,
+        mut each: impl FnMut(&mut Socket<'_>, NetEvent<'_>),
+    ) -> bool {
+        let Some(arrival) = self.take_arrival(host, |end| which.include(end)) else { return false };
+        arrival.events(|event| match event {
+            NetEvent::Frame(conn, _) if self.ends[conn.0 as usize].hung_up => {}
+            event => each(&mut self.socket(host), event),
+        });
+        true
+    }
+
+    fn take_arrival(&mut self, host: HostId, is_wanted: impl Fn(&End) -> bool) -> Option<Arrival> {
+        let inbox = &mut self.hosts[host].inbox;
+        let place = inbox.iter().position(|arrival| is_wanted(&self.ends[arrival.conn().0 as usize]))?;
+        let arrival = inbox.remove(place)?;
+        if let Arrival::Frames(conn, bytes) = &arrival {
+            self.ends[conn.0 as usize ^ 1].unread -= bytes.len();
         }
-        inbox
+        Some(arrival)
     }
 
     /// What one process sees of the network during a round. Call [`Net::flush`] when the round ends.
@@ -161,13 +179,18 @@ impl Net {
         Socket { net: self, host }
     }
 
-    pub fn flush(&mut self) {
-        while let Some(end) = self.written.pop() {
+    /// Returns how many connections it wrote to.
+    pub fn flush(&mut self, host: HostId, which: Conns) -> u32 {
+        let written = std::mem::take(&mut self.hosts[host].written);
+        let (due, kept): (Vec<_>, _) = written.into_iter().partition(|&end| which.include(&self.ends[end]));
+        self.hosts[host].written = kept;
+        for &end in due.iter().rev() {
             self.write(end);
-            if self.ends[end].unread > WINDOW + MOST_UNSENT {
+            if self.ends[end].unread > WINDOW + MAX_UNSENT {
                 self.close(end);
             }
         }
+        due.len() as u32
     }
 
     pub fn set_reach(&mut self, host: HostId, reach: Reach) {
@@ -181,14 +204,14 @@ impl Net {
     /// The process is gone. If its machine lost power too, nobody hears of it until they write.
     pub fn kill(&mut self, host: HostId, silently: bool) {
         self.hosts[host].dials.clear();
-        self.written.drain(..).for_each(|end| self.ends[end].writing.clear());
+        self.hosts[host].written.drain(..).for_each(|end| self.ends[end].writing.clear());
         for end in std::mem::take(&mut self.hosts[host].open).into_values() {
             self.ends[end].open = false;
             if !silently {
                 self.launch(end, Vec::new());
             }
         }
-        self.take_inbox(host);
+        while self.take_arrival(host, |_| true).is_some() {}
     }
 
     /// Breaks one of this host's connections, and loses what was travelling on it.
@@ -251,7 +274,7 @@ impl Net {
     }
 
     fn deliver(&mut self, host: HostId, arrival: Arrival) {
-        self.hosts[host].inbox.push(arrival);
+        self.hosts[host].inbox.push_back(arrival);
         self.woken.push_back(host);
     }
 
@@ -308,7 +331,18 @@ impl Net {
     }
 }
 
+impl Conns {
+    fn include(self, end: &End) -> bool {
+        self == Self::All || end.expedited
+    }
+}
+
 impl Arrival {
+    fn conn(&self) -> Conn {
+        let (Self::Up(conn, _) | Self::Frames(conn, _) | Self::Down(conn)) = self;
+        *conn
+    }
+
     fn events(&self, mut each: impl FnMut(NetEvent<'_>)) {
         match self {
             Self::Up(conn, key) => each(NetEvent::Up(*conn, *key)),
@@ -350,7 +384,7 @@ impl Network for Socket<'_> {
         let end = &mut self.net.ends[conn.0 as usize];
         if end.open {
             if end.writing.is_empty() {
-                self.net.written.push(conn.0 as usize);
+                self.net.hosts[self.host].written.push(conn.0 as usize);
             }
             end.writing.reserve(frame.len() + 4);
             end.writing.extend_from_slice(&(frame.len() as u32).to_le_bytes());
@@ -360,6 +394,10 @@ impl Network for Socket<'_> {
 
     fn close(&mut self, conn: Conn) {
         self.net.close(conn.0 as usize);
+    }
+
+    fn expedite(&mut self, conn: Conn) {
+        self.net.ends[conn.0 as usize].expedited = true;
     }
 
     fn unsent(&self, conn: Conn) -> usize {

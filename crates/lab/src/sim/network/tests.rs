@@ -18,7 +18,7 @@ fn connected() -> Net {
 fn say(net: &mut Net, host: HostId, word: &str) {
     let conn = Conn(net.hosts[host].open[&(1 - host)] as u64);
     net.socket(host).send(conn, word.as_bytes());
-    net.flush();
+    net.flush(host, Conns::All);
 }
 
 /// What each host reads in the next two seconds.
@@ -29,13 +29,13 @@ fn heard(net: &mut Net) -> [Vec<String>; 2] {
     }
     [0, 1].map(|host| {
         let mut words = Vec::new();
-        net.read(host, |_, event| {
+        while net.read(host, Conns::All, |_, event| {
             words.push(match event {
                 NetEvent::Up(..) => "up".into(),
                 NetEvent::Frame(_, frame) => String::from_utf8_lossy(frame).into(),
                 NetEvent::Down(_) => "down".into(),
             })
-        });
+        }) {}
         words
     })
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tallow_engine::{Change, Output, Reply, Request};
+use tallow_engine::{Change, Mode, Output, Reply, Request};
 use tallow_money::{Method, Total};
 use tallow_wire::{Time, earliest};
 
@@ -72,7 +72,22 @@ impl Run<'_> {
             }
             (Process::Node(node), Notice::Output(Output::Reply(OWN, Ok(Reply::Status(status))))) => {
                 let knows_all = status.known_nodes == self.plan.nodes.len();
-                self.prepared[node] = knows_all && status.lanes_funded == status.lanes;
+                if knows_all && status.lanes_funded == status.lanes {
+                    let (to, amount) = self.plan.first_quote(node);
+                    self.mesh.request(
+                        node,
+                        OWN,
+                        Request::Quote {
+                            from: self.plan.home(node).name,
+                            to,
+                            amount: amount.into(),
+                            mode: Mode::default(),
+                        },
+                    );
+                }
+            }
+            (Process::Node(node), Notice::Output(Output::Reply(OWN, Ok(Reply::Quote(quote))))) => {
+                self.prepared[node] |= quote.needs_minimum.is_none();
             }
             (Process::Node(node), Notice::Output(Output::Reply(ticket, reply))) => {
                 self.clients.on_reply(&mut self.mesh, at, node, ticket, reply);

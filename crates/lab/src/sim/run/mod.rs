@@ -17,7 +17,7 @@ use super::clients::Clients;
 use super::mesh::{FIRST_WALL, Hardware, Mesh};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
-use crate::plan::{HEALING, Plan, Process};
+use crate::plan::{HEALING, Plan, Process, WARM_UP};
 use crate::report::Report;
 use crate::traffic::Traffic;
 use crate::treasury::Treasury;
@@ -25,7 +25,7 @@ use crate::treasury::Treasury;
 /// How often a phase looks whether it is over, and the promises are checked.
 const GLANCE: Duration = Duration::from_millis(250);
 /// A network that is short of money never funds every lane.
-const LONGEST_START: Duration = Duration::from_secs(15);
+const LONGEST_START: Duration = Duration::from_secs(30);
 /// How long each of the closing phases may take before it is a violation.
 const LONGEST_PHASE: Duration = Duration::from_secs(90);
 /// For the runner's own requests.
@@ -48,6 +48,8 @@ pub struct Outcome {
     /// Two runs with the same one sent the same bytes at the same times.
     pub fingerprint: u32,
     pub rounds: u64,
+    /// How many cores were busy in the measured time, by the simulator's own table of costs.
+    pub cores_busy: f64,
     /// What the nodes that were killed had in flight then.
     pub in_flight_at_kills_usd: f64,
 }
@@ -66,7 +68,7 @@ struct Run<'a> {
     rng: ChaCha8Rng,
     /// When the run's clock starts.
     origin: Option<Time>,
-    /// By node: whether its lanes are funded and its routes known.
+    /// By node: whether its lanes are funded, its routes known, and its first quote given.
     prepared: Vec<bool>,
     violations: Vec<String>,
     in_flight_at_kills_usd: f64,
@@ -96,12 +98,16 @@ pub fn run(plan: &Plan, options: Options) -> Result<Outcome, String> {
     };
     let origin = run.start_up();
     run.schedule_chores(origin);
+    run.advance(origin + WARM_UP);
+    let warm = run.mesh.cpu_time();
     run.advance(origin + plan.end());
+    let cores_busy = (run.mesh.cpu_time() - warm).as_secs_f64() / plan.scenario.traffic.seconds;
     run.calm_down(origin);
     run.demand_progress();
     run.settle();
-    run.read_statements();
-    Ok(run.outcome(origin))
+    let mut evidence = run.evidence();
+    run.read_statements(&mut evidence);
+    Ok(run.outcome(evidence, origin, cores_busy))
 }
 
 impl Run<'_> {
@@ -168,7 +174,7 @@ impl Run<'_> {
         });
     }
 
-    fn read_statements(&mut self) {
+    fn read_statements(&mut self, evidence: &mut Evidence) {
         let plan = self.plan;
         let wallets = Vec::from_iter((0..plan.nodes.len()).map(|node| plan.wallet(node)));
         for (node, &wallet) in wallets.iter().enumerate() {
@@ -179,7 +185,7 @@ impl Run<'_> {
         let (epoch, now) = (self.epoch(), self.clock());
         for (node, wallet) in wallets.iter().enumerate() {
             if let Some(lines) = self.mesh.operator().statements.get(wallet) {
-                self.clients.evidence.payouts(node).add_statement(lines, epoch, now);
+                evidence.payouts(node).add_statement(lines, epoch, now);
             }
         }
     }
@@ -192,8 +198,8 @@ impl Run<'_> {
             .filter(move |node| funded && !self.plan.schedule.is_hostile(*node) && is_open(node))
     }
 
-    fn outcome(mut self, origin: Time) -> Outcome {
-        let (plan, evidence) = (self.plan, self.evidence());
+    fn outcome(mut self, evidence: Evidence, origin: Time, cores_busy: f64) -> Outcome {
+        let plan = self.plan;
         let unpaid: Vec<_> = self.unclosed(&evidence).map(Process::Node).collect();
         self.violations.extend(unpaid.iter().map(|node| format!("P6: {node} never finished its payouts")));
         let refused = self.mesh.operator().refused.iter();
@@ -206,7 +212,14 @@ impl Run<'_> {
         report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
         report.judge(&plan.scenario.expect);
         let (fingerprint, rounds) = (self.mesh.fingerprint(), self.mesh.rounds());
-        Outcome { report, evidence, fingerprint, rounds, in_flight_at_kills_usd: self.in_flight_at_kills_usd }
+        Outcome {
+            report,
+            evidence,
+            fingerprint,
+            rounds,
+            cores_busy,
+            in_flight_at_kills_usd: self.in_flight_at_kills_usd,
+        }
     }
 
     /// A hostile node that stands on every route can keep a payment from ending.

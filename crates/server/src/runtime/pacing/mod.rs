@@ -1,13 +1,24 @@
-//! When the next round may begin.
+//! When the next round may begin, when a long one commits, and how long it takes in requests. It reads no clock and
+//! never sleeps, so the server and the simulator both run it.
 //!
 //! A round costs a sync and a write for each link, however little it carries. So rounds are immediate while they
 //! take a small share of the time, and beyond that they are spaced out, so that each carries more. The
 //! busier the machine, the smaller that share, and the further apart they go.
 
+mod crowding;
+mod intake;
+
 use std::time::Duration;
 
+use crowding::Crowding;
+pub use crowding::Ticks;
+pub use intake::Intake;
 use tallow_wire::Time;
 
+/// A mirror's delay adds to its clients', and its syncs batch its work already.
+pub const MIRROR_ROUND: Duration = Duration::ZERO;
+/// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
+const EARLY_COMMIT: Duration = Duration::from_millis(4);
 /// On a crowded machine, rounds are spaced out once they take more than one part in this many of the time.
 const SHARE: u32 = 50;
 /// The share of its cores at which a machine is crowded. On a quieter one, spacing shrinks in proportion.
@@ -22,7 +33,7 @@ const PER_WAIT: u32 = 32;
 /// A machine that is busy but keeps up has waits of up to this long.
 const FAIR_WAIT: Duration = Duration::from_micros(500);
 /// That spacing is at most this many times the setting.
-const MOST_STARVED: u32 = 4;
+const MAX_STARVED: u32 = 4;
 /// The wait is an average of about this many samples, each cut to the length below, so one stall changes little.
 const RECENT: u32 = 16;
 const LONGEST_SAMPLE: Duration = Duration::from_millis(5);
@@ -37,6 +48,8 @@ pub struct Pace {
     wait: Duration,
     paused_at: Time,
     began: Time,
+    committed_at: Time,
+    crowding: Crowding,
     /// When the rounds so far will have been paid for.
     paid_at: Time,
 }
@@ -44,30 +57,53 @@ pub struct Pace {
 impl Pace {
     /// No round is held back further than `longest` from the start of the one before, unless cores are short.
     pub fn new(longest: Duration) -> Self {
-        Self { longest, wait: Duration::ZERO, paused_at: Time(0), began: Time(0), paid_at: Time(0) }
+        let (wait, paused_at, began, committed_at, crowding, paid_at) = Default::default();
+        Self { longest, wait, paused_at, began, committed_at, crowding, paid_at }
     }
 
     pub fn begin_round(&mut self, now: Time) {
-        self.began = now;
+        (self.began, self.committed_at) = (now, now);
     }
 
+    /// Whether to commit now, in the middle of a round. Ask after each batch of frames.
+    pub fn commits_early(&mut self, now: Time) -> bool {
+        let is_due = now >= self.committed_at + EARLY_COMMIT;
+        if is_due {
+            self.committed_at = now;
+        }
+        is_due
+    }
+
+    /// How long to leave input to gather, after a round that ended at `now`. A caller with a backlog has nothing
+    /// to gain by that, and gives the `latest` time for its next round.
+    pub fn rest(
+        &mut self,
+        now: Time,
+        latest: Option<Time>,
+        cpus: impl FnOnce() -> Option<Ticks>,
+    ) -> Duration {
+        let crowding = self.crowding.share(now, cpus);
+        let pause = self.pause(now, crowding).max(self.nap(now, crowding));
+        latest.map_or(pause, |latest| pause.min(latest.since(now)))
+    }
+
+    /// Takes by how much a rest overran.
     pub fn woke_late(&mut self, by: Duration) {
         self.wait = (self.wait * (RECENT - 1) + by.min(LONGEST_SAMPLE)) / RECENT;
         self.paused_at = self.began;
     }
 
-    /// How long to leave input to gather, after a round that ended at `now`.
-    pub fn pause(&mut self, now: Time, crowding: f64) -> Duration {
+    fn pause(&mut self, now: Time, crowding: f64) -> Duration {
         let stretch = (crowding / CROWDED).min(1.0);
         let cost = (now.since(self.began) * SHARE).min(self.longest).mul_f64(stretch.max(LEAST_STRETCH));
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
-        let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MOST_STARVED);
+        let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MAX_STARVED);
         self.paid_at.max(self.began + starved.mul_f64(stretch)).since(now)
     }
 
     /// The least pause that keeps the wait for a core known.
-    pub fn nap(&self, now: Time, crowding: f64) -> Duration {
+    fn nap(&self, now: Time, crowding: f64) -> Duration {
         if crowding >= FULL && now >= self.paused_at + NAP_EVERY {
             NAP.min(self.longest)
         } else {

@@ -1,0 +1,207 @@
+//! A process's rounds, under the server's own pacing. They follow `Driver` in the server step by step.
+//!
+//! Each piece of work is done at once and then paid for: the next piece waits until a core has spent its cost.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tallow_engine::{Engine, Request, Ticket};
+use tallow_journal::Io;
+use tallow_server::pacing::{Intake, Pace};
+use tallow_wire::{NetEvent, Now, Time};
+
+use super::host::{Host, Life, Task};
+use super::{Hardware, Mesh};
+use crate::sim::network::{Conns, HostId};
+use crate::sim::program::Running;
+
+/// The server steps through what it has read, and takes the time, after this many bytes.
+const BATCH_BYTES: usize = 32 * 1024;
+
+pub(super) struct Rounds {
+    pub requests: VecDeque<(Ticket, Request)>,
+    pace: Pace,
+    intake: Intake,
+    /// Whether a step is on the agenda.
+    is_busy: bool,
+    /// Something came that the round under way may not see.
+    wants_another: bool,
+    rested_at: Time,
+    has_paused: bool,
+    /// How long its last piece of work waited for a core.
+    queued: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    Begin,
+    /// It has been given a core.
+    Wake,
+    Read {
+        left: usize,
+    },
+    TakeRequests,
+    End,
+    Rest,
+}
+
+impl Rounds {
+    pub fn new(longest: Duration) -> Self {
+        let (requests, intake, is_busy, wants_another, rested_at, has_paused, queued) = Default::default();
+        let pace = Pace::new(longest);
+        Self { requests, pace, intake, is_busy, wants_another, rested_at, has_paused, queued }
+    }
+}
+
+impl Mesh {
+    pub(super) fn wake(&mut self, id: HostId) {
+        let Some(Life { rounds, .. }) = &mut self.hosts[id].life else { return };
+        rounds.wants_another = true;
+        if !std::mem::replace(&mut rounds.is_busy, true) {
+            let at = rounds.rested_at;
+            self.schedule(id, at, Task::Round(Step::Begin));
+        }
+    }
+
+    pub(super) fn step(&mut self, id: HostId, mut step: Step) {
+        let _span = tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered();
+        loop {
+            let Host { condition, life: Some(life), .. } = &mut self.hosts[id] else { return };
+            // A frozen process stops where it is. It begins a new round when it is woken.
+            if condition.paused {
+                life.rounds.is_busy = false;
+                return;
+            }
+            let cost;
+            (cost, step) = match step {
+                Step::Begin => self.begin(id),
+                Step::Wake => (Duration::ZERO, self.woken(id)),
+                Step::Read { left } => self.read(id, left),
+                Step::TakeRequests => (self.take_requests(id), Step::End),
+                Step::End => (self.end_round(id), Step::Rest),
+                Step::Rest => return self.rest(id),
+            };
+            // The hubs' operator is no part of the mesh, and works for free.
+            if !cost.is_zero() && id < self.processes.len() {
+                let start = self.cores.take(self.now, cost);
+                if let Some(Life { rounds, .. }) = &mut self.hosts[id].life {
+                    rounds.queued = start.since(self.now);
+                }
+                return self.schedule(id, start + cost, Task::Round(step));
+            }
+        }
+    }
+
+    fn clock(&self, id: HostId) -> Now {
+        let host = &self.hosts[id];
+        let born = host.life.as_ref().map_or(self.now, |life| life.born);
+        Now { time: Time(0) + self.now.since(born), wall: host.wall(self.now) }
+    }
+
+    fn rounds_of(&mut self, id: HostId) -> &mut Rounds {
+        &mut self.hosts[id].life.as_mut().expect("only the living have rounds").rounds
+    }
+
+    fn begin(&mut self, id: HostId) -> (Duration, Step) {
+        self.rounds += 1;
+        let rested_at = self.now + self.hardware.round;
+        let rounds = self.rounds_of(id);
+        (rounds.rested_at, rounds.queued) = (rested_at, Duration::ZERO);
+        (self.hardware.costs.round, Step::Wake)
+    }
+
+    fn woken(&mut self, id: HostId) -> Step {
+        let (began, left) = (self.clock(id).time - self.hardware.costs.round, self.net.unread(id));
+        let rounds = self.rounds_of(id);
+        if std::mem::take(&mut rounds.has_paused) {
+            rounds.pace.woke_late(rounds.queued);
+        }
+        rounds.pace.begin_round(began);
+        rounds.wants_another = false;
+        Step::Read { left }
+    }
+
+    fn read(&mut self, id: HostId, mut left: usize) -> (Duration, Step) {
+        let (now, Hardware { costs, frame: extra, commits_early, .. }) = (self.clock(id), self.hardware);
+        let Host { running, disk, .. } = &mut self.hosts[id];
+        let frame_cost = if matches!(running, Running::Node(_)) { costs.frame + extra } else { costs.frame };
+        let (mut cost, mut bytes) = (Duration::ZERO, 0);
+        let mut next = Step::TakeRequests;
+        loop {
+            // What the mirrors have answered meanwhile is read last.
+            let which = if left > 0 { Conns::All } else { Conns::Expedited };
+            let has_read = self.net.read(id, which, |net, event| {
+                cost += frame_cost;
+                bytes += if let NetEvent::Frame(_, frame) = event { frame.len() } else { 0 };
+                let io = &mut Io { now, net, disk: &mut disk.memory };
+                running.service().on_net(io, event);
+                if commits_early {
+                    running.service().commit_early(io);
+                }
+            });
+            if !has_read {
+                break;
+            }
+            (cost, left) = (cost + costs.read, left.saturating_sub(1));
+            if bytes >= BATCH_BYTES {
+                next = Step::Read { left };
+                break;
+            }
+        }
+        cost += costs.kib * bytes as u32 / 1024;
+        if self.rounds_of(id).pace.commits_early(now.time) {
+            let Host { running, disk, .. } = &mut self.hosts[id];
+            running.service().commit_early(&mut Io {
+                now,
+                net: &mut self.net.socket(id),
+                disk: &mut disk.memory,
+            });
+            cost += costs.write * self.net.flush(id, Conns::Expedited);
+            self.schedule_writes(id);
+        }
+        (cost, next)
+    }
+
+    fn take_requests(&mut self, id: HostId) -> Duration {
+        let (now, mut cost) = (self.clock(id), Duration::ZERO);
+        let Host { running: Running::Node(process), disk, life: Some(life), .. } = &mut self.hosts[id] else {
+            return cost;
+        };
+        let Rounds { requests, intake, .. } = &mut life.rounds;
+        let allowance = intake.allowance(now.time);
+        let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
+        while let Some((ticket, request)) = requests.pop_front_if(|_| cost < allowance) {
+            process.call(io, |node, cx| node.request(cx, ticket, request));
+            cost += self.hardware.costs.request;
+        }
+        intake.end(now.time + cost, !requests.is_empty());
+        cost
+    }
+
+    fn end_round(&mut self, id: HostId) -> Duration {
+        let now = self.clock(id);
+        let Host { running, disk, .. } = &mut self.hosts[id];
+        running.service().end_round(&mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory });
+        if self.stop_if_halted(id) {
+            return Duration::ZERO;
+        }
+        self.post_notices(id);
+        let writes = self.net.flush(id, Conns::All);
+        self.schedule_writes(id);
+        self.hardware.costs.write * writes
+    }
+
+    fn rest(&mut self, id: HostId) {
+        let (now, time) = (self.now, self.clock(id).time);
+        let Some(Life { rounds, .. }) = &mut self.hosts[id].life else { return };
+        let has_backlog = rounds.intake.has_backlog();
+        let pause = rounds.pace.rest(time, has_backlog.then_some(time), || Some(self.cores.ticks(now)));
+        rounds.has_paused = !pause.is_zero();
+        (rounds.rested_at, rounds.is_busy) = (rounds.rested_at.max(now + pause), false);
+        if rounds.wants_another || has_backlog {
+            self.wake(id);
+        }
+        self.set_alarm(id);
+        self.wake_readers();
+    }
+}
