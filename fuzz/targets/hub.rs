@@ -34,7 +34,7 @@ fn order(kind: u8, other: u8, euros: bool, total: Total, name: u8) -> Order {
 fn read(kind: u8, other: u8, after: Number) -> Request {
     let account = key(other.into()).public();
     match kind % 4 {
-        0 => Request::Subscribe,
+        0 => Request::Subscribe { peers: None, line: after.amount().0 },
         1 => Request::Balances { account: Some(account), after: None },
         2 => Request::Holds { account: Some(account), after: None },
         _ => Request::Statement { account, after: after.amount().0 },

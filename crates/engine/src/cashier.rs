@@ -35,6 +35,10 @@ impl Node {
                 Total::MAX
             )));
         }
+        let room = self.accounts.room(account, self.account(account)?, method);
+        if amount > room {
+            return Err(Refusal::Invalid(format!("the account's ceiling leaves room for only {room}")));
+        }
         self.accounts.credit(cx, account, method, amount);
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
         Activity::Credit(credit.clone()).archive(cx, entry);
@@ -48,13 +52,14 @@ impl Node {
         key: String,
         method: Method,
         amount: Total,
-        to: Option<PublicKey>,
+        (to, memo): (Option<PublicKey>, Option<Name>),
     ) -> Result<Reply, Refusal> {
         check_key(&key)?;
         self.account(account)?;
+        let memo = memo.filter(|_| to.is_some());
         let payout =
-            Payout { account, key, method, amount, to, at: cx.now.wall, state: PayoutState::Pending };
+            Payout { account, key, method, amount, to, memo, at: cx.now.wall, state: PayoutState::Pending };
         let payout = self.with_funding(cx, |funding, cx, parts| funding.payout(cx, parts, payout))?;
-        Ok(Reply::Payout(PayoutView { waits_for: self.funding.wait_of(&payout), payout }))
+        Ok(Reply::Payout(Box::new(PayoutView { waits_for: self.funding.wait_of(&payout), payout })))
     }
 }

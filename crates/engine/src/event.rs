@@ -19,6 +19,10 @@ pub enum Event {
     HubDown {
         hub: Name,
     },
+    /// The hub has lost some of what it had confirmed, so it counts as down.
+    HubWentBack {
+        hub: Name,
+    },
     /// Little is left of the credit that this node can spend with the peer.
     HoldLow {
         peer: PublicKey,

@@ -107,6 +107,8 @@ pub struct Payout {
     pub amount: Total,
     /// The hub account that is paid. Without one, the money is withdrawn from the hub.
     pub to: Option<PublicKey>,
+    /// If `to` is a node: the account there that is to be credited.
+    pub memo: Option<Name>,
     pub at: WallTime,
     pub state: PayoutState,
 }
@@ -117,7 +119,7 @@ pub enum PayoutState {
     /// Taken from the account, and waiting for the hub.
     Pending,
     Paid,
-    /// The hub refused for good, for this reason, and the account has the money back.
+    /// The hub refused for good, or the payee sent it back, for this reason, and the account has the money back.
     Returned(String),
 }
 

@@ -238,8 +238,8 @@ impl Engine for Node {
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)
             }
-            Request::Payout { account, key, method, amount, to } => {
-                self.payout(cx, account, key, method, amount, to).map(Some)
+            Request::Payout { account, key, method, amount, to, memo } => {
+                self.payout(cx, account, key, method, amount, (to, memo)).map(Some)
             }
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),

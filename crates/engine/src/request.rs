@@ -101,6 +101,7 @@ pub enum Request {
         method: Method,
         amount: Total,
         to: Option<PublicKey>,
+        memo: Option<Name>,
     },
 
     /// An account's own ILP client sends a packet. Answers [`Reply::Packet`].
@@ -155,7 +156,7 @@ pub enum Reply {
     /// With the cursor of the next page, if there is one.
     Pending(Vec<Payment>, Option<PendingCursor>),
     Credit(Credit),
-    Payout(PayoutView),
+    Payout(Box<PayoutView>),
     Packet(Result<Fulfill, Reject>),
     Status(Box<Status>),
     Peers(Vec<PeerView>),

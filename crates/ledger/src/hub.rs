@@ -6,19 +6,27 @@ use tallow_journal::{Checkpoint, Context, JournalStatus, Machine};
 use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, Time};
 
-use crate::sessions::{Role, Sessions};
+use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
+use crate::protocol::PROXY_PURPOSE;
+use crate::sessions::Sessions;
+use crate::store::{records, rows};
 use crate::{
-    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, Order, PAGE, Refusal, Reply, Request,
-    STATEMENT_PAGE, Settings, SettingsError, ToHub, history, record,
+    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, PAGE, Refusal, Reply, Request, Settings,
+    SettingsError, Subscription, ToHub, wire,
 };
 
 /// A hub whose disk is further behind than this takes no more work.
-const LONGEST_LAG: Duration = Duration::from_secs(2);
+pub(crate) const LONGEST_LAG: Duration = Duration::from_secs(2);
 
 pub struct Hub {
     pub(crate) settings: Settings,
+    /// What its methods carry after the `@`.
+    pub(crate) name: Option<Name>,
     pub(crate) ledger: Ledger,
     pub(crate) sessions: Sessions,
+    pub(crate) budgets: Budgets,
+    /// Accounts, and how many of their lines have yet to be searched for a former operator's keys.
+    pub(crate) to_import: Vec<(PublicKey, u64)>,
     journal: JournalStatus,
     halted: Option<String>,
 }
@@ -26,8 +34,13 @@ pub struct Hub {
 impl Hub {
     pub fn new(settings: Settings) -> Result<Self, SettingsError> {
         settings.check()?;
-        let (ledger, sessions, journal) = Default::default();
-        Ok(Self { settings, ledger, sessions, journal, halted: None })
+        let (name, ledger, sessions, budgets, to_import, journal) = Default::default();
+        Ok(Self { settings, name, ledger, sessions, budgets, to_import, journal, halted: None })
+    }
+
+    /// With a name, the hub takes no money in an asset that is too long to make a method with it.
+    pub fn named(self, name: Option<Name>) -> Self {
+        Self { name, ..self }
     }
 
     /// What the operator is told until the next call.
@@ -54,26 +67,51 @@ impl Hub {
         amounts.find(|(asset, amount)| self.check_amount(*asset, *amount).is_err()).map(|(asset, _)| asset)
     }
 
+    /// One that has money in it stays, so that the money can be taken out.
+    fn unusable_asset(&self) -> Option<Name> {
+        let mut unusable = self.settings.assets.keys().copied().filter(|asset| !self.fits_a_method(*asset));
+        unusable.find(|asset| !self.ledger.balances().any(|((_, of), _)| of == *asset))
+    }
+
+    fn role(&self, key: PublicKey) -> Role {
+        match self.ledger.account(key) {
+            _ if key == self.settings.operator => Role::Operator,
+            Some(_) => Role::Member,
+            None => Role::Stranger,
+        }
+    }
+
+    fn allowance(&mut self, conn: Conn, caller: PublicKey) -> &mut Allowance {
+        match self.role(caller) {
+            Role::Stranger => self.sessions.stranger_allowance(conn),
+            role => self.budgets.of(caller, role),
+        }
+    }
+
     fn on_frame(&mut self, cx: &mut Context<'_>, conn: Conn, bytes: &[u8]) {
         let Some(caller) = self.sessions.caller(conn) else { return };
-        let ToHub { id, request } = match ToHub::from_bytes(bytes) {
-            Ok(frame) => frame,
+        if !self.allowance(conn, caller).take_frame(cx.now.time, bytes.len()) {
+            return self.sessions.dismiss(cx, conn);
+        }
+        let id = match wire::request_id(bytes) {
+            Ok(id) => id,
             Err(error) => {
                 cx.net.send(conn, &FromHub::Unreadable(error.to_string()).to_bytes());
-                return cx.net.close(conn);
+                return self.sessions.dismiss(cx, conn);
             }
         };
-        // A refusal shows nothing of any balance, so it waits for no disk and fills no queue.
-        if let Err(refusal) = self.admit(cx, conn, caller, &request) {
-            return cx.net.send(conn, &FromHub::Answer { id, reply: Reply::Refused(refusal) }.to_bytes());
+        let request = ToHub::from_bytes(bytes).map(|frame| frame.request).map_err(|_| Refusal::Unsupported);
+        let admitted = request.and_then(|request| self.admit(cx, conn, caller, &request).map(|()| request));
+        match admitted.map(|request| self.serve(cx, conn, caller, request)) {
+            // These show nothing of any balance, so they wait for no disk. The status is wanted most while nothing commits.
+            Err(refusal) => {
+                cx.net.send(conn, &FromHub::Answer { id, reply: Reply::Refused(refusal) }.to_bytes())
+            }
+            Ok(reply @ (Reply::Status(_) | Reply::Done)) => {
+                cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
+            }
+            Ok(reply) => self.sessions.answer(cx, conn, &self.ledger, id, reply),
         }
-        let reply = self.serve(cx, conn, caller, request);
-        // The status is wanted most while nothing commits.
-        if let Reply::Status(_) = reply {
-            return cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
-        }
-        self.sessions.push(cx, conn, &self.ledger);
-        self.sessions.send_when_durable(cx, conn, &FromHub::Answer { id, reply });
     }
 
     fn admit(
@@ -83,11 +121,7 @@ impl Hub {
         caller: PublicKey,
         request: &Request,
     ) -> Result<(), Refusal> {
-        let role = match self.ledger.account(caller) {
-            _ if caller == self.settings.operator => Role::Operator,
-            Some(_) => Role::Member,
-            None => Role::Stranger,
-        };
+        let (role, cost) = (self.role(caller), self.cost(caller, request));
         match request {
             Request::Batch { orders, .. } if orders.len() > LARGEST_BATCH => Err(Refusal::BatchTooLarge),
             Request::Batch { .. } if role == Role::Stranger => Err(Refusal::NoAccount),
@@ -99,36 +133,60 @@ impl Hub {
             Request::Statement { account, .. } if role != Role::Operator && *account != caller => {
                 Err(Refusal::NotAllowed)
             }
-            Request::Status if role == Role::Operator => Ok(()),
-            Request::Status => Err(Refusal::NotAllowed),
-            _ if cx.journal.lag(cx.now.time) > LONGEST_LAG => Err(Refusal::Busy),
-            _ if !self.sessions.afford(cx.now.time, conn, role, Self::cost(request)) => Err(Refusal::Busy),
-            _ => Ok(()),
+            Request::Status | Request::DepositFor(_) if role != Role::Operator => Err(Refusal::NotAllowed),
+            Request::Status | Request::Report(_) => Ok(()),
+            // Only a connection's first change of caller costs anything, and no lag may leave a tool a stranger.
+            Request::ActFor { key, .. } if *key == caller => Ok(()),
+            Request::ActFor { .. } => {
+                self.sessions.may_become_proxy(conn).then_some(()).ok_or(Refusal::NotAllowed)
+            }
+            Request::Batch { .. } | Request::DepositFor(_)
+                if role == Role::Operator && !self.ledger.has_imported_keys() =>
+            {
+                Err(Refusal::Busy)
+            }
+            _ if cx.journal.lag(cx.now.time) > LONGEST_LAG || self.sessions.is_backed_up(conn) => {
+                Err(Refusal::Busy)
+            }
+            _ => self.allowance(conn, caller).take(cx.now.time, cost).then_some(()).ok_or(Refusal::Busy),
         }
     }
 
     /// Roughly in proportion to the work. A movement is dear because it is stored for ever.
-    fn cost(request: &Request) -> u32 {
+    fn cost(&self, caller: PublicKey, request: &Request) -> Cost {
         match request {
-            Request::Ping | Request::Status => 10,
             Request::Batch { orders, .. } => {
-                10 + orders
-                    .iter()
-                    .map(|order| if let Order::Move { .. } = order { 10 } else { 1 })
-                    .sum::<u32>()
+                Cost::Orders(10 + orders.iter().map(|order| order.movement().map_or(1, |_| 10)).sum::<u32>())
             }
-            Request::Subscribe | Request::Balances { .. } | Request::Holds { .. } => 200,
-            Request::Statement { .. } => 400,
+            Request::Subscribe { .. } => {
+                let holds = self.ledger.account(caller).map_or(0, |account| account.holds.len());
+                Cost::Reading((200 + holds / 16).min(MAX_COST as usize) as u32)
+            }
+            Request::Balances { .. } | Request::Holds { .. } => Cost::Reading(200),
+            Request::Statement { account, after } => {
+                Cost::Reading(40 + self.page(*account, *after).count() as u32)
+            }
+            _ => Cost::Orders(10),
         }
+    }
+
+    /// The numbers of the next lines of a statement.
+    fn page(&self, account: PublicKey, after: u64) -> impl Iterator<Item = u64> {
+        let last = self.ledger.account(account).map_or(0, |account| account.lines);
+        (after..last).take(PAGE).map(|before| before + 1)
     }
 
     fn serve(&mut self, cx: &mut Context<'_>, conn: Conn, caller: PublicKey, request: Request) -> Reply {
         match request {
             Request::Batch { sequence, orders } => Reply::Batch(self.batch(cx, caller, sequence, &orders)),
-            Request::Subscribe => {
-                self.sessions.subscribe(conn, &self.ledger);
-                let sequence = self.ledger.account(caller).map_or(0, |account| account.sequence);
-                Reply::Subscribed { decimals: self.settings.assets.clone(), sequence }
+            Request::Subscribe { peers, line } => {
+                self.sessions.subscribe(conn, &self.ledger, peers);
+                Reply::Subscribed(Subscription {
+                    decimals: self.settings.assets.clone(),
+                    operator: self.settings.operator,
+                    sequence: self.ledger.account(caller).map_or(0, |account| account.sequence),
+                    line_at: rows::find_line(cx.journal, caller, line).map(|line| line.at),
+                })
             }
             Request::Ping => Reply::Pong,
             Request::Status => Reply::Status(self.journal.clone()),
@@ -138,10 +196,24 @@ impl Hub {
             Request::Holds { account, after } => {
                 Reply::Holds(self.ledger.holds_after(account, after).take(PAGE).collect())
             }
-            Request::Statement { account, after } => {
-                let last = self.ledger.account(account).map_or(0, |account| account.lines);
-                let numbers = (after..last).take(STATEMENT_PAGE).map(|before| before + 1);
-                Reply::Statement(numbers.map_while(|n| history::find_line(cx.journal, account, n)).collect())
+            Request::Statement { account, after } => Reply::Statement(
+                self.page(account, after).map_while(|n| rows::find_line(cx.journal, account, n)).collect(),
+            ),
+            Request::ActFor { key, .. } if key == caller => Reply::Done,
+            Request::ActFor { key, signature } if key.verifies(PROXY_PURPOSE, &caller.0, &signature) => {
+                self.sessions.make_proxy(cx, conn, key, self.role(key));
+                Reply::Done
+            }
+            Request::ActFor { .. } => {
+                self.sessions.dismiss(cx, conn);
+                Reply::Refused(Refusal::NotAllowed)
+            }
+            Request::DepositFor(deposit) => {
+                self.deposit_for(cx, deposit).map_or_else(Reply::Refused, Reply::Deposited)
+            }
+            Request::Report(report) => {
+                self.sessions.note_report(conn, report);
+                Reply::Done
             }
         }
     }
@@ -149,34 +221,41 @@ impl Hub {
 
 impl Machine for Hub {
     fn replay(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
-        record::replay(&mut self.ledger, bytes)
+        records::replay(&mut self.ledger, bytes)
     }
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {
-        record::checkpoint(&self.ledger, out);
+        records::checkpoint(&self.ledger, out);
     }
 
-    fn start(&mut self, _: &mut Context<'_>) {
+    fn start(&mut self, cx: &mut Context<'_>) {
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
         self.halted = self.stranded_asset().map(|asset| {
             format!("the ledger has {asset} that these settings cannot move: list it, with no fewer decimals than before")
         });
+        if let Some(asset) = self.unusable_asset() {
+            self.halted = Some(format!("{asset}: {}. Give it a shorter name", Refusal::NameTooLong));
+        }
+        self.start_operator(cx);
     }
 
     fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {
         match event {
-            NetEvent::Up(conn, key) => self.sessions.open(conn, key),
+            NetEvent::Up(conn, key) => self.sessions.open(cx, conn, key, self.role(key)),
             NetEvent::Frame(conn, bytes) => self.on_frame(cx, conn, bytes),
             NetEvent::Down(conn) => self.sessions.close(conn),
         }
     }
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
+        if !self.ledger.has_imported_keys() {
+            self.import_keys(cx);
+        }
         self.sessions.end_round(cx, &self.ledger);
     }
 
     fn deadline(&self) -> Option<Time> {
-        self.sessions.deadline()
+        if self.ledger.has_imported_keys() { self.sessions.deadline() } else { Some(Time(0)) }
     }
 
     fn halted(&self) -> Option<&str> {

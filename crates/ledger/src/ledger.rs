@@ -2,39 +2,44 @@
 //!
 //! One function, [`Ledger::apply`], makes every change, both live and on replay. It knows nothing of who
 //! asked. It refuses a change that would overdraw an account or a hold, and asserts that money is conserved.
+//! It must accept all that any release has written, so limits and settings are checked before it, and never in it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use serde::{Deserialize, Serialize};
 use tallow_money::{Name, Total};
 use tallow_wire::PublicKey;
 
 use crate::{Balance, Hold, HoldId, Posting, Refusal};
 
-/// A hold is kept for ever, so this bounds what one account can make the hub remember.
-pub const MOST_HOLDS_FUNDED: usize = 4096;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Account {
     pub balances: BTreeMap<Name, Balance>,
     /// The number of its latest statement line.
     pub lines: u64,
-    pub last_receipt: u64,
     pub sequence: u64,
-    /// The holds that it is either end of, and how many of them it funds. Rebuilt on replay.
-    #[serde(skip)]
-    holds: BTreeSet<HoldId>,
-    #[serde(skip)]
-    holds_funded: usize,
+    /// The holds that it is either end of. Rebuilt on replay, like the next.
+    pub holds: BTreeSet<HoldId>,
+    /// How many holds have its money locked in them.
+    pub live_holds: usize,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+impl Account {
+    pub fn new(balances: BTreeMap<Name, Balance>, lines: u64, sequence: u64) -> Self {
+        Self { balances, lines, sequence, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Change {
     /// Raises each counter to at least this.
     Hold(HoldId, Hold),
     Post(Posting),
     Sequence(PublicKey, u64),
+    /// This key is the operator's, or once was.
+    Operator(PublicKey),
+    /// Every movement of an operator's is now kept under one of those keys.
+    KeysImported,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -43,6 +48,8 @@ pub struct Ledger {
     holds: BTreeMap<HoldId, Hold>,
     /// For each asset. It bounds every balance, so all of them stay under [`Total::MAX`].
     deposited: BTreeMap<Name, Total>,
+    operators: BTreeSet<PublicKey>,
+    has_imported_keys: bool,
 }
 
 /// Both sides of the equation `deposited = available + locked + withdrawn`.
@@ -111,6 +118,14 @@ impl Ledger {
         self.accounts.iter()
     }
 
+    pub(crate) fn operators(&self) -> &BTreeSet<PublicKey> {
+        &self.operators
+    }
+
+    pub(crate) fn has_imported_keys(&self) -> bool {
+        self.has_imported_keys
+    }
+
     /// The first asset whose money does not add up, if there is one.
     pub fn unbalanced_asset(&self) -> Option<Name> {
         let mut tallies = BTreeMap::<Name, Tally>::new();
@@ -131,6 +146,8 @@ impl Ledger {
             Change::Sequence(key, sequence) => {
                 self.accounts.get_mut(key).ok_or(Refusal::NoAccount)?.sequence = *sequence;
             }
+            Change::Operator(key) => _ = self.operators.insert(*key),
+            Change::KeysImported => self.has_imported_keys = true,
         }
         let after = self.tally(change);
         assert_eq!(
@@ -146,7 +163,7 @@ impl Ledger {
         let (parties, asset, locked) = match change {
             Change::Hold(id, _) => ([Some(id.payer), Some(id.payee)], id.asset, self.hold(id).locked()),
             Change::Post(posting) => ([posting.from, posting.to], posting.asset, Total::ZERO),
-            Change::Sequence(..) => return Tally::default(),
+            Change::Sequence(..) | Change::Operator(_) | Change::KeysImported => return Tally::default(),
         };
         let mut tally = Tally { came_in: Total::ZERO, accounted_for: locked };
         parties.into_iter().flatten().for_each(|party| tally.add(&self.balance(party, asset)));
@@ -165,9 +182,6 @@ impl Ledger {
         }
         let funded = new.funded - old.funded;
         self.check_payment(id.payer, Some(id.payee), id.asset, funded)?;
-        if old == Hold::default() && self.accounts[&id.payer].holds_funded >= MOST_HOLDS_FUNDED {
-            return Err(Refusal::TooManyHolds);
-        }
         let payer = self.balance_mut(id.payer, id.asset);
         payer.available = payer.available - funded + (new.released - old.released);
         self.balance_mut(id.payee, id.asset).available += new.captured - old.captured;
@@ -194,11 +208,7 @@ impl Ledger {
             if from.is_none() {
                 balance.deposited += amount;
             }
-            let account = self.account_mut(key);
-            account.lines += 1;
-            if from.is_some() {
-                account.last_receipt = account.lines;
-            }
+            self.account_mut(key).lines += 1;
         }
         Ok(())
     }
@@ -241,12 +251,14 @@ impl Ledger {
 
     /// Moves no money, so only a checkpoint may call it directly.
     pub(crate) fn set_hold(&mut self, id: HoldId, hold: Hold) {
-        if self.holds.insert(id, hold).is_none() {
+        let old = self.holds.insert(id, hold);
+        if old.is_none() {
             self.account_mut(id.payee).holds.insert(id);
-            let payer = self.account_mut(id.payer);
-            payer.holds.insert(id);
-            payer.holds_funded += 1;
+            self.account_mut(id.payer).holds.insert(id);
         }
+        let is_live = |hold: Hold| usize::from(hold.locked() > Total::ZERO);
+        let payer = self.account_mut(id.payer);
+        payer.live_holds = payer.live_holds + is_live(hold) - old.map_or(0, is_live);
     }
 
     fn account_mut(&mut self, key: PublicKey) -> &mut Account {

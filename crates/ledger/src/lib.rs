@@ -3,19 +3,24 @@
 //! A hub promises that only an owner or the operator moves an account's money, that only a hold's payee
 //! captures or releases it, that an order takes effect once, and that all it says is on disk.
 
-mod history;
+mod budgets;
+mod deposits;
 mod hub;
 mod ledger;
+mod operators;
 mod orders;
 mod protocol;
-mod record;
 mod sessions;
 mod settings;
+mod store;
 #[cfg(test)]
 mod tests;
+mod wire;
 
 pub use hub::Hub;
-pub use ledger::{Ledger, MOST_HOLDS_FUNDED};
+pub use ledger::Ledger;
+pub use orders::MAX_LIVE_HOLDS;
 pub use protocol::*;
 pub use sessions::LAZY_PUSH;
 pub use settings::{MOST_ASSETS, Settings, SettingsError};
+pub use wire::Frame;

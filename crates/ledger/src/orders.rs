@@ -3,15 +3,18 @@
 //! An order on a hold names only the other end, so the caller cannot fund for another payer, nor capture
 //! or release for another payee.
 
-use tallow_journal::{Context, Urgency};
-use tallow_money::{Name, Round, Total};
+use tallow_journal::Context;
+use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::PublicKey;
 
-use crate::history::{self, Done};
+use crate::hub::LONGEST_LAG;
 use crate::ledger::Change;
-use crate::record::Record;
 use crate::sessions::Haste;
-use crate::{Frame, Hold, HoldId, Hub, Line, Movement, MovementKey, Order, Outcome, Posting, Refusal};
+use crate::store::{records, rows};
+use crate::{Hold, HoldId, Hub, Line, Movement, MovementKey, Order, Outcome, Posting, Refusal, Trace};
+
+/// The holds that may have one account's money in them at once. An empty hold keeps its counters, and does not count.
+pub const MAX_LIVE_HOLDS: usize = 4096;
 
 impl Hub {
     pub(crate) fn batch(
@@ -37,7 +40,10 @@ impl Hub {
             Order::Release { payer, asset, total } => {
                 (payer, caller, asset, Hold { released: total, ..none })
             }
-            Order::Move { key, movement } => return self.move_once(cx, caller, key, movement),
+            Order::Move { key, movement } => return self.move_once(cx, caller, None, key, movement),
+            Order::MoveAfter { earlier, key, movement } => {
+                return self.move_once(cx, caller, Some(earlier), key, movement);
+            }
         };
         self.raise_hold(cx, HoldId { payer, payee, asset }, to)
     }
@@ -51,6 +57,10 @@ impl Hub {
             return Ok(moved);
         }
         self.check_amount(id.asset, moved)?;
+        let is_full = self.ledger.account(id.payer).is_some_and(|payer| payer.live_holds >= MAX_LIVE_HOLDS);
+        if is_full && to.funded > old.funded && old.locked() == Total::ZERO {
+            return Err(Refusal::TooManyHolds);
+        }
         self.write(cx, Change::Hold(id, to))?;
         // Funding and releasing change a lane's credit. A capture changes nothing that the payer acts on.
         let haste = if captured == Total::ZERO { Haste::Now } else { Haste::Lazy };
@@ -59,37 +69,60 @@ impl Hub {
         Ok(moved)
     }
 
-    fn move_once(
+    pub(crate) fn move_once(
         &mut self,
         cx: &mut Context<'_>,
         caller: PublicKey,
+        earlier: Option<MovementKey>,
         key: MovementKey,
         movement: Movement,
     ) -> Outcome {
-        if let Some(done) = history::find_movement(cx.journal, caller, key) {
-            return if done.movement == movement { Ok(done.moved) } else { Err(Refusal::KeyReused) };
+        if let Some(done) = self.done(cx.journal, caller, key) {
+            return if done.is_of(movement) { Ok(done.moved) } else { Err(Refusal::KeyReused) };
+        }
+        if earlier.is_some_and(|earlier| self.done(cx.journal, caller, earlier).is_none()) {
+            return Err(Refusal::OutOfTurn);
         }
         let posting = self.posting(caller, movement)?;
         self.check_amount(posting.asset, posting.amount)?;
-        let memo = match movement {
-            Movement::Transfer { memo, .. } => memo,
-            _ => None,
-        };
+        if !self.has_room_for(cx, caller, posting.to) {
+            return Err(Refusal::Busy);
+        }
+        let line = Line::new(cx.now.wall, key, posting);
         match movement {
             // It is remembered all the same, or its repeat would take what arrives meanwhile.
             Movement::Sweep { .. } if posting.amount == Total::ZERO => {}
             _ if posting.amount == Total::ZERO && posting.from.is_some() => return Err(Refusal::Zero),
-            _ => self.post(cx, Line { number: 0, at: cx.now.wall, key, posting, memo })?,
+            Movement::Withdraw { .. } | Movement::Sweep { .. } => self.post(cx, line)?,
+            Movement::Refund { line: number, .. } => self.refund(cx, line, number)?,
+            _ if !self.fits_a_method(posting.asset) => return Err(Refusal::NameTooLong),
+            Movement::Deposit { .. } => self.post(cx, line)?,
+            Movement::Transfer { memo, .. } => self.post(cx, Line { memo, ..line })?,
+            Movement::TracedTransfer { memo, .. } => {
+                self.post(cx, Line { memo: Some(memo), trace: Some(Trace::Wanted), ..line })?;
+            }
         }
-        history::keep_movement(cx, caller, key, &Done { movement, moved: posting.amount });
+        rows::keep_movement(cx, caller, key, movement, posting.amount);
         Ok(posting.amount)
+    }
+
+    /// Members' movements give way before the disk is so far behind that top-ups would be refused too, and before
+    /// the payee has more to read than it can keep up with.
+    fn has_room_for(&mut self, cx: &Context<'_>, caller: PublicKey, payee: Option<PublicKey>) -> bool {
+        let (now, payee) = (cx.now.time, payee.filter(|payee| self.ledger.account(*payee).is_some()));
+        caller == self.settings.operator
+            || (cx.journal.lag(now) <= LONGEST_LAG / 2
+                && payee.is_none_or(|payee| self.budgets.take_inflow(now, payee)))
+            || self.budgets.take_reserve(now, caller)
     }
 
     fn posting(&self, caller: PublicKey, movement: Movement) -> Result<Posting, Refusal> {
         let operator = caller == self.settings.operator;
         let (allowed, from, to, asset, amount) = match movement {
             Movement::Deposit { account, asset, amount } => (operator, None, Some(account), asset, amount),
-            Movement::Transfer { to, asset, amount, .. } => (true, Some(caller), Some(to), asset, amount),
+            Movement::Transfer { to, asset, amount, .. }
+            | Movement::TracedTransfer { to, asset, amount, .. }
+            | Movement::Refund { to, asset, amount, .. } => (true, Some(caller), Some(to), asset, amount),
             Movement::Withdraw { account, asset, amount } => {
                 (operator || caller == account, Some(account), None, asset, amount)
             }
@@ -99,19 +132,30 @@ impl Hub {
                 (operator || caller == account, Some(account), None, asset, amount)
             }
         };
-        if allowed { Ok(Posting { from, to, asset, amount }) } else { Err(Refusal::NotAllowed) }
+        // The operator's keys are looked up under a former operator too, so that one must add none.
+        let is_former_operator = !operator && self.ledger.operators().contains(&caller);
+        if allowed && !is_former_operator {
+            Ok(Posting { from, to, asset, amount })
+        } else {
+            Err(Refusal::NotAllowed)
+        }
     }
 
     /// Gives each party the line under its own next number.
-    fn post(&mut self, cx: &mut Context<'_>, line: Line) -> Result<(), Refusal> {
+    pub(crate) fn post(&mut self, cx: &mut Context<'_>, line: Line) -> Result<(), Refusal> {
         let Posting { from, to, asset, .. } = line.posting;
         self.write(cx, Change::Post(line.posting))?;
         for party in [from, to].into_iter().flatten() {
             let number = self.ledger.account(party).expect("it was just posted to").lines;
-            history::keep_line(cx, party, &Line { number, ..line });
+            rows::keep_line(cx, party, Line { number, ..line });
+            self.sessions.admit(cx, party);
             self.sessions.tell(cx.now.time, party, asset, None, Haste::Now);
         }
         Ok(())
+    }
+
+    pub(crate) fn fits_a_method(&self, asset: Name) -> bool {
+        self.name.is_none_or(|hub| Method::new(asset.as_str(), hub.as_str()).is_ok())
     }
 
     fn decimals(&self, asset: Name) -> Result<u8, Refusal> {
@@ -127,9 +171,9 @@ impl Hub {
         }
     }
 
-    fn write(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
+    pub(crate) fn write(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
         self.ledger.apply(&change)?;
-        cx.journal.append(Urgency::Now, &Record::Change(change).to_bytes());
+        records::append(cx, change);
         Ok(())
     }
 }

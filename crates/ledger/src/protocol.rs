@@ -5,19 +5,20 @@
 
 use std::collections::BTreeMap;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_journal::JournalStatus;
 use tallow_money::{Name, Total};
-use tallow_wire::{Malformed, PublicKey, WallTime};
+use tallow_wire::{PublicKey, SecretKey, Signature, WallTime};
 use utoipa::ToSchema;
 
 /// The most orders in one batch.
 pub const LARGEST_BATCH: usize = 1024;
 /// The most rows in one page or update. A shorter page is the last.
 pub const PAGE: usize = 1024;
-/// The same for a statement, whose lines come from disk.
-pub const STATEMENT_PAGE: usize = 256;
+/// The most peers that a subscription may name. One that names more is told of every hold.
+pub const MAX_WATCHED_PEERS: usize = 2048;
+/// What the signature in [`Request::ActFor`] is for.
+pub(crate) const PROXY_PURPOSE: &str = "hub proxy";
 
 /// Chosen by the caller. A key moves money once, however often and however late it is sent again.
 pub type MovementKey = [u8; 16];
@@ -79,15 +80,99 @@ pub enum Movement {
     Sweep { account: PublicKey, asset: Name, most: Total, leave: Total },
     /// From the caller's account. A node credits a transfer to the customer's account that `memo` names.
     Transfer { to: PublicKey, asset: Name, amount: Total, memo: Option<Name> },
+    /// A transfer whose sender must be able to tell which one it was, if it comes back.
+    TracedTransfer { to: PublicKey, asset: Name, amount: Total, memo: Name },
+    /// A transfer that sends back what came in on `line` of the caller's statement, or on several lines from that one
+    /// on. What goes back to the operator came from outside, so it leaves the hub again.
+    Refund { to: PublicKey, asset: Name, amount: Total, line: u64 },
+}
+
+impl Movement {
+    pub fn asset(&self) -> Name {
+        let (Self::Deposit { asset, .. }
+        | Self::Withdraw { asset, .. }
+        | Self::Sweep { asset, .. }
+        | Self::Transfer { asset, .. }
+        | Self::TracedTransfer { asset, .. }
+        | Self::Refund { asset, .. }) = self;
+        *asset
+    }
 }
 
 /// Orders on a hold name its new total, so one that is repeated or late changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    Fund { payee: PublicKey, asset: Name, total: Total },
-    Capture { payer: PublicKey, asset: Name, total: Total },
-    Release { payer: PublicKey, asset: Name, total: Total },
-    Move { key: MovementKey, movement: Movement },
+    Fund {
+        payee: PublicKey,
+        asset: Name,
+        total: Total,
+    },
+    Capture {
+        payer: PublicKey,
+        asset: Name,
+        total: Total,
+    },
+    Release {
+        payer: PublicKey,
+        asset: Name,
+        total: Total,
+    },
+    Move {
+        key: MovementKey,
+        movement: Movement,
+    },
+    /// The same, but refused as [`Refusal::OutOfTurn`] until the caller's movement under `earlier` has been made.
+    MoveAfter {
+        earlier: MovementKey,
+        key: MovementKey,
+        movement: Movement,
+    },
+}
+
+impl Order {
+    pub fn movement(&self) -> Option<(MovementKey, Movement)> {
+        match *self {
+            Self::Move { key, movement } | Self::MoveAfter { key, movement, .. } => Some((key, movement)),
+            _ => None,
+        }
+    }
+}
+
+/// Outside money for a node's customer. It is booked to the operator and transferred from there, both or neither.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CustomerDeposit {
+    pub deposit_key: MovementKey,
+    pub transfer_key: MovementKey,
+    pub node: PublicKey,
+    pub customer: Name,
+    pub asset: Name,
+    pub amount: Total,
+    /// The node's key cannot have been mistyped. Otherwise it must have an account, or be connected.
+    pub key_is_checked: bool,
+}
+
+/// What has become of a [`CustomerDeposit`] that is booked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// The node is not there to say.
+    Booked,
+    /// The node is connected, and has yet to read it.
+    Unread,
+    Credited,
+    /// The node has refused it, and will send it back.
+    Returning,
+    /// It came back, and has left the hub.
+    Returned,
+}
+
+/// A node's word on the operator's deposits. The hub keeps it only while the node is connected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositReport {
+    /// The node has acted on its statement up to this line.
+    pub read: u64,
+    /// The lines that it has yet to send back. At most [`PAGE`].
+    pub returning: Vec<u64>,
 }
 
 /// What an order moved: for a repeated [`Order::Move`], what it moved the first time.
@@ -102,7 +187,12 @@ pub enum Request {
         orders: Vec<Order>,
     },
     /// Sends the caller's balances and holds as updates, then the answer, then every later change.
-    Subscribe,
+    Subscribe {
+        /// Only the holds with these, so that other accounts cannot bury a node in holds that it has no use for.
+        peers: Option<Vec<PublicKey>>,
+        /// The last statement line that the caller has read.
+        line: u64,
+    },
     Ping,
     /// `None` reads every account, which only the operator may. The same goes for another's account.
     Balances {
@@ -121,22 +211,46 @@ pub enum Request {
     },
     /// How the hub's journal and mirrors are doing. Operator only.
     Status,
+    /// From now on this connection calls as `key`, which has signed the connection's own key. A hub keeps one connection
+    /// for each key, so this is how several tools work for one account at once.
+    ActFor {
+        key: PublicKey,
+        signature: Signature,
+    },
+    /// Operator only. A repeat books nothing more, and tells the deposit's fate by then.
+    DepositFor(CustomerDeposit),
+    Report(DepositReport),
+}
+
+impl Request {
+    pub fn act_for(account: &SecretKey, proxy: PublicKey) -> Self {
+        Self::ActFor { key: account.public(), signature: account.sign(PROXY_PURPOSE, &proxy.0) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub decimals: BTreeMap<Name, u8>,
+    pub operator: PublicKey,
+    /// The caller's highest batch.
+    pub sequence: u64,
+    /// When the line that the caller named was booked. With `sequence`, it shows whether the hub has lost anything.
+    pub line_at: Option<WallTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Batch(Vec<Outcome>),
-    Subscribed {
-        decimals: BTreeMap<Name, u8>,
-        sequence: u64,
-    },
+    Subscribed(Subscription),
     Pong,
     Balances(Vec<((PublicKey, Name), Balance)>),
     Holds(Vec<(HoldId, Hold)>),
     Statement(Vec<Line>),
     /// Nothing of the request was done.
     Refused(Refusal),
-    Status(JournalStatus),
+    Status(#[serde(with = "crate::wire::json")] JournalStatus),
+    Done,
+    Deposited(Fate),
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.
@@ -156,6 +270,23 @@ pub struct Line {
     pub key: MovementKey,
     pub posting: Posting,
     pub memo: Option<Name>,
+    pub trace: Option<Trace>,
+}
+
+impl Line {
+    /// It gets its number when it is posted.
+    pub(crate) fn new(at: WallTime, key: MovementKey, posting: Posting) -> Self {
+        Self { number: 0, at, key, posting, memo: None, trace: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trace {
+    /// A [`Movement::TracedTransfer`]. If it is refunded, that should be by itself.
+    Wanted,
+    /// The refund of the whole traced transfer that had this key.
+    Returns(MovementKey),
 }
 
 /// The present state of what has changed for a subscriber. A caller's own changes come before its answer.
@@ -163,8 +294,8 @@ pub struct Line {
 pub struct Update {
     pub balances: Vec<(Name, Balance)>,
     pub holds: Vec<(HoldId, Hold)>,
-    /// The statement line of the latest transfer into this account, or zero.
-    pub last_receipt: u64,
+    /// The number of the account's latest statement line.
+    pub last_line: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +314,9 @@ pub enum FromHub {
     Update(Update),
     /// The hub could not read a frame, and closes the connection.
     Unreadable(String),
+    /// Stands for any kind that only a newer hub knows.
+    #[serde(other)]
+    Unknown,
 }
 
 /// A refused order changes nothing and is not remembered.
@@ -214,27 +348,31 @@ pub enum Refusal {
     Short { available: Total },
     #[error("the hold has only {locked} left in it")]
     OverHold { locked: Total },
-    #[error("the account funds as many holds as it may")]
+    #[error("the account has money in as many holds as it may")]
     TooManyHolds,
     #[error("the idempotency key was already used for a different movement")]
     KeyReused,
+    #[error("the movement that must come first has not been made")]
+    OutOfTurn,
+    #[error("the asset's name and the hub's are too long together for a method, so no node could credit it")]
+    NameTooLong,
+    #[error("the hub cannot read this request: it may be older than its client")]
+    Unsupported,
+    /// For reasons that are newer than the request.
+    #[error("the hub refused it as `{reason}`")]
+    Other { reason: Name, temporary: bool },
 }
 
-/// A frame or a stored value, as bytes that start with the version of its format.
-pub trait Frame: Serialize + DeserializeOwned {
-    const VERSION: u8 = 1;
-
-    fn to_bytes(&self) -> Vec<u8> {
-        tallow_wire::encode(&(Self::VERSION, self))
-    }
-
-    fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
-        match bytes.split_first() {
-            Some((version, body)) if *version == Self::VERSION => tallow_wire::decode(body),
-            _ => Err(Malformed(format!("it is not in version {} of the hub's format", Self::VERSION))),
-        }
+impl Refusal {
+    /// Whether the same order may pass later.
+    pub fn is_temporary(&self) -> bool {
+        matches!(
+            self,
+            Self::Busy
+                | Self::Short { .. }
+                | Self::NoAccount
+                | Self::OutOfTurn
+                | Self::Other { temporary: true, .. }
+        )
     }
 }
-
-impl Frame for ToHub {}
-impl Frame for FromHub {}

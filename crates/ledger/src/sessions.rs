@@ -1,4 +1,4 @@
-//! The hub's connections: what each may ask, what each has yet to hear, and the wait for the disk.
+//! The hub's connections: who each calls as, what each has yet to hear, and the wait for the disk.
 //!
 //! Every frame that shows the ledger leaves through one gate, once all that was written before it is durable.
 
@@ -8,26 +8,21 @@ use std::time::Duration;
 
 use tallow_journal::{Context, Gate};
 use tallow_money::Name;
-use tallow_wire::{Budget, Conn, PublicKey, Time};
+use tallow_wire::{Conn, PublicKey, Time};
 
+use crate::budgets::{Allowance, Role};
 use crate::ledger::Ledger;
-use crate::{Frame, FromHub, HoldId, LARGEST_BATCH, PAGE, Update};
+use crate::{DepositReport, Frame, FromHub, HoldId, MAX_WATCHED_PEERS, PAGE, Reply, Update};
 
 /// How long news that nobody waits for may wait for other news to ride with.
 pub const LAZY_PUSH: Duration = Duration::from_secs(5);
-/// Frames that one connection may have waiting for the disk before its requests are refused.
-const MOST_WAITING: usize = 256;
-/// Tokens a second, and at once. An order on a hold costs one: see `Hub::cost` for the rest.
-const MEMBER_BUDGET: Budget = Budget::new(10_000, 16 * LARGEST_BATCH as u32);
-const OPERATOR_BUDGET: Budget = Budget::new(1_000_000, 1_000_000);
-const STRANGER_BUDGET: Budget = Budget::new(50, 500);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
-    Operator,
-    Member,
-    Stranger,
-}
+/// Answers that one connection may have waiting for the disk before its requests are refused.
+const MAX_WAITING_ANSWERS: usize = 256;
+/// With this many updates waiting for the disk, further news is saved up for one more.
+const MAX_WAITING_UPDATES: usize = 8;
+/// Connections that act for one key. The oldest makes way for a new one.
+const MAX_OPERATOR_PROXIES: usize = 512;
+const MAX_MEMBER_PROXIES: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Haste {
@@ -43,72 +38,173 @@ struct News {
     due: Option<Time>,
 }
 
+#[derive(Default)]
+struct Subscriber {
+    /// In order. `None` watches every hold.
+    peers: Option<Vec<PublicKey>>,
+    news: News,
+    report: DepositReport,
+}
+
 struct Session {
+    /// Who it calls as.
     key: PublicKey,
-    /// `None` until it subscribes.
-    news: Option<News>,
-    /// Used while the key has no account, and forgotten with the connection.
-    stranger_budget: Budget,
-    waiting: usize,
+    is_proxy: bool,
+    subscriber: Option<Subscriber>,
+    stranger_allowance: Allowance,
+    answers_waiting: usize,
+    updates_waiting: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Answer,
+    Update,
 }
 
 #[derive(Default)]
 pub(crate) struct Sessions {
     open: HashMap<Conn, Session>,
-    subscribers: HashMap<PublicKey, Conn>,
-    /// By account, so that dialling again earns nothing.
-    budgets: HashMap<PublicKey, Budget>,
+    /// The connection that has proved each key. Only this one can subscribe.
+    own: HashMap<PublicKey, Conn>,
+    /// Oldest first.
+    proxies: HashMap<PublicKey, VecDeque<Conn>>,
     hurried: BTreeSet<Conn>,
     /// In order of time. An entry is spent if its session's news has left since.
     lazy: VecDeque<(Time, Conn)>,
-    gate: Gate<(Conn, Vec<u8>)>,
+    gate: Gate<(Conn, Kind, Vec<u8>)>,
+}
+
+impl Subscriber {
+    fn watches(&self, own: PublicKey, hold: &HoldId) -> bool {
+        let peer = if hold.payer == own { hold.payee } else { hold.payer };
+        self.peers.as_ref().is_none_or(|peers| peers.binary_search(&peer).is_ok())
+    }
+}
+
+impl Session {
+    fn waiting(&mut self, kind: Kind) -> &mut usize {
+        match kind {
+            Kind::Answer => &mut self.answers_waiting,
+            Kind::Update => &mut self.updates_waiting,
+        }
+    }
 }
 
 impl Sessions {
-    pub fn open(&mut self, conn: Conn, key: PublicKey) {
-        self.open.insert(conn, Session { key, news: None, stranger_budget: STRANGER_BUDGET, waiting: 0 });
+    pub fn open(&mut self, cx: &mut Context<'_>, conn: Conn, key: PublicKey, role: Role) {
+        let session = Session {
+            key,
+            is_proxy: false,
+            subscriber: None,
+            stranger_allowance: Allowance::of(Role::Stranger),
+            answers_waiting: 0,
+            updates_waiting: 0,
+        };
+        self.open.insert(conn, session);
+        self.own.insert(key, conn);
+        if role == Role::Stranger {
+            cx.net.restrict(conn);
+        }
+    }
+
+    /// The key has an account, so its connection no longer gives way to others.
+    pub fn admit(&self, cx: &mut Context<'_>, key: PublicKey) {
+        self.own.get(&key).inspect(|conn| cx.net.admit(**conn));
     }
 
     pub fn close(&mut self, conn: Conn) {
-        if let Some(session) = self.open.remove(&conn) {
-            self.subscribers.remove(&session.key);
+        match self.open.remove(&conn) {
+            Some(Session { key, is_proxy: true, .. }) => {
+                let proxies = self.proxies.entry(key).or_default();
+                proxies.retain(|other| *other != conn);
+                if proxies.is_empty() {
+                    self.proxies.remove(&key);
+                }
+            }
+            Some(Session { key, .. }) if self.own.get(&key) == Some(&conn) => _ = self.own.remove(&key),
+            _ => {}
         }
+    }
+
+    pub fn dismiss(&mut self, cx: &mut Context<'_>, conn: Conn) {
+        self.close(conn);
+        cx.net.close(conn);
     }
 
     pub fn caller(&self, conn: Conn) -> Option<PublicKey> {
         self.open.get(&conn).map(|session| session.key)
     }
 
-    /// Whether the connection may have a request of this cost served now.
-    pub fn afford(&mut self, now: Time, conn: Conn, role: Role, cost: u32) -> bool {
-        let Some(session) = self.open.get_mut(&conn) else { return false };
-        let budget = match role {
-            Role::Operator => self.budgets.entry(session.key).or_insert(OPERATOR_BUDGET),
-            Role::Member => self.budgets.entry(session.key).or_insert(MEMBER_BUDGET),
-            Role::Stranger => &mut session.stranger_budget,
-        };
-        session.waiting < MOST_WAITING && budget.take(now, cost)
+    pub fn is_connected(&self, key: PublicKey) -> bool {
+        self.own.contains_key(&key)
+    }
+
+    pub fn may_become_proxy(&self, conn: Conn) -> bool {
+        !self.open[&conn].is_proxy
+    }
+
+    pub fn make_proxy(&mut self, cx: &mut Context<'_>, conn: Conn, key: PublicKey, role: Role) {
+        let session = self.open.get_mut(&conn).expect("it has just called");
+        self.own.remove(&session.key);
+        (session.key, session.is_proxy, session.subscriber) = (key, true, None);
+        if role != Role::Stranger {
+            cx.net.admit(conn);
+        }
+        let proxies = self.proxies.entry(key).or_default();
+        proxies.push_back(conn);
+        if proxies.len() > if role == Role::Operator { MAX_OPERATOR_PROXIES } else { MAX_MEMBER_PROXIES } {
+            let oldest = proxies[0];
+            self.dismiss(cx, oldest);
+        }
+    }
+
+    pub fn stranger_allowance(&mut self, conn: Conn) -> &mut Allowance {
+        &mut self.open.get_mut(&conn).expect("it has just called").stranger_allowance
+    }
+
+    pub fn is_backed_up(&self, conn: Conn) -> bool {
+        self.open[&conn].answers_waiting >= MAX_WAITING_ANSWERS
     }
 
     /// All that the caller has at the hub becomes news to it.
-    pub fn subscribe(&mut self, conn: Conn, ledger: &Ledger) {
+    pub fn subscribe(&mut self, conn: Conn, ledger: &Ledger, peers: Option<Vec<PublicKey>>) {
         let Some(session) = self.open.get_mut(&conn) else { return };
-        let key = Some(session.key);
-        session.news = Some(News {
-            assets: ledger.balances_after(key, None).map(|((_, asset), _)| asset).collect(),
-            holds: ledger.holds_after(key, None).map(|(id, _)| id).collect(),
+        let (key, subscriber) = (session.key, session.subscriber.get_or_insert_default());
+        subscriber.peers = peers.filter(|peers| peers.len() <= MAX_WATCHED_PEERS);
+        subscriber.peers.iter_mut().for_each(|peers| peers.sort_unstable());
+        let holds = ledger.account(key).into_iter().flat_map(|account| &account.holds);
+        subscriber.news = News {
+            assets: ledger.balances_after(Some(key), None).map(|((_, asset), _)| asset).collect(),
+            holds: holds.filter(|hold| subscriber.watches(key, hold)).copied().collect(),
             due: None,
-        });
-        self.subscribers.insert(session.key, conn);
+        };
+    }
+
+    pub fn note_report(&mut self, conn: Conn, report: DepositReport) {
+        let subscriber = self.open.get_mut(&conn).and_then(|session| session.subscriber.as_mut());
+        if let Some(subscriber) = subscriber.filter(|_| report.returning.len() <= PAGE) {
+            subscriber.report = report;
+        }
+    }
+
+    /// `None` unless the node subscribes.
+    pub fn report_of(&self, node: PublicKey) -> Option<&DepositReport> {
+        self.open[self.own.get(&node)?].subscriber.as_ref().map(|subscriber| &subscriber.report)
     }
 
     /// Notes, for `account` if it subscribes, a change to its balance in `asset` or to `hold`.
     pub fn tell(&mut self, now: Time, account: PublicKey, asset: Name, hold: Option<HoldId>, haste: Haste) {
-        let Some(&conn) = self.subscribers.get(&account) else { return };
-        let Some(news) = self.open.get_mut(&conn).and_then(|session| session.news.as_mut()) else { return };
+        let Some(&conn) = self.own.get(&account) else { return };
+        let Some(subscriber) = self.open.get_mut(&conn).and_then(|session| session.subscriber.as_mut())
+        else {
+            return;
+        };
+        let is_watched = hold.is_none_or(|hold| subscriber.watches(account, &hold));
+        let news = &mut subscriber.news;
         news.assets.insert(asset);
-        news.holds.extend(hold);
-        if haste == Haste::Now {
+        news.holds.extend(hold.filter(|_| is_watched));
+        if haste == Haste::Now && is_watched {
             self.hurried.insert(conn);
         } else if news.due.is_none() {
             news.due = Some(now + LAZY_PUSH);
@@ -116,44 +212,61 @@ impl Sessions {
         }
     }
 
-    /// Sends the connection's news, if it has any.
-    pub fn push(&mut self, cx: &mut Context<'_>, conn: Conn, ledger: &Ledger) {
-        let Some(Session { key, news: Some(news), .. }) = self.open.get_mut(&conn) else { return };
-        let (key, news) = (*key, mem::take(news));
+    /// The connection's news goes first.
+    pub fn answer(&mut self, cx: &mut Context<'_>, conn: Conn, ledger: &Ledger, id: u64, reply: Reply) {
+        self.push(cx, conn, ledger);
+        self.send_when_durable(cx, conn, Kind::Answer, &FromHub::Answer { id, reply });
+    }
+
+    fn push(&mut self, cx: &mut Context<'_>, conn: Conn, ledger: &Ledger) {
+        let Some(Session { key, subscriber: Some(subscriber), .. }) = self.open.get_mut(&conn) else {
+            return;
+        };
+        let (key, news) = (*key, mem::take(&mut subscriber.news));
         let mut assets = news.assets.into_iter().peekable();
         let mut holds = news.holds.into_iter().peekable();
         while assets.peek().is_some() || holds.peek().is_some() {
             let update = Update {
                 balances: assets.by_ref().map(|asset| (asset, ledger.balance(key, asset))).collect(),
                 holds: holds.by_ref().take(PAGE).map(|id| (id, ledger.hold(&id))).collect(),
-                last_receipt: ledger.account(key).map_or(0, |account| account.last_receipt),
+                last_line: ledger.account(key).map_or(0, |account| account.lines),
             };
-            self.send_when_durable(cx, conn, &FromHub::Update(update));
+            self.send_when_durable(cx, conn, Kind::Update, &FromHub::Update(update));
         }
     }
 
-    pub fn send_when_durable(&mut self, cx: &mut Context<'_>, conn: Conn, frame: &FromHub) {
+    fn send_when_durable(&mut self, cx: &mut Context<'_>, conn: Conn, kind: Kind, frame: &FromHub) {
         if let Some(session) = self.open.get_mut(&conn) {
-            session.waiting += 1;
-            self.gate.hold(cx.journal.flush(), (conn, frame.to_bytes()));
+            *session.waiting(kind) += 1;
+            self.gate.hold(cx.journal.flush(), (conn, kind, frame.to_bytes()));
         }
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, ledger: &Ledger) {
+        self.release(cx);
         while let Some(&(due, conn)) = self.lazy.front() {
-            let live = self.open.get(&conn).and_then(|session| session.news.as_ref()?.due) == Some(due);
+            let live =
+                self.open.get(&conn).and_then(|session| session.subscriber.as_ref()?.news.due) == Some(due);
             if live && due > cx.now.time {
                 break;
             }
             self.lazy.pop_front();
             self.hurried.extend(live.then_some(conn));
         }
-        while let Some(conn) = self.hurried.pop_first() {
-            self.push(cx, conn, ledger);
+        for conn in mem::take(&mut self.hurried) {
+            if self.open.get(&conn).is_some_and(|session| session.updates_waiting >= MAX_WAITING_UPDATES) {
+                self.hurried.insert(conn);
+            } else {
+                self.push(cx, conn, ledger);
+            }
         }
-        while let Some((conn, frame)) = self.gate.release(cx.journal.committed()) {
+        self.release(cx);
+    }
+
+    fn release(&mut self, cx: &mut Context<'_>) {
+        while let Some((conn, kind, frame)) = self.gate.release(cx.journal.committed()) {
             if let Some(session) = self.open.get_mut(&conn) {
-                session.waiting -= 1;
+                *session.waiting(kind) -= 1;
                 cx.net.send(conn, &frame);
             }
         }

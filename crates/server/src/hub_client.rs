@@ -3,20 +3,23 @@
 //! Every request may be repeated, so one whose connection drops is sent again until the time is up.
 
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, iter, thread};
 
 use tallow_journal::JournalStatus;
 use tallow_ledger::{
-    Balance, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, Movement, MovementKey, Order, Outcome, PAGE,
-    Refusal, Reply, Request, STATEMENT_PAGE, ToHub,
+    Balance, CustomerDeposit, Fate, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, Movement, MovementKey,
+    Order, Outcome, PAGE, Refusal, Reply, Request, ToHub,
 };
 use tallow_money::{Name, Total};
 use tallow_net::Client;
 use tallow_wire::{Endpoint, Malformed, PublicKey, SecretKey};
 
+use crate::config::random_bytes;
+
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
 type Balances = Vec<((PublicKey, Name), Balance)>;
+type Holds = Vec<(HoldId, Hold)>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HubError {
@@ -35,9 +38,11 @@ impl From<Malformed> for HubError {
     }
 }
 
-/// A hub keeps one connection for each key, so two clients with the same key push each other off.
+/// It dials with a key of its own and acts for the account, so it pushes no other connection of the account's off.
 pub struct HubClient {
     client: Client,
+    /// Goes before every request, since any of them may be the first on a new connection.
+    introduction: Vec<u8>,
     timeout: Duration,
     last_id: u64,
 }
@@ -45,11 +50,26 @@ pub struct HubClient {
 impl HubClient {
     /// `timeout` is for each request, connecting included.
     pub fn new(key: &SecretKey, hub: Endpoint, timeout: Duration) -> io::Result<Self> {
-        Ok(Self { client: Client::new(key, hub)?, timeout, last_id: 0 })
+        let proxy = SecretKey::from_seed(random_bytes());
+        let introduction = ToHub { id: 0, request: Request::act_for(key, proxy.public()) }.to_bytes();
+        Ok(Self { client: Client::new(&proxy, hub)?, introduction, timeout, last_id: 0 })
     }
 
     pub fn make(&mut self, key: MovementKey, movement: Movement) -> Result<Total, HubError> {
-        Ok(self.orders(&[Order::Move { key, movement }])?[0]?)
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            match self.orders(&[Order::Move { key, movement }])?[0] {
+                Err(Refusal::Busy) if Instant::now() < deadline => thread::sleep(BUSY_PAUSE),
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    pub fn deposit_for(&mut self, deposit: CustomerDeposit) -> Result<Fate, HubError> {
+        match self.request(Request::DepositFor(deposit))? {
+            Reply::Deposited(fate) => Ok(fate),
+            _ => Err(mismatch()),
+        }
     }
 
     /// Takes any number of orders, and gives one outcome for each.
@@ -64,24 +84,46 @@ impl HubClient {
         Ok(outcomes)
     }
 
-    /// One account's, or everyone's. Pages are read one after another, so the hub may change between them.
     pub fn balances(&mut self, account: Option<PublicKey>) -> Result<Balances, HubError> {
-        all_pages(PAGE, |last| match self.request(Request::Balances { account, after: key_of(last) })? {
+        joined(self.balance_pages(account))
+    }
+
+    pub fn holds(&mut self, account: Option<PublicKey>) -> Result<Holds, HubError> {
+        joined(self.hold_pages(account))
+    }
+
+    pub fn statement(&mut self, account: PublicKey, after: u64) -> Result<Vec<Line>, HubError> {
+        joined(self.statement_pages(account, after))
+    }
+
+    /// One account's, or everyone's. Pages are read one after another, so the hub may change between them.
+    pub fn balance_pages(
+        &mut self,
+        account: Option<PublicKey>,
+    ) -> impl Iterator<Item = Result<Balances, HubError>> {
+        pages(move |last| match self.request(Request::Balances { account, after: key_of(last) })? {
             Reply::Balances(page) => Ok(page),
             _ => Err(mismatch()),
         })
     }
 
-    pub fn holds(&mut self, account: Option<PublicKey>) -> Result<Vec<(HoldId, Hold)>, HubError> {
-        all_pages(PAGE, |last| match self.request(Request::Holds { account, after: key_of(last) })? {
+    pub fn hold_pages(
+        &mut self,
+        account: Option<PublicKey>,
+    ) -> impl Iterator<Item = Result<Holds, HubError>> {
+        pages(move |last| match self.request(Request::Holds { account, after: key_of(last) })? {
             Reply::Holds(page) => Ok(page),
             _ => Err(mismatch()),
         })
     }
 
     /// The lines that follow line number `after`.
-    pub fn statement(&mut self, account: PublicKey, after: u64) -> Result<Vec<Line>, HubError> {
-        all_pages(STATEMENT_PAGE, |last: Option<&Line>| {
+    pub fn statement_pages(
+        &mut self,
+        account: PublicKey,
+        after: u64,
+    ) -> impl Iterator<Item = Result<Vec<Line>, HubError>> {
+        pages(move |last: Option<Line>| {
             match self
                 .request(Request::Statement { account, after: last.map_or(after, |line| line.number) })?
             {
@@ -103,6 +145,7 @@ impl HubClient {
         let (frame, deadline) =
             (ToHub { id: self.last_id, request }.to_bytes(), Instant::now() + self.timeout);
         loop {
+            self.client.send(&self.introduction, deadline)?;
             self.client.send(&frame, deadline)?;
             match self.answer(deadline)? {
                 Some(Reply::Refused(Refusal::Busy)) if Instant::now() < deadline => thread::sleep(BUSY_PAUSE),
@@ -119,7 +162,7 @@ impl HubClient {
             match FromHub::from_bytes(&frame)? {
                 FromHub::Answer { id, reply } if id == self.last_id => return Ok(Some(reply)),
                 FromHub::Unreadable(cause) => return Err(HubError::Malformed(cause)),
-                FromHub::Answer { .. } | FromHub::Update(_) => {}
+                FromHub::Answer { .. } | FromHub::Update(_) | FromHub::Unknown => {}
             }
         }
         Ok(None)
@@ -130,21 +173,25 @@ fn mismatch() -> HubError {
     HubError::Malformed("it does not fit the request".into())
 }
 
-fn key_of<K: Copy, V>(row: Option<&(K, V)>) -> Option<K> {
-    row.map(|(key, _)| *key)
+fn key_of<K, V>(row: Option<(K, V)>) -> Option<K> {
+    row.map(|(key, _)| key)
 }
 
-fn all_pages<T>(
-    full_page: usize,
-    mut page_after: impl FnMut(Option<&T>) -> Result<Vec<T>, HubError>,
-) -> Result<Vec<T>, HubError> {
-    let mut rows = Vec::new();
-    loop {
-        let page = page_after(rows.last())?;
-        let is_last = page.len() < full_page;
-        rows.extend(page);
-        if is_last {
-            return Ok(rows);
-        }
-    }
+/// Ends after a short page or an error.
+fn pages<T: Copy>(
+    mut page_after: impl FnMut(Option<T>) -> Result<Vec<T>, HubError>,
+) -> impl Iterator<Item = Result<Vec<T>, HubError>> {
+    let mut next = Some(None);
+    iter::from_fn(move || {
+        let page = page_after(next.take()?);
+        next = page.as_ref().ok().filter(|rows| rows.len() >= PAGE).map(|rows| rows.last().copied());
+        Some(page)
+    })
+}
+
+fn joined<T>(mut pages: impl Iterator<Item = Result<Vec<T>, HubError>>) -> Result<Vec<T>, HubError> {
+    pages.try_fold(Vec::new(), |mut rows, page| {
+        rows.extend(page?);
+        Ok(rows)
+    })
 }

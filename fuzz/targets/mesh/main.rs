@@ -113,7 +113,7 @@ fn request(at: Place, ask: Ask, wall: WallTime) -> Request {
         Ask::Payout { key: name, amount, to } => {
             let (amount, to) =
                 (amount.total().round_to(2, Round::Down), to.map(|to| key(to.node()).public()));
-            Request::Payout { account, key: name.to_string(), method: own, amount, to }
+            Request::Payout { account, key: name.to_string(), method: own, amount, to, memo: None }
         }
         Ask::Feed(price) => {
             let price = Price::from_steps(price.amount().0.into()).unwrap_or(Price::ONE);

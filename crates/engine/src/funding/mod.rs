@@ -1,20 +1,22 @@
 //! The node's side of its hubs: top-ups, captures, releases, payouts and customers' deposits.
 //!
 //! It promises that credit is only ever what a hub has reported, that no order leaves before the counters
-//! behind it are durable, and that a settlement may be late but happens exactly once. It assumes that a hub
-//! keeps what it has confirmed.
+//! behind it are durable, and that a settlement may be late but happens exactly once. A hub that has lost
+//! what it confirmed counts as down.
 //!
 //! `Funding` has a `Teller` for each hub, which has a `Purse` for each asset, which has a `Watch` for
 //! each lane. When money is short the purse asks the [`allocator`], and thinly funded lanes keep a `Reserve`
 //! and take `Loans`.
 
 pub mod allocator;
+mod deposits;
 mod loans;
 pub mod need;
 mod outbox;
 mod purse;
 mod refunds;
 mod reserve;
+mod rollback;
 mod session;
 mod teller;
 #[cfg(test)]
@@ -25,7 +27,7 @@ use std::collections::BTreeMap;
 
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Round, Total};
-use tallow_wire::{Endpoint, NetEvent, PublicKey, Time, earliest};
+use tallow_wire::{Endpoint, NetEvent, PublicKey, Time, WallTime, earliest};
 
 use self::purse::Purse;
 use self::teller::{Identity, Teller};
@@ -153,12 +155,12 @@ impl Funding {
         payout: Payout,
     ) -> Result<Payout, Refusal> {
         check_key(&payout.key)?;
-        let Payout { account, method, amount, to, .. } = payout;
+        let Payout { account, method, amount, to, memo, .. } = payout;
         if let Some(Activity::Payout(known)) = Activity::find(cx, &outbox::key_of(&payout)) {
-            let same = (known.method, known.amount, known.to) == (method, amount, to);
+            let same = (known.method, known.amount, known.to, known.memo) == (method, amount, to, memo);
             return if same { Ok(known) } else { Err(Refusal::KeyReused(payout.key)) };
         }
-        self.check_payout(method, amount)?;
+        self.check_payout(account, method, amount)?;
         let available = parts.accounts.available(account, method);
         if amount > available {
             return Err(Refusal::Insufficient { method, available, needed: amount });
@@ -182,9 +184,9 @@ impl Funding {
         teller.decimals.as_ref().map(|kept| kept.get(&asset).copied().ok_or_else(not_kept)).transpose()
     }
 
-    fn check_payout(&self, method: Method, amount: Total) -> Result<(), Refusal> {
+    fn check_payout(&self, account: Name, method: Method, amount: Total) -> Result<(), Refusal> {
         let (hub, asset, decimals) = (method.hub(), method.asset(), self.decimals_of(method)?);
-        if self.purse(method).is_some_and(|purse| purse.outbox.len() >= outbox::MOST_PENDING) {
+        if self.purse(method).is_some_and(|purse| !purse.outbox.has_room_for(account)) {
             return Err(Refusal::Busy("too many payouts are waiting for the hub"));
         }
         let cause = match decimals {
@@ -201,7 +203,7 @@ impl Funding {
         let accounts = self
             .tellers
             .values()
-            .flat_map(|teller| teller.purses.values().map(|purse| purse.view(teller.conn().is_some())));
+            .flat_map(|teller| teller.purses.values().map(|purse| purse.view(teller.is_up())));
         accounts.collect()
     }
 
@@ -213,8 +215,15 @@ impl Funding {
     /// Why a payout is pending, if it is.
     pub fn wait_of(&self, payout: &Payout) -> Option<PayoutWait> {
         let purse = self.purse(payout.method).filter(|_| payout.state == PayoutState::Pending)?;
-        let hub_up = self.tellers[&payout.method.hub()].conn().is_some();
+        let hub_up = self.tellers[&payout.method.hub()].is_up();
         Some(if hub_up { purse.wait_of(payout) } else { PayoutWait::HubConnection })
+    }
+
+    /// What the hubs' statements have shown of the node's own money since the last call: how much came in or went
+    /// out, and when. It is journalled as read in this round.
+    #[allow(dead_code)]
+    pub fn take_own_money(&mut self) -> impl Iterator<Item = (Method, i128, WallTime)> {
+        self.tellers.values_mut().flat_map(|teller| teller.own_money.drain(..))
     }
 
     pub fn pending_payouts(&self) -> usize {

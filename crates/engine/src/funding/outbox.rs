@@ -3,22 +3,22 @@
 //! A payout is journalled with its debit, and sent under one key until the hub's answer is definite. The hub
 //! remembers keys for ever, so it is paid exactly once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_ledger::{Movement, MovementKey, Order, Outcome, Refusal};
-use tallow_money::Total;
+use tallow_ledger::{Movement, MovementKey, Order, Outcome, Posting};
+use tallow_money::{Name, Total};
 use tallow_wire::PublicKey;
 
-use super::refunds::Refunds;
+use super::refunds::{self, Refunds};
 use super::{Parts, Record};
-use crate::history::{Activity, Payout, PayoutState};
+use crate::history::{Activity, Payout, PayoutState, own_account};
 use crate::store::entry_key;
 use crate::view::PayoutWait;
 
-/// For one method. Past it a payout is refused as busy.
-pub const MOST_PENDING: usize = 10_000;
+/// For one method. A customer may hold no more of these places than it leaves free.
+pub const MAX_PENDING: usize = 20_000;
 /// With the next, it keeps a batch within the hub's budget for one account.
 const MOST_PER_BATCH: usize = 128;
 /// Customers whose oldest payout may go in a batch, however long the queue before it.
@@ -28,6 +28,8 @@ const MOST_CUSTOMERS: usize = 128;
 pub struct Outbox {
     /// Oldest first. Each customer's are paid in order.
     pending: VecDeque<(MovementKey, Payout)>,
+    pending_total: Total,
+    pending_by_customer: BTreeMap<Name, usize>,
     /// The part of the hub balance that the first payouts have been granted so far.
     set_aside: Total,
     /// What has gone ahead of the oldest payout while it waits for money, less half of the grants since.
@@ -53,8 +55,19 @@ impl Outbox {
         self.pending.iter().map(|(_, payout)| payout)
     }
 
+    pub fn has_room_for(&self, customer: Name) -> bool {
+        self.pending_by_customer.get(&customer).unwrap_or(&0) + self.len() < MAX_PENDING
+    }
+
     pub fn total(&self) -> Total {
-        self.iter().chain(self.refunds.iter()).map(|payout| payout.amount).sum()
+        self.pending_total + self.refunds.total()
+    }
+
+    /// The statement lines that have yet to go back to this sender.
+    pub fn lines_owed_to(&self, sender: PublicKey) -> impl Iterator<Item = u64> {
+        let begun =
+            self.iter().filter(move |payout| (payout.account, payout.to) == (own_account(), Some(sender)));
+        begun.chain(self.refunds.to(sender)).map(refunds::line_of)
     }
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
@@ -66,9 +79,14 @@ impl Outbox {
         let key = key_of(&payout);
         self.refunds.follow(&payout);
         if payout.state == PayoutState::Pending {
+            self.pending_total += payout.amount;
+            *self.pending_by_customer.entry(payout.account).or_default() += 1;
             self.pending.push_back((key, payout));
         } else if let Some(index) = self.pending.iter().position(|(pending, _)| *pending == key) {
             self.pending.remove(index);
+            self.pending_total -= payout.amount;
+            let left = self.pending_by_customer.remove(&payout.account).filter(|count| *count > 1);
+            self.pending_by_customer.extend(left.map(|count| (payout.account, count - 1)));
             if index == 0 {
                 self.passed = Total::ZERO;
             }
@@ -81,7 +99,7 @@ impl Outbox {
         self.replay(payout.clone());
     }
 
-    /// `refund` is all that waits for its sender, from [`Refunds::added_up`].
+    /// `refund` comes from [`Refunds::added_up`].
     pub fn refund(&mut self, cx: &mut Context<'_>, refund: Payout) {
         Record::Refund(refund.clone()).append(cx, Urgency::Now);
         self.refunds.replay(refund);
@@ -123,12 +141,13 @@ impl Outbox {
     pub fn send_funded(&mut self, own: PublicKey, orders: &mut Vec<Order>) {
         let (mut money, mut passed) = (mem::take(&mut self.set_aside), self.passed);
         let (mut held_up, mut oldest) = (BTreeSet::new(), None);
+        let mut batch = Batch::new(own);
         for (key, payout) in self.next() {
             let may_pass = oldest.is_none_or(|oldest| passed + payout.amount <= oldest);
             if payout.amount <= money && may_pass && !held_up.contains(&payout.account) {
                 money -= payout.amount;
                 passed += oldest.map_or(Total::ZERO, |_| payout.amount);
-                orders.push(order(own, *key, payout));
+                orders.push(batch.order(*key, payout));
             } else {
                 held_up.insert(payout.account);
                 oldest = oldest.or(Some(payout.amount));
@@ -151,9 +170,10 @@ impl Outbox {
 
     /// Sends the first payouts whatever the balance. One that the hub paid without our hearing has already
     /// left the balance, and would otherwise wait for its money a second time. The hub refuses the others
-    /// if it cannot pay them.
+    /// if it cannot pay them, or not in their turn.
     pub fn send_unanswered(&self, own: PublicKey, orders: &mut Vec<Order>) {
-        orders.extend(self.next().map(|(key, payout)| order(own, *key, payout)));
+        let mut batch = Batch::new(own);
+        orders.extend(self.next().map(|(key, payout)| batch.order(*key, payout)));
     }
 
     pub fn answered(
@@ -166,7 +186,7 @@ impl Outbox {
         let Some((_, payout)) = self.pending.iter().find(|(pending, _)| *pending == key) else { return };
         let state = match outcome {
             Ok(_) => PayoutState::Paid,
-            Err(Refusal::Short { .. } | Refusal::NoAccount | Refusal::Busy) => return,
+            Err(refusal) if refusal.is_temporary() => return,
             Err(refusal) => {
                 parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
                 PayoutState::Returned(refusal.to_string())
@@ -176,14 +196,54 @@ impl Outbox {
         self.write(cx, &payout);
         self.take_refund(cx);
     }
+
+    /// The payee has sent back the payout with this key, by `posting`. Returns whether that is so: anyone can claim it.
+    pub fn came_back(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        key: MovementKey,
+        posting: Posting,
+    ) -> bool {
+        let Some(Activity::Payout(payout)) = Activity::find(cx, &key) else { return false };
+        let fits = (payout.to, payout.method.asset(), payout.amount)
+            == (posting.from, posting.asset, posting.amount);
+        if !fits || payout.memo.is_none() || matches!(payout.state, PayoutState::Returned(_)) {
+            return false;
+        }
+        parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
+        let cause = "the payee sent it back: it has no account of that name, or none with room for it";
+        self.write(cx, &Payout { state: PayoutState::Returned(cause.into()), ..payout });
+        true
+    }
 }
 
-fn order(own: PublicKey, key: MovementKey, payout: &Payout) -> Order {
-    let (asset, amount) = (payout.method.asset(), payout.amount);
-    let movement = match payout.to {
-        // A node never refunds a transfer without a memo, so two cannot pass money back and forth.
-        Some(to) => Movement::Transfer { to, asset, amount, memo: None },
-        None => Movement::Withdraw { account: own, asset, amount },
-    };
-    Order::Move { key, movement }
+/// Ties each payout to its customer's last, so that one which the hub refuses holds up the later ones.
+struct Batch {
+    own: PublicKey,
+    last_of: BTreeMap<Name, MovementKey>,
+}
+
+impl Batch {
+    fn new(own: PublicKey) -> Self {
+        Self { own, last_of: BTreeMap::new() }
+    }
+
+    fn order(&mut self, key: MovementKey, payout: &Payout) -> Order {
+        let (asset, amount) = (payout.method.asset(), payout.amount);
+        let movement = match (payout.to, payout.memo) {
+            // It has no memo, and a node never refunds such a transfer. So two cannot pass money back and forth.
+            (Some(to), _) if payout.account == own_account() => {
+                let movement = Movement::Refund { to, asset, amount, line: refunds::line_of(payout) };
+                return Order::Move { key, movement };
+            }
+            (Some(to), Some(memo)) => Movement::TracedTransfer { to, asset, amount, memo },
+            (Some(to), None) => Movement::Transfer { to, asset, amount, memo: None },
+            (None, _) => Movement::Withdraw { account: self.own, asset, amount },
+        };
+        match self.last_of.insert(payout.account, key) {
+            Some(earlier) => Order::MoveAfter { earlier, key, movement },
+            None => Order::Move { key, movement },
+        }
+    }
 }

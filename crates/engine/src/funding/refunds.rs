@@ -1,46 +1,96 @@
-//! Deposits for accounts that the node does not have, on their way back to the hub accounts that sent them.
+//! Deposits that the node cannot credit, on their way back to the hub accounts that sent them.
 //!
 //! A refund is a payout of [`own_account`], so it is paid exactly once. Only a few are in the outbox at a time.
-//! The rest wait here, added up by sender, so that a flood of them neither grows the node nor crowds out
-//! customers' payouts.
+//! The rest wait here, and their senders take turns, so that a flood of them neither grows the node without bound
+//! nor crowds out customers' payouts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
-use tallow_money::Total;
+use tallow_money::{Name, Total};
+use tallow_wire::PublicKey;
 
 use crate::history::{Payout, PayoutState, own_account};
 
-const MOST_IN_OUTBOX: usize = 16;
-pub const MOST_WAITING: usize = 4_096;
+const MAX_IN_OUTBOX: usize = 16;
+pub const MAX_SENDERS: usize = 4_096;
+/// Past either of these, even traced transfers are added up.
+const MAX_PER_SENDER: usize = 1_000;
+const MAX_KEPT_APART: usize = 16_384;
+const _: () =
+    assert!(MAX_PER_SENDER + MAX_IN_OUTBOX <= tallow_ledger::PAGE, "one report lists the operator's");
+
+/// Whether a refund may be added to an earlier one for the same sender.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Merge {
+    Freely,
+    /// Its sender could then not tell which transfer came back.
+    IfFull,
+    Never,
+}
 
 #[derive(Default)]
 pub struct Refunds {
-    /// Oldest first, and one for each sender.
-    waiting: VecDeque<Payout>,
+    /// By sender, oldest first.
+    waiting: BTreeMap<Option<PublicKey>, VecDeque<Payout>>,
+    count: usize,
+    total: Total,
     in_outbox: usize,
+    last_served: Option<PublicKey>,
+}
+
+/// Names what a statement line led to, in the node's history.
+pub fn key_of_line(hub: Name, line: u64) -> String {
+    format!("{hub}/{line}")
+}
+
+/// The first statement line that a refund is for.
+pub fn line_of(refund: &Payout) -> u64 {
+    refund
+        .key
+        .rsplit('/')
+        .next()
+        .and_then(|line| line.parse().ok())
+        .expect("a refund is named after its line")
 }
 
 impl Refunds {
     pub fn iter(&self) -> impl Iterator<Item = &Payout> {
-        self.waiting.iter()
+        self.waiting.values().flatten()
     }
 
-    /// What will be waiting for the sender, with this refund. `None` if there is no room for it.
-    pub fn added_up(&self, refund: Payout) -> Option<Payout> {
-        match self.iter().find(|earlier| earlier.to == refund.to) {
-            Some(earlier) => {
-                let amount = earlier.amount + refund.amount;
-                (amount <= Total::MAX).then(|| Payout { amount, ..earlier.clone() })
+    pub fn to(&self, sender: PublicKey) -> impl Iterator<Item = &Payout> {
+        self.waiting.get(&Some(sender)).into_iter().flatten()
+    }
+
+    pub fn total(&self) -> Total {
+        self.total
+    }
+
+    /// The last that will be waiting for the sender, with this refund. `None` if there is no room for it.
+    pub fn added_up(&self, refund: Payout, merge: Merge) -> Option<Payout> {
+        let Some(queue) = self.waiting.get(&refund.to) else {
+            return (self.waiting.len() < MAX_SENDERS).then_some(refund);
+        };
+        match merge {
+            Merge::Never => (queue.len() < MAX_PER_SENDER).then_some(refund),
+            Merge::IfFull if queue.len() < MAX_PER_SENDER && self.count < MAX_KEPT_APART => Some(refund),
+            Merge::IfFull | Merge::Freely => {
+                let last = queue.back()?;
+                let amount = last.amount + refund.amount;
+                (amount <= Total::MAX).then(|| Payout { amount, ..last.clone() })
             }
-            None => (self.waiting.len() < MOST_WAITING).then_some(refund),
         }
     }
 
     pub fn replay(&mut self, refund: Payout) {
-        match self.waiting.iter_mut().find(|earlier| earlier.to == refund.to) {
-            Some(earlier) => *earlier = refund,
-            None => self.waiting.push_back(refund),
+        let queue = self.waiting.entry(refund.to).or_default();
+        match queue.pop_back_if(|last| last.key == refund.key) {
+            Some(replaced) => self.total -= replaced.amount,
+            None => self.count += 1,
         }
+        self.total += refund.amount;
+        queue.push_back(refund);
     }
 
     /// Notes a payout that enters or leaves the outbox.
@@ -48,16 +98,25 @@ impl Refunds {
         if payout.account != own_account() {
             return;
         }
-        if payout.state == PayoutState::Pending {
-            self.waiting.pop_front_if(|refund| refund.key == payout.key);
-            self.in_outbox += 1;
-        } else {
+        if payout.state != PayoutState::Pending {
             self.in_outbox -= 1;
+            return;
+        }
+        (self.in_outbox, self.last_served) = (self.in_outbox + 1, payout.to);
+        if let Some(queue) = self.waiting.get_mut(&payout.to)
+            && let Some(refund) = queue.pop_front_if(|refund| refund.key == payout.key)
+        {
+            (self.count, self.total) = (self.count - 1, self.total - refund.amount);
+            if queue.is_empty() {
+                self.waiting.remove(&payout.to);
+            }
         }
     }
 
     /// The one that may enter the outbox now.
     pub fn next(&self) -> Option<Payout> {
-        self.waiting.front().filter(|_| self.in_outbox < MOST_IN_OUTBOX).cloned()
+        let later = self.waiting.range((Bound::Excluded(self.last_served), Bound::Unbounded));
+        let (_, queue) = later.chain(&self.waiting).next().filter(|_| self.in_outbox < MAX_IN_OUTBOX)?;
+        queue.front().cloned()
     }
 }

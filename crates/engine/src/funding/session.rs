@@ -1,4 +1,4 @@
-//! One connection to a hub, with one request outstanding at a time.
+//! One connection to a hub, with at most one request outstanding on each of two channels.
 //!
 //! This is funding's only way out, and a request can be held here until the journal has caught up with it.
 
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tallow_journal::{Context, Position};
 use tallow_ledger::{Frame, Request, ToHub};
-use tallow_wire::{Conn, Time};
+use tallow_wire::{Conn, Time, earliest};
 
 /// A hub that leaves a request unanswered for this long is dialled afresh.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -15,84 +15,106 @@ const PING_EVERY: Duration = Duration::from_secs(30);
 /// How long a connection must have been quiet before a starved lane makes it suspect.
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 
-enum State {
-    Idle { ping_at: Time },
-    Committing(Position, Request),
-    Asking { request: Request, give_up_at: Time },
-    Closing,
+/// Other accounts decide how much there is to read, so orders never wait behind that.
+#[derive(Clone, Copy)]
+pub enum Channel {
+    Orders,
+    Statement,
+}
+
+enum Stage {
+    Committing(Position),
+    Sent { give_up_at: Time },
+}
+
+struct Outstanding {
+    frame: ToHub,
+    stage: Stage,
 }
 
 pub struct Session {
     pub conn: Conn,
-    state: State,
+    /// By channel.
+    outstanding: [Option<Outstanding>; 2],
+    is_closing: bool,
     last_id: u64,
     heard_at: Time,
+    ping_at: Time,
 }
 
 impl Session {
     pub fn new(now: Time, conn: Conn) -> Self {
-        Self { conn, state: State::Idle { ping_at: now + PING_EVERY }, last_id: 0, heard_at: now }
+        let ping_at = now + PING_EVERY;
+        Self { conn, outstanding: [None, None], is_closing: false, last_id: 0, heard_at: now, ping_at }
     }
 
-    pub fn is_idle(&self) -> bool {
-        matches!(self.state, State::Idle { .. })
+    pub fn is_idle(&self, channel: Channel) -> bool {
+        self.outstanding[channel as usize].is_none() && !self.is_closing
     }
 
-    pub fn ask(&mut self, cx: &mut Context<'_>, request: Request) {
-        self.last_id += 1;
-        let frame = ToHub { id: self.last_id, request };
-        cx.net.send(self.conn, &frame.to_bytes());
-        self.state = State::Asking { request: frame.request, give_up_at: cx.now.time + PATIENCE };
+    /// The request leaves at the end of the round.
+    pub fn ask(&mut self, channel: Channel, request: Request) {
+        self.hold(channel, Position::default(), request);
     }
 
     /// Rules 1 and 5: the request leaves once every counter that it was computed from is durable.
-    pub fn ask_when_durable(&mut self, cx: &mut Context<'_>, request: Request) {
-        self.state = State::Committing(cx.journal.flush(), request);
+    pub fn ask_when_durable(&mut self, cx: &mut Context<'_>, channel: Channel, request: Request) {
+        self.hold(channel, cx.journal.flush(), request);
+    }
+
+    fn hold(&mut self, channel: Channel, until: Position, request: Request) {
+        self.last_id += 1;
+        let frame = ToHub { id: self.last_id, request };
+        self.outstanding[channel as usize] = Some(Outstanding { frame, stage: Stage::Committing(until) });
     }
 
     pub fn heard(&mut self, now: Time) {
         self.heard_at = now;
     }
 
-    /// The request that this answers, if it is the outstanding one.
+    /// The request that this answers, if it is outstanding.
     pub fn answered(&mut self, now: Time, id: u64) -> Option<Request> {
-        match std::mem::replace(&mut self.state, State::Idle { ping_at: now + PING_EVERY }) {
-            State::Asking { request, .. } if id == self.last_id => Some(request),
-            other => {
-                self.state = other;
-                None
-            }
-        }
+        let is_answered =
+            |asked: &mut Outstanding| asked.frame.id == id && matches!(asked.stage, Stage::Sent { .. });
+        let asked = self.outstanding.iter_mut().find_map(|asked| asked.take_if(is_answered))?;
+        self.ping_at = now + PING_EVERY;
+        Some(asked.frame.request)
     }
 
     /// A lane lacks credit, which may be because the hub's news no longer reaches us.
     pub fn suspect(&mut self) {
-        if let State::Idle { ping_at } = &mut self.state {
-            *ping_at = (self.heard_at + SUSPECT_AFTER).min(*ping_at);
-        }
+        self.ping_at = self.ping_at.min(self.heard_at + SUSPECT_AFTER);
     }
 
     pub fn close(&mut self, cx: &mut Context<'_>) {
         cx.net.close(self.conn);
-        self.state = State::Closing;
+        (self.outstanding, self.is_closing) = ([None, None], true);
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>) {
-        match &mut self.state {
-            State::Committing(position, request) if *position <= cx.journal.committed() => {
-                let request = std::mem::replace(request, Request::Ping);
-                self.ask(cx, request);
+        let now = cx.now.time;
+        if self.is_idle(Channel::Orders) && self.ping_at <= now {
+            self.ask(Channel::Orders, Request::Ping);
+        }
+        for asked in self.outstanding.iter_mut().flatten() {
+            if matches!(asked.stage, Stage::Committing(position) if position <= cx.journal.committed()) {
+                cx.net.send(self.conn, &asked.frame.to_bytes());
+                asked.stage = Stage::Sent { give_up_at: now + PATIENCE };
             }
-            State::Idle { ping_at } if *ping_at <= cx.now.time => self.ask(cx, Request::Ping),
-            State::Asking { give_up_at, .. } if *give_up_at <= cx.now.time => self.close(cx),
-            _ => {}
+        }
+        if self.give_up_at().is_some_and(|at| at <= now) {
+            self.close(cx);
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        match self.state {
-            State::Idle { ping_at: at } | State::Asking { give_up_at: at, .. } => Some(at),
-            State::Committing(..) | State::Closing => None,
-        }
+        earliest([self.give_up_at(), self.is_idle(Channel::Orders).then_some(self.ping_at)])
+    }
+
+    fn give_up_at(&self) -> Option<Time> {
+        earliest(self.outstanding.iter().flatten().map(|asked| match asked.stage {
+            Stage::Committing(_) => None,
+            Stage::Sent { give_up_at } => Some(give_up_at),
+        }))
     }
 }

@@ -1,30 +1,29 @@
 //! All of a node's business at one hub: what to ask next, and what the answers mean.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
-    Frame, FromHub, LARGEST_BATCH, Line, MOST_ASSETS, Movement, Order, Outcome, Posting, Refusal, Reply,
-    Request, Update,
+    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_WATCHED_PEERS, MOST_ASSETS, Movement, Order,
+    Outcome, Refusal, Reply, Request, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE};
-use tallow_wire::{Conn, PublicKey, Time, earliest};
+use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
 
+use super::deposits::{Deposits, NoRoom, Owner};
 use super::purse::Purse;
-use super::session::Session;
-use super::{Parts, Record};
+use super::session::{Channel, Session};
+use super::{Parts, Record, rollback};
 use crate::books::LaneId;
 use crate::event::Event;
-use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
-use crate::store::{HubProgress, entry_key};
+use crate::history::Activity;
+use crate::store::HubProgress;
 
 /// The least time between two batches.
 const PACE: Duration = Duration::from_millis(200);
 /// The wait after the hub refuses a whole request.
 const BACK_OFF: Duration = Duration::from_millis(500);
-/// The wait after a statement line that the node has no room for.
-const REREAD_AFTER: Duration = Duration::from_secs(2);
 
 /// The same for every hub.
 #[derive(Clone, Copy)]
@@ -34,8 +33,13 @@ pub struct Identity {
     pub settled_in_at: Time,
 }
 
-/// A statement line would take the node past one of its limits.
-struct NoRoom;
+/// Whether the hub on this connection still has all that it ever confirmed.
+enum Trust {
+    /// With the holds that it has reported, which are not in the books yet.
+    Unchecked(BTreeMap<HoldId, Hold>),
+    Sound,
+    WentBack,
+}
 
 pub struct Teller {
     hub: Name,
@@ -46,18 +50,19 @@ pub struct Teller {
     /// What the hub keeps, once it has said.
     pub decimals: Option<BTreeMap<Name, u8>>,
     pub halted: Option<String>,
+    pub own_money: Vec<(Method, i128, WallTime)>,
     session: Option<Session>,
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,
-    told_up: bool,
-    last_receipt: u64,
+    trust: Trust,
+    told_went_back: bool,
+    deposits: Deposits,
     /// Orders that did not fit the last batch.
     planned: VecDeque<Order>,
     /// When a purse next has something to do.
     due: Option<Time>,
     next_batch: Time,
     next_request: Time,
-    next_statement: Time,
 }
 
 impl Teller {
@@ -69,20 +74,25 @@ impl Teller {
             purses: BTreeMap::new(),
             decimals: None,
             halted: None,
+            own_money: Vec::new(),
             session: None,
             subscribed: false,
-            told_up: false,
-            last_receipt: 0,
+            trust: Trust::Unchecked(BTreeMap::new()),
+            told_went_back: false,
+            deposits: Deposits::default(),
             planned: VecDeque::new(),
             due: None,
             next_batch: Time(0),
             next_request: Time(0),
-            next_statement: Time(0),
         }
     }
 
     pub fn conn(&self) -> Option<Conn> {
         self.session.as_ref().map(|session| session.conn)
+    }
+
+    pub fn is_up(&self) -> bool {
+        matches!(self.trust, Trust::Sound)
     }
 
     /// Works on a purse, and notes when it next has something to do.
@@ -126,9 +136,11 @@ impl Teller {
     }
 
     pub fn down(&mut self, now: Time, parts: &mut Parts<'_>) {
-        self.session = None;
+        let was_up = self.is_up();
+        (self.session, self.trust, self.deposits) =
+            (None, Trust::Unchecked(BTreeMap::new()), Deposits::default());
         self.forget_plans(now, parts);
-        if std::mem::take(&mut self.told_up) {
+        if was_up {
             parts.events.push(Event::HubDown { hub: self.hub });
         }
     }
@@ -148,6 +160,7 @@ impl Teller {
                 .ok_or_else(|| "it answered a request that was not made".into())
                 .and_then(|request| self.on_answer(cx, own, request, reply, parts)),
             Ok(FromHub::Unreadable(cause)) => Err(format!("it could not read our frame: {cause}")),
+            Ok(FromHub::Unknown) => Ok(()),
             Err(error) => Err(error.to_string()),
         };
         if let Err(cause) = understood {
@@ -157,7 +170,7 @@ impl Teller {
     }
 
     fn on_update(&mut self, cx: &mut Context<'_>, own: PublicKey, update: Update, parts: &mut Parts<'_>) {
-        self.last_receipt = self.last_receipt.max(update.last_receipt);
+        self.deposits.last_line = self.deposits.last_line.max(update.last_line);
         for (asset, balance) in update.balances {
             if let Some(method) = self.method_of(asset)
                 && self.open_purse(method).is_ok()
@@ -165,13 +178,30 @@ impl Teller {
                 self.with_purse(method, |purse| purse.on_balance(cx.now.time, balance));
             }
         }
-        for (id, hold) in update.holds {
-            let peer = if id.payer == own { id.payee } else { id.payer };
-            match self.method_of(id.asset).and_then(|method| parts.books.find(peer, method)) {
-                Some(lane) if id.payer == own => parts.books.observe_out(cx, lane, hold),
-                Some(lane) if id.payee == own => parts.books.observe_in(cx, lane, hold),
-                _ => {}
-            }
+        update.holds.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
+    }
+
+    fn on_hold(
+        &mut self,
+        cx: &mut Context<'_>,
+        own: PublicKey,
+        id: HoldId,
+        hold: Hold,
+        parts: &mut Parts<'_>,
+    ) {
+        let peer = match id {
+            HoldId { payer, payee: peer, .. } if payer == own => peer,
+            HoldId { payer: peer, payee, .. } if payee == own => peer,
+            _ => return,
+        };
+        let Some(lane) = self.method_of(id.asset).and_then(|method| parts.books.find(peer, method)) else {
+            return;
+        };
+        match &mut self.trust {
+            Trust::Unchecked(reported) => _ = reported.insert(id, hold),
+            Trust::Sound if id.payer == own => parts.books.observe_out(cx, lane, hold),
+            Trust::Sound => parts.books.observe_in(cx, lane, hold),
+            Trust::WentBack => {}
         }
     }
 
@@ -184,22 +214,30 @@ impl Teller {
         parts: &mut Parts<'_>,
     ) -> Result<(), String> {
         match (request, reply) {
-            (Request::Ping, Reply::Pong) => {}
-            (Request::Subscribe, Reply::Subscribed { decimals, sequence }) => {
-                self.on_subscribed(own, decimals, sequence, parts);
+            (Request::Ping, Reply::Pong) | (Request::Report(_), Reply::Done | Reply::Refused(_)) => {}
+            (Request::Subscribe { .. }, Reply::Subscribed(subscription)) => {
+                self.on_subscribed(cx, own, subscription, parts);
             }
-            (Request::Batch { orders, .. }, Reply::Batch(outcomes)) if orders.len() == outcomes.len() => {
-                // With a slow hub the next batch is due already, and statements would never get a turn.
-                self.next_batch = self.next_batch.max(cx.now.time + Duration::from_millis(1));
+            (Request::Batch { sequence, orders }, Reply::Batch(outcomes))
+                if orders.len() == outcomes.len() =>
+            {
+                self.progress.confirmed = sequence;
+                // A lost order on a hold shows in the hold's counters.
+                if orders.iter().any(|order| order.movement().is_some()) {
+                    Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
+                }
                 (orders.into_iter().zip(outcomes))
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }
             (Request::Statement { .. }, Reply::Statement(lines)) => {
                 self.on_statement(cx, own, &lines, parts)?
             }
+            (Request::Statement { .. }, Reply::Refused(_)) => {
+                self.deposits.next_request = cx.now.time + BACK_OFF
+            }
             (request, Reply::Refused(refusal)) => {
                 tracing::debug!(hub = %self.hub, %refusal, "the hub refused a request");
-                self.subscribed &= request != Request::Subscribe;
+                self.subscribed &= !matches!(request, Request::Subscribe { .. });
                 self.next_request = cx.now.time + BACK_OFF;
                 let drops_orders = matches!(request, Request::Batch { .. }) || !self.planned.is_empty();
                 self.forget_plans(cx.now.time, parts);
@@ -214,12 +252,12 @@ impl Teller {
 
     fn on_subscribed(
         &mut self,
+        cx: &mut Context<'_>,
         own: PublicKey,
-        decimals: BTreeMap<Name, u8>,
-        sequence: u64,
+        subscription: Subscription,
         parts: &mut Parts<'_>,
     ) {
-        let (hub, own_sequence) = (self.hub, self.progress.sequence);
+        let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
         if sequence > own_sequence {
             self.halted = Some(format!(
                 "these books are old: hub {hub} has settled batch {sequence} for this key, and the journal ends \
@@ -228,18 +266,33 @@ impl Teller {
             return;
         }
         for (asset, purse) in &mut self.purses {
-            match decimals.get(asset) {
+            match subscription.decimals.get(asset) {
                 Some(decimals) => purse.decimals = *decimals,
                 None => {
                     tracing::warn!(%hub, %asset, "the hub does not keep this asset, so its lanes stay empty")
                 }
             }
         }
-        self.decimals = Some(decimals);
-        if !std::mem::replace(&mut self.told_up, true) {
+        if let Trust::Unchecked(reported) = &mut self.trust {
+            let reported = std::mem::take(reported);
+            if let Some(lost) =
+                rollback::lost(hub, own, &self.progress, parts.books, &subscription, &reported)
+            {
+                self.trust = Trust::WentBack;
+                if !std::mem::replace(&mut self.told_went_back, true) {
+                    tracing::error!(%hub, lost, "the hub has gone back, and counts as down until it has its latest data");
+                    parts.events.push(Event::HubWentBack { hub });
+                }
+                return;
+            }
+            (self.trust, self.told_went_back) = (Trust::Sound, false);
+            (self.deposits.operator, self.deposits.owes_report) =
+                (Some(subscription.operator), self.progress.line > 0);
+            reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
             parts.events.push(Event::HubUp { hub });
             self.plan_unanswered(own);
         }
+        self.decimals = Some(subscription.decimals);
     }
 
     fn plan_unanswered(&mut self, own: PublicKey) {
@@ -253,21 +306,24 @@ impl Teller {
         let (peer, asset) = match order {
             Order::Fund { payee, asset, .. } => (Some(payee), asset),
             Order::Capture { payer, asset, .. } | Order::Release { payer, asset, .. } => (Some(payer), asset),
-            Order::Move {
-                movement: Movement::Transfer { asset, .. } | Movement::Withdraw { asset, .. },
-                ..
-            } => (None, asset),
-            Order::Move { .. } => unreachable!("a node sends no other movement"),
+            Order::Move { movement, .. } | Order::MoveAfter { movement, .. } => (None, movement.asset()),
         };
-        let method = self.purses[&asset].method;
-        let lane = peer.and_then(|peer| parts.books.find(peer, method));
-        let lasting = outcome.err().filter(|refusal| !matches!(refusal, Refusal::Short { .. }));
+        let lasting = outcome.err().filter(|refusal| !refusal.is_temporary());
         if let Some(refusal) = lasting {
             tracing::warn!(%hub, ?order, %refusal, "the hub refused an order");
         }
-        self.with_purse(method, |purse| match (order, lane) {
-            (Order::Fund { .. }, Some(lane)) => purse.topped_up(now, lane, lasting.is_some()),
-            (Order::Move { key, .. }, _) => {
+        let Some(method) = self.method_of(asset) else {
+            if let Some((_, Movement::Refund { line, .. })) = order.movement()
+                && (outcome.is_ok() || lasting.is_some())
+            {
+                self.deposits.note_sent_back(now, line);
+            }
+            return;
+        };
+        let lane = peer.and_then(|peer| parts.books.find(peer, method));
+        self.with_purse(method, |purse| match (order, order.movement(), lane) {
+            (Order::Fund { .. }, _, Some(lane)) => purse.topped_up(now, lane, lasting.is_some()),
+            (_, Some((key, _)), _) => {
                 purse.outbox.answered(cx, parts, key, outcome);
                 purse.reconsider(now);
             }
@@ -276,7 +332,6 @@ impl Teller {
         lane.into_iter().for_each(|lane| parts.books.touch(lane));
     }
 
-    /// What each line leads to commits with the line number, so it happens once.
     fn on_statement(
         &mut self,
         cx: &mut Context<'_>,
@@ -288,47 +343,50 @@ impl Teller {
         if lines.is_empty() || !in_order {
             return Err("its statement has a gap".into());
         }
-        for line in lines {
-            if line.posting.to == Some(own)
-                && let Err(NoRoom) = self.on_receipt(cx, line, parts)
-            {
+        self.deposits.page_ended(cx.now.time, lines.len());
+        for (index, line) in lines.iter().enumerate() {
+            if let Err(NoRoom) = self.on_line(cx, own, line, parts) {
                 // To skip the line would lose a deposit, and to hang up would stop the lanes' top-ups.
-                tracing::warn!(hub = %self.hub, line = line.number, "deposits wait: too many assets or refunds");
-                self.next_statement = cx.now.time + REREAD_AFTER;
+                tracing::warn!(hub = %self.hub, line = line.number, "deposits wait behind one that the node has no room for");
+                self.deposits.pause(cx.now.time);
+                if self.planned.is_empty() {
+                    self.planned = self.deposits.unnameable_refunds(self.hub, own, &lines[index..]).into();
+                }
                 break;
             }
-            self.progress.line = line.number;
+            (self.progress.line, self.progress.line_at) = (line.number, Some(line.at));
+            self.deposits.owes_report |= line.trace.is_some() && line.posting.from == self.deposits.operator;
         }
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
         Ok(())
     }
 
-    /// A transfer goes to the customer that its memo names, or back to its sender if there is none such.
-    /// Without a memo it is the node's own.
-    fn on_receipt(&mut self, cx: &mut Context<'_>, line: &Line, parts: &mut Parts<'_>) -> Result<(), NoRoom> {
-        let Posting { from, asset, amount, .. } = line.posting;
-        let (Some(_), Some(method)) = (from, self.method_of(asset)) else { return Ok(()) };
-        self.open_purse(method)?;
-        let (key, at) = (format!("{}/{}", self.hub, line.number), cx.now.wall);
-        match line.memo {
-            Some(account) if parts.customers.contains_key(&account) => {
-                parts.accounts.credit(cx, account, method, amount);
-            }
-            Some(_) => {
-                let (account, state) = (own_account(), PayoutState::Pending);
-                let refund = Payout { account, key, method, amount, to: from, at, state };
-                let refund = self.purses[&asset].outbox.refunds.added_up(refund).ok_or(NoRoom)?;
-                self.with_purse(method, |purse| {
-                    purse.outbox.refund(cx, refund);
-                    purse.reconsider(cx.now.time);
-                });
-                return Ok(());
-            }
-            None => {}
+    fn on_line(
+        &mut self,
+        cx: &mut Context<'_>,
+        own: PublicKey,
+        line: &Line,
+        parts: &mut Parts<'_>,
+    ) -> Result<(), NoRoom> {
+        let is_receipt = line.posting.to == Some(own) && line.posting.from.is_some();
+        let Some(method) = self.method_of(line.posting.asset) else {
+            let is_settled = !is_receipt || line.memo.is_none() || self.deposits.take_sent_back(line.number);
+            return if is_settled { Ok(()) } else { Err(NoRoom) };
+        };
+        let is_own_money = if is_receipt {
+            self.open_purse(method)?;
+            let outbox = &mut self.purses.get_mut(&method.asset()).expect("it is open").outbox;
+            let owner = self.deposits.book(cx, parts, outbox, method, line)?;
+            self.with_purse(method, |purse| purse.reconsider(cx.now.time));
+            owner == Owner::Node
+        } else {
+            line.posting.to == Some(own)
+                || !matches!(Activity::find(cx, &line.key), Some(Activity::Payout(_)))
+        };
+        if is_own_money {
+            let sign = if line.posting.to == Some(own) { 1 } else { -1 };
+            self.own_money.push((method, sign * line.posting.amount.0.cast_signed(), line.at));
         }
-        let account = line.memo.unwrap_or_else(own_account);
-        let entry = entry_key("deposit", account, &key);
-        Activity::Credit(Credit { account, key, method, amount, at }).archive(cx, entry);
         Ok(())
     }
 
@@ -346,44 +404,68 @@ impl Teller {
         if self.next_request_at().is_some_and(|at| at <= cx.now.time) {
             self.ask_next(cx, identity, parts);
         }
+        if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
+            self.read_on(cx, identity.key);
+        }
         if let Some(session) = &mut self.session {
             session.end_round(cx);
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.next_request_at(), self.session.as_ref().and_then(Session::deadline)])
+        earliest([
+            self.next_request_at(),
+            self.next_reading_at(),
+            self.session.as_ref().and_then(Session::deadline),
+        ])
+    }
+
+    fn may_ask(&self, channel: Channel) -> bool {
+        let is_idle = self.session.as_ref().is_some_and(|session| session.is_idle(channel));
+        is_idle && self.halted.is_none() && !matches!(self.trust, Trust::WentBack)
     }
 
     fn next_request_at(&self) -> Option<Time> {
-        self.session.as_ref().filter(|session| session.is_idle() && self.halted.is_none())?;
         let pressing = (!self.subscribed || !self.planned.is_empty()).then_some(Time(0));
         let batch = self.due.map(|due| due.max(self.next_batch));
-        Some(earliest([pressing, batch, self.statement_due()])?.max(self.next_request))
+        earliest([pressing, batch])
+            .filter(|_| self.may_ask(Channel::Orders))
+            .map(|at| at.max(self.next_request))
     }
 
-    fn statement_due(&self) -> Option<Time> {
-        (self.last_receipt > self.progress.line).then_some(self.next_statement)
+    fn next_reading_at(&self) -> Option<Time> {
+        self.deposits.due(self.progress.line).filter(|_| self.may_ask(Channel::Statement))
     }
 
     fn ask_next(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        let now = cx.now.time;
-        let batch_is_due = self.due.is_some_and(|due| due.max(self.next_batch) <= now);
+        let batch_is_due = self.due.is_some_and(|due| due.max(self.next_batch) <= cx.now.time);
         if self.subscribed && self.planned.is_empty() && batch_is_due {
             self.plan(cx, identity, parts);
         }
-        let statement_is_due = self.statement_due().is_some_and(|due| due <= now);
         let Some(session) = &mut self.session else { return };
         if !self.subscribed {
             self.subscribed = true;
-            session.ask(cx, Request::Subscribe);
+            let lanes = parts.books.iter().filter(|(_, lane)| lane.method.hub() == self.hub);
+            let peers: BTreeSet<_> = lanes.map(|(_, lane)| lane.peer).collect();
+            let peers = (peers.len() <= MAX_WATCHED_PEERS).then(|| peers.into_iter().collect());
+            session.ask(Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
         } else if !self.planned.is_empty() {
             let orders = self.planned.drain(..self.planned.len().min(LARGEST_BATCH)).collect();
             self.progress.sequence += 1;
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
-            session.ask_when_durable(cx, Request::Batch { sequence: self.progress.sequence, orders });
-        } else if statement_is_due {
-            session.ask(cx, Request::Statement { account: identity.key, after: self.progress.line });
+            session.ask_when_durable(
+                cx,
+                Channel::Orders,
+                Request::Batch { sequence: self.progress.sequence, orders },
+            );
+        }
+    }
+
+    fn read_on(&mut self, cx: &mut Context<'_>, account: PublicKey) {
+        let (Some(session), after) = (&mut self.session, self.progress.line) else { return };
+        match self.deposits.take_report(after, self.purses.values().map(|purse| &purse.outbox)) {
+            Some(report) => session.ask_when_durable(cx, Channel::Statement, Request::Report(report)),
+            None => session.ask(Channel::Statement, Request::Statement { account, after }),
         }
     }
 

@@ -145,6 +145,10 @@ pub(crate) struct HubProgress {
     pub sequence: u64,
     /// The last statement line that was read for customers' deposits.
     pub line: u64,
+    /// When the hub booked that line.
+    pub line_at: Option<WallTime>,
+    /// The last batch that the hub is known to have answered.
+    pub confirmed: u64,
 }
 
 impl<'a> Record<'a> {

@@ -46,8 +46,13 @@ async fn pay_out(mesh: &Mesh, node: usize, keep: Total) -> anyhow::Result<bool> 
     let balance = mesh.balance(node).await?.unwrap_or_default();
     let Some(amount) = surplus(&mesh.plan, node, balance, keep) else { return Ok(false) };
     let asked_at = mesh.clock.now();
-    let payout =
-        NewPayout { key: asked_at.as_micros().to_string(), method: None, amount, to: mesh.plan.wallet(node) };
+    let payout = NewPayout {
+        key: asked_at.as_micros().to_string(),
+        method: None,
+        amount,
+        to: mesh.plan.wallet(node),
+        memo: None,
+    };
     let path = format!("/v1/accounts/{}/payouts", customer());
     mesh.ask(node, |api| api.post::<Payout>(&path, &payout)).await?;
     mesh.payouts.lock().expect("no holder panics").entry(node).or_default().confirm(asked_at, amount);

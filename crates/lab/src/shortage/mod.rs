@@ -222,7 +222,7 @@ impl Layer for Shortage {
         let asked = self.hub_at(wire, conn).map(|hub| (hub, ToHub::from_bytes(frame)));
         if let Some((hub, Ok(ToHub { request: Request::Batch { orders, .. }, .. }))) = asked {
             for order in orders {
-                if let Order::Move { key, movement: Movement::Transfer { asset, amount, .. } } = order
+                if let Some((key, Movement::Transfer { asset, amount, .. })) = order.movement()
                     && let Some(account) = self.account(asset, hub)
                     && account.payouts.insert(key)
                 {

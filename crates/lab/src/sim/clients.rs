@@ -236,6 +236,7 @@ impl Ask {
                 method: plan.home(node).name,
                 amount,
                 to: Some(plan.wallet(node)),
+                memo: None,
             },
             Self::Operate(ref request) => Request::clone(request),
             Self::Status => Request::Status,

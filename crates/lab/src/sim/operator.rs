@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Io, Service};
-use tallow_ledger::{
-    Frame, FromHub, LARGEST_BATCH, Line, Order, Refusal, Reply, Request, STATEMENT_PAGE, ToHub,
-};
+use tallow_ledger::{Frame, FromHub, LARGEST_BATCH, Line, Order, PAGE, Refusal, Reply, Request, ToHub};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time};
 
 /// A batch with no answer by then is sent again, which also finds a connection that has died silently.
@@ -77,7 +75,7 @@ impl Operator {
             }
             Reply::Statement(lines) => {
                 self.statements.entry(link.unread[0]).or_default().extend(&lines);
-                link.unread.pop_front_if(|_| lines.len() < STATEMENT_PAGE);
+                link.unread.pop_front_if(|_| lines.len() < PAGE);
             }
             _ => return,
         }

@@ -186,8 +186,18 @@ fn a_balance_past_the_largest_amount_survives_a_restart() {
     let amount = Total::MAX - Rig::FUNDS;
     rig.ask(0, Request::Credit { account, key: "all".into(), method, amount }).unwrap();
     rig.pay(1, 0, units(5));
-    rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount: Total::whole(1), to: None })
-        .unwrap();
+    rig.ask(
+        0,
+        Request::Payout {
+            account,
+            key: "rent".into(),
+            method,
+            amount: Total::whole(1),
+            to: None,
+            memo: None,
+        },
+    )
+    .unwrap();
     restart(&mut rig);
     assert_eq!(rig.balance(0), Total::MAX + units(4));
 }
@@ -203,8 +213,18 @@ fn a_hub_cannot_be_given_a_peers_key() {
 fn a_hub_that_was_sent_a_payout_cannot_be_swapped_for_another() {
     let mut rig = Layout::new(&[]).start(10);
     let (account, method) = (customer(), Rig::method());
-    rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount: Total::whole(1), to: None })
-        .unwrap();
+    rig.ask(
+        0,
+        Request::Payout {
+            account,
+            key: "rent".into(),
+            method,
+            amount: Total::whole(1),
+            to: None,
+            memo: None,
+        },
+    )
+    .unwrap();
     rig.run(SECOND);
     for other in [Some(Rig::endpoint(Process::Hub(1))), None] {
         let change = Change::Hub(method.hub(), other);

@@ -94,6 +94,8 @@ pub struct NewPayout {
     pub amount: Total,
     /// An account at the method's hub.
     pub to: PublicKey,
+    /// If `to` is another node: the account there to credit. Without it, the money is that node's own.
+    pub memo: Option<Name>,
 }
 
 impl AccountTerms {
@@ -220,9 +222,15 @@ async fn payout(
     Json(new): Json<NewPayout>,
 ) -> Result<Json<PayoutView>, ApiError> {
     let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
-    let request =
-        Request::Payout { account: customer.name, key, method, amount: new.amount, to: Some(new.to) };
-    Ok(Json(ask!(api, request => Payout)))
+    let request = Request::Payout {
+        account: customer.name,
+        key,
+        method,
+        amount: new.amount,
+        to: Some(new.to),
+        memo: new.memo,
+    };
+    Ok(Json(*ask!(api, request => Payout)))
 }
 
 /// Take a balance out of the hub altogether, once for each key
@@ -243,6 +251,7 @@ async fn withdraw(
     Json(new): Json<NewCredit>,
 ) -> Result<Json<PayoutView>, ApiError> {
     let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
-    let request = Request::Payout { account: customer.name, key, method, amount: new.amount, to: None };
-    Ok(Json(ask!(api, request => Payout)))
+    let request =
+        Request::Payout { account: customer.name, key, method, amount: new.amount, to: None, memo: None };
+    Ok(Json(*ask!(api, request => Payout)))
 }

@@ -47,6 +47,9 @@ pub struct Deposit {
 pub struct Payout {
     /// The key of an account at the method's hub
     to: PublicKey,
+    /// If that is another node's key: the account there to credit. Without it, the money is that node's own
+    #[arg(long, value_name = "NAME")]
+    memo: Option<Name>,
     #[command(flatten)]
     sum: SumWords,
     #[command(flatten)]
@@ -111,7 +114,13 @@ impl Payout {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let sum = self.sum.sum()?;
         let method = sum.currency.among(&node.account_methods().await?)?;
-        let new = NewPayout { key: self.key.or_new(), method: Some(method), amount: sum.total, to: self.to };
+        let new = NewPayout {
+            key: self.key.or_new(),
+            method: Some(method),
+            amount: sum.total,
+            to: self.to,
+            memo: self.memo,
+        };
         let waiting = spinner_with_key("Paying out", &new.key);
         let give_up = Instant::now() + LONGEST_PAYOUT;
         let view = loop {

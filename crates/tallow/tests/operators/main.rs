@@ -1,6 +1,7 @@
 //! The installed binary, used as its operators use it.
 
 mod crowds;
+mod hubs;
 mod monitoring;
 mod restoring;
 mod upgrading;

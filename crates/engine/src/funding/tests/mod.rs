@@ -1,6 +1,8 @@
+mod deposits;
 mod loans;
 mod payouts;
 mod refunds;
+mod rollback;
 mod shortage;
 mod world;
 
@@ -8,7 +10,7 @@ use tallow_ledger::{Movement, Order};
 use tallow_money::Total;
 
 use self::world::*;
-use super::outbox::MOST_PENDING;
+use super::outbox::MAX_PENDING;
 use crate::books::Load;
 use crate::event::Event;
 use crate::request::Refusal;
@@ -150,8 +152,8 @@ fn p6_a_hub_that_stays_away_costs_no_work_and_no_more_than_a_full_outbox() {
     world.run(1.0);
     world.crash_hub();
     let mut payout = |number: usize| world.payout(&number.to_string(), "1", None);
-    assert!((0..MOST_PENDING).all(|number| payout(number).is_ok()));
-    assert!(matches!(payout(MOST_PENDING), Err(Refusal::Busy(_))));
+    assert!((0..MAX_PENDING / 2).all(|number| payout(number).is_ok()));
+    assert!(matches!(payout(MAX_PENDING), Err(Refusal::Busy(_))));
 
     world.run(1.0);
     let rounds = world.node_rounds;

@@ -198,3 +198,61 @@ fn a_pending_payout_says_what_it_waits_for() {
     world.crash_node();
     assert_eq!(wait(&mut world, "large", "500"), Some(PayoutWait::HubConnection));
 }
+
+#[test]
+fn a_customers_payouts_stay_in_order_across_a_restart_of_the_hub_or_the_node() {
+    for crash in [World::crash_hub, World::crash_node] {
+        let (mut world, _) = behind_a_large_payout();
+        world.payout("small", "10", None).unwrap();
+        world.run(1.0);
+        crash(&mut world);
+        world.connect();
+        world.run(1.0);
+        assert_eq!(world.payout("small", "10", None), Ok(PayoutState::Pending));
+
+        world.deposit(NODE, usd("410"));
+        world.run(1.0);
+        let paid = world.statement(NODE).into_iter().filter(|line| line.posting.to.is_none());
+        assert_eq!(Vec::from_iter(paid.map(|line| line.posting.amount)), ["500", "10"].map(usd));
+    }
+}
+
+#[test]
+fn a_payout_does_not_pass_one_that_the_hub_finds_short_in_the_same_batch() {
+    let mut world = World::new(0, "100");
+    world.credit_customer("100");
+    world.node_disk_works = false;
+    world.payout("first", "1", None).unwrap();
+    world.payout("large", "80", None).unwrap();
+    world.payout("small", "10", None).unwrap();
+    world.node_disk_works = true;
+    world.run(0.1);
+    world.node_is_deaf = true;
+    world.make(
+        OPERATOR,
+        Movement::Withdraw { account: key(NODE), asset: method().asset(), amount: usd("50") },
+    );
+    world.run(0.5);
+    assert_eq!(world.batches.last().unwrap().len(), 2);
+    assert_eq!(world.available(NODE), usd("49"));
+}
+
+#[test]
+fn a_payout_behind_one_that_is_refused_for_good_is_still_paid() {
+    let mut world = World::new(0, "100");
+    world.credit_customer("100");
+    world.disconnect();
+    world.payout("typo", "60", Some(77)).unwrap();
+    world.payout("rent", "10", Some(WALLET)).unwrap();
+    world.connect();
+    world.run(1.0);
+    assert_eq!(world.payout("rent", "10", Some(WALLET)), Ok(PayoutState::Paid));
+}
+
+#[test]
+fn one_customers_pending_payouts_leave_room_for_the_others() {
+    let (mut world, other) = behind_a_large_payout();
+    let mut cent = |number: usize| world.payout(&number.to_string(), "0.01", None);
+    assert!((0..20_000).any(|number| matches!(cent(number), Err(Refusal::Busy(_)))));
+    assert!(world.payout_by(other, "small", "1", None).is_ok());
+}

@@ -5,7 +5,7 @@ use tallow_money::Total;
 use tallow_wire::{PublicKey, sha256};
 
 use super::world::*;
-use crate::funding::refunds::MOST_WAITING;
+use crate::funding::refunds::MAX_SENDERS;
 use crate::history::{Activity, PayoutState, own_account};
 use crate::settings::{Account, Change, Settings};
 use crate::store::entry_key;
@@ -52,7 +52,8 @@ fn a_refund_is_in_the_history_and_has_no_memo_that_could_send_it_back_again() {
     let Some(Activity::Payout(refund)) = in_history(&mut world, "payout", "hub/2") else { panic!() };
     assert_eq!((refund.to, refund.amount, refund.state), (Some(key(WALLET)), usd("7"), PayoutState::Paid));
     let orders = world.batches.concat();
-    assert!(matches!(orders[..], [Order::Move { movement: Movement::Transfer { memo: None, .. }, .. }]));
+    assert!(matches!(orders[..], [Order::Move { movement: Movement::Refund { .. }, .. }]));
+    assert_eq!(world.statement(WALLET).last().unwrap().memo, None);
 }
 
 #[test]
@@ -122,7 +123,7 @@ fn a_deposit_behind_too_many_refunds_waits_and_is_not_lost() {
         line.posting.from = line.posting.from.map(|_| PublicKey(sha256(&line.number.to_le_bytes())));
         line.posting.amount = usd("1000000"); // More than the node has, so none is paid.
     };
-    transfer_many(&mut world, MOST_WAITING + 100, "nobody");
+    transfer_many(&mut world, MAX_SENDERS + 100, "nobody");
     transfer(&mut world, WALLET, "7", Some("customer"));
     world.run(5.0);
     assert_eq!(world.node.machine.funding.view()[0].owed_in_payouts, Total::whole(1_000_000 * (4_096 + 16)));

@@ -34,6 +34,11 @@ pub fn method() -> Method {
     "USD@hub".parse().unwrap()
 }
 
+/// The hub keeps it, but with the hub's name it is too long for a method.
+pub fn long_asset() -> Name {
+    "X".repeat(30).parse().unwrap()
+}
+
 pub fn customer() -> Name {
     "customer".parse().unwrap()
 }
@@ -49,7 +54,7 @@ pub struct Node {
     pub funding: Funding,
     pub events: Vec<Event>,
     pub ask_release: Vec<(LaneId, Total)>,
-    customers: BTreeMap<Name, Account>,
+    pub customers: BTreeMap<Name, Account>,
 }
 
 fn open(books: &mut Books, id: LaneId) {
@@ -80,8 +85,7 @@ impl Machine for Node {
             Record::Counters(id, counters) => self.books.replay(id, counters),
             Record::Funding(record) => self.funding.replay(record),
             Record::Balance { account, method, credited, debited } => {
-                let balance = self.accounts.balance(account, method);
-                (balance.credited, balance.debited) = (Total(credited), Total(debited));
+                self.accounts.replay(account, method, Total(credited), Total(debited));
             }
             _ => unreachable!("funding writes no other record"),
         }
@@ -132,8 +136,11 @@ pub struct World {
 }
 
 fn new_hub() -> Hub {
-    Hub::new(tallow_ledger::Settings { operator: key(OPERATOR), assets: [(method().asset(), 2)].into() })
-        .unwrap()
+    Hub::new(tallow_ledger::Settings {
+        operator: key(OPERATOR),
+        assets: [(method().asset(), 2), (long_asset(), 2)].into(),
+    })
+    .unwrap()
 }
 
 impl World {
@@ -230,14 +237,29 @@ impl World {
 
     /// An order from anyone but the node.
     pub fn order(&mut self, who: u8, order: Order) -> Outcome {
-        let (conn, request) = (Conn(who.into()), Request::Batch { sequence: u64::MAX, orders: vec![order] });
+        match self.ask(who, Request::Batch { sequence: u64::MAX, orders: vec![order] }) {
+            Reply::Batch(outcomes) => outcomes[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Its first page.
+    pub fn statement(&mut self, who: u8) -> Vec<Line> {
+        match self.ask(OPERATOR, Request::Statement { account: key(who), after: 0 }) {
+            Reply::Statement(lines) => lines,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn ask(&mut self, who: u8, request: Request) -> Reply {
+        let conn = Conn(who.into());
         self.hub.on_net(NetEvent::Up(conn, key(who)));
         self.hub.on_net(NetEvent::Frame(conn, &ToHub { id: 0, request }.to_bytes()));
         self.hub.settle();
         let (_, answer) = self.hub.net.sent.extract_if(.., |(to, _)| *to == conn).last().unwrap();
         self.hub.on_net(NetEvent::Down(conn));
         match FromHub::from_bytes(&answer).unwrap() {
-            FromHub::Answer { reply: Reply::Batch(outcomes), .. } => outcomes[0],
+            FromHub::Answer { reply, .. } => reply,
             other => panic!("{other:?}"),
         }
     }
@@ -327,9 +349,14 @@ impl World {
             method: method(),
             amount: usd(amount),
             to: to.map(key),
+            memo: None,
             at: WallTime(0),
             state: PayoutState::Pending,
         };
+        self.ask_for(payout)
+    }
+
+    pub fn ask_for(&mut self, payout: Payout) -> Result<Payout, Refusal> {
         let result = self.node.call(|node, cx| {
             let (funding, mut parts) = node.split();
             funding.payout(cx, &mut parts, payout)

@@ -11,6 +11,10 @@ layout!(
     struct HubProgress {
         sequence: u64,
         line: u64,
+        #[since(2, None)]
+        line_at: Option<WallTime>,
+        #[since(2, 0)]
+        confirmed: u64,
     }
 );
 layout!(
@@ -20,6 +24,8 @@ layout!(
         method: Method,
         amount: Total,
         to: Option<PublicKey>,
+        #[since(2, None)]
+        memo: Option<Name>,
         at: WallTime,
         state: PayoutState,
     }

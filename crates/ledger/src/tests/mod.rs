@@ -1,3 +1,8 @@
+mod connections;
+mod deposits;
+mod formats;
+mod limits;
+
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -14,6 +19,7 @@ const ALICE: u8 = 1;
 const BOB: u8 = 2;
 const CAROL: u8 = 3;
 const STRANGER: u8 = 4;
+const SUBSCRIBE: Request = Request::Subscribe { peers: None, line: 0 };
 
 fn key(who: u8) -> PublicKey {
     PublicKey([who; 32])
@@ -72,6 +78,33 @@ impl Rig {
         hub.0.restart(new_hub());
         hub.connect();
         hub
+    }
+
+    /// Starts the hub again, with another operator's key in its settings.
+    fn replace_operator(&mut self, who: u8) {
+        self.0.restart(Hub::new(Settings { operator: key(who), assets: [(usd(), 2)].into() }).unwrap());
+        self.connect();
+    }
+
+    /// Opens accounts for this many more keys.
+    fn open_many(&mut self, count: u16) -> Vec<PublicKey> {
+        let keys: Vec<_> = (0..count)
+            .map(|n| PublicKey([n.to_be_bytes(), [9; 2]].concat().repeat(8).try_into().unwrap()))
+            .collect();
+        let orders: Vec<_> = (keys.iter().zip(2000..))
+            .map(|(&account, id)| once(id, Movement::Deposit { account, asset: usd(), amount: whole(1) }))
+            .collect();
+        for orders in orders.chunks(LARGEST_BATCH) {
+            self.ask(OPERATOR, Request::Batch { sequence: 0, orders: orders.into() });
+        }
+        keys
+    }
+
+    /// One order from a key that has no connection of its own.
+    fn order_by(&mut self, key: PublicKey, order: Order) {
+        self.deliver(NetEvent::Up(Conn(99), key));
+        self.order(99, order).unwrap();
+        self.deliver(NetEvent::Down(Conn(99)));
     }
 
     fn deliver(&mut self, event: NetEvent<'_>) {
@@ -206,7 +239,7 @@ fn a_sweep_takes_what_is_spare_and_its_repeat_takes_no_more() {
 #[test]
 fn p7_nothing_is_answered_pushed_or_shown_before_it_is_durable() {
     let mut hub = Rig::opened();
-    hub.ask(BOB, Request::Subscribe);
+    hub.ask(BOB, SUBSCRIBE);
     hub.send(ALICE, Request::Batch { sequence: 0, orders: vec![fund(BOB, 100), once(1, transfer(BOB, 1))] });
     hub.send(ALICE, Request::Batch { sequence: 0, orders: vec![once(1, transfer(BOB, 1))] });
     hub.send(OPERATOR, Request::Holds { account: None, after: None });
@@ -220,8 +253,8 @@ fn p7_nothing_is_answered_pushed_or_shown_before_it_is_durable() {
 #[test]
 fn funding_is_pushed_at_once_and_captures_lazily_together() {
     let mut hub = Rig::opened();
-    hub.ask(ALICE, Request::Subscribe);
-    hub.ask(BOB, Request::Subscribe);
+    hub.ask(ALICE, SUBSCRIBE);
+    hub.ask(BOB, SUBSCRIBE);
     let holds = |frames: Vec<FromHub>| match &frames[..] {
         [FromHub::Update(update)] => update.holds.iter().map(|(_, hold)| *hold).collect::<Vec<_>>(),
         other => panic!("expected one update, got {other:?}"),
@@ -268,7 +301,8 @@ fn p5_a_caller_over_its_budget_is_refused_at_once_and_alone() {
 #[test]
 fn a_malformed_frame_is_named_and_closes_the_connection() {
     let mut hub = Rig::opened();
-    for bytes in [&[][..], &[9, 0, 2], &[1, 0, 200], &[1, 0, 2, 0]] {
+    for bytes in [&[][..], &[9, 0, 2], &[1, 0, 2], &[2, 200]] {
+        hub.connect();
         hub.deliver(NetEvent::Frame(Conn(ALICE.into()), bytes));
         assert!(matches!(hub.heard(ALICE)[..], [FromHub::Unreadable(_)]), "{bytes:?}");
         assert_eq!(hub.0.net.closed.pop(), Some(Conn(ALICE.into())));
@@ -278,12 +312,7 @@ fn a_malformed_frame_is_named_and_closes_the_connection() {
 #[test]
 fn pages_list_every_row_once() {
     let mut hub = Rig::opened();
-    let accounts =
-        (0..PAGE as u16).map(|n| PublicKey([n.to_be_bytes(), [9; 2]].concat().repeat(8).try_into().unwrap()));
-    let orders = accounts
-        .zip(2000..)
-        .map(|(account, id)| once(id, Movement::Deposit { account, asset: usd(), amount: whole(1) }));
-    hub.ask(OPERATOR, Request::Batch { sequence: 0, orders: orders.collect() });
+    hub.open_many(PAGE as u16);
     let mut rows = Vec::new();
     for length in [PAGE, 3] {
         let after = rows.last().map(|(id, _)| *id);
@@ -295,13 +324,14 @@ fn pages_list_every_row_once() {
     }
     assert_eq!(rows, hub.ledger().balances().collect::<Vec<_>>());
 
-    (0..STATEMENT_PAGE as u128).for_each(|id| assert!(hub.order(ALICE, once(id, transfer(BOB, 1))).is_ok()));
+    (0..PAGE as u128)
+        .for_each(|id| assert!(hub.order(OPERATOR, once(5000 + id, deposit(BOB, whole(1)))).is_ok()));
     let mut numbers = |after| match hub.ask(BOB, Request::Statement { account: key(BOB), after }) {
         Reply::Statement(lines) => lines.iter().map(|line| line.number).collect::<Vec<_>>(),
         other => panic!("{other:?}"),
     };
-    assert_eq!(numbers(0), (1..=256).collect::<Vec<_>>());
-    assert_eq!(numbers(256), [257]);
+    assert_eq!(numbers(0), (1..=1024).collect::<Vec<_>>());
+    assert_eq!(numbers(1024), [1025]);
     assert!(numbers(u64::MAX).is_empty());
 }
 

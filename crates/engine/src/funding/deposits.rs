@@ -1,0 +1,142 @@
+//! The node's statement at one hub: when to read on, and what each line means for the books.
+//!
+//! What a line leads to commits with its number, so it happens once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tallow_journal::Context;
+use tallow_ledger::{DepositReport, Line, Movement, Order, PAGE, Posting, Trace};
+use tallow_money::{Method, Name};
+use tallow_wire::{PublicKey, Time};
+
+use super::Parts;
+use super::outbox::Outbox;
+use super::refunds::{Merge, key_of_line};
+use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
+use crate::store::entry_key;
+
+/// The wait after the statement's end, so that a trickle of lines shares pages.
+const PACE: Duration = Duration::from_millis(50);
+/// The wait after a line that could not be acted on.
+const REREAD_AFTER: Duration = Duration::from_secs(2);
+const MAX_SENT_BACK_AT_ONCE: usize = 256;
+
+/// A line would take the node past one of its limits.
+pub struct NoRoom;
+
+/// Whose money a transfer turned out to be.
+#[derive(PartialEq, Eq)]
+pub enum Owner {
+    Customer,
+    Sender,
+    Node,
+}
+
+/// What is known of the statement on one connection.
+#[derive(Default)]
+pub struct Deposits {
+    /// Whose deposits the hub wants a report on.
+    pub operator: Option<PublicKey>,
+    pub last_line: u64,
+    pub owes_report: bool,
+    pub next_request: Time,
+    /// Lines in an asset that the node has no method for, whose refund the hub has answered.
+    sent_back: BTreeSet<u64>,
+}
+
+impl Deposits {
+    pub fn due(&self, read: u64) -> Option<Time> {
+        match self.operator {
+            Some(_) if self.owes_report => Some(Time(0)),
+            Some(_) if self.last_line > read => Some(self.next_request),
+            _ => None,
+        }
+    }
+
+    pub fn take_report<'a>(
+        &mut self,
+        read: u64,
+        outboxes: impl Iterator<Item = &'a Outbox>,
+    ) -> Option<DepositReport> {
+        let operator = self.operator.filter(|_| std::mem::take(&mut self.owes_report))?;
+        let mut returning: Vec<_> = outboxes.flat_map(|outbox| outbox.lines_owed_to(operator)).collect();
+        returning.sort_unstable();
+        // A list that is cut short says nothing of the lines after it.
+        let read = returning.get(PAGE).map_or(read, |first_left_out| first_left_out - 1);
+        returning.truncate(PAGE);
+        Some(DepositReport { read, returning })
+    }
+
+    pub fn page_ended(&mut self, now: Time, lines: usize) {
+        self.next_request = if lines < PAGE { now + PACE } else { now };
+    }
+
+    pub fn pause(&mut self, now: Time) {
+        self.next_request = now + REREAD_AFTER;
+    }
+
+    /// A transfer goes to the customer that its memo names, or back to its sender if that cannot be. Without a memo it
+    /// is the node's own, unless it is a payout that has come back.
+    pub fn book(
+        &self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        outbox: &mut Outbox,
+        method: Method,
+        line: &Line,
+    ) -> Result<Owner, NoRoom> {
+        let (key, at) = (key_of_line(method.hub(), line.number), cx.now.wall);
+        let Posting { from, amount, .. } = line.posting;
+        let has_room = |name| {
+            parts
+                .customers
+                .get(&name)
+                .is_some_and(|account| amount <= parts.accounts.room(name, account, method))
+        };
+        match (line.memo, line.trace) {
+            (Some(account), _) if has_room(account) => parts.accounts.credit(cx, account, method, amount),
+            (Some(_), trace) => {
+                let merge = match trace {
+                    _ if from == self.operator => Merge::Never,
+                    Some(Trace::Wanted) => Merge::IfFull,
+                    _ => Merge::Freely,
+                };
+                let (account, state) = (own_account(), PayoutState::Pending);
+                let refund = Payout { account, key, method, amount, to: from, memo: None, at, state };
+                outbox.refund(cx, outbox.refunds.added_up(refund, merge).ok_or(NoRoom)?);
+                return Ok(Owner::Sender);
+            }
+            (None, Some(Trace::Returns(payout))) if outbox.came_back(cx, parts, payout, line.posting) => {
+                return Ok(Owner::Customer);
+            }
+            (None, _) => {}
+        }
+        let account = line.memo.unwrap_or_else(own_account);
+        let entry = entry_key("deposit", account, &key);
+        Activity::Credit(Credit { account, key, method, amount, at }).archive(cx, entry);
+        Ok(if line.memo.is_some() { Owner::Customer } else { Owner::Node })
+    }
+
+    /// The refunds for a run of lines whose asset makes no method with this node's name for the hub. The books cannot
+    /// even record them, so the statement is read no further until the hub has.
+    pub fn unnameable_refunds(&self, hub: Name, own: PublicKey, lines: &[Line]) -> Vec<Order> {
+        let refund = |line: &Line| {
+            let Posting { from, to, asset, amount } = line.posting;
+            let is_due = to == Some(own) && line.memo.is_some() && !self.sent_back.contains(&line.number);
+            let to = from.filter(|_| is_due && Method::new(asset.as_str(), hub.as_str()).is_err())?;
+            let key = entry_key("payout", own_account(), &key_of_line(hub, line.number));
+            Some(Order::Move { key, movement: Movement::Refund { to, asset, amount, line: line.number } })
+        };
+        lines.iter().filter_map(refund).take(MAX_SENT_BACK_AT_ONCE).collect()
+    }
+
+    pub fn note_sent_back(&mut self, now: Time, line: u64) {
+        self.sent_back.insert(line);
+        self.next_request = now;
+    }
+
+    pub fn take_sent_back(&mut self, line: u64) -> bool {
+        self.sent_back.remove(&line)
+    }
+}

@@ -1,0 +1,77 @@
+//! A hub whose every copy goes back to a snapshot.
+
+use tallow_ledger::Movement;
+use tallow_money::Total;
+
+use super::world::*;
+use crate::event::Event;
+
+fn deposit(world: &mut World, amount: &str) {
+    let (to, asset, memo) = (key(NODE), method().asset(), Some(customer()));
+    world.make(WALLET, Movement::Transfer { to, asset, amount: usd(amount), memo });
+}
+
+fn alerts(world: &World) -> usize {
+    world.node.machine.events.iter().filter(|event| matches!(event, Event::HubWentBack { .. })).count()
+}
+
+fn hub_is_up(world: &World) -> bool {
+    world.node.machine.funding.view()[0].hub_up
+}
+
+#[test]
+fn p7_a_hub_that_has_lost_anything_is_down_until_it_has_it_back() {
+    let losses: [fn(&mut World); 4] = [
+        |world| deposit(world, "5"),
+        |world| _ = world.payout("rent", "1", Some(WALLET)).unwrap(),
+        |world| world.peer_funds(0, "100"),
+        |world| assert!(world.send(0, "50")),
+    ];
+    for (number, (loss, restarts)) in
+        losses.into_iter().flat_map(|loss| [(loss, false), (loss, true)]).enumerate()
+    {
+        let mut world = World::new(1, "1000");
+        world.credit_customer("10");
+        let snapshot = world.hub.journal.clone();
+        loss(&mut world);
+        world.run(1.0);
+        world.node.checkpoint();
+        let (balance, counters) = (world.customer_balance(), *world.lane(0).counters());
+
+        let latest = std::mem::replace(&mut world.hub.journal, snapshot);
+        world.crash_hub();
+        if restarts {
+            world.crash_node();
+        }
+        // The statement is as long as it was, or longer, before the node is back.
+        (0..2).for_each(|_| deposit(&mut world, "700"));
+        world.peer_funds(0, "7");
+        world.connect();
+        let batches = world.batches.len();
+        world.run(60.0);
+        assert_eq!((hub_is_up(&world), alerts(&world), world.batches.len()), (false, 1, batches), "{number}");
+        assert_eq!((world.customer_balance(), *world.lane(0).counters()), (balance, counters), "{number}");
+
+        world.hub.journal = latest;
+        world.crash_hub();
+        world.connect();
+        deposit(&mut world, "3");
+        world.run(1.0);
+        assert_eq!((hub_is_up(&world), world.customer_balance()), (true, balance + usd("3")), "{number}");
+    }
+}
+
+#[test]
+fn p7_a_hub_that_lost_only_what_it_never_told_the_node_is_trusted() {
+    let mut world = World::new(1, "1000");
+    world.disconnect();
+    let snapshot = world.hub.journal.clone();
+    deposit(&mut world, "5");
+    world.hub.journal = snapshot;
+    world.crash_hub();
+    assert_eq!(world.customer_balance(), Total::ZERO);
+    deposit(&mut world, "7000");
+    world.connect();
+    world.run(1.0);
+    assert_eq!((hub_is_up(&world), alerts(&world), world.customer_balance()), (true, 0, usd("7000")));
+}

@@ -1,0 +1,72 @@
+//! The operator's idempotency keys belong to the role, so they outlive the key that holds it.
+//!
+//! A movement is stored under whichever key made it, and the ledger lists every key that was ever the operator's.
+//! A ledger from before that list is read through once, to find the movements of keys that are not on it.
+
+use tallow_journal::{Context, Journal};
+use tallow_wire::PublicKey;
+
+use crate::ledger::Change;
+use crate::store::rows::{self, Done};
+use crate::{Hub, Line, Movement, MovementKey, Posting};
+
+const IMPORTED_PER_ROUND: usize = 4096;
+
+impl Hub {
+    pub(crate) fn start_operator(&mut self, cx: &mut Context<'_>) {
+        self.note_operator(cx, self.settings.operator);
+        if !self.ledger.has_imported_keys() {
+            self.to_import = self.ledger.accounts().map(|(key, account)| (*key, account.lines)).collect();
+            self.import_keys(cx);
+        }
+    }
+
+    /// The first answer to the caller's use of this key.
+    pub(crate) fn done(
+        &self,
+        journal: &mut dyn Journal,
+        caller: PublicKey,
+        key: MovementKey,
+    ) -> Option<Done> {
+        if caller != self.settings.operator {
+            return rows::find_movement(journal, caller, key);
+        }
+        self.ledger.operators().iter().find_map(|operator| rows::find_movement(journal, *operator, key))
+    }
+
+    /// Does a round's share. Members are served meanwhile, and a restart begins again.
+    pub(crate) fn import_keys(&mut self, cx: &mut Context<'_>) {
+        for _ in 0..IMPORTED_PER_ROUND {
+            match self.to_import.pop() {
+                Some((_, 0)) => {}
+                Some((account, number)) => {
+                    self.to_import.push((account, number - 1));
+                    rows::find_line(cx.journal, account, number).inspect(|line| self.import(cx, line));
+                }
+                None => return self.write(cx, Change::KeysImported).expect("it moves no money"),
+            }
+        }
+    }
+
+    fn import(&mut self, cx: &mut Context<'_>, line: &Line) {
+        let Posting { from, to, asset, amount } = line.posting;
+        let (account, movement) = match (from, to) {
+            (None, Some(account)) => (account, Movement::Deposit { account, asset, amount }),
+            (Some(account), None) => (account, Movement::Withdraw { account, asset, amount }),
+            _ => return,
+        };
+        match rows::find_movement(cx.journal, account, line.key) {
+            // Only an operator can deposit to itself. That finds its transfers to customers too.
+            Some(done) if from.is_none() && done.is_of(movement) => self.note_operator(cx, account),
+            Some(_) if to.is_none() => {}
+            _ if self.done(cx.journal, self.settings.operator, line.key).is_some() => {}
+            _ => rows::keep_movement(cx, self.settings.operator, line.key, movement, amount),
+        }
+    }
+
+    fn note_operator(&mut self, cx: &mut Context<'_>, key: PublicKey) {
+        if !self.ledger.operators().contains(&key) {
+            self.write(cx, Change::Operator(key)).expect("it moves no money");
+        }
+    }
+}

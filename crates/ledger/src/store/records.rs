@@ -1,0 +1,75 @@
+//! From the ledger to the journal, and back.
+
+use tallow_journal::{Checkpoint, Context, Urgency};
+use tallow_wire::{Malformed, decode, encode};
+
+use super::unknown_version;
+use super::v1::{self, Record};
+use crate::ledger::{Account, Change, Ledger};
+
+pub fn append(cx: &mut Context<'_>, change: Change) {
+    cx.journal.append(Urgency::Now, &to_bytes(&Record::Change(change.into())));
+}
+
+pub fn replay(ledger: &mut Ledger, bytes: &[u8]) -> Result<(), Malformed> {
+    let [1, body @ ..] = bytes else { return Err(unknown_version(bytes)) };
+    match decode(body)? {
+        Record::Change(change) => {
+            let change = change.into();
+            ledger.apply(&change).map_err(|refusal| Malformed(format!("{change:?}: {refusal}")))?;
+        }
+        Record::Account(key, v1::Account { balances, lines, sequence, .. }) => {
+            let balances = balances.into_iter().map(|(asset, balance)| (asset, balance.into())).collect();
+            ledger.restore_account(key, Account::new(balances, lines, sequence));
+        }
+        Record::Hold(id, hold) => ledger.set_hold(id.into(), hold.into()),
+        Record::EndOfCheckpoint => {
+            if let Some(asset) = ledger.unbalanced_asset() {
+                return Err(Malformed(format!("the checkpoint's {asset} does not add up")));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
+    assert_eq!(ledger.unbalanced_asset(), None, "money was created or destroyed");
+    let operators = ledger.operators().iter().copied().map(v1::Change::Operator);
+    let changes = operators.chain(ledger.has_imported_keys().then_some(v1::Change::KeysImported));
+    let accounts = ledger.accounts().map(|(key, &Account { ref balances, lines, sequence, .. })| {
+        let balances = balances.iter().map(|(asset, balance)| (*asset, (*balance).into())).collect();
+        Record::Account(*key, v1::Account { balances, lines, last_receipt: lines, sequence })
+    });
+    let holds = ledger.holds().map(|(id, hold)| Record::Hold(id.into(), hold.into()));
+    for record in changes.map(Record::Change).chain(accounts).chain(holds).chain([Record::EndOfCheckpoint]) {
+        out(&to_bytes(&record));
+    }
+}
+
+fn to_bytes(record: &Record) -> Vec<u8> {
+    encode(&(1u8, record))
+}
+
+impl From<Change> for v1::Change {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::Hold(id, hold) => Self::Hold(id.into(), hold.into()),
+            Change::Post(posting) => Self::Post(posting.into()),
+            Change::Sequence(key, sequence) => Self::Sequence(key, sequence),
+            Change::Operator(key) => Self::Operator(key),
+            Change::KeysImported => Self::KeysImported,
+        }
+    }
+}
+
+impl From<v1::Change> for Change {
+    fn from(change: v1::Change) -> Self {
+        match change {
+            v1::Change::Hold(id, hold) => Self::Hold(id.into(), hold.into()),
+            v1::Change::Post(posting) => Self::Post(posting.into()),
+            v1::Change::Sequence(key, sequence) => Self::Sequence(key, sequence),
+            v1::Change::Operator(key) => Self::Operator(key),
+            v1::Change::KeysImported => Self::KeysImported,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The hub's movements, kept in the journal's history so that memory stays flat.
+//!
+//! A movement is stored under its caller's idempotency key, and as a numbered line for each account.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallow_journal::{Context, Entry, EntryKey, Journal};
+use tallow_money::Total;
+use tallow_wire::{Malformed, PublicKey, decode, encode, sha256};
+
+use super::unknown_version;
+use super::v1::{self, Place};
+pub use super::v1::{Done, Tracked};
+use crate::{Line, Movement, MovementKey, Trace};
+
+pub fn find_movement(journal: &mut dyn Journal, caller: PublicKey, key: MovementKey) -> Option<Done> {
+    Place::Movement(caller, key).load(journal, read_v1)
+}
+
+pub fn keep_movement(
+    cx: &mut Context<'_>,
+    caller: PublicKey,
+    key: MovementKey,
+    movement: Movement,
+    moved: Total,
+) {
+    Place::Movement(caller, key).store(cx, 1, &Done { movement: movement.into(), moved });
+}
+
+pub fn find_line(journal: &mut dyn Journal, account: PublicKey, number: u64) -> Option<Line> {
+    let (v1::Line { number, at, key, posting, memo }, trace) =
+        Place::Line(account, number).load(journal, |bytes| match bytes {
+            [2, body @ ..] => decode(body).map(|(line, trace)| (line, Some(trace))),
+            _ => read_v1(bytes).map(|line| (line, None)),
+        })?;
+    let trace = trace.map(|trace| match trace {
+        v1::Trace::Wanted => Trace::Wanted,
+        v1::Trace::Returns(key) => Trace::Returns(key),
+    });
+    Some(Line { number, at, key, posting: posting.into(), memo, trace })
+}
+
+pub fn keep_line(cx: &mut Context<'_>, account: PublicKey, line: Line) {
+    let Line { number, at, key, posting, memo, trace } = line;
+    let (place, line) =
+        (Place::Line(account, number), v1::Line { number, at, key, posting: posting.into(), memo });
+    match trace {
+        None => place.store(cx, 1, &line),
+        Some(Trace::Wanted) => place.store(cx, 2, &(line, v1::Trace::Wanted)),
+        Some(Trace::Returns(key)) => place.store(cx, 2, &(line, v1::Trace::Returns(key))),
+    }
+}
+
+pub fn find_deposit(journal: &mut dyn Journal, node: PublicKey, key: MovementKey) -> Option<Tracked> {
+    Place::Deposit(node, key).load(journal, read_v1)
+}
+
+pub fn keep_deposit(cx: &mut Context<'_>, node: PublicKey, key: MovementKey, deposit: &Tracked) {
+    Place::Deposit(node, key).store(cx, 1, deposit);
+}
+
+fn read_v1<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match bytes {
+        [1, body @ ..] => decode(body),
+        _ => Err(unknown_version(bytes)),
+    }
+}
+
+impl Place {
+    fn key(&self) -> EntryKey {
+        *sha256(&encode(self)).first_chunk().expect("a hash is longer than a key")
+    }
+
+    fn load<T>(
+        &self,
+        journal: &mut dyn Journal,
+        read: impl FnOnce(&[u8]) -> Result<T, Malformed>,
+    ) -> Option<T> {
+        journal.find(&self.key()).map(|bytes| read(&bytes).expect("the hub reads its own history"))
+    }
+
+    fn store(&self, cx: &mut Context<'_>, version: u8, value: &impl Serialize) {
+        let (Self::Movement(owner, _) | Self::Line(owner, _) | Self::Deposit(owner, _)) = self;
+        let (key, owner) = (self.key(), owner.to_string());
+        cx.journal.archive(Entry { key, owner, at: cx.now.wall, value: encode(&(version, value)) });
+    }
+}
+
+impl Done {
+    pub fn is_of(&self, movement: Movement) -> bool {
+        self.movement == movement.into()
+    }
+}
+
+/// Every kind of transfer is stored alike, so one that was first sent as a plain one is still known as a repeat.
+impl From<Movement> for v1::Movement {
+    fn from(movement: Movement) -> Self {
+        match movement {
+            Movement::Deposit { account, asset, amount } => Self::Deposit { account, asset, amount },
+            Movement::Withdraw { account, asset, amount } => Self::Withdraw { account, asset, amount },
+            Movement::Sweep { account, asset, most, leave } => Self::Sweep { account, asset, most, leave },
+            Movement::Transfer { to, asset, amount, memo } => Self::Transfer { to, asset, amount, memo },
+            Movement::TracedTransfer { to, asset, amount, memo } => {
+                Self::Transfer { to, asset, amount, memo: Some(memo) }
+            }
+            Movement::Refund { to, asset, amount, .. } => Self::Transfer { to, asset, amount, memo: None },
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What older and newer releases write.
+
+use tallow_wire::{encode, sha256};
+
+use super::*;
+
+#[test]
+fn a_newer_clients_request_is_refused_and_its_extra_fields_are_ignored() {
+    let mut hub = Rig::opened();
+    let longer = [ToHub { id: 7, request: Request::Ping }.to_bytes(), vec![1, 2, 3]].concat();
+    for (bytes, reply) in
+        [(vec![2, 7, 99, 1, 2], Reply::Refused(Refusal::Unsupported)), (longer, Reply::Pong)]
+    {
+        hub.deliver(NetEvent::Frame(Conn(ALICE.into()), &bytes));
+        assert_eq!(hub.heard(ALICE), [FromHub::Answer { id: 7, reply }]);
+    }
+    assert!(hub.0.net.closed.is_empty());
+}
+
+#[test]
+fn a_client_reads_past_what_only_a_newer_hub_sends() {
+    let update = FromHub::Update(Update::default());
+    assert_eq!(FromHub::from_bytes(&[update.to_bytes(), vec![1, 2, 3]].concat()), Ok(update));
+    assert_eq!(FromHub::from_bytes(&[2, 99, 1, 2, 3]), Ok(FromHub::Unknown));
+}
+
+#[test]
+fn a_movement_is_stored_where_and_as_the_first_release_stored_it() {
+    let mut hub = Rig::opened();
+    hub.order(ALICE, once(5, transfer(BOB, 1))).unwrap();
+    let mut row = |place: Vec<u8>| hub.0.journal.find(sha256(&place).first_chunk().unwrap());
+    let (name, none, amount) = (5u128.to_le_bytes(), None::<Name>, whole(1));
+    let posting = (Some(key(ALICE)), Some(key(BOB)), usd(), amount);
+    assert_eq!(
+        row(encode(&(0u8, key(ALICE), name))),
+        Some(encode(&(1u8, 3u8, key(BOB), usd(), amount, none, amount)))
+    );
+    assert_eq!(
+        row(encode(&(1u8, key(BOB), 2u64))),
+        Some(encode(&(1u8, 2u64, 1_800_000_000_000u64, name, posting, none)))
+    );
+    assert_eq!(hub.0.journal.records.last().unwrap().1, encode(&(1u8, 0u8, 1u8, posting)));
+}
+
+#[test]
+fn a_newer_releases_record_is_named_as_such() {
+    assert!(new_hub().replay(&[2, 0]).unwrap_err().0.contains("needs a newer Tallow"));
+}

@@ -1,0 +1,147 @@
+//! What a hub's operator does: brings outside money in, takes it out, and reads the ledger.
+
+mod listing;
+mod movements;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use tallow_ledger::Posting;
+use tallow_money::Name;
+use tallow_server::HubClient;
+use tallow_server::config::{Config, HubConfig, read_key};
+use tallow_wire::{Endpoint, PublicKey};
+
+use self::listing::list;
+use self::movements::{MovementArgs, Owner};
+use crate::output::{Format, columns, or_dash, row, timestamp};
+use crate::setup::{ConfigFile, OPERATOR_KEY_FILE};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct Ledger {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    file: ConfigFile,
+    /// The operator's key [default: operator.key, beside the config]
+    #[arg(long, value_name = "FILE", global = true)]
+    operator_key: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Show whether the hub's mirrors have caught up
+    Status,
+    /// Record money that came in from outside. The first deposit, which may be 0, opens the account
+    Deposit {
+        #[command(flatten)]
+        movement: MovementArgs,
+        /// The customer account that the node should credit. Without it, the money is the node's own capital
+        #[arg(long, value_name = "NAME")]
+        customer: Option<Name>,
+    },
+    /// Record money that left the hub
+    Withdraw(MovementArgs),
+    /// List the accounts' balances
+    Balances {
+        #[arg(value_parser = owner)]
+        owner: Option<PublicKey>,
+    },
+    /// List the holds
+    Holds {
+        #[arg(value_parser = owner)]
+        owner: Option<PublicKey>,
+    },
+    /// List an account's deposits, withdrawals and transfers
+    Statement {
+        #[arg(value_parser = owner)]
+        owner: PublicKey,
+    },
+}
+
+fn owner(text: &str) -> anyhow::Result<PublicKey> {
+    Owner::read(text).map(|owner| owner.key)
+}
+
+struct Operator {
+    hub: HubClient,
+    name: Option<Name>,
+    format: Format,
+}
+
+impl Ledger {
+    pub fn status(file: ConfigFile, format: Format) -> Self {
+        Self { action: Action::Status, file, operator_key: None, format }
+    }
+
+    pub fn run(self) -> anyhow::Result<()> {
+        let HubConfig { process, hub } = HubConfig::read(&self.file.config)?;
+        let key_file =
+            self.operator_key.unwrap_or_else(|| self.file.config.with_file_name(OPERATOR_KEY_FILE));
+        let secret = read_key(&key_file)?;
+        ensure!(secret.public() == hub.operator, "{} is not this hub's operator key", key_file.display());
+        let address = crate::local_address(process.listen).to_string();
+        let endpoint = Endpoint { key: read_key(&process.key_file)?.public(), address };
+        let client = HubClient::new(&secret, endpoint, TIMEOUT)?;
+        let mut operator = Operator { hub: client, name: process.name, format: self.format };
+        match self.action {
+            Action::Status => operator.status(),
+            Action::Deposit { movement, customer: None } => operator.deposit(movement),
+            Action::Deposit { movement, customer: Some(customer) } => {
+                operator.deposit_for(movement, customer)
+            }
+            Action::Withdraw(movement) => operator.withdraw(movement),
+            Action::Balances { owner } => operator.balances(owner),
+            Action::Holds { owner } => operator.holds(owner),
+            Action::Statement { owner } => operator.statement(owner),
+        }
+    }
+}
+
+impl Operator {
+    fn status(&mut self) -> anyhow::Result<()> {
+        let journal =
+            self.hub.status().context("the hub is down, or is starting and waits for its mirrors")?;
+        let caught_up = journal.mirrors.iter().filter(|mirror| mirror.caught_up).count();
+        let totals = [
+            row!["Hub", or_dash(self.name)],
+            row!["Commits", journal.commits],
+            row!["Mirrors", format!("{caught_up} of {} caught up", journal.mirrors.len())],
+        ];
+        let behind = journal.mirrors.iter().filter(|mirror| !mirror.caught_up);
+        let behind = behind.map(|mirror| row![if mirror.connected { "Behind" } else { "Down" }, mirror.key]);
+        let text = columns(totals.into_iter().chain(behind));
+        self.format.show(&json!({"name": self.name, "journal": journal}), |_| text)
+    }
+
+    fn balances(&mut self, owner: Option<PublicKey>) -> anyhow::Result<()> {
+        let header = ["account", "asset", "available", "deposited", "withdrawn"];
+        list(&self.format, header, self.hub.balance_pages(owner), |((account, asset), balance)| {
+            row![account, asset, balance.available, balance.deposited, balance.withdrawn]
+        })
+    }
+
+    fn holds(&mut self, owner: Option<PublicKey>) -> anyhow::Result<()> {
+        let header = ["payer", "payee", "asset", "locked", "funded", "captured", "released"];
+        list(&self.format, header, self.hub.hold_pages(owner), |(id, hold)| {
+            let (payer, payee) = (format!("{:.12}", id.payer), format!("{:.12}", id.payee));
+            row![payer, payee, id.asset, hold.locked(), hold.funded, hold.captured, hold.released]
+        })
+    }
+
+    fn statement(&mut self, owner: PublicKey) -> anyhow::Result<()> {
+        let party = |key: Option<PublicKey>| key.map_or("outside".into(), |key| format!("{key:.12}"));
+        let header = ["line", "time", "from", "to", "amount", "asset", "memo"];
+        list(&self.format, header, self.hub.statement_pages(owner, 0), |line| {
+            let Posting { from, to, asset, amount } = line.posting;
+            row![line.number, timestamp(line.at), party(from), party(to), amount, asset, or_dash(line.memo)]
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! Money that comes into the hub, and leaves it.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use clap::Args;
+use serde_json::json;
+use tallow_ledger::{CustomerDeposit, Fate, Movement, MovementKey, Refusal};
+use tallow_money::{Name, Total};
+use tallow_server::HubError;
+use tallow_wire::{PublicKey, sha256};
+
+use super::Operator;
+use crate::exit::Exit;
+use crate::key::Key;
+use crate::output::spinner_with_key;
+use crate::setup::Invite;
+use crate::sum::SumWords;
+
+/// How long a node has to connect, or to say what became of a deposit.
+const NODE_PATIENCE: Duration = Duration::from_secs(5);
+const POLL_EVERY: Duration = Duration::from_millis(25);
+/// No two real keys begin or end with this many bytes in common.
+const TELLING_BYTES: usize = 12;
+
+#[derive(Args)]
+pub struct MovementArgs {
+    /// A node's invite, or any public key
+    #[arg(value_parser = Owner::read)]
+    owner: Owner,
+    #[command(flatten)]
+    sum: SumWords,
+    #[command(flatten)]
+    key: Key,
+}
+
+#[derive(Clone, Copy)]
+pub struct Owner {
+    pub key: PublicKey,
+    /// It came from an invite, which has a checksum.
+    is_checked: bool,
+}
+
+impl Owner {
+    pub fn read(text: &str) -> anyhow::Result<Self> {
+        let is_checked = text.contains('-');
+        let key = if is_checked { Invite::of_node(text)?.endpoint.key } else { text.parse()? };
+        Ok(Self { key, is_checked })
+    }
+}
+
+struct Booking {
+    owner: Owner,
+    asset: Name,
+    amount: Total,
+    key: String,
+}
+
+impl Booking {
+    /// This hash and the steps' numbers are a stored format: with others, an old key would move money again.
+    fn key_of_step(&self, step: u8) -> MovementKey {
+        *sha256(format!("{step} {}", self.key).as_bytes()).first_chunk().expect("a hash is longer than a key")
+    }
+
+    fn explain(&self, error: HubError) -> anyhow::Error {
+        match error {
+            // A busy hub has not looked at the key, under which an earlier try may have been booked.
+            HubError::Refused(refusal) if refusal != Refusal::Busy => Exit::Refused.because(refusal),
+            other => Exit::unknown(other, &self.key),
+        }
+    }
+
+    fn json(&self) -> serde_json::Value {
+        json!({"key": self.key, "account": self.owner.key, "asset": self.asset, "amount": self.amount})
+    }
+
+    fn text(&self, verb: &str) -> String {
+        format!("{verb} {} {} for {}", self.amount, self.asset, self.owner.key)
+    }
+}
+
+impl Operator {
+    pub(super) fn deposit(&mut self, args: MovementArgs) -> anyhow::Result<()> {
+        let booking @ Booking { owner, asset, amount, .. } = &self.booking(args)?;
+        if !owner.is_checked
+            && let Some(meant) = self.near_miss(owner.key).map_err(|error| booking.explain(error))?
+        {
+            return Err(
+                Exit::Refused.because(format!("that key has no account, and looks like a slip for {meant}"))
+            );
+        }
+        self.make(
+            booking,
+            "Deposited",
+            Movement::Deposit { account: owner.key, asset: *asset, amount: *amount },
+        )
+    }
+
+    pub(super) fn withdraw(&mut self, args: MovementArgs) -> anyhow::Result<()> {
+        let booking = self.booking(args)?;
+        let Booking { owner, asset, amount, .. } = booking;
+        self.make(&booking, "Withdrew", Movement::Withdraw { account: owner.key, asset, amount })
+    }
+
+    pub(super) fn deposit_for(&mut self, args: MovementArgs, customer: Name) -> anyhow::Result<()> {
+        let booking = self.booking(args)?;
+        let waiting = spinner_with_key("Recording", &booking.key);
+        let fate = self.follow(CustomerDeposit {
+            deposit_key: booking.key_of_step(0),
+            transfer_key: booking.key_of_step(2),
+            node: booking.owner.key,
+            customer,
+            asset: booking.asset,
+            amount: booking.amount,
+            key_is_checked: booking.owner.is_checked,
+        });
+        drop(waiting);
+        let refused = format!("the node has no account named {customer}, or none with room for this");
+        let (fate, note) = match fate {
+            Ok(fate @ Fate::Credited) => (fate, format!("the node has credited {customer}")),
+            Ok(fate @ (Fate::Booked | Fate::Unread)) => (
+                fate,
+                format!(
+                    "the node has not said whether it credited {customer}. To ask again, run the command with --key {:?}",
+                    booking.key
+                ),
+            ),
+            Ok(Fate::Returned) => {
+                return Err(Exit::Refused
+                    .because(format!("{refused}. The deposit was returned, and is off the books")));
+            }
+            Ok(Fate::Returning) => {
+                return Err(Exit::Refused.because(format!(
+                    "{refused}. The deposit will be returned once the node has the money free, and is then off the books"
+                )));
+            }
+            Err(HubError::Refused(Refusal::NoCounterparty)) => {
+                return Err(Exit::Refused.because(
+                    "no account or connected node has that key: check it, or give the node's invite in its place",
+                ));
+            }
+            Err(error) => return Err(booking.explain(error)),
+        };
+        let mut done = booking.json();
+        done["state"] = json!(fate);
+        self.format.show(&done, |_| format!("{}: {note}", booking.text("Deposited")))
+    }
+
+    /// Books the deposit, and asks again until its fate is settled or the node has had its time.
+    fn follow(&mut self, deposit: CustomerDeposit) -> Result<Fate, HubError> {
+        let (mut known, give_up) = (self.hub.deposit_for(deposit), Instant::now() + NODE_PATIENCE);
+        while matches!(
+            known,
+            Ok(Fate::Unread | Fate::Returning) | Err(HubError::Refused(Refusal::NoCounterparty))
+        ) && Instant::now() < give_up
+        {
+            thread::sleep(POLL_EVERY);
+            match self.hub.deposit_for(deposit) {
+                // What is booked stays booked, whatever has become of the hub.
+                Err(_) if known.is_ok() => break,
+                answer => known = answer,
+            }
+        }
+        known
+    }
+
+    fn booking(&self, args: MovementArgs) -> anyhow::Result<Booking> {
+        let sum = args.sum.sum()?;
+        ensure!(sum.currency.hub.is_none() || sum.currency.hub == self.name, "that method is on another hub");
+        Ok(Booking {
+            owner: args.owner,
+            asset: sum.currency.asset,
+            amount: sum.total,
+            key: args.key.or_new(),
+        })
+    }
+
+    fn make(&mut self, booking: &Booking, verb: &str, movement: Movement) -> anyhow::Result<()> {
+        let waiting = spinner_with_key("Recording", &booking.key);
+        self.hub.make(booking.key_of_step(0), movement).map_err(|error| booking.explain(error))?;
+        drop(waiting);
+        self.format.show(&booking.json(), |_| booking.text(verb))
+    }
+
+    /// If the key has no account: an account whose key is nearly the same.
+    fn near_miss(&mut self, key: PublicKey) -> Result<Option<PublicKey>, HubError> {
+        if !self.hub.balances(Some(key))?.is_empty() {
+            return Ok(None);
+        }
+        let (start, end) = (&key.0[..TELLING_BYTES], &key.0[key.0.len() - TELLING_BYTES..]);
+        // Another command may open this very account meanwhile.
+        let is_near =
+            |other: &PublicKey| *other != key && (other.0.starts_with(start) || other.0.ends_with(end));
+        for page in self.hub.balance_pages(None) {
+            if let Some(other) = page?.into_iter().map(|((account, _), _)| account).find(is_near) {
+                return Ok(Some(other));
+            }
+        }
+        Ok(None)
+    }
+}
