@@ -10,11 +10,11 @@ use clap::Args;
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
-use tallow_engine::Payment;
+use tallow_engine::{Payment, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::ClientError;
 
-use super::pay::{Terms, exit_for, failure};
+use super::pay::{EARLIER, Sent, Terms, exit_for, failure};
 use super::remote::{Node, is_refusal};
 use super::sheet::{self, Decimal, Row};
 use crate::exit::Exit;
@@ -40,6 +40,9 @@ struct Outcome {
     payment: Option<Payment>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
+    /// The payment is an earlier run's, whose memo or terms differ from the row's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    earlier: bool,
     #[serde(skip)]
     exit: Option<Exit>,
 }
@@ -92,9 +95,11 @@ fn preview(rows: &[Row]) -> String {
 }
 
 impl Outcome {
-    fn new(line: u64, result: Result<Payment, ClientError>) -> Self {
+    fn new(line: u64, result: Result<Sent, ClientError>) -> Self {
         match result {
-            Ok(payment) => Self { line, exit: exit_for(payment.state), payment: Some(payment), error: None },
+            Ok(Sent { payment, is_earlier: earlier }) => {
+                Self { line, earlier, exit: exit_for(payment.state), payment: Some(payment), error: None }
+            }
             Err(error) => {
                 let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
                 Self::unanswered(line, exit, error)
@@ -103,7 +108,7 @@ impl Outcome {
     }
 
     fn unanswered(line: u64, exit: Exit, cause: impl ToString) -> Self {
-        Self { line, exit: Some(exit), payment: None, error: Some(cause.to_string()) }
+        Self { line, exit: Some(exit), payment: None, earlier: false, error: Some(cause.to_string()) }
     }
 
     fn cells(&self) -> [String; 5] {
@@ -113,7 +118,12 @@ impl Outcome {
         };
         let sent = format!("{} {}", payment.sent, payment.order.from);
         let delivered = format!("{} {}", payment.delivered, payment.delivered_in());
-        row![self.line, format!("{:?}", payment.state), sent, delivered, failure(payment)]
+        let cause = match (self.earlier, payment.state) {
+            (true, PaymentState::Complete) => "paid before, with another memo or other terms".into(),
+            (true, _) => format!("{EARLIER}. {}", failure(payment)),
+            (false, _) => failure(payment),
+        };
+        row![self.line, format!("{:?}", payment.state), sent, delivered, cause]
     }
 }
 

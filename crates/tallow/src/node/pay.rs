@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tallow_engine::{Address, Mode, Payment, PaymentState};
+use tallow_engine::{AccountView, Address, Mode, Payee, Payment, PaymentState};
 use tallow_money::{Method, Ppm, Total};
-use tallow_server::api::{ClientError, Destination, NewPayment};
+use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
 
 use super::batch::{self, FileOptions};
 use super::remote::{Node, explain, explain_with_key};
@@ -110,8 +110,40 @@ pub fn minimum(text: &str, arrives: Method) -> anyhow::Result<Total> {
     Ok(sum.total)
 }
 
+pub struct Sent {
+    pub payment: Payment,
+    /// The key had already sent this amount to this receiver, with another memo or other terms.
+    pub is_earlier: bool,
+}
+
+pub const EARLIER: &str = "sent before with another memo or other terms, and not sent again";
+
+/// What a key that the node refuses as used has done. To call that a refusal would invite a second payment.
+async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
+    let problem = |code, message| ClientError::Refused(Problem { code, message });
+    let unknown = |error| problem(Cause::Unavailable, format!("the key was used before, and {error}"));
+    let payment = node.client.payment(node.account, &new.key).await.map_err(unknown)?;
+    let to: Payee = match new.to.clone() {
+        Destination::Address(address) => address.into(),
+        Destination::Outside(name) => Payee::Outside(name),
+        Destination::Own(method) => {
+            let own: AccountView = node.client.get(&node.account_path("")).await.map_err(unknown)?;
+            Address { method, ..own.address }.into()
+        }
+    };
+    let Payment { order, state, .. } = &payment;
+    if (Some(order.from), &order.to, order.amount) == (new.from, &to, new.amount) {
+        return Ok(Sent { payment, is_earlier: true });
+    }
+    let first = format!("{} {} to {} ({state:?})", order.amount, order.from, order.to);
+    Err(problem(
+        Cause::KeyReused,
+        format!("the key {:?} was already used for {first}, so this was not sent", new.key),
+    ))
+}
+
 impl Terms {
-    pub async fn send(&self, node: &Node, payment: NewPayment) -> Result<Payment, ClientError> {
+    pub async fn send(&self, node: &Node, payment: NewPayment) -> Result<Sent, ClientError> {
         let payment = NewPayment {
             slippage_ppm: self.slippage.filter(|_| payment.minimum.is_none()),
             mode: if self.streamed { Mode::Streamed } else { Mode::Whole },
@@ -120,7 +152,12 @@ impl Terms {
         };
         let wait_s = self.timeout + GRACE_S;
         let client = node.client.with_timeout(Duration::from_secs(wait_s.into()) + SLOWEST_REPLY);
-        client.post(&node.account_path(&format!("/payments?wait_s={wait_s}")), &payment).await
+        match client.post(&node.account_path(&format!("/payments?wait_s={wait_s}")), &payment).await {
+            Err(ClientError::Refused(Problem { code: Cause::KeyReused, .. })) => {
+                earlier(node, &payment).await
+            }
+            answer => answer.map(|payment| Sent { payment, is_earlier: false }),
+        }
     }
 }
 
@@ -189,7 +226,11 @@ impl Single {
         let waiting = spinner_with_key("Paying", &key);
         let sent = self.terms.send(node, payment).await;
         drop(waiting);
-        report(node, &sent.map_err(|error| explain_with_key(error, &key))?)
+        let sent = sent.map_err(|error| explain_with_key(error, &key))?;
+        if sent.is_earlier {
+            eprintln!("It was {EARLIER}.");
+        }
+        report(node, &sent.payment)
     }
 }
 

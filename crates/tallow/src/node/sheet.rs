@@ -1,16 +1,18 @@
 //! Reads payments from a spreadsheet's CSV. What could mean two things is an error, never a guess.
 
+mod records;
+
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
-use csv::{ReaderBuilder, StringRecord, Trim};
 use data_encoding::HEXLOWER;
 use tallow_engine::{Address, LONGEST_KEY, LONGEST_MEMO};
 use tallow_money::{Method, Total};
 use tallow_server::api::{Destination, NewPayment};
 use tallow_wire::sha256;
 
+use self::records::{Record, records};
 use super::pay::minimum;
 use crate::sum::Sum;
 
@@ -39,44 +41,26 @@ pub fn read(
 ) -> anyhow::Result<Vec<Row>> {
     let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
     ensure!(!malformed, "the file is not UTF-8: save it as \"CSV UTF-8\"");
-    let width = |delimiter: &u8| records(&text, *delimiter).next().map(|(_, header)| header.len());
+    let width = |delimiter: &u8| records(&text, *delimiter).next().map(|header| header.width());
     let delimiter = [b'\t', b';', b','].into_iter().max_by_key(width).unwrap_or(b',');
     let mut records = records(&text, delimiter);
-    let (line, header) = records.next().context("the file is empty")?;
-    let header = columns(&header).with_context(|| format!("line {line} should be the header"))?;
+    let header = records.next().context("the file is empty")?;
+    let header = columns(&header).with_context(|| format!("line {} should be the header", header.line))?;
     ensure!(
         batch_key.is_some() || header.iter().any(|name| name == "key"),
         "so that a second run pays nobody twice, add a `key` column or name this batch, as in --key payroll-march"
     );
     let (alike, keys) = (HashMap::new(), HashMap::new());
-    let mut sheet = Sheet { header, methods, batch_key, decimal, delimiter, alike, keys };
-    let read = |(line, record)| sheet.row(line, &record).with_context(|| format!("line {line}"));
+    let mut sheet = Sheet { header, methods, batch_key, decimal, alike, keys };
+    let read = |record: Record<'_>| sheet.row(&record).with_context(|| format!("line {}", record.line));
     let rows: Vec<_> = records.map(read).collect::<Result<_, _>>()?;
     ensure!(!rows.is_empty(), "the file has a header and no payments");
     Ok(rows)
 }
 
-/// The rows that are not blank, each with the line on which it ends.
-fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
-    let mut builder = ReaderBuilder::new();
-    let mut reader = builder
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .trim(Trim::All)
-        .from_reader(text.as_bytes());
-    let mut record = StringRecord::new();
-    let next = move || {
-        let more = reader.read_record(&mut record).expect("any text in memory is a flexible CSV");
-        let end = reader.position();
-        let at_new_line = text.as_bytes()[..end.byte() as usize].ends_with(b"\n");
-        more.then(|| (end.line() - u64::from(at_new_line), record.clone()))
-    };
-    std::iter::from_fn(next).filter(|(_, record)| record.iter().any(|cell| !cell.is_empty()))
-}
-
-fn columns(header: &StringRecord) -> anyhow::Result<Vec<String>> {
-    let names: Vec<_> = header.iter().map(|name| name.to_lowercase().replace("currency", "asset")).collect();
+fn columns(header: &Record<'_>) -> anyhow::Result<Vec<String>> {
+    header.check_quotes()?;
+    let names: Vec<_> = header.cells().map(|name| name.to_lowercase().replace("currency", "asset")).collect();
     for (index, name) in
         names.iter().enumerate().filter(|(_, name)| !name.is_empty() && !name.starts_with('#'))
     {
@@ -98,7 +82,6 @@ struct Sheet<'a> {
     methods: &'a BTreeSet<Method>,
     batch_key: Option<&'a str>,
     decimal: Option<Decimal>,
-    delimiter: u8,
     /// How many rows so far pay the same to the same receiver.
     alike: HashMap<String, u32>,
     /// The line of each key so far.
@@ -106,17 +89,45 @@ struct Sheet<'a> {
 }
 
 impl Sheet<'_> {
-    fn row(&mut self, line: u64, record: &StringRecord) -> anyhow::Result<Row> {
+    fn column(&self, name: &str) -> Option<usize> {
+        self.header.iter().position(|column| column == name)
+    }
+
+    /// Whether each cell is surely the one that its column names.
+    fn check_shape(&self, record: &Record<'_>) -> anyhow::Result<()> {
+        record.check_quotes()?;
         let is_named = |index| self.header.get(index).is_some_and(|name: &String| !name.is_empty());
         if let Some((_, stray)) =
-            record.iter().enumerate().find(|(at, cell)| !cell.is_empty() && !is_named(*at))
+            record.cells().enumerate().find(|(at, cell)| !cell.is_empty() && !is_named(*at))
         {
             bail!("{stray:?} is under no column's name");
         }
-        let has_swallowed_a_row = |cell: &str| cell.contains('\n') && cell.contains("g.tallow.");
-        ensure!(!record.iter().any(has_swallowed_a_row), "a quote on an earlier line is not closed");
-        let cell =
-            |name| Some(record.get(self.header.iter().position(|column| column == name)?).unwrap_or(""));
+        ensure!(
+            record.has_line_end || !(record.width()..self.header.len()).any(is_named),
+            "the row is short and has no line end: the file may have been cut short"
+        );
+        // Had a comma split a number, the cells that a row needs would lie one further on.
+        let needed = ["to", "asset", "key"].map(|name| self.column(name)).into_iter().flatten();
+        let could_be_shifted = |index| needed.clone().all(|at| at < index || !record.cell(at + 1).is_empty());
+        for index in ["amount", "minimum"].into_iter().filter_map(|name| self.column(name)) {
+            let Some(digits) = record.digits_after_comma(index).filter(|_| could_be_shifted(index)) else {
+                continue;
+            };
+            // In a row as wide as the header, `100,95` before a minimum and `100,7` before a note are two cells.
+            let is_likely_a_cell = !digits.starts_with('0')
+                && (digits.len() == 1 || (digits.len() == 2 && self.column("minimum") == Some(index + 1)));
+            let (left, right) = (record.cell(index), record.cell(index + 1));
+            ensure!(
+                is_likely_a_cell && record.width() == self.header.len(),
+                "\"{left},{right}\" may be one number: write it without a comma, or write {left}.00 if it is two cells"
+            );
+        }
+        Ok(())
+    }
+
+    fn row(&mut self, record: &Record<'_>) -> anyhow::Result<Row> {
+        self.check_shape(record)?;
+        let (line, cell) = (record.line, |name| self.column(name).map(|index| record.cell(index)));
         let [to, amount, asset, memo, least] =
             ["to", "amount", "asset", "memo", "minimum"].map(|name| cell(name).unwrap_or(""));
         let (to, own_key) = (to.parse::<Address>()?, cell("key"));
@@ -138,11 +149,10 @@ impl Sheet<'_> {
     /// The cell, with a point for its decimal mark.
     fn number(&self, cell: &str) -> anyhow::Result<String> {
         let digits = cell.split_whitespace().next().unwrap_or("");
-        // Where cells are not split by commas, 1.234 may well be a thousand and more.
-        let could_be_thousands = self.delimiter != b','
-            && digits
-                .split_once('.')
-                .is_some_and(|(left, right)| left.len() <= 3 && left != "0" && right.len() == 3);
+        // In half the world 150.000 is a hundred and fifty thousand.
+        let could_be_thousands = digits
+            .split_once('.')
+            .is_some_and(|(left, right)| left.len() <= 3 && left != "0" && right.len() == 3);
         match self.decimal {
             Some(Decimal::Comma) if !digits.contains('.') => Ok(cell.replace(',', ".")),
             Some(Decimal::Comma) => bail!("{cell:?} has a point: save amounts without thousands separators"),
@@ -193,7 +203,11 @@ mod tests {
         for saved in [
             format!("\u{feff}{}", CLEAN.replace('\n', "\r\n")),
             format!(",,,\n{}", CLEAN.replace('\n', "\n\n,,,\n")),
-            CLEAN.replace("to,amount,asset", "To, Total ,Currency"),
+            CLEAN.replace("to,amount,asset", "To, Amount ,Currency"),
+            CLEAN.replace('\n', "\r"),
+            CLEAN.replace('\n', ",,\n"),
+            CLEAN.replace('\n', ",\n").replacen(",\n", "\n", 1),
+            CLEAN.trim_end().into(),
             CLEAN.replace(',', ";"),
             CLEAN.replace(',', "\t").replace("12.50", "12.5"),
             CLEAN.replace(",asset", "").replace(",KES", " kes"),
@@ -210,6 +224,76 @@ mod tests {
         assert_eq!(longer[1..], payments(CLEAN, None).unwrap());
     }
 
+    fn refusal(text: &str) -> String {
+        format!("{:#}", payments(text, None).expect_err(text))
+    }
+
+    #[test]
+    fn a_rows_key_never_changes() {
+        assert_eq!(payments(CLEAN, None).unwrap()[0].0, "march/6d493c76cc272f0a50db84d2");
+    }
+
+    #[test]
+    fn an_amount_in_doubt_is_refused() {
+        for (header, row, cause) in [
+            ("memo", "150.000,\n", "thousands separator"),
+            ("minimum", "150.00,149.000\n", "thousands separator"),
+            ("memo", "150,000,\n", "may be one number"),
+            ("memo,", "150,000,\n", "may be one number"),
+            ("memo", "150,500\n", "may be one number"),
+            ("memo", "1,234.50,\n", "may be one number"),
+            ("memo", "12,50\n", "may be one number"),
+            ("memo", "12,5,\n", "may be one number"),
+            ("#team,memo", "150,000,rent\n", "may be one number"),
+            ("minimum,memo", "150,000,,\n", "may be one number"),
+            ("minimum,memo", "150.00,149,000,\n", "may be one number"),
+            ("minimum,memo", "150.00,149,000 KES,\n", "may be one number"),
+            ("key,memo", "150,000,a,\n", "may be one number"),
+            ("memo", "15", "cut short"),
+            ("minimum,memo", "150.00,14", "cut short"),
+            ("minimum", "150.00,\"14", "cut short"),
+        ] {
+            let error = refusal(&format!("to,asset,amount,{header}\nTO,KES,{row}"));
+            assert!(error.starts_with("line 2: ") && error.contains(cause), "{row:?}: {error}");
+        }
+    }
+
+    #[test]
+    fn an_amount_beside_a_number_is_paid_when_it_can_mean_only_one_thing() {
+        for (header, row) in [
+            ("memo", "150,1041,\n"),
+            ("memo", "150.00,500\n"),
+            ("memo", "\"150\",500\n"),
+            ("memo", "150,12 March\n"),
+            ("memo", "150,\"a, \"\"b\"\"\nc, d\""),
+            ("memo", "150,a 5\" disk\n"),
+            ("memo", "150\n"),
+            ("minimum", "150,95\n"),
+            ("key", "150,001\n"),
+        ] {
+            let paid = payments(&format!("to,asset,amount,{header}\nTO,KES,{row}"), None).expect(row);
+            assert_eq!(paid[0].1, Total::whole(150), "{row:?}");
+        }
+        let dinars = payments("to,amount\nTO,1.250 KES\n", Some(Decimal::Point)).unwrap();
+        assert_eq!(dinars[0].1.to_string(), "1.25");
+    }
+
+    #[test]
+    fn no_row_is_swallowed_by_a_stray_quote() {
+        for line_end in ["\n", "\r\n", "\r"] {
+            for (text, line) in [
+                ("to,amount,memo\n\nTO,1 KES,\"\nTO,2 KES,\n", "line 3"),
+                ("to,amount,memo\nTO,1 KES,\"\nTO,2 KES,\"\nTO,3 KES,\n", "line 2"),
+                ("to,amount,memo\nTO,1 KES,\"a\nTO,2 KES,\"b\"\n", "line 2"),
+                ("to,amount,#note\nTO,1 KES,\"a\n$wallet.example/bo,2 KES,\n", "line 2"),
+                ("to,amount,\"#note\nTO,1 KES,a\"\nTO,2 KES,\n", "line 1 should be the header"),
+            ] {
+                let error = refusal(&text.replace('\n', line_end));
+                assert!(error.starts_with(&format!("{line}: a quote is not closed")), "{text:?}: {error}");
+            }
+        }
+    }
+
     #[test]
     fn a_doubtful_file_is_refused_with_its_line_and_cause() {
         for (text, cause) in [
@@ -217,11 +301,11 @@ mod tests {
             ("to,amount,asset\n\nTO,\"1,234\",KES\n", "line 3: \"1,234\" may have a thousands separator"),
             ("to,asset,amount\nTO,KES,12,50", "line 2: \"50\" is under no column's name"),
             ("to,amount\nTO,12\n", "line 2: \"12\" is not an amount and an asset"),
-            ("to,amount,memo\nTO,1 KES,\"rent\nTO,2 KES,\n", "line 3: a quote on an earlier line"),
+            ("to,amount,memo\nTO,1 KES,\"rent\nTO,2 KES,\n", "line 2: a quote is not closed"),
             ("to,amount,minimun\n", "line 1 should be the header: \"minimun\" is not one of"),
             ("key,to,amount\na,TO,1 KES\na,TO,2 KES\n", "line 3: the key \"a\" is on line 2 too"),
         ] {
-            let error = format!("{:#}", payments(text, None).unwrap_err());
+            let error = refusal(text);
             assert!(error.starts_with(cause), "{error}");
         }
     }
