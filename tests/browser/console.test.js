@@ -75,24 +75,16 @@ test("a quoted payment arrives, and a hostile memo stays text at both ends", asy
   await assertStaysText(page, "#statement");
 });
 
-test("pressing Pay again after a lost answer pays once", async (t) => {
-  const [page, before] = [await consoleOf(t, west), await amina.balance()];
-  await page.route("**/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-  await quote(page, "3");
-  await page.locator("#confirm").click();
-  await shown(page, "#outcome", "unknown");
-  await page.locator("#confirm").click();
-  await shown(page, "#outcome", "Paid 3.00 USD");
-  assert.equal(before - (await amina.balance()), units("3"));
-});
-
 test("an edit withdraws the quote, and the read token cannot pay", async (t) => {
   const [page, before] = [await consoleOf(t, west, west.setting("read_token")), await amina.balance()];
   await quote(page, "1");
-  await page.locator("#confirm").click();
-  await shown(page, "#outcome", "the read token changes nothing");
+  await shown(page, "#confirm");
   await page.locator("[name=amount]").fill("100");
   assert.ok(await page.locator("#confirm").isHidden());
+  await quote(page, "1");
+  await page.locator("#confirm").click();
+  await shown(page, "#outcome", "the read token changes nothing");
+  assert.ok(await page.locator("#outbox").isHidden());
   assert.equal(await amina.balance(), before);
 });
 

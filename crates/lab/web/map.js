@@ -2,7 +2,7 @@
 
 import { badge, bar, byId, card, el, elWith, show, svg, table, tile } from "./dom.js";
 import { figure, shortId, sum } from "./format.js";
-import { call, keepFresh } from "./session.js";
+import { call, keepFresh } from "./client.js";
 
 const COLOURS = ["blue", "good", "violet", "pink", "teal", "warn"];
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));

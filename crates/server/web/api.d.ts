@@ -16,6 +16,7 @@ declare namespace Api {
     commit_lag_us: number;
     traffic: Traffic;
     hub_accounts: HubAccount[];
+    problems?: string[];
   }
 
   interface Traffic {
@@ -34,7 +35,11 @@ declare namespace Api {
     short: boolean;
   };
   type Journal = { mirrors: { connected: boolean; caught_up: boolean }[] };
-  type Notice = { at: number; type: string; data?: { peer?: string; hub?: string; method?: string } };
+  type Notice = {
+    at: number;
+    type: string;
+    data?: { peer?: string; hub?: string; method?: string; asset?: string };
+  };
   type Peer = { name: string | null; key: string; id: string; up: boolean; frozen: boolean; lanes: Lane[] };
   type Load = { value: Amount; count: number };
 
@@ -66,15 +71,33 @@ declare namespace Api {
 
   type Account = { name: string; address: string; balances: Balance[] };
   type Balance = { method: string; balance: Amount; overdrawn: Amount; reserved: Amount };
-  type Quote = { from: string; to: string; amount: Amount; delivered: Amount; route: Hop[] };
+  type Quote = {
+    from: string;
+    to: string;
+    amount: Amount;
+    delivered: Amount;
+    route: Hop[];
+    needs_minimum?: string | null;
+  };
   type Hop = { node: string; method: string; amount: Amount };
 
+  type NewPayment = {
+    key: string;
+    from: string;
+    to: string;
+    amount: Amount;
+    minimum: Amount;
+    mode: string;
+    memo: string;
+  };
+
   interface Payment {
-    order: { from: string; to: string; memo: string };
+    order: { key: string; from: string; to: string; amount: Amount; memo: string };
     at: number;
     state: string;
     sent: Amount;
     delivered: Amount;
+    in_doubt: Amount;
     failure: { message: string } | null;
   }
 

@@ -4,10 +4,11 @@ import { badge, byId, el, show } from "./dom.js";
 import { shortId } from "./format.js";
 import { showFunding } from "./funding.js";
 import { noteTraffic, showOverview } from "./overview.js";
+import { followOutbox, showOutbox } from "./outbox.js";
 import { showAccount } from "./pay.js";
 import { showPeers } from "./peers.js";
 import { showPrices } from "./prices.js";
-import { call, keepFresh } from "./session.js";
+import { call, explain, keepFresh } from "./client.js";
 
 /** @type {Record<string, (status: Api.Status) => Promise<void>>} */
 const PAGES = {
@@ -29,16 +30,36 @@ function identity({ id, hub_accounts: accounts }) {
   ];
 }
 
-await keepFresh(async () => {
-  const asked = location.hash.slice(1);
-  const open = Object.hasOwn(PAGES, asked) ? asked : "overview";
-  /** @type {Api.Status} */
-  const status = await call("/v1/status");
-  noteTraffic(status);
-  show(byId("identity"), identity(status));
-  await PAGES[open](status);
+/** @param {string} open */
+function reveal(open) {
   for (const page of Object.keys(PAGES)) byId(`${page}-page`).hidden = page !== open;
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#${open}` ? "page" : null;
+  }
+}
+
+await keepFresh(async () => {
+  const asked = location.hash.slice(1);
+  const open = Object.hasOwn(PAGES, asked) ? asked : "overview";
+  /** @type {string[]} */
+  let problems = [];
+  try {
+    /** @type {Api.Status} */
+    const status = await call("/v1/status");
+    problems = status.problems ?? [];
+    noteTraffic(status);
+    show(byId("identity"), identity(status));
+    await Promise.all([followOutbox(status), PAGES[open](status)]);
+  } catch (error) {
+    // The error is shown too, and may be one of the problems.
+    problems = problems.filter((problem) => !explain(error).includes(problem));
+    throw error;
+  } finally {
+    show(
+      byId("problems"),
+      problems.map((problem) => el("p", problem)),
+    );
+    showOutbox();
+    reveal(open);
   }
 });

@@ -42,6 +42,12 @@ export const sum = (values) => values.reduce((total, value) => total + value, 0)
 /** @param {string} amount */
 export const exact = (amount) => amount.replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"));
 
+/** @param {string} amount @param {string} method */
+export const inFull = (amount, method) => `${exact(amount)} ${method.split("@")[0]}`;
+
+/** @param {string} address */
+export const methodOf = (address) => address.split(".").slice(3, 5).join("@");
+
 /** @param {string} amount */
 export function toUnits(amount) {
   const [whole, fraction = ""] = amount.split(".");

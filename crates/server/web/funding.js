@@ -3,10 +3,10 @@
 import { badge, bar, byId, card, el, show, table, tile } from "./dom.js";
 import { fromUnits, money, percent, toUnits } from "./format.js";
 import { peerLabel } from "./peers.js";
-import { call } from "./session.js";
+import { call } from "./client.js";
 
 const COLOURS = ["accent", "blue", "good", "violet", "teal", "pink"];
-const MOST_ROWS = 50;
+const MAX_ROWS = 50;
 
 /** Earned, and not yet captured from the peer's hold. @param {Api.Lane} lane */
 const uncaptured = ({ counters }) => toUnits(counters.earned) - toUnits(counters.hold_in.captured);
@@ -26,7 +26,7 @@ function methodCard({ method, hub_up, available, owed_in_payouts, short }, peers
   const colour = (index) => COLOURS[index % COLOURS.length];
 
   const rows = holds
-    .slice(0, MOST_ROWS)
+    .slice(0, MAX_ROWS)
     .map(({ peer, lane }, index) => [
       peerLabel(peer),
       percent(share(lane)),
@@ -64,8 +64,8 @@ function methodCard({ method, hub_up, available, owed_in_payouts, short }, peers
       ),
     ),
     table(heads, rows, "No lane uses this method."),
-    holds.length > MOST_ROWS &&
-      el("p.empty", `${holds.length - MOST_ROWS} smaller holds are on the Peers page.`),
+    holds.length > MAX_ROWS &&
+      el("p.empty", `${holds.length - MAX_ROWS} smaller holds are on the Peers page.`),
   );
 }
 

@@ -4,7 +4,7 @@ import { badge, bar, byId, card, el, show, table, tile } from "./dom.js";
 import { duration, figure, money, percent, REJECTS, shortId, sum, when } from "./format.js";
 import { exposureBar, lanesByTrouble, peerLabel } from "./peers.js";
 import { plot } from "./plot.js";
-import { call } from "./session.js";
+import { call } from "./client.js";
 
 const KEPT_SAMPLES = 180;
 const ROWS = 7;
@@ -58,26 +58,28 @@ function rates(which) {
 
 /** @param {Api.Status} status */
 export async function showOverview(status) {
-  /** @type {[Api.Peer[], Api.Journal, Api.Notice[]]} */
-  const [peers, journal, notices] = await Promise.all([
-    call("/v1/peers"),
-    call("/v1/journal"),
-    call("/v1/notices"),
-  ]);
   chart.setData([samples.slice(1).map(({ at }) => at), rates(0), rates(1), rates(2)]);
-  show(byId("tiles"), tiles(status, peers, journal));
   show(byId("rejects"), card(["Rejects", el("span.note", "bundles, since the start")], rejects(status)));
+  /** @type {Api.Journal} */
+  const journal = await call("/v1/journal");
+  /** @type {Api.Peer[]} */
+  const peers = await call("/v1/peers").catch((error) => {
+    // The books cannot be read while the mirrors are down, which is when the tiles matter most.
+    show(byId("tiles"), tiles(status, undefined, journal));
+    throw error;
+  });
+  show(byId("tiles"), tiles(status, peers, journal));
   show(
     byId("exposures"),
     card(["Exposure", el("span.note", "against the bound, with lanes in trouble first")], exposures(peers)),
   );
-  show(byId("notices"), card("Notices", latest(notices, peers)));
+  show(byId("notices"), card("Notices", latest(await call("/v1/notices"), peers)));
 }
 
-/** @param {Api.Status} status @param {Api.Peer[]} peers @param {Api.Journal} journal */
+/** @param {Api.Status} status @param {Api.Peer[] | undefined} peers @param {Api.Journal} journal */
 function tiles(status, peers, { mirrors }) {
   const { payments_complete: complete, payments_incomplete: incomplete } = status.traffic;
-  const losing = peers.flatMap((peer) => peer.lanes).filter((lane) => Number(lane.loss) > 0).length;
+  const losing = peers?.flatMap((peer) => peer.lanes).filter((lane) => Number(lane.loss) > 0).length;
   const good = mirrors.filter((mirror) => mirror.connected && mirror.caught_up).length;
   return [
     tile(
@@ -99,7 +101,7 @@ function tiles(status, peers, { mirrors }) {
     tile(
       "Lanes funded",
       `${status.lanes_funded} of ${status.lanes}`,
-      losing ? `${losing} with a loss` : "none with a loss",
+      losing ? `${losing} with a loss` : peers && "none with a loss",
       losing ? "bad" : "plain",
     ),
     tile(

@@ -1,8 +1,9 @@
-// Quote, then pay. Each quote gets one idempotency key, so pressing Pay again can never pay twice.
+// Quote, then pay. The Pay button sends the order that the quote shows, and goes when the form no longer matches it.
 
+import { call, explain, Refused } from "./client.js";
 import { badge, byId, card, el, elWith, show, table, tile } from "./dom.js";
-import { exact, fromUnits, money, shortId, toUnits, when } from "./format.js";
-import { call, explain, Refused } from "./session.js";
+import { exact, fromUnits, inFull, methodOf, money, shortId, toUnits, when } from "./format.js";
+import { describe, isOutstanding, send, showOutbox } from "./outbox.js";
 
 const MILLION = 1_000_000n;
 const HISTORY_ROWS = 12;
@@ -12,52 +13,59 @@ const TONES = { complete: "good", paid: "good", pending: "warn", partial: "warn"
 
 const form = /** @type {HTMLFormElement} */ (byId("order"));
 const fields = /** @type {HTMLFieldSetElement} */ (byId("fields"));
+const methods = /** @type {HTMLSelectElement} */ (byId("methods"));
 const confirmation = /** @type {HTMLButtonElement} */ (byId("confirm"));
 
 /** @param {string} name */
 const field = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
-const accountPath = () => `/v1/accounts/${encodeURIComponent(field("account").value.trim())}`;
+const accountName = () => field("account").value.trim();
+/** @param {string} account */
+const pathOf = (account) => `/v1/accounts/${encodeURIComponent(account)}`;
+const formValues = () =>
+  JSON.stringify(["account", "from", "to", "amount", "slippage", "memo"].map((name) => field(name).value));
 
-/** @param {string} address */
-const methodOf = (address) => address.split(".").slice(3, 5).join("@");
-
-/** @param {string} amount @param {string} method */
-const inFull = (amount, method) => `${exact(amount)} ${method.split("@")[0]}`;
-
-/** What the Pay button sends. @type {{ path: string, order: object } | undefined} */
+/** What the Pay button sends. @type {{ account: string, order: Api.NewPayment, formValues: string } | undefined} */
 let offer;
+/** The account whose methods "From" lists. @type {string | undefined} */
+let methodsOwner;
 let hasListedAccounts = false;
 
 function withdrawOffer() {
   [offer, confirmation.hidden] = [undefined, true];
+  show(byId("quote"), el("p.empty", "Nothing is paid until you have seen a quote."));
 }
 
 /** @param {string} text @param {import("./dom.js").Tone} tone */
 const say = (text, tone) => show(byId("outcome"), el(`span.${tone}`, text));
 
+/** Another account starts at its home method. After that, options are only added, so the choice never moves. @param {string} name @param {Api.Account} account */
+function listMethods(name, { address, balances }) {
+  if (methodsOwner !== name) methods.replaceChildren();
+  methodsOwner = name;
+  for (const method of [methodOf(address), ...balances.map(({ method }) => method)]) {
+    if (![...methods.options].some(({ value }) => value === method)) methods.append(el("option", method));
+  }
+}
+
 async function quote() {
+  const name = accountName();
+  if (methodsOwner !== name) listMethods(name, await call(pathOf(name)));
   const [from, to, amount] = ["from", "to", "amount"].map((name) => field(name).value.trim());
-  const query = new URLSearchParams({ ...(from && { from }), to, amount });
+  const [slippage, memo, asked] = [BigInt(field("slippage").value), field("memo").value, formValues()];
+  // The quote says "or nothing is paid".
+  const mode = "whole";
   /** @type {Api.Quote} */
-  const quoted = await call(`${accountPath()}/quote?${query}`);
-  const minimum = fromUnits(
-    (toUnits(quoted.delivered) * (MILLION - BigInt(field("slippage").value))) / MILLION,
-  );
-  const key = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
-  const order = {
-    key,
-    from: quoted.from,
-    to: quoted.to,
-    amount: quoted.amount,
-    minimum,
-    memo: field("memo").value,
-  };
-  offer = { path: `${accountPath()}/payments`, order };
+  const quoted = await call(`${pathOf(name)}/quote?${new URLSearchParams({ from, to, amount, mode })}`);
+  const minimum = fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
+  const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
+  const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, minimum, mode, memo };
+  offer = { account: name, order, formValues: asked };
 
   const method = methodOf(quoted.to);
   const hops = quoted.route.map((hop) => [shortId(hop.node), hop.method, exact(hop.amount)]);
   show(
     byId("quote"),
+    el("p", `From ${name} in ${order.from} to `, el("code", order.to)),
     el(
       "div.tiles",
       tile(
@@ -66,60 +74,59 @@ async function quote() {
         `at least ${inFull(minimum, method)}, or nothing is paid`,
       ),
     ),
+    quoted.needs_minimum && el("p.warn", `Check this rate yourself: ${quoted.needs_minimum}.`),
     table(["Node", "~Method", ">Reaches it"], hops, "It stays on this node."),
   );
-  show(confirmation, `Pay ${inFull(quoted.amount, quoted.from)}`);
+  show(confirmation, `Pay ${inFull(order.amount, order.from)}`);
   confirmation.hidden = false;
 }
 
-/** Whether the outcome is known. @param {NonNullable<typeof offer>} offered */
-async function pay({ path, order }) {
-  try {
-    /** @type {Api.Payment} */
-    const { state, sent, delivered, failure, order: made } = await call(path, order);
-    if (state === "complete") {
-      say(`Paid ${inFull(sent, made.from)}, and ${inFull(delivered, methodOf(made.to))} arrived.`, "good");
-    } else if (state === "pending") {
-      say("It is still pending. Press Pay to ask again: it will not be paid twice.", "warn");
-    } else {
-      say(`The payment is ${state}: ${failure?.message}. It cost ${inFull(sent, made.from)}.`, "bad");
-    }
-    return state !== "pending";
-  } catch (error) {
-    const isRefusal = error instanceof Refused && error.status < 500;
-    const advice = "The outcome is unknown. Press Pay to ask again: it will not be paid twice.";
-    say(isRefusal ? `Refused: ${explain(error)}.` : advice, "bad");
-    return false;
+async function pay() {
+  // A browser or an extension can change a field without an event.
+  if (offer?.formValues !== formValues()) {
+    withdrawOffer();
+    return say("Nothing was sent: the form has changed since the quote.", "warn");
   }
+  const { account, order } = offer;
+  if (isOutstanding(account, order.to)) {
+    showOutbox();
+    return say(
+      "Nothing was sent: an earlier payment to this receiver is shown above. Dismiss it once it has ended.",
+      "warn",
+    );
+  }
+  withdrawOffer();
+  say(`Paying ${inFull(order.amount, order.from)}…`, "plain");
+  const payment = await send(account, order);
+  if (payment) say(...describe(payment));
+  else show(byId("outcome"));
 }
 
-/** The form cannot change under a request that was made from it. @param {() => Promise<void>} work */
-async function locked(work) {
+/** The form cannot change under a request that was made from it. @param {() => Promise<void>} work @param {string} failure */
+async function locked(work, failure) {
   fields.disabled = confirmation.disabled = true;
   show(byId("outcome"));
-  await work().catch((error) => say(`No quote: ${explain(error)}.`, "bad"));
+  await work().catch((error) => say(`${failure}: ${explain(error)}.`, "bad"));
   fields.disabled = confirmation.disabled = false;
 }
 
 form.addEventListener("input", () => {
   withdrawOffer();
-  show(byId("quote"), el("p.empty", "Nothing is paid until you have seen a quote."));
+  if (methodsOwner === accountName()) return;
+  methodsOwner = undefined;
+  methods.replaceChildren();
 });
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   withdrawOffer();
-  void locked(quote);
+  void locked(quote, "No quote");
 });
 
 // The next refresh reports any failure.
 field("account").addEventListener("change", () => showAccount().catch(() => {}));
 
-confirmation.addEventListener("click", () =>
-  locked(async () => {
-    if (offer && (await pay(offer))) withdrawOffer();
-  }),
-);
+confirmation.addEventListener("click", () => locked(pay, "Refused"));
 
 /** @param {Api.Activity} activity */
 function historyRow({ sent, received, credit, payout }) {
@@ -156,36 +163,42 @@ async function listAccounts() {
   hasListedAccounts = true;
 }
 
-async function statement() {
-  /** @type {[Api.Account, { entries: Api.Activity[] }]} */
-  const [account, history] = await Promise.all([
-    call(accountPath()),
-    call(`${accountPath()}/history?limit=${HISTORY_ROWS}`),
+/** @param {string} name */
+async function statement(name) {
+  /** @type {[Api.Account, { entries: Api.Activity[] }, { payments: Api.Payment[] }]} */
+  const [account, history, pending] = await Promise.all([
+    call(pathOf(name)),
+    call(`${pathOf(name)}/history?limit=${HISTORY_ROWS}`),
+    call(`${pathOf(name)}/payments?limit=${HISTORY_ROWS}`),
   ]);
-  const methods = new Set([methodOf(account.address), ...account.balances.map(({ method }) => method)]);
-  show(
-    byId("methods"),
-    [...methods].map((method) => el("option", method)),
-  );
+  if (name === accountName()) listMethods(name, account);
   const balances = account.balances.map(({ method, balance, overdrawn, reserved }) =>
     Number(overdrawn) > 0
       ? tile(method, money(overdrawn), "overdrawn", "warn")
       : tile(method, money(balance), el("span", money(reserved), " reserved")),
   );
+  // Those that were sent from elsewhere are only here, so each shows its key and its whole amount.
+  const open = pending.payments.map(({ order, ...payment }) => ({
+    sent: { ...payment, sent: order.amount, order: { ...order, memo: `${order.memo} (key ${order.key})` } },
+  }));
+  const rows = [...open, ...history.entries].map(historyRow);
   return card(
     [`Account ${account.name}`, el("code.note", account.address)],
     el("div.tiles", balances),
-    table(["Time", "What", "State", "~Memo", ">Amount"], history.entries.map(historyRow), "No payments yet."),
+    table(["Time", "What", "State", "~Memo", ">Amount"], rows, "No payments yet."),
   );
 }
 
 export async function showAccount() {
   if (!hasListedAccounts) await listAccounts();
   const unknown = card("Account", el("p.empty", "Name an account of this node to see its balances."));
+  const name = accountName();
+  let shown = unknown;
   try {
-    show(byId("statement"), field("account").value.trim() ? await statement() : unknown);
+    if (name) shown = await statement(name);
   } catch (error) {
     if (!(error instanceof Refused && [400, 404].includes(error.status))) throw error;
-    show(byId("statement"), unknown);
   }
+  // Another name may have been typed meanwhile.
+  if (name === accountName()) show(byId("statement"), shown);
 }

@@ -2,10 +2,10 @@
 
 import { badge, bar, byId, el, elWith, show, table } from "./dom.js";
 import { figure, money, percent, shortId } from "./format.js";
-import { call } from "./session.js";
+import { call } from "./client.js";
 
 /** The filter finds the rest. */
-const MOST_ROWS = 100;
+const MAX_ROWS = 100;
 /** The share of its limit under which the node itself calls a hold low. */
 const LOW = 0.25;
 const NAMES = new Intl.Collator("en", { numeric: true });
@@ -64,7 +64,7 @@ function draw() {
     `${peer.name ?? peer.id} ${lane.method}`.toLowerCase().includes(wanted),
   );
   const rows = lanes
-    .slice(0, MOST_ROWS)
+    .slice(0, MAX_ROWS)
     .map(({ peer, lane, share }) => [
       peerLabel(peer),
       [lane.method, !lane.limits && badge("closed", "plain")],
@@ -90,7 +90,7 @@ function draw() {
     ">In flight",
   ];
   const more =
-    lanes.length > MOST_ROWS && el("p.empty", `${lanes.length - MOST_ROWS} more: filter to see them.`);
+    lanes.length > MAX_ROWS && el("p.empty", `${lanes.length - MAX_ROWS} more: filter to see them.`);
   show(byId("lanes"), table(heads, rows, wanted ? "No lane matches." : "No lanes yet."), more);
 }
 

@@ -2,10 +2,10 @@
 
 import { badge, bar, byId, card, el, elWith, show, table } from "./dom.js";
 import { duration, figure, fromUnits, money, percent, shortId, toUnits } from "./format.js";
-import { call } from "./session.js";
+import { call } from "./client.js";
 
 const RUNGS_SHOWN = 5;
-const MOST_MAKERS = 8;
+const MAX_MAKERS = 8;
 
 /** @param {string} text */
 const price = (text) => elWith("span", { title: text }, Number(text).toPrecision(6));
@@ -75,8 +75,8 @@ function riskCard({ unit, loss, loss_budget, bound, positions }) {
 export async function showPrices({ id }) {
   /** @type {Api.Prices} */
   const { snapshots, risk } = await call("/v1/prices");
-  const cards = snapshots.slice(0, MOST_MAKERS).map((snapshot) => snapshotCard(snapshot, id));
+  const cards = snapshots.slice(0, MAX_MAKERS).map((snapshot) => snapshotCard(snapshot, id));
   const none = card("Prices", el("p.empty", "No prices are held. A quote between two methods fetches some."));
-  const more = snapshots.length > MOST_MAKERS && el("p.empty", "`tallow prices` lists the other makers.");
+  const more = snapshots.length > MAX_MAKERS && el("p.empty", "`tallow prices` lists the other makers.");
   show(byId("prices-page"), cards[0] ?? none, risk && riskCard(risk), cards.slice(1), more);
 }

@@ -60,7 +60,7 @@ pub async fn serve(mesh: Arc<Mesh>) -> anyhow::Result<String> {
         web::ICON,
         web::DOM,
         web::FORMAT,
-        web::SESSION,
+        web::CLIENT,
         asset!("index.html"),
         asset!("map.js"),
         asset!("map.css"),

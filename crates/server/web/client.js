@@ -4,7 +4,9 @@ import { byId, show } from "./dom.js";
 
 const TOKEN = `token for ${location.pathname}`;
 const REFRESH_MS = 1000;
-const SLOWEST_READ_MS = 5000;
+const READ_TIMEOUT_MS = 5000;
+/** The node answers within 40 s, even if the payment is still pending. */
+const WRITE_TIMEOUT_MS = 50_000;
 
 /** The server answered, and said no. */
 export class Refused extends Error {
@@ -19,8 +21,8 @@ export class Refused extends Error {
 export async function call(path, body) {
   const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` };
   const how = body
-    ? { method: "POST", body: JSON.stringify(body) }
-    : { signal: AbortSignal.timeout(SLOWEST_READ_MS) };
+    ? { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) }
+    : { signal: AbortSignal.timeout(READ_TIMEOUT_MS) };
   const response = await fetch(`..${path}`, { headers, cache: "no-store", ...how });
   if (response.ok) return response.json();
   const answer = await response.json().catch(() => undefined);
