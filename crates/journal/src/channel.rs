@@ -7,45 +7,63 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_wire::{Conn, LARGEST_FRAME, Malformed, Network, Time};
 
-const VERSION: u8 = 1;
-/// A frame is the version, a byte that is 1 if the message goes on, and a piece of the message.
+const VERSION: u8 = 2;
+/// A frame is the version, one of the three kinds below, and a body.
 const HEADER_BYTES: usize = 2;
+/// The body is a whole message.
+const WHOLE: u8 = 0;
+/// The body is the length of a message that follows in pieces, so that it can be refused before it is held.
+const LENGTH: u8 = 1;
+const PIECE: u8 = 2;
 const PIECE_BYTES: usize = LARGEST_FRAME / 2;
-/// It bounds a whole log, and so a machine's checkpoint.
-pub const LARGEST_MESSAGE_BYTES: usize = 1 << 30;
-const MOST_UNSENT_BYTES: usize = 1 << 20;
+const MAX_UNSENT_BYTES: usize = 1 << 20;
 /// The network does not say when it has room again, so a channel with a backlog asks this often.
 const RETRY: Duration = Duration::from_millis(2);
 
 pub struct Channel {
     pub conn: Conn,
-    incoming: Vec<u8>,
+    /// The pieces so far. None if their message was refused.
+    incoming: Option<Vec<u8>>,
+    /// How much of that message is still to come.
+    awaited: usize,
     /// Whole messages, each behind room for a header.
     outgoing: VecDeque<Vec<u8>>,
     /// How much of the first has gone.
     sent: usize,
     /// When frames last went out, or were held back.
     tried_at: Time,
+    is_blocked: bool,
 }
 
 impl Channel {
     pub fn new(conn: Conn) -> Self {
-        Self { conn, incoming: Vec::new(), outgoing: VecDeque::new(), sent: 0, tried_at: Time(0) }
+        let (incoming, awaited, outgoing, sent, tried_at, is_blocked) = Default::default();
+        Self { conn, incoming, awaited, outgoing, sent, tried_at, is_blocked }
     }
 
-    /// The message that this frame completes, if any.
-    pub fn receive<T: DeserializeOwned>(&mut self, frame: &[u8]) -> Result<Option<T>, Malformed> {
-        let [VERSION, more @ (0 | 1), piece @ ..] = frame else {
-            return Err(Malformed(format!("not version {VERSION} of the mirror protocol")));
-        };
-        if *more == 0 && self.incoming.is_empty() {
-            return tallow_wire::decode(piece).map(Some);
+    /// The message that this frame completes, if any. A long one is skipped unless `admit` accepts its length.
+    pub fn receive<T: DeserializeOwned>(
+        &mut self,
+        frame: &[u8],
+        admit: impl FnOnce(usize) -> bool,
+    ) -> Result<Option<T>, Malformed> {
+        // What follows the fields that this version knows is ignored.
+        let read = |mut message: &[u8]| tallow_wire::take(&mut message);
+        match frame {
+            [VERSION, WHOLE, message @ ..] if self.awaited == 0 => read(message).map(Some),
+            [VERSION, LENGTH, length @ ..] if self.awaited == 0 => {
+                self.awaited = tallow_wire::decode(length)?;
+                self.incoming = admit(self.awaited).then(Vec::new);
+                Ok(None)
+            }
+            [VERSION, PIECE, piece @ ..] if piece.len() <= self.awaited => {
+                self.awaited -= piece.len();
+                self.incoming.iter_mut().for_each(|incoming| incoming.extend_from_slice(piece));
+                self.incoming.take_if(|_| self.awaited == 0).map(|message| read(&message)).transpose()
+            }
+            [VERSION, ..] => Err(Malformed("a frame out of its place".into())),
+            _ => Err(Malformed(format!("not version {VERSION} of the mirror protocol"))),
         }
-        if self.incoming.len() + piece.len() > LARGEST_MESSAGE_BYTES {
-            return Err(Malformed(format!("a message is over {LARGEST_MESSAGE_BYTES} bytes")));
-        }
-        self.incoming.extend_from_slice(piece);
-        (*more == 0).then(|| tallow_wire::decode(&std::mem::take(&mut self.incoming))).transpose()
     }
 
     pub fn queue(&mut self, message: &impl Serialize) {
@@ -55,31 +73,41 @@ impl Channel {
         self.outgoing.push_back(bytes);
     }
 
-    /// How many bytes wait for room.
+    /// How many bytes wait to be sent.
     pub fn backlog(&self) -> usize {
         self.outgoing.iter().map(Vec::len).sum::<usize>() - self.sent
+    }
+
+    /// Whether the network had no room for all that was queued, at the last [`Channel::send`].
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
     }
 
     /// Hands the network what it has room for. Call it once a round.
     pub fn send(&mut self, now: Time, net: &mut dyn Network) {
         self.tried_at = now;
         let mut unsent = if self.outgoing.is_empty() { return } else { net.unsent(self.conn) };
-        while unsent < MOST_UNSENT_BYTES
+        while unsent < MAX_UNSENT_BYTES
             && let Some(message) = self.outgoing.front_mut()
         {
+            let total = message.len() - HEADER_BYTES;
+            let kind = if total > PIECE_BYTES { PIECE } else { WHOLE };
+            if kind == PIECE && self.sent == 0 {
+                net.send(self.conn, &tallow_wire::encode(&(VERSION, LENGTH, total)));
+            }
             // Each header overwrites the end of the piece before, so that no piece is copied.
             let rest = &mut message[self.sent..];
             let length = rest.len().min(HEADER_BYTES + PIECE_BYTES);
-            let goes_on = length < rest.len();
-            rest[..HEADER_BYTES].copy_from_slice(&[VERSION, goes_on.into()]);
+            rest[..HEADER_BYTES].copy_from_slice(&[VERSION, kind]);
             net.send(self.conn, &rest[..length]);
             unsent += length;
             self.sent += PIECE_BYTES;
-            if !goes_on {
+            if self.sent >= total {
                 self.outgoing.pop_front();
                 self.sent = 0;
             }
         }
+        self.is_blocked = !self.outgoing.is_empty();
     }
 
     pub fn deadline(&self) -> Option<Time> {

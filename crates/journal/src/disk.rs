@@ -32,7 +32,7 @@ pub struct Write {
     pub truncates: bool,
 }
 
-/// The end of a [`Write`]: it is durable, or the process must stop.
+/// The end of a [`Write`]: it is durable, or it has failed.
 #[derive(Debug)]
 pub struct Completion {
     pub file: FileId,
@@ -47,8 +47,11 @@ pub trait Disk {
 
     fn completed(&mut self) -> Option<Completion>;
 
-    /// Returns fewer bytes only at the end of the file. It is used to start and to repair, never to commit.
+    /// Returns fewer bytes only at the end of the file. It is used to start, to check and to repair, never to commit.
     fn read(&mut self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
     fn size(&mut self, file: FileId) -> io::Result<u64>;
+
+    /// By how much the files could still grow.
+    fn free_bytes(&mut self) -> u64;
 }

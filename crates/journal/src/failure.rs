@@ -7,6 +7,8 @@ use tallow_wire::{Malformed, PublicKey};
 use crate::FileId;
 
 const FENCED: &str = "fenced";
+/// EIO from a bad sector, and EBADMSG and EUCLEAN from a file system's own checks.
+const DAMAGE_ERRNOS: [i32; 3] = [5, 74, 117];
 
 /// Whether a process halted because a newer copy of it runs.
 pub fn is_fenced(cause: &str) -> bool {
@@ -23,11 +25,11 @@ pub enum Failure {
     Read(FileId, io::Error),
     #[error("the journal has format version {0}, which this program cannot read; run a newer one")]
     Version(u8),
-    #[error("the journal is damaged before its tail, and there is no mirror to repair it from")]
+    #[error("the journal is damaged before its tail, and only a mirror can repair that")]
     Damaged,
     #[error("the journal does not open with this key; use the key that wrote it")]
     WrongKey,
-    #[error("a record of the journal cannot be replayed: {0}")]
+    #[error("a record of the journal cannot be replayed: {0}; if a newer program wrote it, run that one")]
     Replay(Malformed),
     #[error("{FENCED}: mirror {0} serves a newer copy of this process; do not restart this one")]
     Fenced(PublicKey),
@@ -42,4 +44,23 @@ pub enum Failure {
     HistoryAhead,
     #[error("cannot use the history: {0}")]
     History(io::Error),
+}
+
+impl Failure {
+    /// Whether a read failed because of the bytes themselves, so that writing them again is the cure. A missing
+    /// permission or file descriptor says nothing against them.
+    pub fn is_damage(&self) -> bool {
+        let Self::Read(_, error) = self else { return false };
+        matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+            || error.raw_os_error().is_some_and(|errno| DAMAGE_ERRNOS.contains(&errno))
+    }
+
+    /// What cannot be read because of damage counts as missing.
+    pub fn tolerate_damage<T: Default>(self) -> Result<T, Self> {
+        if !self.is_damage() {
+            return Err(self);
+        }
+        tracing::warn!(cause = %self, "the disk is damaged");
+        Ok(T::default())
+    }
 }

@@ -17,7 +17,7 @@ pub struct Epoch {
 
 /// Batches, numbered from `base + 1`. It grows at its end and shrinks at its start, or is replaced whole by a new
 /// epoch, so a tail never has to be cut off.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Log {
     /// The last run that adopted it.
     pub epoch: Epoch,
@@ -59,6 +59,18 @@ impl Log {
         Tail { epoch, mirrored, base, after, batches: self.batches[(after - base) as usize..].into() }
     }
 
+    /// The start of [`Log::tail`]: its batches up to the first that ends beyond `max_bytes`.
+    pub fn tail_up_to(&self, mark: Option<Mark>, max_bytes: usize) -> Tail<'_> {
+        let (tail, mut taken) = (self.tail(mark), 0);
+        let rest = &self.batches[(tail.after - self.base) as usize..];
+        let fills = |batch: &ByteBuf| {
+            taken += batch.len();
+            taken >= max_bytes
+        };
+        let count = rest.iter().position(fills).map_or(rest.len(), |last| last + 1);
+        Tail { batches: rest[..count].into(), ..tail }
+    }
+
     /// Each batch's part of the archive, which follows its records.
     pub fn groups(&self) -> impl Iterator<Item = &[u8]> {
         self.batches.iter().filter_map(|batch| batch.get(sealed_length(batch)?.try_into().ok()?..))
@@ -84,6 +96,11 @@ impl Log {
 impl Tail<'_> {
     pub fn is_whole(&self) -> bool {
         self.after == self.base
+    }
+
+    /// How far a copy reaches once it has this.
+    pub fn mark(&self) -> Mark {
+        Mark { epoch: self.epoch, tip: self.after.saturating_add(self.batches.len() as u64), base: self.base }
     }
 }
 

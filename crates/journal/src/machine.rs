@@ -61,8 +61,13 @@ pub trait Journal {
 
     fn committed(&self) -> Position;
 
-    /// How long the oldest urgent record that is not yet durable has waited.
+    /// How long the oldest urgent record that is not yet durable has waited, beyond [`Journal::round_trip`].
     fn lag(&self, now: Time) -> Duration;
+
+    /// What distance adds to every commit while one needs a far mirror. Less work would not shorten it.
+    fn round_trip(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Whether commits have stopped, and are not merely slow. Less work would not help then.
     fn is_stalled(&self, now: Time) -> bool;
@@ -79,6 +84,12 @@ pub struct Context<'a> {
 pub type Checkpoint<'a> = dyn FnMut(&[u8]) + 'a;
 
 pub trait Machine {
+    /// Whether these records could be replayed and started from. It is asked before the process fences its earlier
+    /// runs, so that a program which cannot take over leaves them running.
+    fn check(&self, _records: &[&[u8]]) -> Result<(), Malformed> {
+        Ok(())
+    }
+
     /// Applies one record of a checkpoint or of the log, before [`Machine::start`]. An error stops the process.
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed>;
 

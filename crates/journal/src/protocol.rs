@@ -1,52 +1,99 @@
 //! What a process and its mirror say to each other. The process's key names the journal.
-
-use std::borrow::Cow;
+//!
+//! To grow it, add a variant before `Unknown` and leave the others as they are. An older program ignores it, so one
+//! that needs an answer also takes a bit of [`Features`], and is sent only to a program that has named that bit.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tallow_wire::Time;
 
-use crate::log::{Epoch, Log, Tail};
+use crate::log::{Epoch, Mark, Tail};
 use crate::store::Summary;
 
-/// An archive is sent in pieces of at most this size, one at a time, so that no commit queues behind it for long.
-pub const ARCHIVE_PIECE_BYTES: u64 = 256 << 10;
-/// The same for a piece that a mirror takes from its own log.
+/// Archives and logs are read in pieces of this size, so that no commit queues behind one for long.
+pub const PIECE_BYTES: u64 = 256 << 10;
+/// The same for a piece of the archive that a mirror takes from its own log.
 pub const COPIED_PIECE_BYTES: u64 = 2 << 20;
+/// How much of an archive may be on its way to or from one mirror. It fills 600 Mbit/s at a round trip of 200 ms.
+pub const MAX_WINDOW_BYTES: u64 = 16 << 20;
+
+/// What a program understands beyond the first messages of this version.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Features(u64);
+
+impl Features {
+    pub const OWN: Self = Self(0);
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
-    /// Asks for a [`Report`] that carries this token.
+    /// Asks for a [`Report`] that carries this token. A connection begins with one.
     Ask {
         token: u64,
+        features: Features,
     },
-    /// Fences all earlier epochs. What follows on this connection counts only while it is the latest.
+    /// Fences all earlier epochs. A write on this connection counts only while it is the latest.
     Claim(Epoch),
     Extend(Tail<'a>),
+    /// Extends the archive, or repairs a part of it.
     WriteArchive {
         offset: u64,
         source: Source,
     },
-    ReadLog,
+    /// Asks for all that a copy at this mark lacks. Like the other reads it needs no claim, and so fences nothing.
+    ReadLog(Option<Mark>),
     ReadArchive {
         offset: u64,
     },
+    CheckArchive(Check),
+    Ping(Time),
+    #[serde(other)]
+    Unknown,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Source {
     Bytes(ByteBuf),
-    /// Bytes that the mirror has already: see [`Log::read_groups`].
+    /// Bytes that the mirror has already: see [`Log::read_groups`](crate::log::Log::read_groups).
     Groups {
         skip: usize,
         length: usize,
     },
 }
 
+/// The CRC-32 of up to [`PIECE_BYTES`] of a sound archive. It is answered only if the mirror's differ.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Check {
+    pub offset: u64,
+    pub length: u64,
+    pub checksum: u32,
+    /// Where a repair is to begin.
+    pub group: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply<'a> {
     Report(Report),
-    Log(Cow<'a, Log>),
-    Archive { offset: u64, bytes: ByteBuf },
+    /// One of the pieces that answer a [`Request::ReadLog`]. If the log moves on meanwhile, they may start again.
+    Log {
+        tail: Option<Tail<'a>>,
+        is_last: bool,
+    },
+    /// Short or empty where the archive ends, or cannot be read.
+    Archive {
+        offset: u64,
+        bytes: ByteBuf,
+    },
+    Damaged {
+        group: u64,
+    },
+    Pong(Time),
+    /// The mirror takes no more writes on this connection, and closes it once it could.
+    Refused {
+        cause: String,
+    },
+    #[serde(other)]
+    Unknown,
 }
 
 /// Sent when asked, and whenever more is durable.
@@ -57,4 +104,5 @@ pub struct Report {
     /// The latest epoch claimed, durable yet or not.
     pub claimed: Epoch,
     pub durable: Summary,
+    pub features: Features,
 }

@@ -9,7 +9,7 @@ use crate::log::Epoch;
 
 const VERSION: u8 = 1;
 /// The version, then the whole length, the epoch's two halves and the nonce, as little-endian `u64`s.
-const HEADER_BYTES: usize = 33;
+pub const HEADER_BYTES: usize = 33;
 const TAG_BYTES: usize = 16;
 
 /// Where sealed bytes belong. They open nowhere else.

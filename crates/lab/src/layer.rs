@@ -115,6 +115,10 @@ impl<L: Layer> Layered<L> {
 }
 
 impl<L: Layer> Machine for Layered<L> {
+    fn check(&self, records: &[&[u8]]) -> Result<(), Malformed> {
+        self.inner.check(records)
+    }
+
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
         self.inner.replay(record)
     }

@@ -104,7 +104,8 @@ impl Node {
     ) -> Result<(), Rejection> {
         let (now, id) = (cx.now.time, bundle.id);
         let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
-        let deadline = (bundle.deadline - MARGIN).min(now + longest);
+        // The Fulfill must commit before it goes on, and a far mirror makes that slower.
+        let deadline = (bundle.deadline - MARGIN - cx.journal.round_trip()).min(now + longest);
         // A next hop that has fulfilled a re-sent bundle already needs no time to say so again.
         let next_margin = if bundle.resent { Duration::ZERO } else { MARGIN };
         if deadline <= now + next_margin {

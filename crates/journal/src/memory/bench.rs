@@ -12,6 +12,8 @@ pub struct MemoryJournal {
     pub entries: Vec<(Position, Entry)>,
     /// What [`Journal::lag`] answers.
     pub lag: Duration,
+    /// What [`Journal::round_trip`] answers.
+    pub round_trip: Duration,
     appended: Position,
     urgent: Position,
     committed: Position,
@@ -63,6 +65,10 @@ impl Journal for MemoryJournal {
 
     fn lag(&self, _: Time) -> Duration {
         self.lag
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     fn is_stalled(&self, _: Time) -> bool {

@@ -4,7 +4,9 @@ use rand_chacha::ChaCha8Rng;
 use tallow_wire::Now;
 
 use super::*;
+use crate::log::{Epoch, Mark, Tail};
 use crate::memory::{MemoryDisk, RecordingNetwork};
+use crate::protocol::{Check, Request, Source};
 
 const CLIENT: PublicKey = PublicKey([1; 32]);
 
@@ -12,15 +14,16 @@ const CLIENT: PublicKey = PublicKey([1; 32]);
 fn senseless_frame(random: &mut ChaCha8Rng) -> Vec<u8> {
     let [a, b] = [0; 2].map(|_| *[0, 0, 1, 2, 5, u64::MAX - 1, u64::MAX].choose(random).unwrap());
     let (epoch, bytes) = (Epoch { number: 1, entropy: 0 }, vec![1; random.random_range(0..50)]);
-    let request = match random.random_range(0..8) {
+    let request = match random.random_range(0..9) {
         0 => Request::Claim(epoch),
-        1 => Request::ReadLog,
+        1 => Request::ReadLog(Some(Mark { epoch, tip: a, base: b })),
         2 => Request::ReadArchive { offset: a },
         3 => Request::WriteArchive { offset: a, source: Source::Bytes(bytes.into()) },
         4 => Request::WriteArchive {
             offset: 0,
             source: Source::Groups { skip: a as usize, length: b as usize },
         },
+        5 => Request::CheckArchive(Check { offset: a, length: b, checksum: 0, group: a }),
         _ => Request::Extend(Tail {
             epoch,
             mirrored: true,
@@ -29,7 +32,7 @@ fn senseless_frame(random: &mut ChaCha8Rng) -> Vec<u8> {
             batches: vec![bytes.into(); 2].into(),
         }),
     };
-    let mut frame = [&[1, 0], &tallow_wire::encode(&request)[..]].concat();
+    let mut frame = [&[2, 0], &tallow_wire::encode(&request)[..]].concat();
     if random.random_bool(0.05) {
         let at = random.random_range(0..frame.len());
         frame[at] = random.random();
@@ -53,6 +56,21 @@ fn nothing_that_a_client_sends_stops_a_mirror_or_spoils_its_disk() {
             while disk.finish_write() {}
         }
         assert_eq!(mirror.halted(), None);
-        assert!(!Store::open(&mut disk, Sizes::SMALL).unwrap().was_damaged);
+        assert!(Store::open(&mut disk, Sizes::SMALL).unwrap().damage.is_none());
     }
+}
+
+#[test]
+fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
+    let (mut disk, mut net, now) = (MemoryDisk::default(), RecordingNetwork::default(), Now::default());
+    let (mut mirror, conn) = (Mirror::new([CLIENT], Sizes::SMALL), Conn(1));
+    let io = &mut Io { now, net: &mut net, disk: &mut disk };
+    mirror.start(io);
+    mirror.on_net(io, NetEvent::Up(conn, CLIENT));
+    mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 99, 1, 2, 3]));
+    // An `Ask` with token 7, every feature, and more.
+    mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 0, 7, 0x7f, 1, 2, 3]));
+    mirror.end_round(io);
+    assert!(net.closed.is_empty());
+    assert_eq!(net.sent, [(conn, vec![2, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0])], "an empty report with that token");
 }

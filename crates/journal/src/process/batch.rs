@@ -96,9 +96,9 @@ impl Draft {
         self.records.bytes()
     }
 
-    pub fn take_piece(&mut self, most_bytes: usize) -> Piece<'_> {
+    pub fn take_piece(&mut self, max_bytes: usize) -> Piece<'_> {
         let start = self.taken;
-        self.taken = self.bytes().min(start + most_bytes);
+        self.taken = self.bytes().min(start + max_bytes);
         Piece { base: self.base, bytes: &self.records.0[start..self.taken] }
     }
 
@@ -107,17 +107,22 @@ impl Draft {
     }
 }
 
-pub fn replay_log(sealer: &Sealer, log: &Log, machine: &mut impl Machine) -> Result<Replayed, Failure> {
+/// Gives `replay` the machine's records.
+pub fn read_log(
+    sealer: &Sealer,
+    log: &Log,
+    replay: impl FnOnce(&[&[u8]]) -> Result<(), Malformed>,
+) -> Result<Replayed, Failure> {
     let numbers = (1..).map(|count| log.base.saturating_add(count));
     let opened = numbers.zip(&log.batches).map(|(number, batch)| sealer.open(Place::Batch { number }, batch));
     let batches: Vec<_> = opened.collect::<Option<_>>().ok_or(Failure::WrongKey)?;
-    replay_batches(log.base, &batches, machine).map_err(Failure::Replay)
+    read_batches(log.base, &batches, replay).map_err(Failure::Replay)
 }
 
-fn replay_batches(
+fn read_batches(
     base: u64,
     batches: &[(Vec<u8>, &[u8])],
-    machine: &mut impl Machine,
+    replay: impl FnOnce(&[&[u8]]) -> Result<(), Malformed>,
 ) -> Result<Replayed, Malformed> {
     let (mut checkpoint, mut later, mut everywhere) = (Vec::new(), Vec::new(), 0);
     for (plain, _) in batches {
@@ -132,7 +137,7 @@ fn replay_batches(
     let mut records = split_records(&checkpoint);
     let head =
         if base == 0 { Head { settled: 0, tail: &[] } } else { decode(records.next().unwrap_or_default())? };
-    records.chain(later).try_for_each(|record| machine.replay(record))?;
+    replay(&records.chain(later).collect::<Vec<_>>())?;
     let groups: Vec<_> = [head.tail].into_iter().chain(batches.iter().map(|(_, group)| *group)).collect();
     Ok(Replayed {
         archive: Archive::new(head.settled, groups.concat()),

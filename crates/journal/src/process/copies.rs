@@ -1,14 +1,13 @@
 //! The own disk and the mirrors together: what each is sent, and what they hold between them.
 
+use std::time::Duration;
+
 use serde_bytes::ByteBuf;
 use tallow_wire::{PublicKey, Time, earliest};
 
-use super::archive::Archive;
-use super::mirrors::{Mirrors, Session};
+use super::mirrors::Mirrors;
 use super::pace::{Health, Pace};
-use crate::failure::Failure;
-use crate::log::{Log, Mark};
-use crate::protocol::{ARCHIVE_PIECE_BYTES, COPIED_PIECE_BYTES, Request, Source};
+use crate::log::Mark;
 use crate::store::{Replica, Store, Summary};
 use crate::{Eager, Io};
 
@@ -33,7 +32,7 @@ impl Copies {
 
     pub fn append(&mut self, now: Time, batch: ByteBuf) {
         self.own_pace.fall_behind(now, batch.len());
-        self.mirrors.sessions().for_each(|session| session.pace.fall_behind(now, batch.len()));
+        self.mirrors.connections().for_each(|connection| connection.pace.fall_behind(now, batch.len()));
         self.store.change(self.key).append(batch);
     }
 
@@ -70,12 +69,13 @@ impl Copies {
         let is_replaced = |mark: Option<Mark>| mark.is_none_or(|mark| mark.epoch != log.epoch);
 
         for (index, link) in self.mirrors.links.iter_mut().enumerate() {
-            let Some(session) = link.session.as_mut().filter(|session| is_writable(session)) else {
+            let Some(connection) = link.connection.as_mut().filter(|connection| connection.is_writable())
+            else {
                 continue;
             };
-            let replaced = is_replaced(session.log_sent);
-            if replaced || eager_mirrors.contains(&index) || session.pace.is_due(now) {
-                send_log(session, now, log);
+            let replaced = is_replaced(connection.log_sent);
+            if replaced || eager_mirrors.contains(&index) || connection.pace.is_due(now) {
+                connection.send_log(now, log);
             }
         }
         let replaced = is_replaced(own.durable.log) || own.archived != own.durable.archived;
@@ -89,20 +89,20 @@ impl Copies {
     fn observe(&mut self, now: Time) {
         let tip = |mark: Option<Mark>| mark.map_or(0, |mark| mark.tip);
         self.own_pace.observe(now, tip(self.own().durable.log), self.store.is_writing());
-        for session in self.mirrors.sessions() {
-            if let Some(durable) = session.granted() {
-                session.pace.observe(now, tip(durable.log), durable.log != session.log_sent);
+        for connection in self.mirrors.connections() {
+            if let Some(durable) = connection.granted() {
+                connection.pace.observe(now, tip(durable.log), durable.log != connection.log_sent);
             }
         }
     }
 
     /// The healthiest copies that make a commit safe: the own disk or not, and mirrors by index.
     fn choose_eager(&self, now: Time) -> (bool, Vec<usize>) {
-        let sessions =
-            self.mirrors.links.iter().map(|link| link.session.as_ref().filter(|_| link.granted().is_some()));
-        let mut ranked: Vec<(Health, usize)> = sessions
+        let connections =
+            self.mirrors.links.iter().map(|link| link.connection.as_ref().filter(|to| to.takes_writes()));
+        let mut ranked: Vec<(Health, usize)> = connections
             .enumerate()
-            .filter_map(|(index, session)| Some((session?.pace.health(now), index)))
+            .filter_map(|(index, connection)| Some((connection?.pace.health(now), index)))
             .collect();
         ranked.sort_unstable();
         let (own, prefers_own) = (self.own_pace.health(now), self.eager == Eager::OwnDisk);
@@ -118,54 +118,23 @@ impl Copies {
         (own_is_eager, ranked.iter().take(mirrors).map(|(_, index)| *index).collect())
     }
 
-    /// Gives each copy that lacks some of the wanted archive its next piece.
-    pub fn write_archive(&mut self, io: &mut Io<'_>, archive: &Archive) -> Result<(), Failure> {
-        let piece = |offset: u64, most_bytes: u64| offset..archive.wanted.min(offset + most_bytes);
-        let offset = self.own().archived;
-        if offset < archive.wanted && !self.store.is_archiving(self.key) {
-            let bytes = archive.read(io.disk, self.key, piece(offset, COPIED_PIECE_BYTES))?;
-            self.store.write_archive(io.disk, self.key, offset, bytes);
+    /// Whether too few copies take writes for anything to commit.
+    pub fn are_too_few(&self) -> bool {
+        self.mirrors.in_use().count() + 1 < self.mirrors.links.len()
+    }
+
+    /// The round trip to the furthest mirror that a commit must wait for.
+    pub fn distance(&self, now: Time) -> Duration {
+        if self.mirrors.in_use().all(|connection| connection.pace.distance().is_zero()) {
+            return Duration::ZERO;
         }
-        let Some(log) = self.store.replica(self.key).and_then(Replica::log) else { return Ok(()) };
-        for session in self.mirrors.sessions().filter(|session| is_writable(session)) {
-            let offset = session.granted().map_or(0, |durable| durable.archived);
-            if offset >= archive.wanted || offset < session.archive_sent {
-                continue;
-            }
-            // The groups may come from the log. Nor may an archive run ahead of its log, which may be the last.
-            send_log(session, io.now.time, log);
-            let in_log_from = archive.end() - log.groups().map(|group| group.len() as u64).sum::<u64>();
-            let (length, source) = if offset >= in_log_from {
-                let length = (piece(offset, COPIED_PIECE_BYTES).end - offset) as usize;
-                (length, Source::Groups { skip: (offset - in_log_from) as usize, length })
-            } else {
-                let missing = piece(offset, ARCHIVE_PIECE_BYTES.min(in_log_from - offset));
-                let bytes = archive.read(io.disk, self.key, missing)?;
-                (bytes.len(), Source::Bytes(bytes.into()))
-            };
-            session.archive_sent = offset + length as u64;
-            session.channel.queue(&Request::WriteArchive { offset, source });
-        }
-        Ok(())
+        let eager =
+            self.choose_eager(now).1.into_iter().flat_map(|index| &self.mirrors.links[index].connection);
+        eager.map(|connection| connection.pace.distance()).max().unwrap_or_default()
     }
 
     pub fn deadline(&self, committing: bool) -> Option<Time> {
-        let sessions =
-            self.mirrors.links.iter().filter(|link| link.granted().is_some()).flat_map(|link| &link.session);
-        let mirrors = sessions.map(|session| session.pace.deadline(committing, is_writable(session)));
+        let mirrors = self.mirrors.in_use().map(|to| to.pace.deadline(committing, to.is_writable()));
         earliest(mirrors.chain([self.own_pace.deadline(committing, !self.store.is_writing())]))
     }
-}
-
-fn is_writable(session: &Session) -> bool {
-    session.granted().is_some() && session.channel.backlog() == 0
-}
-
-fn send_log(session: &mut Session, now: Time, log: &Log) {
-    if session.log_sent == Some(log.mark()) {
-        return session.pace.caught_up();
-    }
-    session.channel.queue(&Request::Extend(log.tail(session.log_sent)));
-    session.log_sent = Some(log.mark());
-    session.pace.wrote(now);
 }

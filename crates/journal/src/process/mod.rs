@@ -5,12 +5,13 @@
 
 mod archive;
 mod batch;
+mod connection;
 mod copies;
+mod download;
 mod lobby;
 mod mirrors;
 mod pace;
 mod recovery;
-mod repair;
 mod running;
 mod startup;
 mod status;
@@ -89,19 +90,17 @@ impl<M: Machine> Process<M> {
 
     pub fn status(&self, now: Time) -> JournalStatus {
         let Some(Live { copies, stage }) = &self.live else { return JournalStatus::default() };
-        let (epoch, running) = (copies.mirrors.epoch, stage.running());
         let mirrors = copies.mirrors.links.iter().map(|link| MirrorStatus {
             key: link.endpoint.key,
-            connected: link.session.is_some(),
-            caught_up: link.granted().zip(running).is_some_and(|(copy, running)| {
-                copy.log.map(|log| log.epoch) == epoch && copy.archived >= running.archive.settled
-            }),
+            connected: link.connection.is_some(),
+            caught_up: link.connection.as_ref().is_some_and(|connection| connection.is_caught_up(now)),
         });
         JournalStatus {
             waiting_for: stage.waiting_for().map(String::from),
-            epoch: epoch.map_or(0, |epoch| epoch.number),
+            epoch: copies.mirrors.epoch.map_or(0, |epoch| epoch.number),
             commits: self.writer.commits as u64,
-            lag: self.writer.lag(now),
+            lag: self.writer.waited(now),
+            stalled: self.writer.is_stalled(now),
             mirrors: mirrors.collect(),
         }
     }
@@ -109,15 +108,15 @@ impl<M: Machine> Process<M> {
     fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
         let (key, mut mirrors) = (self.settings.key.public(), Mirrors::default());
         mirrors.set(io.net, &self.settings.mirrors)?;
-        let store = Store::open(io.disk, self.settings.sizes)?;
+        let mut store = Store::open(io.disk, self.settings.sizes)?;
         if store.holds_other_than(key) {
             return Err(Failure::WrongKey);
         }
-        if store.was_damaged {
+        if let Some(cause) = store.damage.take() {
             if !mirrors.exist() {
-                return Err(Failure::Damaged);
+                return Err(cause);
             }
-            tracing::warn!("the journal is damaged: restoring it from the mirrors");
+            tracing::warn!(%cause, "the journal is damaged: restoring it from the mirrors");
         }
         Ok(Live {
             copies: Copies::new(key, store, mirrors, self.settings.eager),
@@ -126,13 +125,13 @@ impl<M: Machine> Process<M> {
     }
 
     fn round(&mut self, io: &mut Io<'_>, Live { mut copies, mut stage }: Live) -> Result<Live, Failure> {
-        copies.store.complete(io.disk)?;
+        copies.store.complete(io.disk)?.failed.pop().map_or(Ok(()), |(_, failure)| Err(failure))?;
         copies.mirrors.claim()?;
         if !matches!(stage, Stage::Ready(_)) {
             stage = self.advance_startup(io, &mut copies, stage)?;
         }
         if let Stage::Ready(running) = &mut stage {
-            running.before_machine(&copies, &mut self.writer)?;
+            running.before_machine(io.now.time, &copies, &mut self.writer)?;
             self.machine.end_round(&mut context(io, &mut self.writer));
             self.writer.failure.take().map_or(Ok(()), Err)?;
             running.after_machine(io, &mut copies, &mut self.writer, &self.machine)?;

@@ -12,11 +12,23 @@ const LAZY_BYTES: usize = 256 << 10;
 /// How long a late copy stays last in line. It outlasts `LAZY`, so a slow copy stays there.
 const PENALTY: Duration = Duration::from_secs(3);
 
+/// A round trip under this is not told apart from the waits of a busy machine.
+const FAR: Duration = Duration::from_millis(50);
+/// A longer one is an outage, not a distance.
+const MAX_DISTANCE: Duration = Duration::from_secs(1);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A copy that lacks what is this old is shown as behind.
+const BEHIND: Duration = Duration::from_secs(3);
+
+const _: () = assert!(BEHIND.as_millis() > LAZY.as_millis() + MAX_DISTANCE.as_millis());
+
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Prompt,
     WasLate,
+    /// With its round trip, in whole [`FAR`]s.
+    Far(u128),
     Late,
 }
 
@@ -30,11 +42,41 @@ pub struct Pace {
     /// Since when there are batches that it has not been given.
     behind_since: Option<Time>,
     behind_bytes: usize,
+    /// The last few, of which the least has the least waiting in it.
+    round_trips: [Option<Duration>; 3],
+    pinged_at: Time,
+}
+
+/// Whether a mirror gets, in good time, all that it is meant to hold: the log's last batch and the archive's length.
+#[derive(Default)]
+pub struct Backlog {
+    /// What it lacked at some time.
+    goal: Option<(Time, [u64; 2])>,
+    met_last_goal: bool,
+}
+
+impl Backlog {
+    pub fn observe(&mut self, now: Time, held: Option<[u64; 2]>, wanted: [u64; 2]) {
+        let holds = |goal: [u64; 2]| held.is_some_and(|held| held[0] >= goal[0] && held[1] >= goal[1]);
+        if holds(wanted) {
+            (self.goal, self.met_last_goal) = (None, true);
+            return;
+        }
+        if let Some((since, _)) = self.goal.take_if(|(_, goal)| holds(*goal)) {
+            self.met_last_goal = now < since + BEHIND;
+        }
+        self.goal.get_or_insert((now, wanted));
+    }
+
+    pub fn is_short(&self, now: Time) -> bool {
+        self.met_last_goal && self.goal.is_none_or(|(since, _)| now < since + BEHIND)
+    }
 }
 
 impl Pace {
     pub fn observe(&mut self, now: Time, durable_tip: u64, in_flight: bool) {
-        let is_late = |since: Option<Time>| since.is_some_and(|since| now >= since + LATE);
+        let patience = LATE + self.distance();
+        let is_late = |since: Option<Time>| since.is_some_and(|since| now >= since + patience);
         if is_late(self.waiting_since) {
             self.forgiven_at = now + PENALTY;
         }
@@ -47,9 +89,30 @@ impl Pace {
     pub fn health(&self, now: Time) -> Health {
         match self.late {
             true => Health::Late,
+            false if self.distance() >= FAR => Health::Far(self.distance().as_millis() / FAR.as_millis()),
             false if now < self.forgiven_at => Health::WasLate,
             false => Health::Prompt,
         }
+    }
+
+    /// The round trip to a far mirror, and zero for any other copy.
+    pub fn distance(&self) -> Duration {
+        let least = self.round_trips.iter().flatten().min();
+        least.filter(|least| **least >= FAR).map_or(Duration::ZERO, |least| MAX_DISTANCE.min(*least))
+    }
+
+    /// A prompt copy is near, and costs no pings.
+    pub fn wants_ping(&mut self, now: Time) -> bool {
+        let is_due = now >= self.pinged_at + PING_INTERVAL && self.health(now) != Health::Prompt;
+        if is_due {
+            self.pinged_at = now;
+        }
+        is_due
+    }
+
+    pub fn measured(&mut self, round_trip: Duration) {
+        self.round_trips.rotate_right(1);
+        self.round_trips[0] = Some(round_trip);
     }
 
     pub fn fall_behind(&mut self, now: Time, bytes: usize) {
@@ -72,7 +135,8 @@ impl Pace {
 
     /// A copy that is not `writable` causes a round by itself when it can take more.
     pub fn deadline(&self, committing: bool, writable: bool) -> Option<Time> {
-        let turns_late = self.waiting_since.filter(|_| committing && !self.late).map(|since| since + LATE);
+        let waiting_since = self.waiting_since.filter(|_| committing && !self.late);
+        let turns_late = waiting_since.map(|since| since + LATE + self.distance());
         earliest([turns_late, self.behind_since.filter(|_| writable).map(|since| since + LAZY)])
     }
 }

@@ -1,4 +1,4 @@
-//! The steps of a start: hear from the mirrors, take an epoch, and adopt the furthest log.
+//! The steps of a start: hear from the mirrors, check the log, take an epoch, and adopt the furthest log.
 //!
 //! The own disk may be old and cannot know it. But every commit is on one of any two mirrors, and once they have
 //! promised the new epoch, no earlier run can commit again. So the furthest log holds all that was ever committed.
@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use tallow_wire::{Now, Time, WallTime};
 
+use super::batch::read_log;
 use super::copies::Copies;
+use super::download::Download;
 use super::mirrors::Link;
 use crate::failure::Failure;
-use crate::log::{Epoch, Log};
-use crate::protocol::{Reply, Request};
+use crate::log::{Epoch, Log, Mark};
+use crate::seal::Sealer;
 use crate::store::Summary;
+use crate::{JournalSettings, Machine};
 
 pub enum Choice {
     /// No copy has a log: this is the first start.
@@ -28,6 +31,8 @@ pub struct Hearing {
     /// Set while the grace runs.
     pub deadline: Option<Time>,
     grace_is_over: bool,
+    download: Download,
+    is_checked: bool,
 }
 
 impl Hearing {
@@ -35,11 +40,13 @@ impl Hearing {
     pub fn hear(
         &mut self,
         copies: &mut Copies,
-        entropy: u64,
+        settings: &JournalSettings,
+        machine: &impl Machine,
         now: Now,
     ) -> Result<Option<Vec<Summary>>, Failure> {
-        if copies.mirrors.epoch.is_none() {
-            copies.mirrors.epoch = choose_epoch(copies, entropy, now.wall);
+        self.is_checked = self.is_checked || self.check(copies, settings, machine)?;
+        if self.is_checked && copies.mirrors.epoch.is_none() {
+            copies.mirrors.epoch = choose_epoch(copies, settings.entropy, now.wall);
         }
         copies.mirrors.claim()?;
         self.grace_is_over |= self.deadline.take_if(|deadline| now.time >= *deadline).is_some();
@@ -50,23 +57,58 @@ impl Hearing {
         self.deadline.get_or_insert(now.time + GRACE);
         Ok(None)
     }
+
+    /// Reads the furthest log before any claim. Otherwise an older program, or one with the wrong settings, would
+    /// fence a run that works and then stop. Returns whether that is done.
+    fn check(
+        &mut self,
+        copies: &mut Copies,
+        settings: &JournalSettings,
+        machine: &impl Machine,
+    ) -> Result<bool, Failure> {
+        let log = if self.download.receive(&mut copies.mirrors) {
+            self.download.log()
+        } else {
+            let Some(heard) = quorum(&copies.mirrors.links, reported) else { return Ok(false) };
+            match further_than_own(copies, &heard) {
+                Some(mark) => {
+                    self.fetch(copies, mark);
+                    return Ok(false);
+                }
+                None => copies.own().log().filter(|_| copies.mirrors.exist()),
+            }
+        };
+        if let Some(log) = log {
+            read_log(&Sealer::new(&settings.key, log.epoch), log, |records| machine.check(records))?;
+        }
+        Ok(true)
+    }
+
+    /// None while the log is being fetched.
+    pub fn choose_log(&mut self, copies: &mut Copies, heard: &[Summary]) -> Option<Choice> {
+        let Some(furthest) = further_than_own(copies, heard) else {
+            return Some(copies.own().log().cloned().map_or(Choice::Blank, Choice::Adopt));
+        };
+        self.download.receive(&mut copies.mirrors);
+        if self.download.log().is_some_and(|log| log.mark() == furthest) {
+            return self.download.take_log().map(Choice::Adopt);
+        }
+        self.fetch(copies, furthest);
+        None
+    }
+
+    fn fetch(&mut self, copies: &mut Copies, mark: Mark) {
+        if !self.download.is_running() {
+            let own = copies.store.replica(copies.key).and_then(|own| own.log());
+            self.download.begin(&mut copies.mirrors, mark, own);
+        }
+    }
 }
 
-/// None while the log is being fetched.
-pub fn choose_log(copies: &mut Copies, heard: &[Summary]) -> Option<Choice> {
-    let own = copies.own().summary().log;
-    let Some(furthest) = heard.iter().map(|copy| copy.log).fold(own, Option::max) else {
-        return Some(Choice::Blank);
-    };
-    if own.is_some_and(|own| (own.epoch, own.tip) == (furthest.epoch, furthest.tip)) {
-        return copies.own().log().cloned().map(Choice::Adopt);
-    }
-    let mut sessions = copies.mirrors.sessions();
-    let source = sessions.find(|source| source.granted().is_some_and(|copy| copy.log == Some(furthest)))?;
-    match source.read(Request::ReadLog) {
-        Some(Reply::Log(log)) if log.mark() == furthest => Some(Choice::Adopt(log.into_owned())),
-        _ => None,
-    }
+/// The furthest of the mirrors' logs, if it has what the own log lacks.
+fn further_than_own(copies: &Copies, heard: &[Summary]) -> Option<Mark> {
+    let (own, end) = (copies.own().summary().log, |mark: Mark| (mark.epoch, mark.tip));
+    heard.iter().filter_map(|copy| copy.log).max().filter(|furthest| Some(end(*furthest)) > own.map(end))
 }
 
 /// Whether the adopted log is the only copy heard that is not known to be lost or old. Any one copy may have missed
@@ -82,13 +124,16 @@ pub fn is_last_copy(copies: &Copies, heard: &[Summary], adopted: &Log, everywher
 }
 
 fn choose_epoch(copies: &Copies, entropy: u64, wall: WallTime) -> Option<Epoch> {
-    let claims =
-        |link: &Link| link.report().map(|report| Summary { promised: report.claimed, ..report.durable });
     let own = copies.own().summary().log.map(|log| log.epoch).unwrap_or_default();
     let latest =
-        quorum(&copies.mirrors.links, claims)?.iter().map(|copy| copy.promised).fold(own, Epoch::max);
+        quorum(&copies.mirrors.links, reported)?.iter().map(|copy| copy.promised).fold(own, Epoch::max);
     // The clock only helps to outbid a failed start that reached nothing but an absent third mirror.
     Some(Epoch { number: latest.number.saturating_add(1).max(wall.0), entropy })
+}
+
+/// What a mirror holds and has been asked to promise, whether or not this run has claimed anything there.
+fn reported(link: &Link) -> Option<Summary> {
+    link.report().map(|report| Summary { promised: report.claimed, ..report.durable })
 }
 
 /// What the mirrors say, once all have, or two that have not lost their disks.

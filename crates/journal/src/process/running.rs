@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_wire::{Time, earliest};
 
-use super::archive::Archive;
+use super::archive::{Archive, Upkeep};
 use super::batch::{Draft, Replayed, Trailer};
 use super::copies::Copies;
 use super::writer::Writer;
@@ -17,14 +17,17 @@ use crate::{Io, Machine, Sizes};
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 /// ...unless its log has grown to this many times [`Sizes::log_bytes`], which bounds the time to start.
 const LONG_LOG: usize = 32;
-/// At this many times, commits wait for the checkpoint, so that a stuck disk cannot exhaust memory.
-const LONGEST_LOG: usize = 256;
+/// Nor is one taken before this many times the last one's size follows it, which bounds their cost.
+const LOG_OVER_CHECKPOINT: usize = 2;
+/// At this many times [`Sizes::log_bytes`] beyond that, commits wait for the checkpoint, so that a stuck disk cannot exhaust memory.
+const MAX_LOG: usize = 256;
 /// A batch takes this share of [`Sizes::log_bytes`] from a checkpoint, or its own size if that is more.
 const PIECES_PER_LOG: usize = 16;
 
 pub struct Running {
     pub sealer: Sealer,
     pub archive: Archive,
+    upkeep: Upkeep,
     sizes: Sizes,
     checkpointing: Checkpointing,
     checkpointed_at: Time,
@@ -42,8 +45,17 @@ enum Checkpointing {
 impl Running {
     pub fn new(sealer: Sealer, replayed: Replayed, sizes: Sizes, now: Time) -> Self {
         let Replayed { archive, checkpoint_bytes, everywhere } = replayed;
-        let checkpointing = Checkpointing::Idle;
-        Self { sealer, archive, sizes, checkpointing, checkpointed_at: now, checkpoint_bytes, everywhere }
+        let (upkeep, checkpointing) = (Upkeep::new(now), Checkpointing::Idle);
+        Self {
+            sealer,
+            archive,
+            upkeep,
+            sizes,
+            checkpointing,
+            checkpointed_at: now,
+            checkpoint_bytes,
+            everywhere,
+        }
     }
 
     /// The last batch that is safe under this run's epoch.
@@ -56,8 +68,8 @@ impl Running {
     }
 
     /// Takes in what the copies have made durable.
-    pub fn before_machine(&mut self, copies: &Copies, writer: &mut Writer) -> Result<(), Failure> {
-        writer.lacks_copies = copies.safe(|_| Some(())).is_none();
+    pub fn before_machine(&mut self, now: Time, copies: &Copies, writer: &mut Writer) -> Result<(), Failure> {
+        (writer.lacks_copies, writer.distance) = (copies.are_too_few(), copies.distance(now));
         if writer.is_committing()
             && let Some(safe) = self.safe_tip(copies)
         {
@@ -86,9 +98,13 @@ impl Running {
         writer.awaits_round_end = false;
         self.commit_if_due(now, copies, writer);
         self.plan_checkpoint(now, copies, writer, machine);
-        // The archive goes first. A mirror takes one message a round, and a busy log would always have taken it.
-        copies.write_archive(io, &self.archive)?;
+        self.upkeep.step(io, copies, &self.archive, &self.sealer)?;
         copies.write_log(io, writer.is_committing());
+        let wanted = [tip(copies), self.archive.wanted];
+        for connection in copies.mirrors.connections().filter(|to| to.granted().is_some()) {
+            let held = connection.granted().and_then(|copy| Some([self.tip_of(copy)?, copy.archived]));
+            connection.backlog.observe(now, held, wanted);
+        }
         Ok(())
     }
 
@@ -153,7 +169,8 @@ impl Running {
     }
 
     fn commit_at(&self, copies: &Copies, writer: &Writer) -> Option<Time> {
-        let too_long = copies.own().log_bytes() >= self.checkpoint_bytes + LONGEST_LOG * self.sizes.log_bytes;
+        let max_bytes = (1 + LOG_OVER_CHECKPOINT) * self.checkpoint_bytes + MAX_LOG * self.sizes.log_bytes;
+        let too_long = copies.own().log_bytes() >= max_bytes;
         let for_piece = matches!(self.checkpointing, Checkpointing::Writing(_)) && !writer.is_committing();
         earliest([for_piece.then_some(Time(0)), writer.due_at()])
             .filter(|_| !too_long || self.archive.is_settled())
@@ -161,12 +178,14 @@ impl Running {
 
     fn wants_checkpoint(&self, now: Time, copies: &Copies) -> bool {
         let rested = now >= self.checkpointed_at + CHECKPOINT_INTERVAL;
-        let least = (self.sizes.log_bytes * if rested { 1 } else { LONG_LOG }).max(2 * self.checkpoint_bytes);
+        let least = (self.sizes.log_bytes * if rested { 1 } else { LONG_LOG })
+            .max(LOG_OVER_CHECKPOINT * self.checkpoint_bytes);
         copies.own().log_bytes() >= self.checkpoint_bytes + least
     }
 
     pub fn deadline(&self, copies: &Copies, writer: &Writer) -> Option<Time> {
-        earliest([self.commit_at(copies, writer), copies.deadline(writer.is_committing())])
+        let upkeep = self.upkeep.deadline(copies, &self.archive);
+        earliest([self.commit_at(copies, writer), copies.deadline(writer.is_committing()), upkeep])
     }
 }
 

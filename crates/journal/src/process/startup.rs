@@ -2,11 +2,10 @@
 
 use tallow_wire::Time;
 
-use super::archive::index_groups;
-use super::batch::replay_log;
+use super::archive::{Restore, index_groups};
+use super::batch::read_log;
 use super::copies::Copies;
-use super::recovery::{Choice, Hearing, choose_log, is_last_copy};
-use super::repair::Repair;
+use super::recovery::{Choice, Hearing, is_last_copy};
 use super::running::Running;
 use crate::failure::Failure;
 use crate::log::Log;
@@ -18,7 +17,7 @@ pub enum Stage {
     /// Hearing from the mirrors, and fetching the furthest log.
     Choosing(Hearing),
     /// The machine has replayed this log; the archive and the history catch up with it.
-    Repairing(Running, Log, Repair),
+    Restoring(Running, Log, Restore),
     /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
     Installing(Running),
     Ready(Running),
@@ -32,17 +31,10 @@ pub struct Startup<'a, M> {
 }
 
 impl Stage {
-    pub fn running(&self) -> Option<&Running> {
-        match self {
-            Self::Choosing(_) => None,
-            Self::Repairing(running, ..) | Self::Installing(running) | Self::Ready(running) => Some(running),
-        }
-    }
-
     pub fn waiting_for(&self) -> Option<&'static str> {
         match self {
             Self::Choosing(_) => Some("the mirrors to answer"),
-            Self::Repairing(..) => Some("the history to be restored"),
+            Self::Restoring(..) => Some("the history to be restored"),
             Self::Installing(_) => Some("the journal to reach enough copies"),
             Self::Ready(_) => None,
         }
@@ -51,7 +43,7 @@ impl Stage {
     pub fn startup_deadline(&self, copies: &Copies) -> Option<Time> {
         match self {
             Self::Choosing(hearing) => hearing.deadline,
-            Self::Repairing(.., repair) if repair.busy => Some(Time(0)),
+            Self::Restoring(.., restore) if restore.is_busy => Some(Time(0)),
             Self::Installing(_) => copies.deadline(true),
             _ => None,
         }
@@ -63,21 +55,21 @@ impl<M: Machine> Startup<'_, M> {
     pub fn advance(&mut self, io: &mut Io<'_>, stage: Stage) -> Result<Stage, Failure> {
         match stage {
             Stage::Choosing(mut hearing) => {
-                if let Some(heard) = hearing.hear(self.copies, self.settings.entropy, io.now)?
-                    && let Some(choice) = choose_log(self.copies, &heard)
+                if let Some(heard) = hearing.hear(self.copies, self.settings, self.machine, io.now)?
+                    && let Some(choice) = hearing.choose_log(self.copies, &heard)
                 {
                     return self.adopt(io.now.time, choice, &heard).and_then(|next| self.advance(io, next));
                 }
                 Ok(Stage::Choosing(hearing))
             }
-            Stage::Repairing(running, log, mut repair) => {
-                if !repair.step(
+            Stage::Restoring(running, log, mut restore) => {
+                if !restore.step(
                     io.disk,
                     self.copies,
                     (self.history, &running.sealer),
                     running.archive.settled,
                 )? {
-                    return Ok(Stage::Repairing(running, log, repair));
+                    return Ok(Stage::Restoring(running, log, restore));
                 }
                 self.copies.store.change(self.copies.key).install(log);
                 self.advance(io, Stage::Installing(running))
@@ -100,7 +92,8 @@ impl<M: Machine> Startup<'_, M> {
             Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new() },
             Choice::Adopt(log) => Log { epoch, mirrored, ..log },
         };
-        let replayed = replay_log(&sealer, &log, self.machine)?;
+        let replayed =
+            read_log(&sealer, &log, |records| records.iter().try_for_each(|it| self.machine.replay(it)))?;
         if is_last_copy(self.copies, heard, &log, replayed.everywhere) && !self.settings.accept_loss {
             return Err(Failure::TwoCopiesLost);
         }
@@ -109,7 +102,9 @@ impl<M: Machine> Startup<'_, M> {
             return Err(Failure::HistoryAhead);
         }
         self.copies.mirrors.committed_to_log = true;
-        Ok(Stage::Repairing(Running::new(sealer, replayed, self.settings.sizes, now), log, Repair::default()))
+        let restore =
+            Restore::new(self.history.indexed(), self.copies.own().archived, replayed.archive.settled);
+        Ok(Stage::Restoring(Running::new(sealer, replayed, self.settings.sizes, now), log, restore))
     }
 
     /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it.
@@ -126,6 +121,10 @@ impl<M: Machine> Startup<'_, M> {
     fn index_tail(&mut self, mut running: Running) -> Result<Running, Failure> {
         let archive = &mut running.archive;
         archive.committed = archive.end();
+        if self.copies.own().archived > archive.settled {
+            // So that the first scrub covers all that the files hold.
+            archive.wanted = archive.committed;
+        }
         let unindexed = &archive.tail[(self.history.indexed() - archive.settled) as usize..];
         index_groups(self.history, &running.sealer, unindexed)?;
         match self.history.indexed() {

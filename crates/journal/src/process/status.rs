@@ -13,6 +13,8 @@ pub struct JournalStatus {
     /// Since the process started.
     pub commits: u64,
     pub lag: Duration,
+    /// Commits have stopped, so the process refuses new work.
+    pub stalled: bool,
     pub mirrors: Vec<MirrorStatus>,
 }
 
@@ -20,6 +22,6 @@ pub struct JournalStatus {
 pub struct MirrorStatus {
     pub key: PublicKey,
     pub connected: bool,
-    /// It holds the log and the history, but for what follows in batches.
+    /// It takes writes, has no known damage, and lacks nothing that is over a few seconds old.
     pub caught_up: bool,
 }

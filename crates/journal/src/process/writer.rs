@@ -12,7 +12,9 @@ use crate::{Entry, EntryKey, History, Journal, Position, Urgency};
 /// How long an [`Urgency::Soon`] record waits for a commit to ride with.
 const SOON: Duration = Duration::from_secs(1);
 /// With only one, a record would first wait half a round trip to the mirrors, on average, for its turn.
-const MOST_IN_FLIGHT: usize = 8;
+const MAX_IN_FLIGHT: usize = 8;
+/// A far mirror takes more than that, but no closer together than this, so that they last out its round trip.
+const SPACING: Duration = Duration::from_millis(10);
 /// A mirror that has fallen silent, or a stuck disk, shows only as a commit that waits this long.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -23,7 +25,10 @@ pub struct Writer {
     pub failure: Option<Failure>,
     /// Too few copies can be reached for anything to commit.
     pub lacks_copies: bool,
+    /// See [`Journal::round_trip`].
+    pub distance: Duration,
     gathering: Batch,
+    last_begun_at: Time,
     in_flight: VecDeque<Commit>,
     /// The newest entry under each key that is not committed: the batch's place in this run, and its own in that.
     uncommitted: HashMap<EntryKey, (usize, usize)>,
@@ -61,7 +66,9 @@ impl Writer {
             history,
             failure: None,
             lacks_copies: false,
+            distance: Duration::ZERO,
             gathering,
+            last_begun_at: Time(0),
             in_flight,
             uncommitted,
             reading_since: None,
@@ -84,15 +91,27 @@ impl Writer {
     /// When the next commit should begin.
     pub fn due_at(&self) -> Option<Time> {
         let next = &self.gathering;
-        next.urgent_since
-            .or(next.begun_at.map(|begun| begun + SOON))
-            .filter(|_| self.in_flight.len() < MOST_IN_FLIGHT)
+        let due = next.urgent_since.or(next.begun_at.map(|begun| begun + SOON))?;
+        match self.in_flight.len().checked_sub(MAX_IN_FLIGHT) {
+            None => Some(due),
+            Some(more) => {
+                (SPACING * (more as u32) < self.distance).then(|| due.max(self.last_begun_at + SPACING))
+            }
+        }
+    }
+
+    /// How long the oldest urgent record that is not yet durable has waited.
+    pub fn waited(&self, now: Time) -> Duration {
+        let oldest =
+            self.in_flight.iter().find_map(|commit| commit.urgent_since).or(self.gathering.urgent_since);
+        oldest.map_or(Duration::ZERO, |since| self.reading_since.unwrap_or(now).since(since))
     }
 
     /// Returns the records of batch `number`. `archive` takes its entries, and returns the archive's new end.
     pub fn begin_commit(&mut self, number: u64, archive: impl FnOnce(&[Entry]) -> u64) -> Records {
         let Batch { records, entries, urgent_since, .. } = std::mem::take(&mut self.gathering);
         self.gathering.records = Records::like(records.bytes());
+        self.last_begun_at = self.now;
         let archive_end = archive(&entries);
         self.in_flight.push_back(Commit { number, last: self.appended, entries, archive_end, urgent_since });
         records
@@ -169,9 +188,11 @@ impl Journal for Writer {
     }
 
     fn lag(&self, now: Time) -> Duration {
-        let oldest =
-            self.in_flight.iter().find_map(|commit| commit.urgent_since).or(self.gathering.urgent_since);
-        oldest.map_or(Duration::ZERO, |since| self.reading_since.unwrap_or(now).since(since))
+        self.waited(now).saturating_sub(self.distance)
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.distance
     }
 
     fn is_stalled(&self, now: Time) -> bool {

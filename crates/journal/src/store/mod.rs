@@ -2,6 +2,8 @@
 //!
 //! Logs are bounded by their checkpoints, so they stay in memory, and the ring is read only at start.
 
+mod archives;
+mod block;
 mod replica;
 mod ring;
 #[cfg(test)]
@@ -12,13 +14,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallow_wire::PublicKey;
 
 use crate::failure::Failure;
-use crate::{Disk, FileId, Sizes, Write};
+use crate::{Disk, FileId, Sizes};
+use archives::ArchiveWrites;
+pub use archives::read_archive;
 use replica::Update;
 pub use replica::{Replica, Summary};
 use ring::Ring;
 
 /// A turn of the ring is this many times as long as all the logs, which bounds the cost of carrying them over.
 const TURN_OVER_LOGS: usize = 3;
+/// So each of the two files may come to hold that much, and the logs once more.
+pub const DISK_BYTES_PER_LOG_BYTE: u64 = 2 * (TURN_OVER_LOGS as u64 + 1);
 /// Logs are carried over a few at a time, so that no commit waits for all of them.
 const CARRIED_BYTES_PER_WRITE: usize = 256 << 10;
 
@@ -28,38 +34,60 @@ pub struct Store {
     replicas: BTreeMap<PublicKey, Replica>,
     changed: BTreeSet<PublicKey>,
     /// What the block in flight makes durable.
-    writing: Vec<(PublicKey, Summary)>,
-    archiving: BTreeMap<PublicKey, ArchiveWrite>,
-    /// The ring was damaged before its tail, so the store started empty.
-    pub was_damaged: bool,
+    writing: Option<Vec<(PublicKey, Summary)>>,
+    pub archive_writes: ArchiveWrites,
+    /// Why the store started empty, if its ring was unreadable, or damaged before its tail.
+    pub damage: Option<Failure>,
 }
 
-struct ArchiveWrite {
-    end: u64,
-    next: Option<Write>,
+/// What the disk has done since it was last asked.
+#[derive(Default)]
+pub struct Completed {
+    /// The journals of which more is durable.
+    pub advanced: Vec<PublicKey>,
+    /// Those whose archives could not be written, which harms no other.
+    pub failed: Vec<(PublicKey, Failure)>,
 }
 
 impl Store {
     pub fn open(disk: &mut dyn Disk, sizes: Sizes) -> Result<Self, Failure> {
-        let (ring, contents) = Ring::open(disk, sizes)?;
-        let was_damaged = contents.is_none();
         let mut replicas = BTreeMap::<PublicKey, Replica>::new();
-        for (turn, payload) in contents.into_iter().flatten() {
+        let opened = Ring::open(disk, sizes, |turn, payload| {
             let updates: Vec<(PublicKey, Update<'_>)> =
-                tallow_wire::decode(&payload).map_err(Failure::Replay)?;
-            for (key, update) in updates {
-                replicas.entry(key).or_default().replay(turn, update);
+                tallow_wire::decode(payload).map_err(Failure::Replay)?;
+            updates
+                .into_iter()
+                .for_each(|(key, update)| replicas.entry(key).or_default().replay(turn, update));
+            Ok(())
+        });
+        let (ring, damage) = match opened {
+            Ok(ring) => (ring, None),
+            Err(failure) if matches!(failure, Failure::Damaged) || failure.is_damage() => {
+                replicas.clear();
+                (Ring::after_damage(sizes), Some(failure))
             }
-        }
+            Err(failure) => return Err(failure),
+        };
         for (key, replica) in &mut replicas {
             let file = FileId::Archive(*key);
-            if disk.size(file).map_err(|error| Failure::Read(file, error))? < replica.archived {
-                replica.archived = 0;
-            }
+            let size = disk.size(file).or_else(|error| Failure::Read(file, error).tolerate_damage())?;
+            replica.archived = replica.archived.min(size);
             replica.durable = replica.summary();
         }
-        let (changed, writing, archiving) = Default::default();
-        Ok(Self { sizes, ring, replicas, changed, writing, archiving, was_damaged })
+        let (changed, writing, archive_writes) = Default::default();
+        Ok(Self { sizes, ring, replicas, changed, writing, archive_writes, damage })
+    }
+
+    /// Of all the journals together.
+    pub fn log_bytes(&self) -> usize {
+        self.replicas.values().map(Replica::log_bytes).sum()
+    }
+
+    /// How much more disk it will take to hold what the store has already been given.
+    pub fn owed_bytes(&self) -> u64 {
+        let ring_bytes = DISK_BYTES_PER_LOG_BYTE * (self.log_bytes() + self.sizes.log_bytes) as u64;
+        ring_bytes.saturating_sub(self.ring.allocated_bytes() as u64)
+            + self.archive_writes.all_pending_bytes()
     }
 
     pub fn replica(&self, key: PublicKey) -> Option<&Replica> {
@@ -80,32 +108,24 @@ impl Store {
         self.replicas.entry(key).or_default()
     }
 
-    /// Starts to extend an archive. Once that is durable, the new length is a change like any other.
-    pub fn write_archive(&mut self, disk: &mut dyn Disk, key: PublicKey, offset: u64, bytes: Vec<u8>) {
-        let write = Write { file: FileId::Archive(key), offset, bytes, truncates: false };
-        match self.archiving.get_mut(&key) {
-            // Left by an earlier connection. Archives never disagree, so the two writes may overlap.
-            Some(busy) => busy.next = Some(write),
-            None => {
-                self.archiving
-                    .insert(key, ArchiveWrite { end: offset + write.bytes.len() as u64, next: None });
-                disk.write(write);
-            }
-        }
-    }
-
-    pub fn is_archiving(&self, key: PublicKey) -> bool {
-        self.archiving.contains_key(&key)
+    /// How long an archive will be once its writes are durable. Then its new length is a change like any other.
+    pub fn archive_end(&self, key: PublicKey) -> u64 {
+        let archived = self.replica(key).map_or(0, |replica| replica.archived);
+        archived.max(self.archive_writes.end(key).unwrap_or(0))
     }
 
     pub fn is_writing(&self) -> bool {
-        !self.writing.is_empty()
+        self.writing.is_some()
     }
 
     /// Starts to write all changes as one block, unless one is in flight.
     pub fn flush(&mut self, disk: &mut dyn Disk) {
         if self.changed.is_empty() || self.is_writing() {
             return;
+        }
+        if let Some(erasure) = self.ring.next_erasure() {
+            self.writing = Some(Vec::new());
+            return disk.write(erasure);
         }
         let carried = self.recycle();
         self.changed.extend(&carried);
@@ -116,7 +136,7 @@ impl Store {
             let replica = self.replicas.entry(key).or_default();
             tallow_wire::encode_into(&key, &mut block);
             replica.write(turn, carried.contains(&key), &mut block);
-            self.writing.push((key, replica.summary()));
+            self.writing.get_or_insert_default().push((key, replica.summary()));
         }
         let needs_other_file = self.ring.needs_other_file() && self.stragglers().next().is_some();
         disk.write(self.ring.write(block, needs_other_file));
@@ -125,8 +145,7 @@ impl Store {
     /// Once the turn is long enough, moves to the other file, or names some replicas that must first be written
     /// again because they still rest on it. A busy one never is, since its checkpoints move it on.
     fn recycle(&mut self) -> BTreeSet<PublicKey> {
-        let log_bytes: usize = self.replicas.values().map(Replica::log_bytes).sum();
-        if self.ring.used_bytes() < (TURN_OVER_LOGS * log_bytes).max(2 * self.sizes.log_bytes) {
+        if self.ring.used_bytes() < (TURN_OVER_LOGS * self.log_bytes()).max(2 * self.sizes.log_bytes) {
             return BTreeSet::new();
         }
         if !self.ring.needs_other_file() {
@@ -145,42 +164,30 @@ impl Store {
         self.replicas.iter().filter(|(_, replica)| !replica.is_within(self.ring.turn()))
     }
 
-    /// Takes the disk's completions, and returns the journals of which more is durable.
-    pub fn complete(&mut self, disk: &mut dyn Disk) -> Result<Vec<PublicKey>, Failure> {
-        let mut advanced = Vec::new();
+    /// Takes the disk's completions.
+    pub fn complete(&mut self, disk: &mut dyn Disk) -> Result<Completed, Failure> {
+        let mut completed = Completed::default();
         while let Some(completion) = disk.completed() {
-            completion.result.map_err(|error| Failure::Write(completion.file, error))?;
-            if let FileId::Archive(key) = completion.file {
-                self.complete_archive(disk, key);
-                continue;
-            }
-            for (key, summary) in self.writing.drain(..) {
-                self.replicas.entry(key).or_default().durable = summary;
-                advanced.push(key);
+            let result = completion.result.map_err(|error| Failure::Write(completion.file, error));
+            match (completion.file, result) {
+                (FileId::Archive(key), Ok(())) => {
+                    let end = self.archive_writes.complete(disk, key);
+                    let replica = self.change(key);
+                    replica.archived = replica.archived.max(end);
+                }
+                (FileId::Archive(key), Err(failure)) => {
+                    self.archive_writes.abandon(key);
+                    completed.failed.push((key, failure));
+                }
+                (FileId::Log(_), Ok(())) => {
+                    for (key, summary) in self.writing.take().into_iter().flatten() {
+                        self.replicas.entry(key).or_default().durable = summary;
+                        completed.advanced.push(key);
+                    }
+                }
+                (FileId::Log(_), Err(failure)) => return Err(failure),
             }
         }
-        Ok(advanced)
-    }
-
-    fn complete_archive(&mut self, disk: &mut dyn Disk, key: PublicKey) {
-        let written = self.archiving.remove(&key).expect("the disk completes only what it was given");
-        let replica = self.change(key);
-        replica.archived = replica.archived.max(written.end);
-        if let Some(next) = written.next {
-            self.write_archive(disk, key, next.offset, next.bytes);
-        }
-    }
-}
-
-pub fn read_archive(
-    disk: &mut dyn Disk,
-    key: PublicKey,
-    bytes: std::ops::Range<u64>,
-) -> Result<Vec<u8>, Failure> {
-    let (file, length) = (FileId::Archive(key), bytes.end.saturating_sub(bytes.start) as usize);
-    match disk.read(file, bytes.start, length) {
-        Ok(read) if read.len() == length => Ok(read),
-        Ok(_) => Err(Failure::Read(file, std::io::ErrorKind::UnexpectedEof.into())),
-        Err(error) => Err(Failure::Read(file, error)),
+        Ok(completed)
     }
 }

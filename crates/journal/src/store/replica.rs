@@ -40,6 +40,10 @@ impl Replica {
         self.log.as_ref()
     }
 
+    pub fn into_log(self) -> Option<Log> {
+        self.log
+    }
+
     pub fn summary(&self) -> Summary {
         Summary { promised: self.promised, log: self.log.as_ref().map(Log::mark), archived: self.archived }
     }
@@ -92,8 +96,9 @@ impl Replica {
         let tail = self.log.as_ref().map(|log| log.tail(self.durable.log.filter(|_| !whole)));
         self.written = written_after(self.written, turn, tail.as_ref());
         let update = Update { promised: self.promised, archived: self.archived, tail };
-        // With room for the block's padding, or all of it would be moved for that.
-        payload.reserve(tallow_wire::encoded_length(&update) + Sizes::REAL.sector_bytes);
+        // With room for the block's markers and padding, or all of it would be moved for those.
+        let length = tallow_wire::encoded_length(&update);
+        payload.reserve(length + length / 512 + Sizes::REAL.sector_bytes);
         tallow_wire::encode_into(&update, payload);
     }
 

@@ -30,6 +30,14 @@ fn change(store: &mut Store, random: &mut ChaCha8Rng) {
     }
 }
 
+fn write_all(store: &mut Store, disk: &mut MemoryDisk) {
+    store.flush(disk);
+    while disk.finish_write() {
+        store.complete(disk).unwrap();
+        store.flush(disk);
+    }
+}
+
 /// A disk after some writes, and the store's contents after each.
 fn written(random: &mut ChaCha8Rng) -> (MemoryDisk, Store, Vec<Vec<u8>>) {
     let mut disk = MemoryDisk::default();
@@ -56,7 +64,7 @@ fn a_torn_write_is_dropped_whole_and_harms_nothing_before_it() {
         store.flush(&mut disk);
         disk.crash(|| random.random_bool(0.97));
         store = Store::open(&mut disk, Sizes::SMALL).unwrap();
-        assert!(!store.was_damaged && [before, after].contains(&contents(&store)));
+        assert!(store.damage.is_none() && [before, after].contains(&contents(&store)));
     }
 }
 
@@ -70,8 +78,8 @@ fn a_flipped_bit_is_noticed_unless_it_is_in_the_last_block_or_in_none() {
         let at = random.random_range(0..bytes.len());
         bytes[at] ^= 1 << random.random_range(0..8);
         let store = Store::open(&mut disk, Sizes::SMALL).unwrap();
-        noticed += u32::from(store.was_damaged);
-        assert!(store.was_damaged || past[past.len() - 2..].contains(&contents(&store)));
+        noticed += u32::from(store.damage.is_some());
+        assert!(store.damage.is_some() || past[past.len() - 2..].contains(&contents(&store)));
     }
     assert!(noticed > 100);
 }
@@ -95,8 +103,7 @@ fn mangled_files_give_a_state_that_once_was_or_none() {
         assert!(past.contains(&contents(&store)));
 
         change(&mut store, random);
-        store.flush(&mut disk);
-        disk.finish_write();
+        write_all(&mut store, &mut disk);
         assert_eq!(contents(&Store::open(&mut disk, Sizes::SMALL).unwrap()), contents(&store));
     }
 }
@@ -136,11 +143,93 @@ fn a_crash_just_after_a_file_is_cut_to_nothing_loses_nothing() {
         disk.crash(|| std::mem::take(&mut is_first));
         cuts += disk.files.values().filter(|bytes| bytes.is_empty()).count();
         store = Store::open(&mut disk, Sizes::SMALL).unwrap();
-        assert!(!store.was_damaged && contents(&store) == before);
+        assert!(store.damage.is_none() && contents(&store) == before);
 
         append_and_flush(&mut store, &mut disk, batch_bytes);
         disk.finish_write();
         store.complete(&mut disk).unwrap();
     }
     assert!(cuts > 0);
+}
+
+/// A sound header of this version and turn, with nothing in it.
+fn forged_block(version: u8, turn: u64) -> Vec<u8> {
+    let fields = [turn, 1 << 40, turn, 0].map(u64::to_le_bytes);
+    let start = [version, b'T', b'L', b'W'];
+    let checksum = crc32fast::hash(&[&start, fields.as_flattened()].concat());
+    [&start, &checksum.to_le_bytes(), fields.as_flattened()].concat()
+}
+
+/// An odd length apart, so that some fall on the start of a sector.
+fn forged_blocks(version: u8) -> Vec<u8> {
+    [forged_block(version, 1 << 40), vec![0]].concat().repeat(200)
+}
+
+#[test]
+fn a_clients_bytes_never_pass_for_a_block() {
+    for version in [1, 2, 9] {
+        let random = &mut ChaCha8Rng::seed_from_u64(6);
+        let (mut disk, mut store, _) = written(random);
+        for round in 0..1_500 {
+            if round % 300 < 5 {
+                store.change(KEYS[0]).append(forged_blocks(version).into());
+            }
+            append_and_flush(&mut store, &mut disk, 100);
+            disk.finish_write();
+            store.complete(&mut disk).unwrap();
+            assert_eq!(contents(&Store::open(&mut disk, Sizes::SMALL).unwrap()), contents(&store));
+        }
+    }
+}
+
+/// One block as version 1 wrote it, whose journal holds `batch`.
+fn unmarked_file(batch: &[u8]) -> Vec<u8> {
+    let (epoch, batches) = (Epoch::default(), [serde_bytes::Bytes::new(batch)]);
+    let tail = Some((epoch, true, 0u64, 0u64, &batches[..]));
+    let payload = tallow_wire::encode(&[(KEYS[0], epoch, 0u64, tail)][..]);
+    let rest = [[0, 0, 0, payload.len() as u64].map(u64::to_le_bytes).as_flattened(), &payload].concat();
+    let checksum = crc32fast::hash(&[b"\x01TLW", &rest[..]].concat());
+    [&b"\x01TLW"[..], &checksum.to_le_bytes(), &rest].concat()
+}
+
+#[test]
+fn a_file_of_version_1_opens_and_is_cut_off_before_its_remains_could_be_misread() {
+    let (mut disk, batch) = (MemoryDisk::default(), forged_blocks(1));
+    disk.files.insert(FileId::Log(0), unmarked_file(&batch));
+    let mut store = Store::open(&mut disk, Sizes::SMALL).unwrap();
+    assert_eq!(store.replica(KEYS[0]).unwrap().log().unwrap().batches, [batch]);
+    for _ in 0..500 {
+        append_and_flush(&mut store, &mut disk, 100);
+        disk.finish_write();
+        let written = contents(&store);
+        store = Store::open(&mut disk, Sizes::SMALL).unwrap();
+        assert_eq!(contents(&store), written);
+    }
+    assert!(store.ring.turn() > 2);
+}
+
+#[test]
+fn a_block_of_a_newer_version_is_not_taken_for_damage() {
+    let mut disk = MemoryDisk::default();
+    disk.files.insert(FileId::Log(0), forged_block(block::VERSION + 1, 0));
+    assert!(matches!(Store::open(&mut disk, Sizes::SMALL), Err(Failure::Version(_))));
+}
+
+#[test]
+fn what_could_not_be_read_does_not_come_back_when_it_can() {
+    for file in 0..2 {
+        let random = &mut ChaCha8Rng::seed_from_u64(7);
+        let (mut disk, mut store, _) = written(random);
+        for _ in 0..500 {
+            change(&mut store, random);
+            write_all(&mut store, &mut disk);
+        }
+        disk.bad_bytes.insert((FileId::Log(file), 100));
+        let mut store = Store::open(&mut disk, Sizes::SMALL).unwrap();
+        assert!(store.damage.is_some());
+        disk.bad_bytes.clear();
+        change(&mut store, random);
+        write_all(&mut store, &mut disk);
+        assert_eq!(contents(&Store::open(&mut disk, Sizes::SMALL).unwrap()), contents(&store));
+    }
 }

@@ -14,6 +14,8 @@ pub struct Chain {
     pub recovered: Option<Vec<u64>>,
     /// Makes the checkpoint larger.
     pub ballast_bytes: usize,
+    /// It knows no [`Record::Link`].
+    pub is_older: bool,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -47,8 +49,19 @@ impl Chain {
         cx.journal.append(Urgency::Soon, &encode(&Record::Ballast(vec![0; 20].into())));
     }
 
+    pub fn pad(&mut self, cx: &mut Context<'_>, bytes: usize) {
+        cx.journal.append(Urgency::Now, &encode(&Record::Ballast(vec![0; bytes].into())));
+    }
+
     pub fn note_alone(&mut self, cx: &mut Context<'_>) {
         cx.journal.append_alone(Urgency::Now, &encode(&Record::Ballast(vec![0; 20].into())));
+    }
+
+    fn read(&self, record: &[u8]) -> Result<Record, Malformed> {
+        match decode(record)? {
+            Record::Link(_) if self.is_older => Err(Malformed("an unknown kind of record".into())),
+            record => Ok(record),
+        }
     }
 
     fn link(&mut self, value: u64) {
@@ -57,8 +70,12 @@ impl Chain {
 }
 
 impl Machine for Chain {
+    fn check(&self, records: &[&[u8]]) -> Result<(), Malformed> {
+        records.iter().try_for_each(|record| self.read(record).map(drop))
+    }
+
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
-        match decode(record)? {
+        match self.read(record)? {
             Record::State(length, hash) => (self.length, self.hash) = (length, hash),
             Record::Link(value) => self.link(value),
             Record::Ballast(_) => {}

@@ -26,6 +26,7 @@ pub struct Host<S> {
     pub disk_stuck_until: Time,
     pub archives_stuck: bool,
     pub disk_full: bool,
+    pub unwritable: Option<FileId>,
     pub syncs: u64,
     round_due: bool,
 }
@@ -43,6 +44,7 @@ impl<S: Service> Host<S> {
             disk_stuck_until: Time(0),
             archives_stuck: false,
             disk_full: false,
+            unwritable: None,
             syncs: 0,
             round_due: false,
         }
@@ -105,7 +107,8 @@ impl<S: Service> Host<S> {
             .is_some_and(|write| !self.archives_stuck || matches!(write.file, FileId::Log(_)))
         {
             writes.swap(0, chosen);
-            self.round_due |= if self.disk_full { self.disk.fail_write() } else { self.disk.finish_write() };
+            let fails = self.disk_full || self.unwritable == Some(writes[0].file);
+            self.round_due |= if fails { self.disk.fail_write() } else { self.disk.finish_write() };
             self.syncs += 1;
         }
     }

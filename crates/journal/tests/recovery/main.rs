@@ -1,8 +1,12 @@
 //! A process and its mirrors through crashes and lost disks. The world checks every start and every confirmation.
 
 mod chain;
+mod damage;
+mod distance;
 mod host;
+mod limits;
 mod random;
+mod upgrades;
 mod world;
 
 use std::collections::BTreeMap;
@@ -412,7 +416,7 @@ fn the_log_takes_no_more_disk_as_history_grows() {
 #[test]
 fn a_mirror_stores_nothing_for_a_key_that_it_does_not_list() {
     let mut world = World::new(1, 1, 2, Eager::Mirrors);
-    world.unlisted = true;
+    world.expects_closing = true;
     world.mirrors[0].with(world.now, |mirror, io| mirror.set_clients(io, []));
     world.run(SECOND);
     assert!(!world.is_ready(0) && world.mirrors[0].disk.files.is_empty());

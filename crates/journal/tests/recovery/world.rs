@@ -1,11 +1,16 @@
 //! Processes and their mirrors under a seeded scheduler, with a tally of all that was ever confirmed.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_journal::memory::MemoryHistory;
-use tallow_journal::{Eager, JournalSettings, JournalStatus, Mirror, Process, Service, Sizes};
+use tallow_journal::{
+    Eager, Entry, EntryKey, History, JournalSettings, JournalStatus, Mirror, Process, Service, Sizes,
+};
 use tallow_wire::{Conn, Endpoint, Now, SecretKey, Time, WallTime};
 
 use crate::chain::Chain;
@@ -17,6 +22,25 @@ pub struct Journal {
     pub settings: JournalSettings,
     /// The hash of each link that any run has confirmed, or has found at its start.
     pub confirmed: Vec<u64>,
+    /// Without one, each start indexes the whole archive.
+    pub kept_index: Option<Index>,
+}
+
+#[derive(Clone, Default)]
+pub struct Index(Arc<Mutex<MemoryHistory>>);
+
+impl History for Index {
+    fn indexed(&self) -> u64 {
+        self.0.lock().unwrap().indexed()
+    }
+
+    fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
+        self.0.lock().unwrap().add(entries, end)
+    }
+
+    fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
+        self.0.lock().unwrap().find(key)
+    }
 }
 
 pub struct World {
@@ -30,10 +54,18 @@ pub struct World {
     pub cuts: Vec<(usize, usize)>,
     /// The chance that a host extends its chain in a step.
     pub load: f64,
-    /// A mirror is expected to turn a client away.
-    pub unlisted: bool,
+    /// A mirror is expected to close a connection.
+    pub expects_closing: bool,
     pub padding: usize,
     pub ballast_bytes: usize,
+    /// The time that a frame takes to or from a mirror that is not near.
+    pub delays: BTreeMap<usize, Duration>,
+    /// What mirrors are told that they have, when they boot.
+    pub memory_bytes: u64,
+    /// Processes that boot from now on cannot read a record.
+    pub boots_older_program: bool,
+    /// For each mirror, in the order of their arrival.
+    in_transit: BTreeMap<usize, VecDeque<Transit>>,
     /// For each host, how much had been confirmed when it booted.
     owed: Vec<usize>,
     wires: Vec<Wire>,
@@ -47,6 +79,13 @@ struct Wire {
     mirror: usize,
 }
 
+struct Transit {
+    arrives_at: Time,
+    conn: Conn,
+    to_mirror: bool,
+    frame: Vec<u8>,
+}
+
 impl World {
     pub fn new(seed: u64, journals: usize, mirrors: usize, eager: Eager) -> Self {
         let mut world = Self {
@@ -58,9 +97,13 @@ impl World {
             mirrors: Vec::new(),
             cuts: Vec::new(),
             load: 0.2,
-            unlisted: false,
+            expects_closing: false,
             padding: 100,
             ballast_bytes: 0,
+            delays: BTreeMap::new(),
+            memory_bytes: u64::MAX,
+            boots_older_program: false,
+            in_transit: BTreeMap::new(),
             owed: Vec::new(),
             wires: Vec::new(),
             conns: 0,
@@ -68,7 +111,7 @@ impl World {
         for index in 0..journals {
             let settings = JournalSettings::new(SecretKey::from_seed([index as u8; 32]), Vec::new(), 0);
             let settings = JournalSettings { eager, sizes: Sizes::SMALL, ..settings };
-            world.journals.push(Journal { settings, confirmed: Vec::new() });
+            world.journals.push(Journal { settings, confirmed: Vec::new(), kept_index: None });
         }
         let endpoints: Vec<_> = (0..mirrors).map(|_| world.add_mirror()).collect();
         for index in 0..journals {
@@ -112,13 +155,15 @@ impl World {
         self.owed[host] = journal.confirmed.len();
         let settings = JournalSettings { entropy: self.random.random(), ..journal.settings.clone() };
         let mut chain = Chain::default();
-        chain.ballast_bytes = self.ballast_bytes;
-        self.hosts[host].boot(self.now, Process::new(settings, chain, Box::new(MemoryHistory::default())));
+        (chain.ballast_bytes, chain.is_older) = (self.ballast_bytes, self.boots_older_program);
+        let index = journal.kept_index.clone().unwrap_or_default();
+        self.hosts[host].boot(self.now, Process::new(settings, chain, Box::new(index)));
     }
 
     pub fn boot_mirror(&mut self, mirror: usize) {
         let clients = self.journals.iter().map(|journal| journal.settings.key.public());
-        self.mirrors[mirror].boot(self.now, Mirror::new(clients, Sizes::SMALL));
+        self.mirrors[mirror]
+            .boot(self.now, Mirror::new(clients, Sizes::SMALL).with_memory(self.memory_bytes));
     }
 
     pub fn kill(&mut self, host: usize) {
@@ -216,22 +261,38 @@ impl World {
     }
 
     fn carry_frames(&mut self) {
-        let mut closed = Vec::new();
+        let (mut closed, mut sent) = (Vec::new(), Vec::new());
         for host in &mut self.hosts {
             closed.append(&mut host.net.closed);
-            for (conn, frame) in host.net.sent.drain(..) {
-                if let Some(wire) = self.wires.iter().find(|wire| wire.conn == conn) {
-                    self.mirrors[wire.mirror].inbox.push_back(Event::Frame(conn, frame));
-                }
-            }
+            sent.extend(host.net.sent.drain(..).map(|(conn, frame)| (conn, true, frame)));
         }
         for mirror in &mut self.mirrors {
-            assert!(mirror.net.closed.is_empty() || self.unlisted, "a mirror refused what a client sent");
+            assert!(
+                mirror.net.closed.is_empty() || self.expects_closing,
+                "a mirror refused what a client sent"
+            );
             closed.append(&mut mirror.net.closed);
-            for (conn, frame) in mirror.net.sent.drain(..) {
-                if let Some(wire) = self.wires.iter().find(|wire| wire.conn == conn) {
-                    self.hosts[wire.host].inbox.push_back(Event::Frame(conn, frame));
-                }
+            sent.extend(mirror.net.sent.drain(..).map(|(conn, frame)| (conn, false, frame)));
+        }
+        let wire_of = |conn: Conn| self.wires.iter().find(|wire| wire.conn == conn);
+        for (conn, to_mirror, frame) in sent {
+            let Some(wire) = wire_of(conn) else { continue };
+            let arrives_at = self.now.time + self.delays.get(&wire.mirror).copied().unwrap_or_default();
+            self.in_transit.entry(wire.mirror).or_default().push_back(Transit {
+                arrives_at,
+                conn,
+                to_mirror,
+                frame,
+            });
+        }
+        for frames in self.in_transit.values_mut() {
+            while let Some(transit) = frames.pop_front_if(|transit| transit.arrives_at <= self.now.time) {
+                let Some(wire) = wire_of(transit.conn) else { continue };
+                let inbox = match transit.to_mirror {
+                    true => &mut self.mirrors[wire.mirror].inbox,
+                    false => &mut self.hosts[wire.host].inbox,
+                };
+                inbox.push_back(Event::Frame(transit.conn, transit.frame));
             }
         }
         let is_dead = |wire: &&Wire| {

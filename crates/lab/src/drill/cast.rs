@@ -225,4 +225,8 @@ impl Device for Failing {
     fn size(&self, file: FileId) -> io::Result<u64> {
         self.files.size(file)
     }
+
+    fn free_bytes(&self) -> u64 {
+        self.files.free_bytes()
+    }
 }

@@ -15,6 +15,8 @@ pub trait Device: Send + Sync {
     fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
     fn size(&self, file: FileId) -> io::Result<u64>;
+
+    fn free_bytes(&self) -> u64;
 }
 
 /// The log and the archives each have a thread, started at first use, so no commit waits behind an archive.
@@ -81,5 +83,9 @@ impl Disk for ThreadedDisk {
 
     fn size(&mut self, file: FileId) -> io::Result<u64> {
         self.writer.device.size(file)
+    }
+
+    fn free_bytes(&mut self) -> u64 {
+        self.writer.device.free_bytes()
     }
 }

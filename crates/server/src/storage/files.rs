@@ -6,12 +6,14 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use rustix::fs::{Mode, OFlags, open};
+use rustix::fs::{Mode, OFlags, open, statvfs};
 use tallow_journal::{FileId, Sizes, Write};
 
 use super::Device;
 
 const SECTOR_BYTES: usize = Sizes::REAL.sector_bytes;
+/// A longer block is written in parts, so that it is not held in memory twice.
+const MAX_DIRECT_BYTES: usize = 16 << 20;
 
 #[derive(Debug)]
 pub struct Files {
@@ -56,16 +58,21 @@ impl Device for Files {
         let FileId::Log(turn) = write.file else {
             return self.open_to_write(write.file, OFlags::empty())?.write_all_at(&write.bytes, write.offset);
         };
-        // A direct write needs memory that is aligned as its sectors are.
-        let mut aligned = Vec::<u8>::with_capacity(write.bytes.len() + SECTOR_BYTES);
-        let start = aligned.as_ptr().align_offset(SECTOR_BYTES);
-        aligned.resize(start, 0);
-        aligned.extend_from_slice(&write.bytes);
         let log = self.log(turn)?;
         if write.truncates {
             log.set_len(write.offset)?;
+            log.sync_data()?;
         }
-        log.write_all_at(&aligned[start..], write.offset)
+        // A direct write needs memory that is aligned as its sectors are.
+        let mut aligned = Vec::<u8>::with_capacity(write.bytes.len().min(MAX_DIRECT_BYTES) + SECTOR_BYTES);
+        let start = aligned.as_ptr().align_offset(SECTOR_BYTES);
+        let offsets = (write.offset..).step_by(MAX_DIRECT_BYTES);
+        for (offset, part) in offsets.zip(write.bytes.chunks(MAX_DIRECT_BYTES)) {
+            aligned.resize(start, 0);
+            aligned.extend_from_slice(part);
+            log.write_all_at(&aligned[start..], offset)?;
+        }
+        Ok(())
     }
 
     fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -78,6 +85,12 @@ impl Device for Files {
 
     fn size(&self, file: FileId) -> io::Result<u64> {
         open_if_present(&self.folder, file)?.map_or(Ok(0), |file| Ok(file.metadata()?.len()))
+    }
+
+    /// A file system that does not say is taken to have room, until a write fails.
+    fn free_bytes(&self) -> u64 {
+        let known = statvfs(&self.folder).ok().filter(|space| space.f_blocks > 0);
+        known.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
     }
 }
 

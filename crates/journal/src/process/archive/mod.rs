@@ -3,14 +3,20 @@
 //! A group travels in the log first. Only once it is committed does it go to the archive files, so no two copies
 //! of the archive ever disagree. Until it is safe there, each checkpoint carries it along.
 
+mod feed;
+mod reader;
+mod restore;
+mod scrub;
+mod upkeep;
+mod window;
+
 use std::ops::Range;
 
-use tallow_wire::PublicKey;
-
 use crate::failure::Failure;
-use crate::seal::{Place, Sealer};
-use crate::store::read_archive;
-use crate::{Disk, Entry, History};
+use crate::seal::{Place, Sealer, sealed_length};
+use crate::{Entry, History};
+pub use restore::Restore;
+pub use upkeep::Upkeep;
 
 pub struct Archive {
     /// All before this is in the own archive file, and is safe.
@@ -53,13 +59,27 @@ impl Archive {
         self.settled = self.wanted;
     }
 
-    /// Some bytes from the start of `range`.
-    pub fn read(&self, disk: &mut dyn Disk, key: PublicKey, range: Range<u64>) -> Result<Vec<u8>, Failure> {
-        match range.start.checked_sub(self.settled) {
-            Some(start) => Ok(self.tail[start as usize..(range.end - self.settled) as usize].to_vec()),
-            None => read_archive(disk, key, range.start..range.end.min(self.settled)),
-        }
+    /// About `max_bytes` from the start of `range`, which is not yet settled.
+    fn tail_piece(&self, range: Range<u64>, max_bytes: u64) -> Vec<u8> {
+        let mut rest = &self.tail[..];
+        let lengths = std::iter::from_fn(|| {
+            let length = sealed_length(rest).filter(|length| *length > 0)?;
+            rest.split_off(..length as usize).map(|_| length)
+        });
+        let start = (range.start - self.settled) as usize;
+        self.tail[start..start + piece_length(self.settled, lengths, range, max_bytes)].to_vec()
     }
+}
+
+/// The length of a piece of `range` that ends between two of the groups which begin at `first`. A copy that is left
+/// with such a piece can be verified from its end on.
+fn piece_length(first: u64, lengths: impl Iterator<Item = u64>, range: Range<u64>, max_bytes: u64) -> usize {
+    let mut ends = lengths.scan(first, |end, length| {
+        *end += length;
+        Some(*end)
+    });
+    let end = ends.find(|end| *end >= range.end.min(range.start + max_bytes)).unwrap_or(range.end);
+    (end.min(range.end) - range.start) as usize
 }
 
 /// Adds the groups in `bytes` to the index, which must reach to their start. Stops at one that does not open.

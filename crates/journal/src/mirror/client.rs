@@ -1,0 +1,270 @@
+//! One process's connection, as its mirror serves it.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::ops::Range;
+use std::time::Duration;
+
+use tallow_wire::{Conn, Malformed, PublicKey, Time, earliest};
+
+use super::space::{Growth, Space};
+use crate::Io;
+use crate::channel::Channel;
+use crate::failure::Failure;
+use crate::log::{Epoch, Mark, Tail, total_bytes};
+use crate::protocol::{Check, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Reply, Report, Request, Source};
+use crate::store::{Replica, Store, read_archive};
+
+const MAX_WAITING_READS: usize = 8192;
+/// A client keeps within its window, but may dial again while a stuck disk still has its last one.
+const MAX_PENDING_ARCHIVE_BYTES: u64 = 4 * MAX_WINDOW_BYTES;
+/// How often a refused journal is considered again.
+const RETRY: Duration = Duration::from_secs(2);
+
+pub struct Client {
+    pub key: PublicKey,
+    pub report_due: bool,
+    channel: Channel,
+    epoch: Option<Epoch>,
+    token: u64,
+    ping: Option<Time>,
+    /// One is served in each round, so that a restore holds up no other journal.
+    reads: VecDeque<Read>,
+    refusal: Option<Refusal>,
+}
+
+enum Read {
+    Log(Option<Mark>),
+    Archive { offset: u64 },
+    Check(Check),
+}
+
+struct Refusal {
+    growth: Growth,
+    retry_at: Time,
+    /// Until the client has been told.
+    cause: Option<String>,
+}
+
+fn malformed<T>(why: &str) -> Result<T, Malformed> {
+    Err(Malformed(why.into()))
+}
+
+impl Client {
+    pub fn new(key: PublicKey, conn: Conn) -> Self {
+        let (report_due, epoch, token, ping, reads, refusal) = Default::default();
+        Self { key, report_due, channel: Channel::new(conn), epoch, token, ping, reads, refusal }
+    }
+
+    pub fn conn(&self) -> Conn {
+        self.channel.conn
+    }
+
+    pub fn on_frame(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        space: &mut Space,
+        frame: &[u8],
+    ) -> Result<(), Malformed> {
+        let Some(request) = self.receive(io, store, space, frame)? else { return Ok(()) };
+        let promised = self.promised(store);
+        match request {
+            Request::Ask { token, features: _ } => (self.token, self.report_due) = (token, true),
+            Request::Claim(epoch) => {
+                self.epoch = Some(epoch);
+                if epoch > promised {
+                    store.change(self.key).promised = epoch;
+                } else {
+                    self.report_due = true;
+                }
+            }
+            Request::Ping(sent_at) => self.ping = Some(sent_at),
+            Request::Unknown => {}
+            Request::ReadLog(mark) => self.queue_read(Read::Log(mark))?,
+            Request::ReadArchive { offset } => self.queue_read(Read::Archive { offset })?,
+            Request::CheckArchive(check) => self.queue_read(Read::Check(check))?,
+            _ if self.refusal.is_some() => {}
+            // The report tells a fenced process so.
+            _ if self.epoch != Some(promised) => self.report_due = true,
+            Request::Extend(tail) => self.extend(io, store, space, tail)?,
+            Request::WriteArchive { offset, source } => {
+                self.write_archive(io, store, space, offset, source)?
+            }
+        }
+        Ok(())
+    }
+
+    /// A message is held only if a log of its length could be.
+    fn receive(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &Store,
+        space: &mut Space,
+        frame: &[u8],
+    ) -> Result<Option<Request<'static>>, Malformed> {
+        let mut refused = None;
+        let request = self.channel.receive(frame, |length| {
+            let held = store.replica(self.key).map_or(0, Replica::log_bytes) as u64;
+            let growth = Growth { log_bytes: (length as u64).saturating_sub(held), archive_bytes: 0 };
+            if length as u64 > MAX_WINDOW_BYTES {
+                refused = space.reserve(io, store, self.key, growth).err().map(|cause| (growth, cause));
+            }
+            refused.is_none()
+        });
+        if let Some((growth, cause)) = refused {
+            self.refuse(io.now.time, growth, cause);
+        }
+        request
+    }
+
+    fn queue_read(&mut self, read: Read) -> Result<(), Malformed> {
+        self.reads.push_back(read);
+        if self.reads.len() > MAX_WAITING_READS { malformed("too many reads at once") } else { Ok(()) }
+    }
+
+    fn extend(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        space: &mut Space,
+        tail: Tail<'_>,
+    ) -> Result<(), Malformed> {
+        if tail.epoch != self.promised(store) {
+            return malformed("a log of another epoch");
+        }
+        let replica = store.replica(self.key);
+        let joined = replica.and_then(Replica::log).filter(|log| log.reaches(tail.epoch, tail.after));
+        let dropped_bytes = match joined {
+            Some(log) => {
+                total_bytes(&log.batches[..(tail.base.clamp(log.base, tail.after) - log.base) as usize])
+            }
+            None if tail.is_whole() => replica.map_or(0, Replica::log_bytes),
+            None => return malformed("a gap in the log"),
+        };
+        let log_bytes = total_bytes(&tail.batches).saturating_sub(dropped_bytes) as u64;
+        if self.has_room(io, store, space, Growth { log_bytes, archive_bytes: 0 }) {
+            store.change(self.key).extend(tail);
+        }
+        Ok(())
+    }
+
+    fn write_archive(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        space: &mut Space,
+        offset: u64,
+        source: Source,
+    ) -> Result<(), Malformed> {
+        let end = store.archive_end(self.key);
+        if offset > end {
+            return malformed("a gap in the archive");
+        }
+        let bytes = match (source, store.replica(self.key).and_then(Replica::log)) {
+            (Source::Bytes(bytes), _) => Some(bytes.into_vec()),
+            (Source::Groups { skip, length }, log) => {
+                log.map(|log| log.read_groups(skip, length)).filter(|bytes| bytes.len() == length)
+            }
+        };
+        let Some(bytes) = bytes else { return malformed("groups that are not in the log") };
+        let growth =
+            Growth { log_bytes: 0, archive_bytes: (offset + bytes.len() as u64).saturating_sub(end) };
+        if store.archive_writes.pending_bytes(self.key) > MAX_PENDING_ARCHIVE_BYTES {
+            self.refuse(io.now.time, growth, "the mirror's disk is too far behind");
+        } else if self.has_room(io, store, space, growth) {
+            store.archive_writes.write(io.disk, self.key, offset, bytes);
+        }
+        Ok(())
+    }
+
+    fn has_room(&mut self, io: &mut Io<'_>, store: &Store, space: &mut Space, growth: Growth) -> bool {
+        let reserved = space.reserve(io, store, self.key, growth);
+        reserved.map_err(|cause| self.refuse(io.now.time, growth, cause)).is_ok()
+    }
+
+    pub fn refuse_after(&mut self, now: Time, failure: &Failure) {
+        self.refuse(now, Growth { log_bytes: 0, archive_bytes: PIECE_BYTES }, failure);
+    }
+
+    fn refuse(&mut self, now: Time, growth: Growth, cause: impl Display) {
+        self.refusal.get_or_insert_with(|| {
+            tracing::error!(key = %self.key, %cause, "refused a journal's writes");
+            Refusal { growth, retry_at: now + RETRY, cause: Some(cause.to_string()) }
+        });
+    }
+
+    /// Whether there is now room for the write that was refused.
+    pub fn may_try_again(&mut self, io: &mut Io<'_>, store: &Store, space: &mut Space) -> bool {
+        let Some(refusal) = self.refusal.as_mut().filter(|refusal| io.now.time >= refusal.retry_at) else {
+            return false;
+        };
+        refusal.retry_at = io.now.time + RETRY;
+        store.archive_writes.pending_bytes(self.key) == 0
+            && space.reserve(io, store, self.key, refusal.growth).is_ok()
+    }
+
+    fn promised(&self, store: &Store) -> Epoch {
+        store.replica(self.key).map(|replica| replica.promised).unwrap_or_default()
+    }
+
+    pub fn answer(&mut self, io: &mut Io<'_>, store: &Store) {
+        if let Some(cause) = self.refusal.as_mut().and_then(|refusal| refusal.cause.take()) {
+            self.channel.queue(&Reply::Refused { cause });
+        }
+        if !self.channel.is_blocked() {
+            if let Some(sent_at) = self.ping.take() {
+                self.channel.queue(&Reply::Pong(sent_at));
+            }
+            if std::mem::take(&mut self.report_due) {
+                let (claimed, durable) = (self.promised(store), store.durable(self.key));
+                let report = Report { token: self.token, claimed, durable, features: Features::OWN };
+                self.channel.queue(&Reply::Report(report));
+            }
+            if let Some(read) = self.reads.pop_front() {
+                self.serve(io, store, read);
+            }
+        }
+        self.channel.send(io.now.time, io.net);
+    }
+
+    fn serve(&mut self, io: &mut Io<'_>, store: &Store, read: Read) {
+        let archived = store.durable(self.key).archived;
+        let piece =
+            |offset: u64, length: u64| offset.min(archived)..archived.min(offset.saturating_add(length));
+        match read {
+            Read::Log(mark) => {
+                let log = store.replica(self.key).and_then(Replica::log);
+                let tail = log.map(|log| log.tail_up_to(mark, PIECE_BYTES as usize));
+                let reached = tail.as_ref().map(Tail::mark);
+                let is_last = reached == log.map(|log| log.mark());
+                self.channel.queue(&Reply::Log { tail, is_last });
+                if !is_last {
+                    self.reads.push_front(Read::Log(reached));
+                }
+            }
+            Read::Archive { offset } => {
+                let bytes = self.read_archive(io, piece(offset, PIECE_BYTES)).unwrap_or_default();
+                self.channel.queue(&Reply::Archive { offset, bytes: bytes.into() });
+            }
+            Read::Check(Check { offset, length, checksum, group }) => {
+                let bytes = self.read_archive(io, piece(offset, length.min(PIECE_BYTES)));
+                if bytes.is_none_or(|bytes| crc32fast::hash(&bytes) != checksum) {
+                    self.channel.queue(&Reply::Damaged { group });
+                }
+            }
+        }
+    }
+
+    /// One archive that cannot be read is no reason to stop serving the others.
+    fn read_archive(&self, io: &mut Io<'_>, bytes: Range<u64>) -> Option<Vec<u8>> {
+        read_archive(io.disk, self.key, bytes).inspect_err(|cause| tracing::error!(%cause)).ok()
+    }
+
+    /// None if nothing is owed.
+    pub fn deadline(&self) -> Option<Time> {
+        let is_due = self.report_due || self.ping.is_some() || !self.reads.is_empty();
+        let answer_at = self.channel.deadline().or(is_due.then_some(Time(0)));
+        earliest([answer_at, self.refusal.as_ref().map(|refusal| refusal.retry_at)])
+    }
+}

@@ -1,0 +1,190 @@
+//! Sends one mirror what its archive lacks, and what is damaged there.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tallow_wire::{Conn, Time, earliest};
+
+use super::reader::{Next, Reader, read_sound};
+use super::window::Window;
+use super::{Archive, piece_length};
+use crate::Io;
+use crate::failure::Failure;
+use crate::process::copies::Copies;
+use crate::protocol::{COPIED_PIECE_BYTES, PIECE_BYTES, Request, Source};
+use crate::seal::Sealer;
+use crate::store::Replica;
+
+/// Verifying this many pieces takes a round a few milliseconds.
+const MAX_PIECES_PER_ROUND: usize = 4;
+/// How soon a part that is sound in no copy is looked for again.
+const RETRY: Duration = Duration::from_secs(30);
+
+pub struct Feed {
+    conn: Conn,
+    window: Window,
+    refill: Task,
+    repair: Task,
+}
+
+/// Something that is read from the archive's files.
+#[derive(Default)]
+struct Task {
+    reader: Option<Reader>,
+    is_pending: bool,
+    retry_at: Time,
+}
+
+impl Task {
+    /// The next groups, and their offset.
+    fn read(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        sealer: &Sealer,
+        end: u64,
+    ) -> Result<Option<(u64, Vec<u8>)>, Failure> {
+        let Some(reader) = self.reader.as_mut().filter(|_| io.now.time >= self.retry_at) else {
+            return Ok(None);
+        };
+        let (offset, next) = (reader.offset, reader.next(io.disk, copies, sealer, end)?);
+        self.is_pending = matches!(next, Next::Pending);
+        match next {
+            Next::Groups(groups) => return Ok(Some((offset, groups))),
+            Next::Pending => {}
+            Next::Lost => {
+                tracing::error!(cause = %Failure::ArchiveLost(offset), "a mirror cannot catch up");
+                self.retry_at = io.now.time + RETRY;
+            }
+        }
+        Ok(None)
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        (!self.is_pending).then_some(self.retry_at)
+    }
+}
+
+impl Feed {
+    pub fn new(conn: Conn, archived: u64) -> Self {
+        Self { conn, window: Window::new(archived), refill: Task::default(), repair: Task::default() }
+    }
+
+    pub fn conn(&self) -> Conn {
+        self.conn
+    }
+
+    /// Does a round's share, and returns whether it repaired something.
+    pub fn step(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        archive: &Archive,
+        sealer: &Sealer,
+    ) -> Result<bool, Failure> {
+        let Some(connection) = copies.mirrors.connection(self.conn) else { return Ok(false) };
+        let archived = connection.granted().map_or(0, |copy| copy.archived);
+        self.window.acknowledge(io.now.time, archived, connection.pace.distance());
+        if !connection.is_writable() {
+            return Ok(false);
+        }
+        let is_sent = |group: &u64| *group < archive.settled.min(self.window.sent);
+        connection.damaged.retain(is_sent);
+        let repaired = match connection.damaged.first().copied() {
+            Some(group) => self.repair(io, copies, sealer, group..archive.settled)?,
+            None => false,
+        };
+        for _ in 0..MAX_PIECES_PER_ROUND {
+            if !self.wants_more(archive) || !self.extend(io, copies, archive, sealer)? {
+                break;
+            }
+        }
+        Ok(repaired)
+    }
+
+    fn wants_more(&self, archive: &Archive) -> bool {
+        self.window.sent < archive.wanted && self.window.has_room()
+    }
+
+    fn repair(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        sealer: &Sealer,
+        range: Range<u64>,
+    ) -> Result<bool, Failure> {
+        self.repair.reader.take_if(|reader| reader.offset != range.start);
+        self.repair.reader.get_or_insert(Reader::at(range.start));
+        let Some((offset, mut groups)) = self.repair.read(io, copies, sealer, range.end)? else {
+            return Ok(false);
+        };
+        groups.truncate((self.window.sent - offset) as usize);
+        if let Some(connection) = copies.mirrors.connection(self.conn) {
+            connection.damaged.remove(&offset);
+            connection.channel.queue(&Request::WriteArchive { offset, source: Source::Bytes(groups.into()) });
+        }
+        Ok(true)
+    }
+
+    /// Sends the next piece from the cheapest place that has it. Returns false if there is none yet.
+    fn extend(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        archive: &Archive,
+        sealer: &Sealer,
+    ) -> Result<bool, Failure> {
+        let Some(log) = copies.own().log() else { return Ok(false) };
+        let in_log = || log.groups().map(|group| group.len() as u64);
+        let (offset, in_log_from) = (self.window.sent, archive.end() - in_log().sum::<u64>());
+        let (length, source) = if offset >= in_log_from {
+            let length = piece_length(in_log_from, in_log(), offset..archive.wanted, COPIED_PIECE_BYTES);
+            (length, Source::Groups { skip: (offset - in_log_from) as usize, length })
+        } else if offset >= archive.settled {
+            let bytes = archive.tail_piece(offset..archive.wanted.min(in_log_from), PIECE_BYTES);
+            (bytes.len(), Source::Bytes(bytes.into()))
+        } else {
+            match self.read_files(io, copies, sealer, archive.settled)? {
+                Some(bytes) if bytes.is_empty() => return Ok(true),
+                Some(bytes) => (bytes.len(), Source::Bytes(bytes.into())),
+                None => return Ok(false),
+            }
+        };
+        self.window.send(io.now.time, length as u64);
+        self.refill.reader.take_if(|reader| reader.offset != self.window.sent);
+        (self.refill.is_pending, self.refill.retry_at) = Default::default();
+        let log = copies.store.replica(copies.key).and_then(Replica::log);
+        if let Some((connection, log)) = copies.mirrors.connection(self.conn).zip(log) {
+            // The groups may come from the log. Nor may an archive run ahead of its log, which may be the last.
+            connection.send_log(io.now.time, log);
+            connection.channel.queue(&Request::WriteArchive { offset, source });
+        }
+        Ok(true)
+    }
+
+    /// Verified bytes from where the mirror's archive ends. They are empty while that place is being looked for.
+    fn read_files(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        sealer: &Sealer,
+        settled: u64,
+    ) -> Result<Option<Vec<u8>>, Failure> {
+        let sent = self.window.sent;
+        if self.refill.reader.is_none() {
+            // A file that was cut short may end inside a group, and only those before it say where that begins.
+            let opens = read_sound(io.disk, copies.key, sealer, sent..settled)?.is_some();
+            self.refill.reader = Some(Reader::at(if opens { sent } else { 0 }));
+        }
+        let read = self.refill.read(io, copies, sealer, settled)?;
+        Ok(read.map(|(offset, groups)| groups.get((sent - offset) as usize..).unwrap_or_default().to_vec()))
+    }
+
+    pub fn deadline(&self, copies: &Copies, archive: &Archive) -> Option<Time> {
+        let connection = copies.mirrors.writable().find(|to| to.conn() == self.conn)?;
+        earliest([
+            self.refill.deadline().filter(|_| self.wants_more(archive)),
+            self.repair.deadline().filter(|_| !connection.damaged.is_empty()),
+        ])
+    }
+}

@@ -1,0 +1,91 @@
+//! Checks every copy of the archive in the background, so that damage is repaired while a sound copy is left.
+//!
+//! Only the owner can tell that a group is sound. It reads its own file, and sends the mirrors checksums.
+
+use std::time::Duration;
+
+use tallow_wire::Time;
+
+use super::reader::{Next, Reader};
+use crate::Io;
+use crate::failure::Failure;
+use crate::process::copies::Copies;
+use crate::protocol::{Check, PIECE_BYTES, Request};
+use crate::seal::Sealer;
+
+/// A pass begins this long after a start or a mirror's return, since either may follow trouble with a disk.
+const DELAY: Duration = Duration::from_secs(5);
+/// Between passes.
+const REST: Duration = Duration::from_secs(3_600);
+/// A pass checks a piece this often, or as much oftener as it takes to end within [`MAX_PASS`].
+const INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PASS: Duration = Duration::from_secs(24 * 3_600);
+
+pub struct Scrub {
+    /// Its place, and where it ends.
+    pass: Option<(Reader, u64)>,
+    due: Time,
+    is_pending: bool,
+    /// The next pass is not to wait for its turn.
+    is_wanted: bool,
+}
+
+impl Scrub {
+    pub fn new(now: Time) -> Self {
+        Self { pass: None, due: now + DELAY, is_pending: false, is_wanted: false }
+    }
+
+    pub fn request_pass(&mut self, now: Time) {
+        self.is_wanted = true;
+        self.due = self.due.min(now + DELAY);
+    }
+
+    /// Damage is seldom alone.
+    pub fn hurry(&mut self, now: Time) {
+        if self.pass.is_some() {
+            self.due = now;
+        }
+    }
+
+    pub fn step(&mut self, io: &mut Io<'_>, copies: &mut Copies, sealer: &Sealer, settled: u64) {
+        let now = io.now.time;
+        if now < self.due {
+            return;
+        }
+        self.is_wanted &= self.pass.is_some();
+        let (reader, end) = self.pass.get_or_insert((Reader::at(0), settled));
+        let offset = reader.offset;
+        let next = (offset < *end).then(|| reader.next(io.disk, copies, sealer, *end));
+        let was_damaged = std::mem::replace(&mut self.is_pending, matches!(next, Some(Ok(Next::Pending))));
+        match next {
+            Some(Ok(Next::Pending)) => return,
+            Some(Ok(Next::Groups(groups))) => {
+                check_mirrors(copies, offset, &groups);
+                let share = groups.len() as f64 / *end as f64;
+                self.due = if was_damaged { now } else { now + INTERVAL.min(MAX_PASS.mul_f64(share)) };
+                return;
+            }
+            Some(Ok(Next::Lost)) => {
+                tracing::error!(cause = %Failure::ArchiveLost(offset), "the scrub stopped")
+            }
+            Some(Err(cause)) => tracing::error!(%cause, "the scrub stopped"),
+            None => {}
+        }
+        (self.pass, self.due) = (None, now + if self.is_wanted { DELAY } else { REST });
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        (!self.is_pending).then_some(self.due)
+    }
+}
+
+fn check_mirrors(copies: &mut Copies, group: u64, groups: &[u8]) {
+    for connection in copies.mirrors.connections().filter(|to| to.takes_writes()) {
+        let held = connection.granted().map_or(0, |copy| copy.archived.saturating_sub(group));
+        let pieces = groups[..groups.len().min(held as usize)].chunks(PIECE_BYTES as usize);
+        for (offset, piece) in (group..).step_by(PIECE_BYTES as usize).zip(pieces) {
+            let check = Check { offset, length: piece.len() as u64, checksum: crc32fast::hash(piece), group };
+            connection.channel.queue(&Request::CheckArchive(check));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Keeps every copy of the archive long enough, and sound, while the process runs.
+
+use tallow_wire::{Time, earliest};
+
+use super::Archive;
+use super::feed::Feed;
+use super::scrub::Scrub;
+use crate::Io;
+use crate::failure::Failure;
+use crate::process::copies::Copies;
+use crate::protocol::COPIED_PIECE_BYTES;
+use crate::seal::Sealer;
+
+pub struct Upkeep {
+    /// One for each connection that has granted the epoch.
+    feeds: Vec<Feed>,
+    scrub: Scrub,
+}
+
+impl Upkeep {
+    pub fn new(now: Time) -> Self {
+        Self { feeds: Vec::new(), scrub: Scrub::new(now) }
+    }
+
+    pub fn step(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        archive: &Archive,
+        sealer: &Sealer,
+    ) -> Result<(), Failure> {
+        let (now, offset) = (io.now.time, copies.own().archived);
+        if offset < archive.wanted && copies.store.archive_writes.end(copies.key).is_none() {
+            let bytes = archive.tail_piece(offset..archive.wanted, COPIED_PIECE_BYTES);
+            copies.store.archive_writes.write(io.disk, copies.key, offset, bytes);
+        }
+        self.feeds.retain(|feed| copies.mirrors.connection(feed.conn()).is_some());
+        for connection in copies.mirrors.connections() {
+            let is_new = self.feeds.iter().all(|feed| feed.conn() != connection.conn());
+            if let Some(copy) = connection.granted().filter(|_| is_new) {
+                self.feeds.push(Feed::new(connection.conn(), copy.archived));
+                self.scrub.request_pass(now);
+            }
+        }
+        for feed in &mut self.feeds {
+            if feed.step(io, copies, archive, sealer)? {
+                self.scrub.hurry(now);
+            }
+        }
+        self.scrub.step(io, copies, sealer, archive.settled);
+        Ok(())
+    }
+
+    pub fn deadline(&self, copies: &Copies, archive: &Archive) -> Option<Time> {
+        earliest(self.feeds.iter().map(|feed| feed.deadline(copies, archive)).chain([self.scrub.deadline()]))
+    }
+}

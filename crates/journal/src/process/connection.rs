@@ -1,0 +1,157 @@
+//! One connection to a mirror. Nothing is remembered from the last, since the mirror may have lost its disk in between.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tallow_wire::{Conn, Malformed, PublicKey, Time};
+
+use super::pace::{Backlog, Pace};
+use crate::channel::Channel;
+use crate::log::{Epoch, Log, Mark, Tail};
+use crate::protocol::{Features, Reply, Report, Request};
+use crate::store::Summary;
+
+/// The longest reply is one batch.
+const MAX_REPLY_BYTES: usize = u32::MAX as usize;
+
+pub struct Connection {
+    pub mirror: PublicKey,
+    pub channel: Channel,
+    pub report: Option<Report>,
+    /// How far the log will reach once all that was sent is durable.
+    pub log_sent: Option<Mark>,
+    pub pace: Pace,
+    pub backlog: Backlog,
+    /// The mirror has no room for this journal. It still serves reads.
+    pub is_refused: bool,
+    /// The groups from which the mirror's archive is to be written again.
+    pub damaged: BTreeSet<u64>,
+    /// The pieces of the log that have come and are not yet taken, each with whether it is the last.
+    pub log_pieces: VecDeque<(Option<Tail<'static>>, bool)>,
+    /// By offset, each with its answer once that has come.
+    archive_reads: BTreeMap<u64, Option<Vec<u8>>>,
+    pub standing: Standing,
+    pub quiet_since: Time,
+    pub prodded: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Unclaimed,
+    /// The mirror is new, or has forgotten this epoch, and so may have forgotten a later one. It is not used until
+    /// every other mirror has answered this token. Otherwise a fenced twin could refill it, and commit again.
+    Doubted(u64),
+    Claimed,
+    Granted,
+}
+
+impl Connection {
+    pub fn new(now: Time, conn: Conn, mirror: PublicKey, token: u64) -> Self {
+        let mut connection = Self {
+            mirror,
+            channel: Channel::new(conn),
+            report: None,
+            log_sent: None,
+            pace: Pace::default(),
+            backlog: Backlog::default(),
+            is_refused: false,
+            damaged: BTreeSet::new(),
+            log_pieces: VecDeque::new(),
+            archive_reads: BTreeMap::new(),
+            standing: Standing::Unclaimed,
+            quiet_since: now,
+            prodded: false,
+        };
+        connection.ask(token);
+        connection.channel.queue(&Request::Ping(now));
+        connection
+    }
+
+    pub fn conn(&self) -> Conn {
+        self.channel.conn
+    }
+
+    pub fn ask(&mut self, token: u64) {
+        self.channel.queue(&Request::Ask { token, features: Features::OWN });
+    }
+
+    /// What is durable at a mirror that has granted this run's epoch.
+    pub fn granted(&self) -> Option<Summary> {
+        self.report.filter(|_| self.standing == Standing::Granted).map(|report| report.durable)
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.granted().is_some() && !self.is_refused
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.takes_writes() && !self.channel.is_blocked()
+    }
+
+    pub fn is_caught_up(&self, now: Time) -> bool {
+        self.takes_writes() && self.damaged.is_empty() && self.backlog.is_short(now)
+    }
+
+    pub fn send_log(&mut self, now: Time, log: &Log) {
+        if self.log_sent == Some(log.mark()) {
+            return self.pace.caught_up();
+        }
+        if self.pace.wants_ping(now) {
+            self.channel.queue(&Request::Ping(now));
+        }
+        self.channel.queue(&Request::Extend(log.tail(self.log_sent)));
+        self.log_sent = Some(log.mark());
+        self.pace.wrote(now);
+    }
+
+    /// Asks for the piece of the archive at `offset`, unless it has been asked for.
+    pub fn prefetch_archive(&mut self, offset: u64) {
+        self.archive_reads.entry(offset).or_insert_with(|| {
+            self.channel.queue(&Request::ReadArchive { offset });
+            None
+        });
+    }
+
+    /// Takes that piece if it has come, and otherwise makes sure that it is on its way.
+    pub fn read_archive(&mut self, offset: u64) -> Option<Vec<u8>> {
+        self.prefetch_archive(offset);
+        self.archive_reads.extract_if(offset..=offset, |_, bytes| bytes.is_some()).next()?.1
+    }
+
+    pub fn cancel_archive_reads(&mut self) {
+        self.archive_reads.clear();
+    }
+
+    pub fn on_frame(&mut self, now: Time, epoch: Option<Epoch>, frame: &[u8]) -> Result<(), Malformed> {
+        (self.quiet_since, self.prodded) = (now, false);
+        match self.channel.receive(frame, |length| length <= MAX_REPLY_BYTES)? {
+            None | Some(Reply::Unknown) => {}
+            Some(Reply::Report(report)) => self.on_report(report, epoch),
+            Some(Reply::Log { tail, is_last }) => self.log_pieces.push_back((tail, is_last)),
+            Some(Reply::Archive { offset, bytes }) => {
+                self.archive_reads.entry(offset).and_modify(|read| *read = Some(bytes.into_vec()));
+            }
+            Some(Reply::Damaged { group }) => self.note_damage(group),
+            Some(Reply::Pong(sent_at)) => self.pace.measured(now.since(sent_at)),
+            Some(Reply::Refused { cause }) => {
+                tracing::error!(mirror = %self.mirror, ?cause, "a mirror refuses this journal's writes");
+                self.is_refused = true;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn note_damage(&mut self, group: u64) {
+        if self.damaged.insert(group) {
+            tracing::warn!(mirror = %self.mirror, offset = group, "a mirror's archive is damaged");
+        }
+    }
+
+    fn on_report(&mut self, report: Report, epoch: Option<Epoch>) {
+        self.report = Some(report);
+        if self.standing == Standing::Claimed && Some(report.durable.promised) == epoch {
+            (self.standing, self.log_sent) = (Standing::Granted, report.durable.log);
+            // It may lack batches from before this connection.
+            self.pace.fall_behind(Time(0), 0);
+        }
+    }
+}
