@@ -1,14 +1,17 @@
-"""The ways in which run.py breaks the engine, and what the audit must then say."""
+"""The ways in which run.py breaks the product, and what the audit must then say."""
 
 from typing import NamedTuple
+
+from runs import Run, drill, drill_less_one_record, sim
+
+SEEDS = sim("--seeds", "400")
+CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
 
 
 class Fault(NamedTuple):
     verdict: str
-    arguments: tuple[str, ...] = ("--seeds", "400")
+    run: Run = SEEDS
 
-
-RESTARTS, RELEASES = ("quick-restarts.toml",), ("releases.toml",)
 
 FAULTS = {
     "fund-over-the-limit": Fault("rule 1"),
@@ -29,16 +32,30 @@ FAULTS = {
     "release-what-is-in-use": Fault("rule 3", RELEASES),
     "release-before-journalling": Fault("rule 3", RELEASES),
     "ignore-the-minimum": Fault("P3"),
+    "relays-give-more-than-they-take": Fault("flow", CALM),
+    "makers-give-more-than-they-take": Fault("flow", CALM),
+    "receivers-credit-more-than-came": Fault("flow", CALM),
+    "relays-keep-more-than-their-fee": Fault("fee", CALM),
+    "slip-ninety-times-as-far": Fault("P3", CALM),
+    "pay-half-and-call-it-whole": Fault("P7", CALM),
+    "hub-doubles-deposits": Fault("were ordered", CALM),
+    "hub-sweeps-more-than-it-says": Fault("account", CALM),
+    "mirror-exits": Fault("mirror0 stopped", drill),
+    "credit-customers-twice": Fault("too much", drill_less_one_record),
     # Not a broken rule, but the simpler design that resumption is measured against.
     "reject-on-disconnect": Fault("MISSED", RESTARTS),
 }
 
-PRELUDE = """
-pub(crate) fn broken(fault: &str) -> bool {
+SWITCH = """
+pub fn broken(fault: &str) -> bool {
     static CHOSEN: std::sync::LazyLock<String> =
         std::sync::LazyLock::new(|| std::env::var("TALLOW_BREAK").unwrap_or_default());
     *CHOSEN == fault
 }
+"""
+
+ENGINE_STATE = """
+pub(crate) use tallow_wire::broken;
 
 thread_local! {
     pub(crate) static ENDED: std::cell::RefCell<
@@ -48,7 +65,9 @@ thread_local! {
 }
 """
 
-# A file under crates/engine/src, text that occurs once in it, and its replacement, in which $0 is that text.
+PRELUDES = {"crates/wire/src/lib.rs": SWITCH, "crates/engine/src/lib.rs": ENGINE_STATE}
+
+# A file, text that occurs once in it, and its replacement, in which $0 is that text.
 PATCHES = [
     # The engine's own assertion would stop it before the audit could speak.
     (
@@ -182,6 +201,62 @@ PATCHES = [
             for id in ids {
                 self.on_answer(cx, link, id, Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the link broke")));
             }
+        }
+        $0""",
+    ),
+    (
+        "switch/forward.rs",
+        "let given = fill.map_or(net, |fill| fill.given);",
+        """$0
+        let chosen = match (relays, fill.is_some(), next) {
+            (true, false, _) if crate::broken("relays-give-more-than-they-take") => 1100,
+            (true, true, _) if crate::broken("makers-give-more-than-they-take") => 1100,
+            (_, false, Next::Receiver(_)) if crate::broken("receivers-credit-more-than-came") => 1100,
+            (true, false, _) if crate::broken("relays-keep-more-than-their-fee") => 998,
+            (true, _, _) if crate::broken("slip-ninety-times-as-far") => 800,
+            _ => 1000,
+        };
+        let given = given.share(Amount(chosen), Amount(1000), Round::Down);""",
+    ),
+    (
+        "payments/progress.rs",
+        "let fee = fee_of(&plan.path);",
+        """$0 let slippage = if crate::broken("slip-ninety-times-as-far") { Ppm(slippage.0 * 90) } else { slippage };""",
+    ),
+    (
+        "payments/orders.rs",
+        "order.check()?;",
+        """let mut order = order;
+        if crate::broken("pay-half-and-call-it-whole") { order.amount.0 /= 2; }
+        $0""",
+    ),
+    (
+        "switch/answer.rs",
+        "self.accounts.count_credit(account, method, transfer.given.total());",
+        """$0 if crate::broken("credit-customers-twice") { $0 }""",
+    ),
+    (
+        "crates/ledger/src/orders.rs",
+        "let posting = self.posting(caller, movement)?;",
+        """let mut posting = self.posting(caller, movement)?;
+        if posting.from.is_none() && tallow_wire::broken("hub-doubles-deposits") { posting.amount.0 *= 2; }""",
+    ),
+    (
+        "crates/ledger/src/orders.rs",
+        "Ok(posting.amount)",
+        """if posting.to.is_none() && tallow_wire::broken("hub-sweeps-more-than-it-says") { posting.amount.0 /= 2; }
+        $0""",
+    ),
+    # Once, and only when the drill is under way.
+    (
+        "crates/journal/src/mirror/mod.rs",
+        "self.halted.as_deref()",
+        """if tallow_wire::broken("mirror-exits")
+            && std::path::Path::new("run/drill/start").exists()
+            && std::env::args().any(|argument| argument.ends_with("mirror0"))
+            && std::fs::File::create_new("exited").is_ok()
+        {
+            std::process::exit(0);
         }
         $0""",
     ),

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that the audit can fail: breaks one rule at a time, and expects the simulator to notice.
+"""Shows that the audit can fail: breaks one rule at a time, and expects a simulation or a drill to notice.
 
 The faults are patched into a copy of the tree under target/broken-rules, so no build of the product has them.
 All of them go into one build, and the variable TALLOW_BREAK chooses one. Name faults to run only those.
@@ -9,27 +9,27 @@ With --check it builds nothing, and only makes sure that every patch still appli
 import os
 import subprocess
 import sys
-from pathlib import Path
 
-from faults import FAULTS, PATCHES, PRELUDE
+from faults import FAULTS, PATCHES, PRELUDES
+from runs import COPY, ROOT, Run
 
-HERE = Path(__file__).resolve().parent
-ROOT = HERE.parent.parent
-COPY = ROOT / "target" / "broken-rules"
+# The engine's files are named from its src folder, and all others from the root.
 ENGINE = "crates/engine/src/"
+EDITS = [(file if file.startswith("crates/") else ENGINE + file, old, new) for file, old, new in PATCHES]
+PATCHED = {name for name, _, _ in EDITS} | set(PRELUDES)
 
 
 def patched(name: str, text: str) -> str:
-    for file, old, new in PATCHES:
-        if ENGINE + file == name:
+    for file, old, new in EDITS:
+        if file == name:
             if text.count(old) != 1:
                 sys.exit(f"{name} has changed: update the patch of {old!r} in faults.py")
             text = text.replace(old, new.replace("$0", old))
-    return text + PRELUDE if name == ENGINE + "lib.rs" else text
+    return text + PRELUDES.get(name, "")
 
 
 def check() -> None:
-    for name in sorted({ENGINE + file for file, _, _ in PATCHES}):
+    for name in sorted(PATCHED):
         patched(name, (ROOT / name).read_text())
 
 
@@ -41,7 +41,7 @@ def build() -> None:
             copy.unlink()
     for name in names:
         content, copy = (ROOT / name).read_bytes(), COPY / name
-        if name.startswith(ENGINE):
+        if name in PATCHED:
             content = patched(name, content.decode()).encode()
         # An unchanged file keeps its time, so that cargo does not build it again.
         if not copy.exists() or copy.read_bytes() != content:
@@ -50,14 +50,9 @@ def build() -> None:
     subprocess.run(["cargo", "build", "--quiet", "-p", "tallow", "--target-dir", "target"], cwd=COPY, check=True)
 
 
-def findings(fault: str, arguments: tuple[str, ...]) -> list[str]:
-    command = [str(COPY / "target" / "debug" / "tallow"), "sim", *arguments]
-    environment = {**os.environ, "TALLOW_BREAK": fault}
-    run = subprocess.run(command, cwd=HERE, env=environment, check=False, capture_output=True, text=True)
-    # A panic is no finding: it is the audit that is on trial here.
-    if run.returncode not in (0, 1):
-        sys.exit(f"{fault or 'the unbroken build'} crashed:\n{run.stderr[:2000]}")
-    return [line for line in run.stdout.splitlines() if line.startswith(("seed ", "VIOLATION", "MISSED"))]
+def findings(fault: str, run: Run) -> list[str]:
+    output = run({**os.environ, "TALLOW_BREAK": fault})
+    return [line for line in output.splitlines() if line.startswith(("seed ", "VIOLATION", "MISSED"))]
 
 
 def main() -> int:
@@ -68,12 +63,12 @@ def main() -> int:
     if unknown := [name for name in names if name not in FAULTS]:
         sys.exit(f"there is no fault {unknown[0]!r}: choose from {', '.join(FAULTS)}")
     build()
-    for arguments in {FAULTS[name].arguments for name in names}:
-        if false_alarms := findings("", arguments):
-            sys.exit(f"with nothing broken, tallow sim {' '.join(arguments)} says: {false_alarms[0]}")
+    for run, name in {FAULTS[name].run: name for name in names}.items():
+        if false_alarms := findings("", run):
+            sys.exit(f"with nothing broken, the run for {name} says: {false_alarms[0]}")
     missed = 0
     for name in names:
-        found = [line for line in findings(name, FAULTS[name].arguments) if FAULTS[name].verdict in line]
+        found = [line for line in findings(name, FAULTS[name].run) if FAULTS[name].verdict in line]
         print(f"caught {name} ({len(found)}): {found[0]}" if found else f"MISSED {name}", flush=True)
         missed += not found
     return 1 if missed else 0
