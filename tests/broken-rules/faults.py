@@ -216,7 +216,7 @@ PATCHES = [
             (true, _, _) if crate::broken("slip-ninety-times-as-far") => 800,
             _ => 1000,
         };
-        let given = given.share(Amount(chosen), Amount(1000), Round::Down);""",
+        let given = Amount((u128::from(given.0) * chosen / 1000) as u64);""",
     ),
     (
         "payments/progress.rs",
