@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from machine import Machine
 from orders import Orders
-from plan import ACCOUNT, CENT
+from plan import ACCOUNT, CENT, NOBODY
 from record import Event
 from web import CUSTOMER, NO_ANSWER, RETRY_S, call, json_line
 
@@ -109,10 +109,11 @@ class Customers:
     async def _ask(self, order: Event, patience: float = 5) -> Event:
         asked, node, body = time.time(), self._nodes[order["node"]], order["body"]
         if order["type"] == "deposit":
-            await self._machine.ledger.deposit(
-                *(node.key.public, body["amount"], body["method"], body["key"]),
-                *("--customer", body["memo"]),
-            )
+            deposit = (node.key.public, body["amount"], body["method"], body["key"])
+            if body["memo"] == NOBODY:
+                await self._machine.ledger.deposit_for_nobody(*deposit)
+            else:
+                await self._machine.ledger.deposit(*deposit, "--customer", body["memo"])
             return self._note(order, asked, {"state": "deposited"})
         reply = await call(node, REQUESTS[order["type"]], body, ACCOUNT, patience)
         answer = UNKNOWN if reply.status == NO_ANSWER else reply.json()

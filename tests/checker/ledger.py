@@ -6,10 +6,11 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from plan import Process, asset_of, hub_of
+from plan import NOBODY, Process, asset_of, hub_of
 from web import RETRY_S
 
 NEARLY_ALL = Decimal("0.9995")
+REFUSED = 3
 
 
 class Ledger:
@@ -48,6 +49,15 @@ class Ledger:
     async def deposit(self, owner: str, amount: Decimal, method: str, key: str, *options: str) -> None:
         words = ["deposit", owner, str(amount), asset_of(method), "--key", key]
         await self.insist(hub_of(method), *words, *options)
+
+    async def deposit_for_nobody(self, owner: str, amount: Decimal, method: str, key: str) -> None:
+        """Repeats it until it is booked. The command then succeeds, or reports the return."""
+        words = ["deposit", owner, str(amount), asset_of(method), "--key", key, "--customer", NOBODY]
+        while True:
+            code, output = await self.attempt(hub_of(method), *words)
+            if code == 0 or (code == REFUSED and "returned" in output):
+                return
+            await asyncio.sleep(RETRY_S)
 
     async def drain(
         self, owner: str, hub: str, asset: str, caller: Process | None = None, share: Decimal = NEARLY_ALL

@@ -15,6 +15,7 @@ const NOTICES = {
   peer_down: ["Peer down", "bad"],
   hub_up: ["Hub up", "good"],
   hub_down: ["Hub down", "bad"],
+  hub_went_back: ["Hub went back", "bad"],
   hold_low: ["Hold low", "warn"],
   account_short: ["Account short", "warn"],
   stale_price: ["Stale price", "warn"],

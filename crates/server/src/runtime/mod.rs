@@ -53,7 +53,7 @@ pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let side = Side::<HubConfig>::spawn(path, driver.waker(), std::future::pending)?;
-    let mut process = journalled(Hub::new(hub)?, key, &config, data.history()?);
+    let mut process = journalled(Hub::new(hub)?.named(config.name), key, &config, data.history()?);
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
