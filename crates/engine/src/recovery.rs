@@ -33,7 +33,10 @@ impl Node {
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
-            Record::Change(change) => self.apply(change.into_owned()),
+            Record::Change(change) => {
+                self.apply(change.into_owned());
+                self.switch.had_clients |= !self.settings.accounts.is_empty();
+            }
             Record::Filed(change) => self.filed.apply(change.into_owned()),
             Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
             Record::Announced(sequence, profile) => {

@@ -163,10 +163,14 @@ impl Envelope {
         self.keys.preimage(sealed)
     }
 
-    /// One sequence may get different replies, so the IV is made from the packet itself.
-    pub fn seal(&self, packet: &Packet) -> Vec<u8> {
+    /// One sequence may get different replies, so the IV is made from the packet itself. Where payments can share a
+    /// secret, `salt` tells their packets apart.
+    pub fn seal(&self, salt: &[u8], packet: &Packet) -> Vec<u8> {
         let text = packet.encode();
-        self.keys.seal(*hmac(&self.secret, &text).first_chunk().expect("32 bytes hold 12"), &text)
+        self.keys.seal(
+            *hmac(&self.secret, &[salt, &text].concat()).first_chunk().expect("32 bytes hold 12"),
+            &text,
+        )
     }
 
     pub fn open(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<Packet> {
@@ -174,7 +178,7 @@ impl Envelope {
     }
 
     pub fn seal_reply(&self, kind: Kind, sequence: u64, arrived: Amount, tally: &Tally) -> Vec<u8> {
-        self.seal(&Packet { kind, sequence, amount: arrived.0, frames: vec![tallow_frame(tally)] })
+        self.seal(&[], &Packet { kind, sequence, amount: arrived.0, frames: vec![tallow_frame(tally)] })
     }
 
     pub fn open_reply(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<Tally> {

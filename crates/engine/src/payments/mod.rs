@@ -36,6 +36,7 @@ use self::envelope::Secrets;
 pub(crate) use self::envelope::is_for_receiver;
 use self::fees::Fees;
 pub(crate) use self::outcome::{Outcome, lesson};
+use self::outside::Connections;
 pub(crate) use self::outside::is_invited;
 pub use self::outside::{Invitations, StreamDetails};
 pub(crate) use self::progress::Progress;
@@ -64,6 +65,7 @@ pub(crate) struct Payments {
     strain: Strain,
     blockages: Blockages,
     invitations: Invitations,
+    connections: Connections,
 }
 
 impl Payments {
@@ -82,6 +84,7 @@ impl Payments {
             strain: Strain::new(),
             blockages: Blockages::default(),
             invitations: Invitations::new(key),
+            connections: Connections::default(),
         }
     }
 

@@ -52,6 +52,7 @@ impl Node {
         let outside = self.outside_of(&order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.check_load(cx, &sending)?;
+        self.join_connection(cx, &mut sending.progress)?;
         sending.waiters.push((until, ticket));
         self.payments.waits.set(until, (key, ticket));
         self.take_on(cx, key, &mut sending);
@@ -81,6 +82,7 @@ impl Node {
         balance.reserved += sending.progress.reserved();
         balance.payments += 1;
         self.payments.listed.insert(PendingCursor(order.account, *at, key));
+        self.payments.connections.insert(&sending.progress, key);
         let timeout = Duration::from_secs(order.timeout_s.into());
         sending.taken_at = cx.now.time;
         sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));
@@ -92,8 +94,8 @@ impl Node {
             self.payments.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
         for key in keys {
             let mut sending = self.payments.sending.remove(&key).expect("just listed");
-            self.take_on(cx, key, &mut sending);
             sending.recover(cx.now.time);
+            self.take_on(cx, key, &mut sending);
             self.park(key, sending, Some(cx.now.time));
         }
     }
@@ -133,29 +135,35 @@ impl Node {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
         let mut sending = self.payments.sending.remove(&entry).expect("just found");
-        let progress = &mut sending.progress;
-        let was_reserved = progress.reserved();
-        (progress.payment.state, progress.payment.in_doubt) = (PaymentState::Abandoned, progress.doubt());
-        self.accounts.balance(account, progress.payment.order.from).reserved -=
-            was_reserved - progress.reserved();
+        self.reserve_only_doubt(&mut sending.progress);
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, entry, *sending, state);
         } else if doubt != Doubt::Reserve {
-            let (reached, in_doubt) = (sending.progress.reached, sending.progress.doubt());
             if doubt == Doubt::Charge {
-                self.spend(&mut sending, reached);
-                self.accounts.debit(cx, account, sending.progress.payment.order.from, in_doubt);
+                self.charge_doubt(cx, &mut sending);
             } else {
-                sending.progress.payment.written_off = in_doubt;
+                sending.progress.payment.written_off = sending.progress.doubt();
             }
             self.end(cx, entry, *sending, PaymentState::Abandoned);
         } else {
-            sending.record(cx);
-            self.publish(cx, entry, sending.progress.payment.clone(), std::mem::take(&mut sending.waiters));
+            self.publish_doubt(cx, entry, &mut sending);
             self.payments.sending.insert(entry, sending);
         }
         self.find_payment(cx, account, key)
+    }
+
+    /// Marks the payment as abandoned, and gives its account back all that cannot have arrived.
+    pub(super) fn reserve_only_doubt(&mut self, progress: &mut Progress) {
+        let was_reserved = progress.reserved();
+        (progress.payment.state, progress.payment.in_doubt) = (PaymentState::Abandoned, progress.doubt());
+        let order = &progress.payment.order;
+        self.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
+    }
+
+    pub(super) fn publish_doubt(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: &mut Sending) {
+        sending.record(cx);
+        self.publish(cx, key, sending.progress.payment.clone(), std::mem::take(&mut sending.waiters));
     }
 
     /// Tells callers who have waited long enough that their payment is still pending.
@@ -177,6 +185,7 @@ impl Node {
     ) {
         self.payments.retries.reset(&mut sending.retry_at, None, key);
         self.give_up_place(cx.now.time, &mut sending);
+        self.payments.connections.remove(&sending.progress, key);
         let unspent = sending.progress.reserved();
         let mut payment = sending.progress.payment;
         self.payments.listed.remove(&PendingCursor(payment.order.account, payment.at, key));

@@ -18,7 +18,7 @@ use crate::frame::{Bundle, Part, Rejection};
 use crate::node::{Held, Node};
 use crate::prices;
 use crate::routes::{Outcome, Refusal};
-use crate::switch::{LONGEST_EXPIRY, MARGIN, Upstream};
+use crate::switch::{MARGIN, Upstream};
 
 /// What the last hop gets. A node on the route that crashes has this long to come back.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
@@ -120,6 +120,9 @@ impl Node {
             sending.set_back(now, None, &Rejection::new(Code::F00_BAD_REQUEST, "the account was closed"));
             sending.give_up(now);
         }
+        if !self.review_outside(cx, key, &mut sending) {
+            return self.park(key, sending, None);
+        }
         if let Some(state) = sending.final_state(now) {
             return self.end(cx, key, *sending, state);
         }
@@ -202,6 +205,9 @@ impl Node {
         plan: Option<Plan>,
     ) -> Result<(), Rejection> {
         let progress = &mut sending.progress;
+        let nonce = || self.switch.outgoing_id(key, !cx.now.wall.0).0;
+        let deadline = (progress.begin_packet(cx.now, &attempt, plan.is_none(), nonce))
+            .unwrap_or(cx.now.time + LAST_HOP_EXPIRY + MARGIN * attempt.route.len() as u32);
         let order = &progress.payment.order;
         let (destination, envelope) = self.envelope_of(progress, &key).ok_or_else(|| {
             Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
@@ -214,11 +220,9 @@ impl Node {
             data,
         });
         let id = self.switch.outgoing_id(key, attempt.number.into());
-        // Each connector of another network takes about a second.
-        let last_hop = if progress.outside.is_some() { LONGEST_EXPIRY } else { LAST_HOP_EXPIRY };
         let bundle = Bundle {
             id,
-            deadline: cx.now.time + last_hop + MARGIN * attempt.route.len() as u32,
+            deadline,
             resent: plan.is_none(),
             method: order.from,
             route: attempt.route.clone(),

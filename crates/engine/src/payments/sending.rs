@@ -116,6 +116,7 @@ impl Sending {
 
     pub fn recover(&mut self, now: Time) {
         self.recorded = true;
+        self.recover_outside();
         self.phase = Phase::Recovering { until: now + RECOVERY_PATIENCE };
     }
 
@@ -174,14 +175,16 @@ impl Sending {
         self.give_up_at = self.give_up_at.min(now);
     }
 
-    fn is_closing(&self, now: Time) -> bool {
+    pub fn is_closing(&self, now: Time) -> bool {
         now >= self.give_up_at || self.progress.is_abandoned() || self.progress.remaining() == Total::ZERO
     }
 
     /// How the payment has ended, if its account is exact.
     pub fn final_state(&self, now: Time) -> Option<PaymentState> {
         let Progress { payment, told, reached, outside, .. } = &self.progress;
-        // An outside receiver keeps no tally that it could be asked for.
+        if self.progress.has_unfinished_business() {
+            return None;
+        }
         let needs_closing =
             payment.attempts > 0 && outside.is_none() && !(self.progress.is_abandoned() && told == reached);
         let is_short = outside.is_some() && Some(payment.delivered) < payment.minimum;
@@ -227,6 +230,7 @@ impl Sending {
         let divisible = order.mode == Mode::Streamed;
         let value = match (self.is_closing(now), divisible) {
             (true, _) => Total::ZERO,
+            _ if self.progress.outside.is_some() && self.progress.doubt() > Total::ZERO => Total::ZERO,
             // An outside receiver is first asked for its scale, and then gets one packet at a time.
             _ if let Some(outside) = &self.progress.outside => {
                 outside.scale.map_or(Total::ZERO, |_| self.next_step(self.packet))

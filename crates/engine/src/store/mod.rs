@@ -6,13 +6,15 @@
 #[macro_use]
 mod codec;
 mod layouts;
+mod outside;
 mod record;
 mod rows;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::record::{
-    Attempt, FundingRecord, HubProgress, KeptFulfill, Outside, Party, Progress, Record, Transfer,
+    Attempt, FundingRecord, HubProgress, KeptFulfill, Party, Progress, Record, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub(crate) use self::rows::entry_key;

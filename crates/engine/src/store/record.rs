@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_ledger::Hold;
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, WallTime};
+use tallow_wire::{ExchangeKey, Malformed, PublicKey, WallTime};
 use utoipa::ToSchema;
 
+use super::Outside;
 use super::codec::{read_whole, with_written};
 use crate::frame::{BundleId, Hop};
 use crate::history::{Payment, Payout};
-use crate::payee::StreamDetails;
 use crate::prices::{self, Fill};
 use crate::routes::Profile;
 use crate::settings::Change;
@@ -118,16 +118,6 @@ pub(crate) struct Attempt {
     pub value: Amount,
     pub parts: u16,
     pub route: Vec<Hop>,
-}
-
-/// What is journalled of an outside receiver.
-#[derive(Clone, Debug)]
-pub(crate) struct Outside {
-    pub details: StreamDetails,
-    /// Where the payment leaves the mesh, or ends if the receiver is an account in it.
-    pub exit: (NodeId, Method),
-    /// The receiver's, once it has said.
-    pub scale: Option<u8>,
 }
 
 #[derive(Debug)]

@@ -2,10 +2,10 @@
 
 use tallow_ilp::{Answer, Code, Prepare, Reject, address};
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name};
+use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
-use super::{Downstream, Flight, MARGIN, Upstream};
+use super::{Downstream, Flight, MARGIN, Switch, Upstream};
 use crate::address::Address;
 use crate::books::{Full, Load};
 use crate::frame::{Bundle, BundleId, Hop, Part, Proof, Rejection};
@@ -13,6 +13,10 @@ use crate::node::Node;
 use crate::request::{Output, Refusal, Ticket};
 use crate::routes::Want;
 use crate::settings::Gateway;
+
+/// The largest packet with which deployed senders probe a path. They go on until it passes or gets F08, so a T04
+/// would stop even a payment that the account can afford.
+const RATE_PROBE: Amount = Amount::whole(1_000);
 
 impl Node {
     pub(crate) fn on_client_prepare(
@@ -40,10 +44,13 @@ impl Node {
     ) -> Result<(), Rejection> {
         let (account, amount) = (&self.settings.accounts[&name], Amount(prepare.amount));
         let method = account.method;
-        if amount > account.largest_packet {
-            return Err(Reject::too_large("", amount.0, account.largest_packet.0).into());
-        }
         let balance = self.accounts.balance(name, account.method);
+        // Senders probe with packets side by side, so those in flight do not lower the limit that they learn.
+        let spendable = balance.available(account.overdraft) + balance.flying_in.value;
+        let limit = passable(account.largest_packet, spendable);
+        if amount > account.largest_packet || (amount > limit && amount >= RATE_PROBE) {
+            return Err(Reject::too_large("", amount.0, limit.0).into());
+        }
         if amount.total() > balance.available(account.overdraft) {
             return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account's balance is too low"));
         }
@@ -120,15 +127,29 @@ impl Node {
     }
 }
 
-/// A client is given only what is one ILP packet. Between Tallow nodes, nothing reads the end of a destination.
-pub(super) fn check_deliverable(bundle: &Bundle<'_>) -> Result<(), Rejection> {
-    if bundle.parts.len() > 1 {
-        return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
+/// The amount that an F08 names. A sender gives up on a limit of nothing, so then it is left to meet T04.
+pub(super) fn passable(largest_packet: Amount, room: Total) -> Amount {
+    if room == Total::ZERO { largest_packet } else { largest_packet.min(room.saturating_amount()) }
+}
+
+impl Switch {
+    /// A client is given only what is one ILP packet, and only once. Between Tallow nodes, nothing reads the end of a
+    /// destination.
+    pub(super) fn check_deliverable(&self, bundle: &Bundle<'_>) -> Result<(), Rejection> {
+        if bundle.resent && self.had_clients {
+            return Err(Rejection::new(
+                Code::R00_TRANSFER_TIMED_OUT,
+                "the packet may have been delivered before a restart",
+            ));
+        }
+        if bundle.parts.len() > 1 {
+            return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
+        }
+        if !address::is_valid(bundle.destination) {
+            return Err(Rejection::new(Code::F01_INVALID_PACKET, "the destination is not an ILP address"));
+        }
+        Ok(())
     }
-    if !address::is_valid(bundle.destination) {
-        return Err(Rejection::new(Code::F01_INVALID_PACKET, "the destination is not an ILP address"));
-    }
-    Ok(())
 }
 
 /// `bundle` has one part.

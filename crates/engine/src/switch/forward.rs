@@ -8,7 +8,7 @@ use tallow_money::{Amount, Method, Round};
 use tallow_wire::{Time, decode, encode};
 
 use super::admit::no_lane;
-use super::client::{check_deliverable, delivery};
+use super::client::{delivery, passable};
 use super::{Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Passage, Switch, Upstream};
 use crate::address::Address;
 use crate::books::{Books, Full, LaneId, Load};
@@ -135,7 +135,7 @@ impl Node {
                 frame
             }
             Downstream::Client { account, .. } => {
-                check_deliverable(&bundle)?;
+                self.switch.check_deliverable(&bundle)?;
                 self.check_client_room(account, passage.load_out())?;
                 if !held {
                     self.outputs.push(delivery(cx, account, &bundle, deadline));
@@ -159,14 +159,18 @@ impl Node {
         largest_in: Amount,
         largest_out: Amount,
     ) -> Result<(), Rejection> {
-        let limit = match to {
+        let (limit, room) = match to {
             Downstream::Peer { lane, .. } => {
-                self.books[lane].open_limits().ok_or(Full::Closed)?.largest_packet
+                let limits = self.books[lane].open_limits().ok_or(Full::Closed)?;
+                (limits.largest_packet, super::largest_bundle(limits).min(limits.hold))
             }
-            Downstream::Client { account, .. } => self.settings.accounts[&account].largest_packet,
+            Downstream::Client { account: name, method } => {
+                let account = &self.settings.accounts[&name];
+                (account.largest_packet, self.accounts.room(name, account, method))
+            }
         };
         if largest_out > limit {
-            let limit_in = largest_in.share(limit, largest_out, Round::Down);
+            let limit_in = largest_in.share(passable(limit, room), largest_out, Round::Down);
             return Err(Reject::too_large("", largest_in.0, limit_in.0).into());
         }
         Ok(())

@@ -113,6 +113,8 @@ pub(crate) struct Switch {
     /// Makes the ids of clients' packets, which are never sent again, differ from those of every other run.
     run: u128,
     client_packets: u64,
+    /// An earlier run had accounts, whose clients may have been given packets.
+    pub had_clients: bool,
 }
 
 impl Switch {
@@ -125,6 +127,7 @@ impl Switch {
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),
             run: 0,
             client_packets: 0,
+            had_clients: false,
         }
     }
 

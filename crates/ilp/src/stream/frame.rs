@@ -8,6 +8,8 @@ pub struct ErrorCode(pub u8);
 
 impl ErrorCode {
     pub const NO_ERROR: Self = Self(0x01);
+    pub const FLOW_CONTROL_ERROR: Self = Self(0x04);
+    pub const PROTOCOL_VIOLATION: Self = Self(0x08);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

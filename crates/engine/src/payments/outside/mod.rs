@@ -1,11 +1,14 @@
 //! Plain STREAM, with senders and receivers that are not Tallow nodes.
 //!
-//! They know nothing of bundles or tallies, so each packet stands alone: it meets the minimum by itself, and
-//! counts if and only if its Fulfill comes back.
+//! They know nothing of bundles or tallies, so each packet stands alone and meets the minimum by itself. It counts
+//! if its Fulfill comes back, or if the receiver's total shows that it arrived.
 
+mod doubt;
+mod packets;
 mod receiver;
 mod sender;
 
+pub(super) use self::doubt::Connections;
 pub use self::receiver::Invitations;
 pub(crate) use self::receiver::is_invited;
 pub use crate::payee::StreamDetails;

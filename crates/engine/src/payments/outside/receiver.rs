@@ -1,5 +1,6 @@
 //! Receives from any STREAM sender. The secret derives from the address, so a connection costs nothing until
-//! money arrives, and then only its receipt in the history.
+//! money arrives, and then only its receipt in the history. Once the sender closes it, the same address and secret
+//! open another, with a receipt of its own.
 
 use data_encoding::BASE64URL_NOPAD;
 use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
@@ -12,13 +13,17 @@ use super::StreamDetails;
 use crate::address::Address;
 use crate::frame::{Bundle, Part, Proof, Rejection};
 use crate::history::{Activity, Receipt};
-use crate::node::Node;
+use crate::node::{Held, Node};
 use crate::payments::envelope::Envelope;
 use crate::store::Party;
 use crate::switch::Passage;
 
 /// Starts the segment after the account in an address that this node gave out.
 const MARK: &str = "~s";
+/// AES-GCM is safe for twice as many under one key, and both ends use it.
+const MAX_PACKETS: u64 = 1 << 31;
+/// A stream costs this receiver nothing, so a sender may open as many as it likes.
+const MAX_STREAM: u64 = u32::MAX as u64;
 
 /// Makes the addresses and secrets that outside senders pay to. The node's key is all the state there is.
 pub struct Invitations([u8; 32]);
@@ -32,7 +37,7 @@ impl Invitations {
         Self(key.derive("stream secrets"))
     }
 
-    /// Each `nonce` is a connection of its own, with one receipt.
+    /// Each `nonce` gives an address of its own.
     pub fn invite(&self, to: &Address, nonce: [u8; 16]) -> StreamDetails {
         let destination = format!("{to}.{MARK}{}", BASE64URL_NOPAD.encode(&nonce));
         StreamDetails { secret: self.secret(&destination), destination }
@@ -66,69 +71,111 @@ impl Node {
             return Err(Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"));
         }
 
-        let (key, receipt) = Receipt::open(cx, &to, bundle.destination);
-        let preimage = envelope.preimage(data);
+        let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
+        let (preimage, violation) = (envelope.preimage(data), violation(&request));
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
-        let acceptable = sha256(&preimage) == condition && amount.0 >= request.amount && !receipt.closed;
-        let total = Some(receipt.delivered + amount).filter(|total| acceptable && *total <= Total::MAX);
-        let frames = reply_frames(&request, &receipt, total.unwrap_or(receipt.delivered));
-        let kind = if total.is_some() { Kind::Fulfill } else { Kind::Reject };
-        let reply = envelope.seal(&Packet { kind, sequence: request.sequence, amount: amount.0, frames });
-        let Some(total) = total else {
-            return Err(Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") }.into());
-        };
-
-        if amount > Amount::ZERO {
+        let is_taken = sha256(&preimage) == condition
+            && amount.0 >= request.amount
+            && violation.is_none()
+            && receipt.delivered + amount <= Total::MAX;
+        let is_paid = is_taken && amount > Amount::ZERO;
+        if is_paid {
             self.check_ceiling(&to, amount)?;
             self.afford_receipt(cx, &passage, to.method)?;
+            (receipt.delivered, receipt.packets) =
+                (receipt.delivered + amount, receipt.packets.saturating_add(1));
         }
-        self.note_arrival(cx, key, receipt, total, closes(&request));
-        self.fulfill(
-            cx,
-            passage,
-            Party::Account(to.account, to.method),
-            vec![Proof { preimage, data: &reply }],
-        );
-        self.traffic.packets_received += 1;
+        // Deployed senders close with a packet that nothing fulfils.
+        receipt.closed = (closes(&request) || violation.is_some()) && receipt.delivered > Total::ZERO;
+        let frames = reply_frames(&request, &receipt).chain(violation).collect();
+        let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };
+        let reply =
+            envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames });
+        let is_news = is_paid || receipt.closed;
+        if is_news {
+            Activity::Received(receipt).archive(cx, key);
+        }
+
+        if is_taken {
+            self.fulfill(
+                cx,
+                passage,
+                Party::Account(to.account, to.method),
+                vec![Proof { preimage, data: &reply }],
+            );
+            self.traffic.packets_received += 1;
+            return Ok(());
+        }
+        let rejection = Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") }.into();
+        if !is_news {
+            return Err(rejection);
+        }
+        if let Some(fill) = passage.fill {
+            self.prices.cancel(fill);
+        }
+        self.gate.hold(cx.journal.flush(), Held::Reject(Box::new((passage.upstream, rejection))));
         Ok(())
     }
+}
 
-    fn note_arrival(
-        &mut self,
-        cx: &mut Context<'_>,
-        key: EntryKey,
-        before: Receipt,
-        total: Total,
-        closed: bool,
-    ) {
-        let paid = total > before.delivered;
-        if paid || (closed && total > Total::ZERO) {
-            let packets = before.packets.saturating_add(paid.into());
-            Activity::Received(Receipt { delivered: total, packets, closed, ..before }).archive(cx, key);
+/// The receipt of the address's present connection, which is the first that is not closed.
+fn open_receipt(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Receipt) {
+    let mut found = Receipt::open(cx, to, destination);
+    let mut nth = |number: u64| Receipt::open(cx, to, &format!("{destination} {number}"));
+    // Doubling and then halving, since an address may have been paid thousands of times.
+    let (mut closed, mut open) = (0, 0);
+    while found.1.closed {
+        (closed, open) = (open, 2 * open + 1);
+        found = nth(open);
+    }
+    while closed + 1 < open {
+        let middle = closed.midpoint(open);
+        match nth(middle) {
+            (_, Receipt { closed: true, .. }) => closed = middle,
+            earlier => (found, open) = (earlier, middle),
         }
     }
+    found
 }
 
 fn closes(request: &Packet) -> bool {
     request.frames.iter().any(|frame| matches!(frame, Frame::ConnectionClose { .. }))
 }
 
-fn reply_frames(request: &Packet, receipt: &Receipt, total: Total) -> Vec<Frame> {
-    let mut frames = Vec::new();
-    if request.frames.iter().any(|frame| matches!(frame, Frame::ConnectionNewAddress { .. })) {
-        frames.push(Frame::ConnectionAssetDetails { code: receipt.method.asset().to_string(), scale: SCALE });
-        // An account takes money, and has nowhere to put data.
-        frames.push(Frame::ConnectionMaxData { max_offset: 0 });
-    }
-    if request.frames.iter().any(|frame| matches!(frame, Frame::StreamMoney { stream: 1, .. })) {
-        frames.push(Frame::StreamMaxMoney {
-            stream: 1,
-            receive_max: u64::MAX,
-            total_received: total.saturating_amount().0,
-        });
-    }
-    if receipt.closed {
-        frames.push(Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() });
-    }
-    frames
+/// The frame that closes the connection, if the packet breaks a rule of STREAM.
+fn violation(request: &Packet) -> Option<Frame> {
+    let in_frame = |frame: &Frame| match frame {
+        Frame::StreamMoney { stream, .. } | Frame::StreamData { stream, .. } if stream % 2 == 0 => {
+            Some((ErrorCode::PROTOCOL_VIOLATION, "a client's streams have odd numbers"))
+        }
+        // A Fulfill would say that the data was delivered.
+        Frame::StreamData { data, .. } if !data.is_empty() => {
+            Some((ErrorCode::FLOW_CONTROL_ERROR, "this receiver takes money, and no data"))
+        }
+        _ => None,
+    };
+    let is_spent = request.sequence >= MAX_PACKETS;
+    let spent =
+        is_spent.then_some((ErrorCode::PROTOCOL_VIOLATION, "the connection has had too many packets"));
+    let (code, message) = spent.or_else(|| request.frames.iter().find_map(in_frame))?;
+    Some(Frame::ConnectionClose { code, message: message.into() })
+}
+
+/// The total is always given, so a sender that has lost an answer can learn what arrived.
+fn reply_frames(request: &Packet, receipt: &Receipt) -> impl Iterator<Item = Frame> + use<> {
+    let greets =
+        |frame| matches!(frame, &Frame::ConnectionNewAddress { .. } | &Frame::ConnectionAssetDetails { .. });
+    let greeting = (receipt.packets <= 1 || request.frames.iter().any(greets)).then(|| {
+        [
+            Frame::ConnectionAssetDetails { code: receipt.method.asset().to_string(), scale: SCALE },
+            Frame::ConnectionMaxData { max_offset: 0 },
+            Frame::ConnectionMaxStreamId { max_stream: MAX_STREAM },
+        ]
+    });
+    let total_received = receipt.delivered.saturating_amount().0;
+    greeting.into_iter().flatten().chain([Frame::StreamMaxMoney {
+        stream: 1,
+        receive_max: u64::MAX,
+        total_received,
+    }])
 }

@@ -4,12 +4,12 @@
 //! or lies under this node's quote if the receiver counts in the asset in which the payment leaves the mesh.
 
 use tallow_ilp::Code;
-use tallow_ilp::stream::{Frame, Kind, Packet};
+use tallow_ilp::stream::Packet;
 use tallow_journal::Context;
-use tallow_money::{Amount, Name, Ppm, Round, SCALE, Total};
-use tallow_wire::Time;
+use tallow_money::{Amount, Name, Ppm, Round, Total};
+use tallow_wire::{Time, WallTime};
 
-use super::StreamDetails;
+use super::{StreamDetails, packets};
 use crate::frame::Rejection;
 use crate::node::Node;
 use crate::payee::Payee;
@@ -20,61 +20,12 @@ use crate::payments::sending::{PROMPT_RETRIES, Sending};
 use crate::payments::{Outcome, Progress, lesson};
 use crate::request::{Minimum, Order, Refusal};
 use crate::routes;
-use crate::store::Outside;
+use crate::store::{Outside, Stage};
 
 /// An amount in the receiver's units must fit 64 bits, which at a finer scale is less than one whole unit.
-const FINEST_SCALE: u8 = 19;
+const MAX_SCALE: u8 = 19;
 /// Room at the receiver for less than one such part of the payment is not worth a packet.
 const DUST: u128 = 1_000_000;
-
-impl Outside {
-    /// The least that must arrive is counted over the whole payment, so no packet fails for rounding alone.
-    pub(in crate::payments) fn seal(
-        &self,
-        progress: &Progress,
-        envelope: &Envelope,
-        attempt: &Attempt,
-    ) -> Vec<u8> {
-        let frames = match self.scale {
-            // The empty address says that this end receives nothing.
-            None => vec![
-                Frame::ConnectionNewAddress { address: String::new() },
-                Frame::ConnectionMaxData { max_offset: 0 },
-            ],
-            Some(_) => vec![Frame::StreamMoney { stream: 1, shares: 1 }],
-        };
-        let amount = rescale(least(progress, attempt).0, SCALE, self.scale.unwrap_or(SCALE), Round::Up);
-        envelope.seal(&Packet { kind: Kind::Prepare, sequence: sequence(attempt), amount, frames })
-    }
-
-    /// What arrived, by the receiver's own word, in billionths of its asset.
-    fn arrived(&self, reply: &Packet) -> Amount {
-        Amount(rescale(reply.amount, self.scale.unwrap_or(SCALE), SCALE, Round::Down))
-    }
-}
-
-impl Attempt {
-    /// The first of the attempt's parts, alone. What the hops expect is left out: it is in the receiver's asset.
-    pub(in crate::payments) fn into_packet(mut self) -> Self {
-        self.route.iter_mut().for_each(|hop| hop.least = Amount::ZERO);
-        Self { value: Amount(self.value.0.div_ceil(self.parts.into())), parts: 1, ..self }
-    }
-}
-
-fn sequence(attempt: &Attempt) -> u64 {
-    u64::from(attempt.number) + 1
-}
-
-fn least(progress: &Progress, attempt: &Attempt) -> Amount {
-    progress.least(attempt.end(), Round::Up).saturating_sub(progress.payment.delivered).saturating_amount()
-}
-
-/// Saturates, so a minimum that is too large for the receiver's units is never met.
-fn rescale(amount: u64, from: u8, to: u8, round: Round) -> u64 {
-    let ten_to = |power: u8| 10u128.pow(power.into());
-    let scaled = u128::from(amount) * ten_to(to.saturating_sub(from));
-    round.divide(scaled, ten_to(from.saturating_sub(to))).try_into().unwrap_or(u64::MAX)
-}
 
 impl Node {
     pub(in crate::payments) fn outside_of(
@@ -87,7 +38,16 @@ impl Node {
             details.ok_or_else(|| Refusal::Invalid("an outside receiver needs a shared secret".into()))?;
         let unreachable = || Refusal::Unreachable(format!("no route covers {}", details.destination));
         let exit = self.exit_for(order.account, &details.destination).ok_or_else(unreachable)?;
-        Ok(Some(Box::new(Outside { details, exit, scale: None })))
+        Ok(Some(Box::new(Outside {
+            details,
+            exit,
+            scale: None,
+            nonce: None,
+            stage: Stage::Paying,
+            expires: WallTime(0),
+            total: None,
+            is_shared: false,
+        })))
     }
 
     pub(in crate::payments) fn absorb_outside(
@@ -98,29 +58,36 @@ impl Node {
         attempt: &Attempt,
         outcome: &Outcome,
     ) {
-        let now = cx.now.time;
-        let reply = match outcome {
-            Outcome::Fulfilled(data) => envelope.open(Kind::Fulfill, sequence(attempt), data),
-            Outcome::Rejected(rejection) => {
-                envelope.open(Kind::Reject, sequence(attempt), &rejection.reject.data)
-            }
-        };
-        let mut taught = routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) };
+        let (now, has_money) = (cx.now.time, attempt.value > Amount::ZERO);
+        let (reply, stage) = (sending.outside().open(envelope, attempt, outcome), sending.outside().stage);
+        let rejection = outcome.rejection().filter(|_| reply.is_none());
         match (outcome, &reply) {
+            _ if stage == Stage::Closing => {}
+            (Outcome::Fulfilled(_), _) if has_money => {
+                self.spend(sending, attempt.end());
+                sending.paid(now, attempt, reply.as_ref());
+                sending.record(cx);
+            }
+            (_, Some(reply)) if has_money => {
+                sending.declined(now, attempt, plan.as_ref(), reply);
+                self.dismiss_doubt(cx, sending);
+            }
             (Outcome::Rejected(rejection), None) => {
                 sending.refused_outside(now, attempt, plan.as_ref(), rejection);
                 self.refetch_price(cx, plan.as_ref(), rejection);
-                taught = lesson(rejection);
+                match sending.outside().stage_after(attempt, plan.is_none(), rejection) {
+                    _ if !has_money => {}
+                    Stage::Paying => self.dismiss_doubt(cx, sending),
+                    stage => sending.outside().stage = stage,
+                }
             }
-            _ if attempt.value == Amount::ZERO => sending.greeted(now, reply.as_ref()),
-            (Outcome::Fulfilled(_), _) => {
-                self.spend(sending, attempt.end());
-                sending.paid_outside(now, attempt, reply.as_ref());
-                sending.record(cx);
-            }
-            (Outcome::Rejected(_), Some(reply)) => sending.declined(now, attempt, plan.as_ref(), reply),
+            _ if stage == Stage::Paying => sending.greeted(now, reply.as_ref()),
+            (_, Some(reply)) => self.hear_total(cx, sending, since, reply),
+            (_, None) => sending.setbacks += 1,
         }
-        self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none()));
+        self.end_try(now, sending, rejection);
+        let taught = rejection
+            .map_or(routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) }, lesson);
         // What the other network finds wrong for good is no fault of the route to it.
         let is_final = matches!(taught, routes::Outcome::Refused { kind: routes::Refusal::Other, .. });
         if let Some(plan) = plan.filter(|_| !is_final) {
@@ -130,24 +97,20 @@ impl Node {
 }
 
 impl Sending {
-    fn outside(&mut self) -> &mut Outside {
+    pub(super) fn outside(&mut self) -> &mut Outside {
         self.progress.outside.as_mut().expect("only a payment to an outside receiver gets here")
     }
 
     fn greeted(&mut self, now: Time, reply: Option<&Packet>) {
-        let details = reply.into_iter().flat_map(|reply| &reply.frames).find_map(|frame| match frame {
-            Frame::ConnectionAssetDetails { code, scale: scale @ ..=FINEST_SCALE } => {
-                Some((code.parse::<Name>().ok()?, *scale))
-            }
-            _ => None,
-        });
-        let Some((asset, scale)) = details else {
-            return self.fail(
-                now,
-                None,
-                Code::F07_CANNOT_RECEIVE,
-                "the receiver did not say what asset it counts in",
-            );
+        if reply.is_some_and(|reply| self.is_ended_by(now, reply)) {
+            return;
+        }
+        let details = reply.and_then(packets::asset).filter(|(_, scale)| *scale <= MAX_SCALE);
+        let Some((asset, scale)) =
+            details.and_then(|(code, scale)| Some((code.parse::<Name>().ok()?, scale)))
+        else {
+            let cause = "the receiver did not say what asset it counts in";
+            return self.fail(now, None, Code::F07_CANNOT_RECEIVE, cause);
         };
         self.progress.payment.outside_asset = Some(asset);
         if !self.progress.is_quoted() && matches!(self.progress.payment.order.minimum, Minimum::Slippage(_)) {
@@ -155,13 +118,30 @@ impl Sending {
                 format!("the receiver counts in {asset}, for which this node has no quote: give a minimum");
             return self.stop(now, Code::F00_BAD_REQUEST, cause);
         }
-        (self.outside().scale, self.setbacks) = (Some(scale), 0);
+        self.setbacks = 0;
+        let outside = self.outside();
+        (outside.scale, outside.total) =
+            (Some(scale), reply.and_then(packets::total).filter(|_| !outside.is_shared));
     }
 
-    fn paid_outside(&mut self, now: Time, attempt: &Attempt, reply: Option<&Packet>) {
+    fn paid(&mut self, now: Time, attempt: &Attempt, reply: Option<&Packet>) {
+        self.count_packet(now, reply.map(|reply| reply.amount), reply.and_then(packets::total));
+        if let Some(reply) = reply
+            && !self.is_ended_by(now, reply)
+        {
+            self.fit_window(attempt, reply);
+        }
+    }
+
+    /// The packet that has just been charged brought `amount`, and the receiver's total is now `total`.
+    pub(super) fn count_packet(&mut self, now: Time, amount: Option<u64>, total: Option<u64>) {
+        let least = self.progress.least_to_reach(self.progress.payment.sent);
+        let outside = self.outside();
+        // A total that has once not added up cannot settle a doubt.
+        let expected = outside.total.zip(amount).and_then(|(known, amount)| known.checked_add(amount));
+        (outside.stage, outside.total) = (Stage::Paying, total.filter(|_| total == expected));
         // A hop can strip the reply, but the receiver has still accepted the minimum.
-        let least = least(&self.progress, attempt);
-        let arrived = reply.map_or(least, |reply| self.outside().arrived(reply));
+        let arrived = amount.map_or(least, |amount| outside.in_billionths(amount));
         let Progress { payment, told, .. } = &mut self.progress;
         payment.delivered = (payment.delivered + arrived).min(Total::MAX);
         payment.packets += 1;
@@ -178,24 +158,40 @@ impl Sending {
 
     /// The receiver itself has turned the packet away.
     fn declined(&mut self, now: Time, attempt: &Attempt, plan: Option<&Plan>, reply: &Packet) {
-        let room = reply.frames.iter().find_map(|frame| match frame {
-            Frame::StreamMaxMoney { stream: 1, receive_max, total_received } => {
-                Some(receive_max.saturating_sub(*total_received))
-            }
-            _ => None,
-        });
-        if self.outside().arrived(reply) < least(&self.progress, attempt) {
+        if self.is_ended_by(now, reply) {
+            return;
+        }
+        if self.outside().in_billionths(reply.amount) < self.progress.least_to_reach(attempt.end()) {
             let cause = "less than the minimum reached the receiver";
             return self.fail(now, plan, Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause);
         }
-        let fits = |room| attempt.value.share(Amount(room), Amount(reply.amount), Round::Down);
-        let smaller = room.filter(|room| *room < reply.amount).map(fits);
-        if let Some(packet) =
-            smaller.filter(|packet| packet.total().0 > self.progress.payment.order.amount.0 / DUST)
-        {
-            self.packet = packet;
-        }
+        self.fit_window(attempt, reply);
         self.fail(now, None, Code::F07_CANNOT_RECEIVE, "the receiver takes no more");
+    }
+
+    /// Keeps the next packet within the room that the receiver has advertised.
+    fn fit_window(&mut self, attempt: &Attempt, reply: &Packet) {
+        let room = packets::window(reply).map(|(limit, total)| Amount(limit.saturating_sub(total)).total());
+        let fits = room
+            .and_then(|room| attempt.value.total().scale(room, Amount(reply.amount).total(), Round::Down));
+        if let Some(fits) = fits.filter(|fits| fits.0 > self.progress.payment.order.amount.0 / DUST) {
+            self.window = self.window.min(fits.saturating_amount());
+        }
+    }
+
+    /// Stops the payment if the receiver has closed, or has changed what it counts in.
+    fn is_ended_by(&mut self, now: Time, reply: &Packet) -> bool {
+        let known = self.progress.payment.outside_asset.zip(self.outside().scale);
+        let cause = match (packets::closing(reply), known.zip(packets::asset(reply))) {
+            (Some(""), _) => "the receiver closed the connection".into(),
+            (Some(reason), _) => format!("the receiver closed the connection: {reason}"),
+            (_, Some(((asset, scale), said))) if said != (asset.as_str(), scale) => {
+                "the receiver changed its asset".into()
+            }
+            _ => return false,
+        };
+        self.stop(now, Code::F07_CANNOT_RECEIVE, cause);
+        true
     }
 
     fn refused_outside(&mut self, now: Time, attempt: &Attempt, plan: Option<&Plan>, rejection: &Rejection) {
@@ -230,18 +226,5 @@ impl Sending {
     fn stop(&mut self, now: Time, code: Code, cause: impl Into<String>) {
         self.set_back(now, None, &Rejection::new(code, cause));
         self.give_up(now);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_minimum_is_never_lowered_by_a_change_of_scale() {
-        assert_eq!(rescale(1_010_000_001, SCALE, 2, Round::Up), 102);
-        assert_eq!(rescale(101, 2, SCALE, Round::Down), 1_010_000_000);
-        assert_eq!(rescale(1_999, 12, SCALE, Round::Down), 1);
-        assert_eq!(rescale(u64::MAX, SCALE, FINEST_SCALE, Round::Up), u64::MAX);
     }
 }

@@ -4,7 +4,7 @@ use crate::frame::Hop;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
-use crate::store::{Attempt, Outside};
+use crate::store::{Attempt, Outside, Stage};
 
 layout!(
     struct Order {
@@ -90,8 +90,21 @@ layout!(
         details: StreamDetails,
         exit: (NodeId, Method),
         scale: Option<u8>,
+        #[since(2, None)]
+        nonce: Option<u64>,
+        #[since(2, Stage::Paying)]
+        stage: Stage,
+        #[since(2, WallTime(0))]
+        expires: WallTime,
+        #[since(2, None)]
+        total: Option<u64>,
+        #[since(2, false)]
+        is_shared: bool,
     }
 );
+layout!(enum Stage {
+    0 => Paying, 1 => Checking, 2 => Asking, 3 => AskingByName, 4 => Unanswerable, 5 => Closing, 6 => Closed,
+});
 layout!(
     struct StreamDetails {
         destination: String,

@@ -1,5 +1,8 @@
 //! Plain STREAM, as outside senders and receivers speak it, through crashes and cheating hops.
 
+mod doubt;
+mod receiving;
+
 use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};

@@ -1,0 +1,274 @@
+//! Finds out whether a packet whose answer was lost has reached an outside receiver.
+//!
+//! Such a receiver takes a packet as often as it is sent, so no more money leaves until this is known. The
+//! receiver's total for the stream tells, if it keeps one and only this payment moves it. Otherwise the payment is
+//! abandoned with the packet in doubt, for the operator to settle.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tallow_ilp::Code;
+use tallow_ilp::stream::Packet;
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Amount, Name, Total};
+use tallow_wire::{Now, Time, sha256};
+
+use super::{is_invited, packets};
+use crate::address::Address;
+use crate::frame::Rejection;
+use crate::node::Node;
+use crate::payments::Progress;
+use crate::payments::progress::Attempt;
+use crate::payments::sending::Sending;
+use crate::request::Refusal;
+use crate::settings::Gateway;
+use crate::store::{Outside, Stage};
+use crate::switch::LONGEST_EXPIRY;
+
+/// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
+const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
+
+/// The payments that have not ended, by the hash of their receiver's address.
+#[derive(Debug, Default)]
+pub(in crate::payments) struct Connections(BTreeSet<([u8; 32], EntryKey)>);
+
+impl Connections {
+    pub fn insert(&mut self, progress: &Progress, key: EntryKey) {
+        self.0.extend(progress.outside.as_ref().map(|outside| (outside.connection(), key)));
+    }
+
+    pub fn remove(&mut self, progress: &Progress, key: EntryKey) {
+        if let Some(outside) = &progress.outside {
+            self.0.remove(&(outside.connection(), key));
+        }
+    }
+
+    fn first_on(&self, connection: [u8; 32]) -> Option<EntryKey> {
+        let (found, key) = self.0.range((connection, EntryKey::default())..).next()?;
+        (*found == connection).then_some(*key)
+    }
+}
+
+impl Outside {
+    fn connection(&self) -> [u8; 32] {
+        sha256(self.details.destination.as_bytes())
+    }
+
+    fn share(&mut self) {
+        (self.is_shared, self.total) = (true, None);
+    }
+
+    /// What must be known before more is sent, after a Reject that is not the receiver's own.
+    pub(super) fn stage_after(&self, attempt: &Attempt, is_repeat: bool, rejection: &Rejection) -> Stage {
+        let is_from_outside = usize::from(rejection.distance) > attempt.route.len();
+        match rejection.reject.code {
+            _ if is_repeat => Stage::Asking,
+            Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR => Stage::Asking,
+            Code::F08_AMOUNT_TOO_LARGE => Stage::Paying,
+            code if self.total.is_some() && (is_from_outside || code == Code::F05_WRONG_CONDITION) => {
+                Stage::Checking
+            }
+            _ => Stage::Paying,
+        }
+    }
+}
+
+/// What the receiver's reply says of the packet in doubt.
+enum Finding {
+    /// With this much, in the receiver's units.
+    Arrived(u64),
+    Lost,
+    NotYetKnown,
+    Unanswerable,
+}
+
+impl Sending {
+    /// An attempt in the journal may have been in flight at the crash. Only one with money is worth repeating.
+    pub(in crate::payments) fn recover_outside(&mut self) {
+        let Progress { outside: Some(outside), attempt, reached, payment, .. } = &mut self.progress else {
+            return;
+        };
+        attempt.take_if(|attempt| attempt.value == Amount::ZERO);
+        if outside.nonce.is_none() {
+            // Version 1 did not lower it after a Reject.
+            *reached = attempt.as_ref().map_or(payment.sent, Attempt::end);
+        }
+        if attempt.is_some() {
+            outside.stage = Stage::Asking;
+        }
+    }
+
+    /// `asked_at` is when the question left.
+    fn read_total(&mut self, asked_at: Now, reply: &Packet) -> Finding {
+        let least = self.progress.least_to_reach(self.progress.reached);
+        let outside = self.outside();
+        match (outside.total, packets::total(reply), outside.stage) {
+            (Some(known), Some(total), _)
+                if total > known && outside.in_billionths(total - known) >= least =>
+            {
+                Finding::Arrived(total - known)
+            }
+            (_, _, Stage::Checking) => Finding::Lost,
+            (Some(_), None, Stage::Asking) => {
+                outside.stage = Stage::AskingByName;
+                Finding::NotYetKnown
+            }
+            (Some(known), Some(total), _) if total == known && asked_at.wall < outside.expires => {
+                Finding::NotYetKnown
+            }
+            // A receiver that counts nothing, or has restarted, also says zero of a stream that it is told about.
+            (Some(known), Some(total), stage) if total == known && (known > 0 || stage == Stage::Asking) => {
+                Finding::Lost
+            }
+            _ => Finding::Unanswerable,
+        }
+    }
+}
+
+impl Node {
+    /// Payments that overlap on one connection move one total, so it tells none of them anything.
+    pub(in crate::payments) fn join_connection(
+        &mut self,
+        cx: &mut Context<'_>,
+        new: &mut Progress,
+    ) -> Result<(), Refusal> {
+        let Some(outside) = &mut new.outside else { return Ok(()) };
+        let Some(first) = self.payments.connections.first_on(outside.connection()) else { return Ok(()) };
+        let first = self.payments.sending.get_mut(&first).expect("a payment that ends leaves its connection");
+        if matches!(first.outside().stage, Stage::Asking | Stage::AskingByName)
+            && !first.progress.is_abandoned()
+        {
+            return Err(Refusal::Busy("another payment is finding out what this receiver has taken"));
+        }
+        outside.share();
+        if !first.outside().is_shared {
+            first.outside().share();
+            first.record(cx);
+        }
+        Ok(())
+    }
+
+    /// Comes before each step. Returns false if only the operator can end the payment.
+    pub(in crate::payments) fn review_outside(
+        &mut self,
+        cx: &mut Context<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) -> bool {
+        let now = cx.now.time;
+        let Some(Outside { stage, total, .. }) = sending.progress.outside.as_deref() else { return true };
+        let is_unanswerable = total.is_none() || *stage == Stage::Unanswerable;
+        match stage {
+            Stage::Paying if sending.is_closing(now) && sending.progress.owes_close() => {
+                sending.outside().stage = Stage::Closing;
+            }
+            Stage::Paying | Stage::Closed => {}
+            Stage::Closing => {
+                sending.outside().stage = Stage::Closed;
+                sending.give_up(now);
+            }
+            Stage::Checking if is_unanswerable || sending.is_closing(now) => self.dismiss_doubt(cx, sending),
+            Stage::Checking => {}
+            Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
+                let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
+                if !sending.progress.is_abandoned() && (is_unanswerable || is_overdue) {
+                    sending.report_doubt(now);
+                    self.reserve_only_doubt(&mut sending.progress);
+                    self.publish_doubt(cx, key, sending);
+                }
+                if is_unanswerable {
+                    self.give_up_place(now, sending);
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    /// The receiver has answered a question about its total.
+    pub(super) fn hear_total(
+        &mut self,
+        cx: &mut Context<'_>,
+        sending: &mut Sending,
+        since: Time,
+        reply: &Packet,
+    ) {
+        let asked_at = Now { time: since, wall: cx.now.wall - cx.now.time.since(since) };
+        match sending.read_total(asked_at, reply) {
+            Finding::Arrived(amount) => {
+                self.charge_doubt(cx, sending);
+                sending.count_packet(cx.now.time, Some(amount), packets::total(reply));
+                sending.record(cx);
+            }
+            Finding::Lost => {
+                if sending.outside().stage != Stage::Checking {
+                    sending.setbacks = 0;
+                }
+                self.dismiss_doubt(cx, sending);
+            }
+            Finding::NotYetKnown => sending.setbacks += 1,
+            Finding::Unanswerable => {
+                sending.outside().stage = Stage::Unanswerable;
+                sending.record(cx);
+            }
+        }
+    }
+
+    /// The last packet did not arrive. That is journalled, or a restart would doubt it again.
+    pub(super) fn dismiss_doubt(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
+        sending.outside().stage = Stage::Paying;
+        let progress = &mut sending.progress;
+        let was_reserved = progress.reserved();
+        (progress.reached, progress.payment.in_doubt) = (progress.payment.sent, Total::ZERO);
+        let order = &progress.payment.order;
+        self.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
+        sending.record(cx);
+    }
+
+    /// The account pays for what was in doubt. If one of this node's own clients carried it, that one is paid.
+    pub(in crate::payments) fn charge_doubt(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
+        let amount = self.spend(sending, sending.progress.reached);
+        let Progress { payment, outside, .. } = &sending.progress;
+        let (account, method) = (payment.order.account, payment.order.from);
+        self.accounts.debit(cx, account, method, amount);
+        let local = outside.as_ref().filter(|outside| outside.exit == (self.id, method));
+        if let Some(carrier) = local.and_then(|outside| self.client_for(&outside.details.destination)) {
+            self.accounts.credit(cx, carrier, method, amount);
+        }
+    }
+
+    fn client_for(&self, destination: &str) -> Option<Name> {
+        match (Address::split(destination), self.settings.gateway(destination)) {
+            (Some((address, rest)), _) => (!is_invited(rest)).then_some(address.account),
+            (None, Some(Gateway::Account(account))) => Some(account),
+            (None, _) => None,
+        }
+    }
+}
+
+impl Sending {
+    fn report_doubt(&mut self, now: Time) {
+        self.progress.payment.failure = None;
+        let cause = "the answer to a packet was lost, and the receiver has not said whether it arrived";
+        self.set_back(now, None, &Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
+    }
+}
+
+impl Progress {
+    /// A connection from a pointer is the payment's own to close. One that the caller gave may be used again.
+    fn owes_close(&self) -> bool {
+        let is_own = |outside: &Outside| {
+            !outside.is_shared && self.payment.order.to.to_string() != outside.details.destination
+        };
+        self.payment.sent > Total::ZERO && self.outside.as_deref().is_some_and(is_own)
+    }
+
+    /// Whether an outside receiver is still to be asked or told something before the payment ends.
+    pub(in crate::payments) fn has_unfinished_business(&self) -> bool {
+        self.outside.as_ref().is_some_and(|outside| match outside.stage {
+            Stage::Paying => self.doubt() > Total::ZERO || self.owes_close(),
+            Stage::Closed => false,
+            _ => true,
+        })
+    }
+}

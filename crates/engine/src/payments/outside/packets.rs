@@ -1,0 +1,169 @@
+//! What a sender says to an outside receiver, and what it reads in the replies.
+
+use std::time::Duration;
+
+use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
+use tallow_money::{Amount, Round, SCALE, Total};
+use tallow_wire::{Now, Time};
+
+use crate::payments::envelope::Envelope;
+use crate::payments::progress::Attempt;
+use crate::payments::{Outcome, Progress};
+use crate::store::{Outside, Stage};
+use crate::switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
+
+/// The one stream on which this node sends.
+const STREAM: u64 = 1;
+/// A connection must end before its sequence numbers reach twice this.
+const MAX_FIRST_SEQUENCE: u64 = 1 << 30;
+/// A payment that is paid does not wait long to say so.
+const CLOSE_EXPIRY: Duration = Duration::from_secs(4);
+/// Time enough for the next hop to repeat its Fulfill, and too little for it to forward the packet.
+const REPEAT_EXPIRY: Duration = MARGIN.saturating_mul(3);
+
+impl Outside {
+    pub(in crate::payments) fn seal(
+        &self,
+        progress: &Progress,
+        envelope: &Envelope,
+        attempt: &Attempt,
+    ) -> Vec<u8> {
+        let money = Frame::StreamMoney { stream: STREAM, shares: 1 };
+        let frames = match self.stage {
+            _ if attempt.value > Amount::ZERO => vec![money],
+            Stage::Paying => vec![
+                // The empty address says that this end receives nothing.
+                Frame::ConnectionNewAddress { address: String::new() },
+                Frame::ConnectionMaxData { max_offset: 0 },
+                Frame::ConnectionAssetDetails {
+                    code: progress.payment.order.from.asset().to_string(),
+                    scale: SCALE,
+                },
+                money,
+            ],
+            Stage::Checking | Stage::AskingByName => vec![money],
+            Stage::Asking | Stage::Unanswerable => Vec::new(),
+            Stage::Closing | Stage::Closed => {
+                vec![Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() }]
+            }
+        };
+        let least =
+            if attempt.value > Amount::ZERO { progress.least_to_reach(attempt.end()) } else { Total::ZERO };
+        let amount = rescale(least, SCALE, self.scale.unwrap_or(SCALE), Round::Up).saturating_amount().0;
+        let packet = Packet { kind: Kind::Prepare, sequence: self.sequence(attempt), amount, frames };
+        envelope.seal(self.nonce.map(u64::to_le_bytes).as_ref().map_or(&[], |nonce| nonce), &packet)
+    }
+
+    /// The receiver's reply, unless a hop has dropped or replaced it.
+    pub(super) fn open(&self, envelope: &Envelope, attempt: &Attempt, outcome: &Outcome) -> Option<Packet> {
+        match outcome {
+            Outcome::Fulfilled(data) => envelope.open(Kind::Fulfill, self.sequence(attempt), data),
+            Outcome::Rejected(rejection) => {
+                envelope.open(Kind::Reject, self.sequence(attempt), &rejection.reject.data)
+            }
+        }
+    }
+
+    /// Each payment starts elsewhere, so that no hop can pass off a reply to an earlier one with the same secret.
+    fn sequence(&self, attempt: &Attempt) -> u64 {
+        self.nonce.unwrap_or(0) % MAX_FIRST_SEQUENCE + u64::from(attempt.number) + 1
+    }
+
+    /// An amount in the receiver's units, in billionths of its asset.
+    pub(super) fn in_billionths(&self, amount: u64) -> Total {
+        rescale(Amount(amount).total(), self.scale.unwrap_or(SCALE), SCALE, Round::Down)
+    }
+}
+
+impl Progress {
+    /// What must still arrive for `sent` to reach this. It is counted over the whole payment, so no packet fails
+    /// for rounding alone.
+    pub(super) fn least_to_reach(&self, sent: Total) -> Total {
+        self.least(sent, Round::Up).saturating_sub(self.payment.delivered)
+    }
+
+    /// Readies an outside payment for a new attempt or a repeated one, and gives the packet's deadline.
+    pub(in crate::payments) fn begin_packet(
+        &mut self,
+        now: Now,
+        attempt: &Attempt,
+        is_repeat: bool,
+        nonce: impl FnOnce() -> u64,
+    ) -> Option<Time> {
+        let (outside, from) = (self.outside.as_mut()?, self.payment.order.from);
+        if is_repeat {
+            // With a later deadline, a packet that had timed out at the connector would be delivered again.
+            return Some(now.time + outside.expires.since(now.wall).max(REPEAT_EXPIRY));
+        }
+        outside.nonce.get_or_insert_with(nonce);
+        // Each connector of another network takes about a second, so the packet gets all the time there is.
+        let mut methods = attempt.route.iter().map(|hop| hop.method).chain([outside.exit.1]);
+        let lifetime = match methods.position(|method| method != from) {
+            _ if outside.stage == Stage::Closing => CLOSE_EXPIRY + MARGIN * attempt.route.len() as u32,
+            Some(hops_to_maker) => LONGEST_SWAP_EXPIRY + MARGIN * hops_to_maker as u32,
+            None => LONGEST_EXPIRY,
+        } + MARGIN;
+        if attempt.value > Amount::ZERO {
+            outside.expires = now.wall + lifetime;
+        }
+        Some(now.time + lifetime)
+    }
+}
+
+impl Attempt {
+    /// The first of the attempt's parts, alone. What the hops expect is left out: it is in the receiver's asset.
+    pub(in crate::payments) fn into_packet(mut self) -> Self {
+        self.route.iter_mut().for_each(|hop| hop.least = Amount::ZERO);
+        Self { value: Amount(self.value.0.div_ceil(self.parts.into())), parts: 1, ..self }
+    }
+}
+
+/// The receiver's limit for the stream, and its total so far.
+pub(super) fn window(reply: &Packet) -> Option<(u64, u64)> {
+    reply.frames.iter().find_map(|frame| match frame {
+        Frame::StreamMaxMoney { stream: STREAM, receive_max, total_received } => {
+            Some((*receive_max, *total_received))
+        }
+        _ => None,
+    })
+}
+
+pub(super) fn total(reply: &Packet) -> Option<u64> {
+    window(reply).map(|(_, total)| total)
+}
+
+pub(super) fn asset(reply: &Packet) -> Option<(&str, u8)> {
+    reply.frames.iter().find_map(|frame| match frame {
+        Frame::ConnectionAssetDetails { code, scale } => Some((code.as_str(), *scale)),
+        _ => None,
+    })
+}
+
+/// The receiver's reason, if it has closed the stream or the connection.
+pub(super) fn closing(reply: &Packet) -> Option<&str> {
+    reply.frames.iter().find_map(|frame| match frame {
+        Frame::ConnectionClose { message, .. } | Frame::StreamClose { stream: STREAM, message, .. } => {
+            Some(message.as_str())
+        }
+        _ => None,
+    })
+}
+
+/// Saturates, so a minimum that is too large for the receiver's units is never met.
+fn rescale(amount: Total, from: u8, to: u8, round: Round) -> Total {
+    let ten_to = |power: u8| Total(10u128.pow(power.into()));
+    amount.scale(ten_to(to), ten_to(from), round).unwrap_or(Total::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_minimum_is_never_lowered_by_a_change_of_scale() {
+        assert_eq!(rescale(Total(1_010_000_001), SCALE, 2, Round::Up), Total(102));
+        assert_eq!(rescale(Total(101), 2, SCALE, Round::Down), Total(1_010_000_000));
+        assert_eq!(rescale(Total(1_999), 12, SCALE, Round::Down), Total(1));
+        assert_eq!(rescale(Total::MAX, SCALE, 19, Round::Up), Total::MAX);
+    }
+}

@@ -1,0 +1,39 @@
+//! What is journalled of an outside receiver.
+
+use tallow_money::Method;
+use tallow_wire::{NodeId, WallTime};
+
+use crate::payee::StreamDetails;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Outside {
+    pub details: StreamDetails,
+    /// Where the payment leaves the mesh, or ends if the receiver is an account in it.
+    pub exit: (NodeId, Method),
+    /// The receiver's, once it has said.
+    pub scale: Option<u8>,
+    /// Makes the payment's packets differ from all others under the same secret. Its first new packet draws it.
+    pub nonce: Option<u64>,
+    pub stage: Stage,
+    /// After this, the last packet with money can no longer arrive.
+    pub expires: WallTime,
+    /// The receiver's total for the stream, in its own units, while that shows what this payment has brought.
+    pub total: Option<u64>,
+    /// Another payment has used the connection while this one did.
+    pub is_shared: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Paying,
+    /// A connector has rejected a packet. The receiver is asked once whether it has it all the same.
+    Checking,
+    /// A packet's answer is lost. The question names no stream, so a receiver that gives a total remembers ours.
+    Asking,
+    /// The receiver gives a total only for a stream that the question names.
+    AskingByName,
+    /// Its total does not show whether the packet arrived.
+    Unanswerable,
+    Closing,
+    Closed,
+}

@@ -1,0 +1,345 @@
+//! Payments through a connector that loses, repeats and misreports answers.
+
+use std::collections::HashSet;
+
+use tallow_engine::{Doubt, Payment, Reply};
+use tallow_ilp::{Answer, Code, Reject};
+use tallow_money::{Ppm, Total};
+
+use super::*;
+
+const SECRET: [u8; 32] = [7; 32];
+const SENDER: Process = Process::Node(0);
+
+/// What a receiver says of its total.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Counting {
+    /// In every reply, once it knows the stream, as `ilp-protocol-stream` does.
+    Remembers,
+    WhenAsked,
+    /// Zero, whatever it has taken.
+    Pretends,
+    Never,
+}
+
+/// A connector that is the client of one node's account, with a receiver behind it.
+struct World {
+    rig: Rig,
+    exit: usize,
+    counting: Counting,
+    received: u64,
+    stream_total: Option<u64>,
+    conditions: HashSet<[u8; 32]>,
+    closes: usize,
+}
+
+impl World {
+    fn new(exit: usize, counting: Counting) -> Self {
+        let mut layout = Rig::line(3);
+        layout.settings[1].fee_ppm = Ppm(0);
+        let (rig, conditions) = (layout.start(1), HashSet::new());
+        Self { rig, exit, counting, received: 0, stream_total: None, conditions, closes: 0 }
+    }
+
+    fn request(&self, key: &str, pointer: Option<&str>) -> Request {
+        let destination = format!("{}.client", Rig::address(self.exit));
+        let to = Payee::Outside(pointer.map_or(destination.clone(), String::from));
+        let order = Order {
+            mode: Mode::Streamed,
+            timeout_s: 60,
+            ..Order::new(customer(), key, Rig::method(), to, units(50))
+        };
+        Request::PayOutside {
+            order,
+            details: StreamDetails { destination, secret: SECRET }.into(),
+            wait: SECOND * 200,
+        }
+    }
+
+    /// Pays 50, or asks again how that went.
+    fn pay(&mut self, key: &str) -> Ticket {
+        self.rig.send(0, self.request(key, None))
+    }
+
+    fn receive(&mut self, prepare: &Prepare) -> Answer {
+        assert!(self.conditions.insert(prepare.condition), "a condition came twice");
+        let keys = Keys::new(&SECRET);
+        let request = keys.open_packet(Kind::Prepare, &prepare.data).unwrap();
+        let is_named = request.frames.contains(&stream::Frame::StreamMoney { stream: 1, shares: 1 });
+        self.closes += request
+            .frames
+            .iter()
+            .filter(|frame| matches!(frame, stream::Frame::ConnectionClose { .. }))
+            .count();
+        self.received += prepare.amount;
+        if is_named {
+            *self.stream_total.get_or_insert(0) += prepare.amount;
+        }
+        let total = match self.counting {
+            Counting::Remembers => self.stream_total,
+            Counting::WhenAsked => self.stream_total.filter(|_| is_named),
+            Counting::Pretends => is_named.then_some(0),
+            Counting::Never => None,
+        };
+        let window = |total_received| stream::Frame::StreamMaxMoney {
+            stream: 1,
+            receive_max: u64::MAX,
+            total_received,
+        };
+        let asset =
+            stream::Frame::ConnectionAssetDetails { code: Rig::method().asset().to_string(), scale: SCALE };
+        let frames = total.map(window).into_iter().chain([asset]).collect();
+        let reply = Packet { kind: Kind::Fulfill, amount: prepare.amount, frames, ..request };
+        let iv = *prepare.condition.first_chunk().unwrap();
+        Ok(Fulfill { preimage: keys.preimage(&prepare.data), data: keys.seal_packet(iv, &reply) })
+    }
+
+    fn take_delivery(&mut self) -> Option<(BundleId, Prepare)> {
+        let index =
+            self.rig.outputs.iter().position(|(_, output)| matches!(output, Output::Deliver { .. }))?;
+        let (_, Output::Deliver { id, prepare, .. }) = self.rig.outputs.remove(index) else { unreachable!() };
+        Some((id, prepare))
+    }
+
+    fn answer(&mut self, id: BundleId, answer: Answer) {
+        self.rig.send(self.exit, Request::Answer { id, answer });
+    }
+
+    /// Carries packets honestly, until `stop` gives something for one or for none.
+    fn carry<T>(&mut self, mut stop: impl FnMut(&mut Self, Option<&(BundleId, Prepare)>) -> Option<T>) -> T {
+        for _ in 0..20_000 {
+            let delivery = self.take_delivery();
+            if let Some(result) = stop(self, delivery.as_ref()) {
+                return result;
+            }
+            if let Some((id, prepare)) = delivery {
+                let answer = self.receive(&prepare);
+                self.answer(id, answer);
+            }
+            self.rig.run(SECOND / 100);
+        }
+        panic!("it did not happen");
+    }
+
+    fn hold_money(&mut self) -> (BundleId, Prepare) {
+        self.carry(|_, delivery| delivery.filter(|(_, prepare)| prepare.amount > 0).cloned())
+    }
+
+    fn finish(&mut self, ticket: Ticket) -> Payment {
+        self.carry(|world, delivery| world.rig.reply(ticket).filter(|_| delivery.is_none()).map(drop));
+        self.rig.payment(ticket)
+    }
+
+    fn restart(&mut self, process: Process) {
+        self.rig.kill(process, Disk::Kept);
+        self.rig.heal(process);
+        self.rig.run(SECOND);
+    }
+
+    fn reserved(&mut self) -> Total {
+        let Ok(Reply::Account(account)) = self.rig.ask(0, Request::Account(customer())) else {
+            panic!("no account")
+        };
+        account.balances[0].reserved
+    }
+
+    fn assert_paid_once(&mut self, key: &str) {
+        let ticket = self.pay(key);
+        let payment = self.finish(ticket);
+        let outcome = (payment.state, payment.delivered, self.received, self.reserved());
+        assert_eq!(
+            outcome,
+            (PaymentState::Complete, units(50).total(), units(50).0, Total::ZERO),
+            "{:?}",
+            self.counting
+        );
+    }
+
+    fn assert_in_doubt(&mut self, key: &str) {
+        let ticket = self.pay(key);
+        let payment = self.finish(ticket);
+        let outcome = (payment.state, payment.sent, payment.in_doubt, code(&payment));
+        assert_eq!(
+            outcome,
+            (PaymentState::Abandoned, Total::ZERO, units(50).total(), "R00"),
+            "{:?}",
+            self.counting
+        );
+    }
+}
+
+#[test]
+fn a_connector_gains_nothing_by_replaying_the_answers_to_an_earlier_payment() {
+    let mut world = World::new(0, Counting::Remembers);
+    let (first, mut answers) = (world.pay("first"), Vec::new());
+    for _greeting_then_money in 0..2 {
+        let (id, prepare) = world.carry(|_, delivery| delivery.cloned());
+        answers.push(world.receive(&prepare));
+        world.answer(id, answers.last().unwrap().clone());
+    }
+    world.finish(first);
+
+    // A stale total in the greeting would make the earlier 50 look like the packet that is then dropped.
+    let second = world.pay("second");
+    let (id, prepare) = world.carry(|_, delivery| delivery.cloned());
+    let stale = answers[0].clone().unwrap().data;
+    let answer = world.receive(&prepare).map(|fulfill| Fulfill { data: stale, ..fulfill });
+    world.answer(id, answer);
+    let (id, _) = world.hold_money();
+    world.answer(id, answers[1].clone());
+    assert_eq!(world.finish(second).delivered, units(50).total());
+    assert_eq!(world.received, units(100).0);
+}
+
+#[test]
+fn a_packet_that_arrived_during_a_crash_is_not_sent_again() {
+    for counting in [Counting::Remembers, Counting::WhenAsked] {
+        for (exit, victim) in [(0, 0), (2, 0), (2, 1), (2, 2)] {
+            let mut world = World::new(exit, counting);
+            world.pay("key");
+            let (_, prepare) = world.hold_money();
+            world.receive(&prepare).unwrap();
+            world.restart(Process::Node(victim));
+            world.assert_paid_once("key");
+            // With the connector on the sender's own node, one account is both.
+            assert_eq!(gain(&mut world.rig, 0), if exit == 0 { 0 } else { -i128::from(units(50).0) });
+        }
+    }
+}
+
+#[test]
+fn a_sender_that_is_down_until_its_packet_has_expired_does_not_have_it_delivered_again() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.pay("key");
+    let (_, prepare) = world.hold_money();
+    world.receive(&prepare).unwrap();
+    world.rig.kill(SENDER, Disk::Kept);
+    world.rig.run(SECOND * 20);
+    world.rig.heal(SENDER);
+    world.rig.run(SECOND);
+    world.assert_paid_once("key");
+}
+
+#[test]
+fn a_fulfill_that_waited_at_a_peer_needs_no_total() {
+    let mut world = World::new(2, Counting::Never);
+    world.pay("key");
+    let (id, prepare) = world.hold_money();
+    world.rig.kill(SENDER, Disk::Kept);
+    let answer = world.receive(&prepare);
+    world.answer(id, answer);
+    world.rig.run(SECOND * 20);
+    world.rig.heal(SENDER);
+    world.rig.run(SECOND);
+    world.assert_paid_once("key");
+    assert_eq!(drift(&mut world.rig, 0, 1), Total::ZERO);
+}
+
+#[test]
+fn a_packet_is_sent_again_only_once_it_can_no_longer_arrive() {
+    for arrives_late in [true, false] {
+        let mut world = World::new(0, Counting::Remembers);
+        world.pay("key");
+        let (_, prepare) = world.hold_money();
+        world.restart(SENDER);
+        let mut steps = 0..1_000;
+        world.carry(|_, delivery| (delivery.is_none() && steps.next().is_none()).then_some(()));
+        assert_eq!(world.received, 0);
+        if arrives_late {
+            world.receive(&prepare).unwrap();
+        }
+        world.assert_paid_once("key");
+    }
+}
+
+#[test]
+fn a_connector_that_delivers_and_then_rejects_does_not_get_the_receiver_paid_twice() {
+    for code in [Code::T00_INTERNAL_ERROR, Code::T01_PEER_UNREACHABLE, Code::R00_TRANSFER_TIMED_OUT] {
+        let mut world = World::new(2, Counting::Remembers);
+        world.pay("key");
+        let (id, prepare) = world.hold_money();
+        world.receive(&prepare).unwrap();
+        world.answer(id, Err(Reject::new(code, "", "")));
+        world.assert_paid_once("key");
+    }
+}
+
+#[test]
+fn a_plain_reject_is_no_doubt_even_after_a_crash() {
+    let mut world = World::new(0, Counting::Never);
+    world.pay("key");
+    for _until_it_pauses in 0..8 {
+        let (id, _) = world.hold_money();
+        world.answer(id, Err(Reject::new(Code::T01_PEER_UNREACHABLE, "", "")));
+    }
+    world.rig.run(SECOND / 50);
+    world.restart(SENDER);
+    world.assert_paid_once("key");
+}
+
+#[test]
+fn what_a_receiver_cannot_account_for_stays_in_doubt_until_the_operator_settles_it() {
+    for (counting, doubt) in [
+        (Counting::Never, Doubt::Charge),
+        (Counting::Pretends, Doubt::WriteOff),
+        (Counting::Remembers, Doubt::Charge),
+    ] {
+        let mut world = World::new(2, counting);
+        world.pay("key");
+        let (_, prepare) = world.hold_money();
+        world.receive(&prepare).unwrap();
+        // The receiver restarts too, and forgets the stream.
+        world.stream_total = None;
+        world.restart(Process::Node(2));
+        world.assert_in_doubt("key");
+        world.restart(SENDER);
+        world.rig.run(SECOND * 30);
+        world.assert_in_doubt("key");
+        assert_eq!((world.received, world.reserved()), (units(50).0, units(50).total()));
+
+        world.rig.ask(0, Request::Abandon { account: customer(), key: "key".into(), doubt }).unwrap();
+        let charged = if doubt == Doubt::Charge { i128::from(units(50).0) } else { 0 };
+        assert_eq!((gain(&mut world.rig, 0), world.reserved()), (-charged, Total::ZERO));
+    }
+}
+
+#[test]
+fn another_payment_to_the_same_receiver_is_not_mistaken_for_the_lost_one() {
+    let mut world = World::new(0, Counting::Remembers);
+    world.pay("lost");
+    world.hold_money();
+    let other = world.pay("other");
+    world.finish(other);
+    world.restart(SENDER);
+    world.assert_in_doubt("lost");
+}
+
+#[test]
+fn only_a_connection_that_came_from_a_pointer_is_closed() {
+    let mut world = World::new(2, Counting::Remembers);
+    for (key, pointer, closes) in [("given", None, 0), ("asked", Some("$wallet.example"), 1)] {
+        let ticket = world.rig.send(0, world.request(key, pointer));
+        assert_eq!((world.finish(ticket).state, world.closes), (PaymentState::Complete, closes));
+    }
+}
+
+#[test]
+fn a_receiver_that_closes_or_changes_its_asset_is_sent_no_more() {
+    let close =
+        stream::Frame::StreamClose { stream: 1, code: stream::ErrorCode::NO_ERROR, message: String::new() };
+    for frame in [close, stream::Frame::ConnectionAssetDetails { code: "XAU".into(), scale: 2 }] {
+        let mut world = World::new(0, Counting::Never);
+        let Request::PayOutside { order, details, wait } = world.request("key", None) else { unreachable!() };
+        let order = Order { packet: Some(units(10)), ..order };
+        let ticket = world.rig.send(0, Request::PayOutside { order, details, wait });
+        let ((id, prepare), keys) = (world.hold_money(), Keys::new(&SECRET));
+        let fulfill = world.receive(&prepare).unwrap();
+        let reply = Packet { frames: vec![frame], ..keys.open_packet(Kind::Fulfill, &fulfill.data).unwrap() };
+        world.answer(id, Ok(Fulfill { data: keys.seal_packet([0; 12], &reply), ..fulfill }));
+        let payment = world.finish(ticket);
+        assert_eq!(
+            (payment.state, code(&payment), world.received),
+            (PaymentState::Partial, "F07", units(10).0)
+        );
+    }
+}
