@@ -29,7 +29,7 @@ pub enum Failure {
     Damaged,
     #[error("the journal does not open with this key; use the key that wrote it")]
     WrongKey,
-    #[error("a record of the journal cannot be replayed: {0}; if a newer program wrote it, run that one")]
+    #[error("the journal cannot be replayed by this version of the program, with these settings: {}", .0.0)]
     Replay(Malformed),
     #[error("{FENCED}: mirror {0} serves a newer copy of this process; do not restart this one")]
     Fenced(PublicKey),

@@ -53,6 +53,16 @@ impl Hub {
         &self.ledger
     }
 
+    /// Why the hub cannot run on this ledger with these settings, if it cannot.
+    fn unfit_settings(&self) -> Option<String> {
+        if let Some(asset) = self.unusable_asset() {
+            return Some(format!("{asset}: {}. Give it a shorter name", Refusal::NameTooLong));
+        }
+        self.stranded_asset().map(|asset| {
+            format!("the ledger has {asset} that these settings cannot move: list it, with no fewer decimals than before")
+        })
+    }
+
     /// An asset with money in it that the settings no longer list, or now keep to too few decimals.
     fn stranded_asset(&self) -> Option<Name> {
         let balances = self.ledger.balances().map(|((_, asset), balance)| (asset, balance.available));
@@ -220,6 +230,12 @@ impl Hub {
 }
 
 impl Machine for Hub {
+    fn check(&self, stored: &[&[u8]]) -> Result<(), Malformed> {
+        let mut trial = Self::new(self.settings.clone()).expect("they passed before").named(self.name);
+        stored.iter().try_for_each(|record| trial.replay(record))?;
+        trial.unfit_settings().map(Malformed).map_or(Ok(()), Err)
+    }
+
     fn replay(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
         records::replay(&mut self.ledger, bytes)
     }
@@ -230,12 +246,7 @@ impl Machine for Hub {
 
     fn start(&mut self, cx: &mut Context<'_>) {
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
-        self.halted = self.stranded_asset().map(|asset| {
-            format!("the ledger has {asset} that these settings cannot move: list it, with no fewer decimals than before")
-        });
-        if let Some(asset) = self.unusable_asset() {
-            self.halted = Some(format!("{asset}: {}. Give it a shorter name", Refusal::NameTooLong));
-        }
+        self.halted = self.unfit_settings();
         self.start_operator(cx);
     }
 

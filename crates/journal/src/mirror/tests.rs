@@ -74,3 +74,20 @@ fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
     assert!(net.closed.is_empty());
     assert_eq!(net.sent, [(conn, vec![2, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0])], "an empty report with that token");
 }
+
+#[test]
+fn a_mirror_takes_a_log_of_over_a_gibibyte() {
+    let (mut disk, mut net, now) = (MemoryDisk::default(), RecordingNetwork::default(), Now::default());
+    let (mut mirror, conn, epoch) = (Mirror::new([CLIENT], Sizes::SMALL), Conn(1), Epoch::default());
+    let io = &mut Io { now, net: &mut net, disk: &mut disk };
+    let frame = |request: &Request<'_>| [&[2, 0], &tallow_wire::encode(request)[..]].concat();
+    mirror.start(io);
+    mirror.on_net(io, NetEvent::Up(conn, CLIENT));
+    mirror.on_net(io, NetEvent::Frame(conn, &frame(&Request::Claim(epoch))));
+    let batches = [vec![1; 128 << 10].into()];
+    for after in 0..8_200 {
+        let tail = Tail { epoch, mirrored: true, base: 0, after, batches: batches[..].into() };
+        mirror.on_net(io, NetEvent::Frame(conn, &frame(&Request::Extend(tail))));
+    }
+    assert!(net.closed.is_empty() && mirror.store.unwrap().log_bytes() > 1 << 30);
+}

@@ -7,7 +7,7 @@ use tallow_wire::{Conn, LARGEST_FRAME, NetEvent, Network, PublicKey};
 use crate::{Context, Machine};
 
 /// A connection that says more than this to a process that has not answered is closed.
-const MOST_HELD_BYTES: usize = LARGEST_FRAME;
+const MAX_HELD_BYTES: usize = LARGEST_FRAME;
 
 #[derive(Default)]
 pub struct Lobby(BTreeMap<Conn, Guest>);
@@ -31,7 +31,7 @@ impl Lobby {
                 let Some(guest) = self.0.get_mut(&conn) else { return };
                 guest.bytes += frame.len() + size_of::<Vec<u8>>();
                 guest.frames.push(frame.to_vec());
-                if guest.bytes > MOST_HELD_BYTES {
+                if guest.bytes > MAX_HELD_BYTES {
                     self.0.remove(&conn);
                     net.close(conn);
                 }

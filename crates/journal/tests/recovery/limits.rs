@@ -81,7 +81,7 @@ fn an_archive_that_cannot_be_written_stops_no_mirror() {
 }
 
 #[test]
-#[ignore = "takes about 20 GiB of memory"]
+#[ignore = "takes 13 GiB of memory, and a minute"]
 fn a_log_of_over_a_gibibyte_commits_restarts_and_is_restored() {
     let mut world = World::new(7, 1, 2, Eager::Mirrors);
     world.load = 0.0;

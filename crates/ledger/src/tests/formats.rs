@@ -46,3 +46,16 @@ fn a_movement_is_stored_where_and_as_the_first_release_stored_it() {
 fn a_newer_releases_record_is_named_as_such() {
     assert!(new_hub().replay(&[2, 0]).unwrap_err().0.contains("needs a newer Tallow"));
 }
+
+#[test]
+fn a_hub_knows_before_it_starts_whether_it_could() {
+    let (hub, mut records) = (Rig::opened(), Vec::new());
+    hub.0.machine.checkpoint(&mut |record| records.push(record.to_vec()));
+    let mut records: Vec<_> = records.iter().map(Vec::as_slice).collect();
+    assert_eq!(new_hub().check(&records), Ok(()));
+
+    let settings = Settings { operator: key(OPERATOR), assets: [("EUR".parse().unwrap(), 2)].into() };
+    assert!(Hub::new(settings).unwrap().check(&records).unwrap_err().0.contains("cannot move"));
+    records.push(&[99, 99]);
+    assert!(new_hub().check(&records).is_err());
+}

@@ -78,6 +78,8 @@ pub fn obstacle(journal: &JournalStatus) -> Option<String> {
             "the node has been unable to record anything for {} s: {copies} not answering",
             journal.lag.as_secs()
         ))
+    } else if journal.stalled && journal.mirrors.iter().filter(|mirror| !mirror.caught_up).count() > 1 {
+        Some("too few of the node's mirrors take its writes, so it takes no new work: see its log".into())
     } else {
         None
     }
