@@ -6,23 +6,21 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use tallow_engine::prices::*;
-use tallow_journal::{Position, Urgency};
+use tallow_journal::Urgency;
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::{NodeId, Now, SecretKey, Time, WallTime, decode, encode};
 
-/// Keeps the last message sent, and commits at once.
+/// Keeps the last message sent, and the records that are waited for.
 #[derive(Default)]
-struct Sink(Vec<u8>);
+struct Sink(Vec<u8>, Vec<Record>);
 
 impl Port for Sink {
     fn send(&mut self, _: NodeId, bytes: &[u8]) {
         bytes.clone_into(&mut self.0);
     }
-    fn append(&mut self, _: Urgency, _: Record) -> Position {
-        Position(0)
-    }
-    fn committed(&self) -> Position {
-        Position(0)
+    fn append(&mut self, _: Urgency, _: Record) {}
+    fn commit(&mut self, record: Record) {
+        self.1.push(record);
     }
     fn route_to(&mut self, _: NodeId) -> Option<Vec<NodeId>> {
         None
@@ -30,13 +28,19 @@ impl Port for Sink {
     fn nearest_makers(&mut self, _: usize) -> Vec<Vec<NodeId>> {
         Vec::new()
     }
-    fn fundable(&self, _: Method) -> Total {
+    fn own_funds(&self, _: Method) -> Total {
         Total::MAX
     }
-    fn outside_flow(&self, _: Method) -> (Total, Total) {
-        Default::default()
-    }
     fn event(&mut self, _: PriceEvent) {}
+}
+
+/// A round, with a disk that commits at once.
+fn poll(prices: &mut Prices, now: Now, sink: &mut Sink) {
+    prices.poll(now, sink);
+    if !sink.1.is_empty() {
+        sink.1.drain(..).for_each(|record| prices.on_durable(&record));
+        prices.poll(now, sink);
+    }
 }
 
 fn at(second: usize) -> Now {
@@ -77,12 +81,12 @@ fn main() {
     let mut pushes = Vec::new();
     time("reprice, sign and queue for 200 subscribers", SECONDS, |second| {
         maker.feed(at(second), Reading { prices: prices(), read_at: at(second).wall }).unwrap();
-        maker.poll(at(second), &mut sink);
+        poll(&mut maker, at(second), &mut sink);
         pushes.push(sink.0.clone());
     });
     time("accept a snapshot", SECONDS, |second| {
         reader.receive(at(second), maker_id, &pushes[second]).unwrap();
-        reader.poll(at(second), &mut sink);
+        poll(&mut reader, at(second), &mut sink);
     });
     assert_eq!(reader.counters().accepted, SECONDS as u64);
 

@@ -113,7 +113,6 @@ impl Accounts {
     }
 
     /// What all customers hold in a method, closed accounts included.
-    #[expect(dead_code, reason = "makers do not ask yet")]
     pub fn owed_to_customers(&self, method: Method) -> Total {
         self.owed.get(&method).copied().unwrap_or_default()
     }

@@ -1,15 +1,10 @@
-//! Keeps what the node announces in line with its settings.
+//! Decides when the node announces a new profile, and under which sequence.
 
-use std::borrow::Cow;
 use std::time::Duration;
 
-use tallow_journal::{Context, Position, Urgency};
-use tallow_wire::Time;
+use tallow_wire::{Now, Time};
 
-use crate::node::Node;
-use crate::routes::{Conversions, Offer, Profile};
-use crate::store::Record;
-use crate::switch::largest_bundle;
+use crate::routes::Profile;
 
 /// Changes closer together than this share an announcement.
 const SPACING: Duration = Duration::from_millis(250);
@@ -20,23 +15,15 @@ const SPREADING: Duration = Duration::from_secs(3);
 pub(crate) struct Announcer {
     /// The last profile that was journalled, and its sequence.
     pub last: Option<(u64, Profile)>,
-    /// `last` has not gone out yet, and may once this is durable.
-    waiting_for: Option<Position>,
+    has_announced: bool,
     due: Option<Time>,
     earliest: Time,
     linked_at: Time,
 }
 
 impl Default for Announcer {
-    /// A restart announces the same profile under the same sequence, which causes no gossip.
     fn default() -> Self {
-        Self {
-            last: None,
-            waiting_for: Some(Position(0)),
-            due: Some(Time(0)),
-            earliest: Time(0),
-            linked_at: Time(0),
-        }
+        Self { last: None, has_announced: false, due: Some(Time(0)), earliest: Time(0), linked_at: Time(0) }
     }
 }
 
@@ -57,49 +44,18 @@ impl Announcer {
     pub fn deadline(&self) -> Option<Time> {
         self.due
     }
-}
 
-impl Node {
-    pub(crate) fn announce(&mut self, cx: &mut Context<'_>) {
-        if self.announcer.due.take_if(|due| *due <= cx.now.time).is_some() {
-            let (profile, announcer) = (self.profile(), &mut self.announcer);
-            if announcer.last.as_ref().is_none_or(|(_, last)| *last != profile) {
-                // The clock keeps the sequence rising even for a node that has lost every copy of its journal.
-                let sequence =
-                    announcer.last.as_ref().map_or(0, |(sequence, _)| sequence + 1).max(cx.now.wall.0);
-                announcer.waiting_for =
-                    Some(Record::Announced(sequence, Cow::Borrowed(&profile)).append(cx, Urgency::Now));
-                announcer.last = Some((sequence, profile));
-                announcer.earliest = cx.now.time + SPACING;
-            }
+    /// What to journal, and to announce once that is durable. A restart gives the same profile under the same
+    /// sequence, which causes no gossip.
+    pub fn poll(&mut self, now: Now, profile: impl FnOnce() -> Profile) -> Option<(u64, Profile)> {
+        self.due.take_if(|due| *due <= now.time)?;
+        let (profile, is_first) = (profile(), !std::mem::replace(&mut self.has_announced, true));
+        if self.last.as_ref().is_some_and(|(_, last)| *last == profile) {
+            return self.last.clone().filter(|_| is_first);
         }
-        if self.announcer.waiting_for.take_if(|position| *position <= cx.journal.committed()).is_some()
-            && let Some((sequence, profile)) = self.announcer.last.clone()
-        {
-            self.routes.announce(cx.now, sequence, profile);
-        }
-    }
-
-    fn profile(&self) -> Profile {
-        let offers = self.books.iter().filter_map(|(_, lane)| {
-            lane.open_limits().map(|limits| limits.offer(lane.peer.node_id(), lane.method))
-        });
-        let converts = self.settings.maker.as_ref().map(|maker| Conversions {
-            methods: maker.methods.iter().copied().collect(),
-            spread: maker.swap_cost(),
-        });
-        Profile { fee: self.settings.fee_ppm, lanes: offers.collect(), converts }
-    }
-}
-
-impl crate::settings::Limits {
-    /// How a lane with these limits is announced.
-    pub fn offer(&self, peer: tallow_wire::NodeId, method: tallow_money::Method) -> Offer {
-        Offer {
-            peer,
-            method,
-            largest_packet: self.largest_packet,
-            largest_bundle: largest_bundle(self).saturating_amount(),
-        }
+        // The clock keeps the sequence rising even for a node that has lost every copy of its journal.
+        let sequence = self.last.as_ref().map_or(0, |(sequence, _)| sequence + 1).max(now.wall.0);
+        (self.last, self.earliest) = (Some((sequence, profile)), now.time + SPACING);
+        self.last.clone()
     }
 }

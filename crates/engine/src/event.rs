@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
+use crate::prices::Halt;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "type", content = "data", rename_all = "snake_case")]
 pub enum Event {
@@ -37,6 +39,11 @@ pub enum Event {
     },
     /// This node's own price has expired, so it converts nothing.
     StalePrice,
+    /// This node has stopped converting one asset.
+    AssetHalted {
+        asset: Name,
+        reason: Halt,
+    },
     /// This node has used up its loss budget, so it converts nothing.
     LossLimit,
     /// The peer has captured more than it is owed.

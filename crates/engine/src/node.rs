@@ -15,9 +15,9 @@ use crate::frame::{BundleId, Frame, Rejection};
 use crate::funding::Funding;
 use crate::link::{LinkId, Links};
 use crate::payments::Payments;
-use crate::prices::Prices;
+use crate::prices::{self, Prices};
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
-use crate::routes::Routes;
+use crate::routes::{Profile, Routes};
 use crate::settings::Settings;
 use crate::store::Record;
 use crate::switch::{Switch, Upstream};
@@ -72,6 +72,8 @@ pub(crate) enum Held {
     Forget(LinkId, BundleId),
     Frame(LinkId, Box<[u8]>),
     Launch(BundleId),
+    Announcement(Box<(u64, Profile)>),
+    Prices(Box<prices::Record>),
     Reject(Box<(Upstream, Rejection)>),
     Output(Box<Output>),
 }
@@ -196,6 +198,8 @@ impl Node {
                 Held::Forget(link, id) => self.links[link].let_forget(cx, id),
                 Held::Frame(link, frame) => self.links[link].send(cx, &frame),
                 Held::Launch(id) => self.let_leave(cx, id),
+                Held::Announcement(held) => self.routes.announce(cx.now, held.0, held.1),
+                Held::Prices(record) => self.prices.on_durable(&record),
                 Held::Reject(held) => self.reject(cx, held.0, held.1),
                 Held::Output(output) => self.outputs.push(*output),
             }

@@ -1,24 +1,32 @@
 //! Joins funding, prices and routes, which know nothing of links or of each other, to the rest of the node.
 
-use tallow_journal::{Context, Position, Urgency};
+use std::borrow::Cow;
+
+use tallow_journal::{Context, Gate, Urgency};
 use tallow_money::{Method, Total};
 use tallow_wire::NodeId;
 
+use crate::accounts::Accounts;
+use crate::books::{Books, Lane};
 use crate::event::Event;
 use crate::frame::Frame;
 use crate::funding::{Funding, Parts};
 use crate::link::Links;
-use crate::node::Node;
+use crate::node::{Held, Node};
 use crate::prices::{self, Port, PriceEvent};
-use crate::routes::{Routes, Want};
-use crate::settings::Settings;
+use crate::routes::{Conversions, Offer, Profile, Routes, Want};
+use crate::settings::{Limits, Settings};
 use crate::store::Record;
+use crate::switch::largest_bundle;
 
 struct PricesPort<'a, 'b> {
     cx: &'a mut Context<'b>,
     links: &'a mut Links,
     routes: &'a mut Routes,
     funding: &'a Funding,
+    books: &'a Books,
+    accounts: &'a Accounts,
+    gate: &'a mut Gate<Held>,
     settings: &'a Settings,
     events: Vec<PriceEvent>,
 }
@@ -61,19 +69,31 @@ impl Node {
     }
 
     pub(crate) fn poll_routes(&mut self, cx: &mut Context<'_>) {
-        self.announce(cx);
+        if let Some((sequence, profile)) =
+            self.announcer.poll(cx.now, || profile(&self.books, &self.settings))
+        {
+            let durable_at = Record::Announced(sequence, Cow::Borrowed(&profile)).append(cx, Urgency::Now);
+            self.gate.hold(durable_at, Held::Announcement(Box::new((sequence, profile))));
+        }
         self.routes.poll(cx.now, &mut |peer, bytes| self.links.send_to(cx, peer, &Frame::Gossip(bytes)));
     }
 
     pub(crate) fn poll_prices(&mut self, cx: &mut Context<'_>) {
-        let Self { prices, links, routes, funding, settings, .. } = self;
-        let mut port = PricesPort { cx, links, routes, funding, settings, events: Vec::new() };
+        for (method, change, at) in self.funding.take_own_money() {
+            self.prices.note_own_money(method, change, at);
+        }
+        let Self { prices, links, routes, funding, books, accounts, gate, settings, .. } = self;
+        let mut port =
+            PricesPort { cx, links, routes, funding, books, accounts, gate, settings, events: Vec::new() };
         prices.poll(port.cx.now, &mut port);
         for event in port.events {
             match event {
                 PriceEvent::Arrived { maker } => self.on_fetched(cx, maker, true),
                 PriceEvent::Failed { maker } => self.on_fetched(cx, maker, false),
                 PriceEvent::Stale => self.events.push(Event::StalePrice),
+                PriceEvent::Halted { asset, reason } => {
+                    self.events.push(Event::AssetHalted { asset, reason })
+                }
                 PriceEvent::LossLimit => self.events.push(Event::LossLimit),
             }
         }
@@ -89,12 +109,13 @@ impl Port for PricesPort<'_, '_> {
         self.links.expect_reply(peer, self.cx.now.time);
     }
 
-    fn append(&mut self, urgency: Urgency, record: prices::Record) -> Position {
-        Record::Prices(record).append(self.cx, urgency)
+    fn append(&mut self, urgency: Urgency, record: prices::Record) {
+        Record::Prices(record).append(self.cx, urgency);
     }
 
-    fn committed(&self) -> Position {
-        self.cx.journal.committed()
+    fn commit(&mut self, record: prices::Record) {
+        let durable_at = Record::Prices(record.clone()).append(self.cx, Urgency::Now);
+        self.gate.hold(durable_at, Held::Prices(Box::new(record)));
     }
 
     fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>> {
@@ -110,18 +131,39 @@ impl Port for PricesPort<'_, '_> {
     }
 
     fn nearest_makers(&mut self, count: usize) -> Vec<Vec<NodeId>> {
-        self.routes.nearest_makers(self.cx.now, count)
+        self.routes.nearest_makers(self.cx.now, count, &self.settings.trusted_makers)
     }
 
-    fn fundable(&self, method: Method) -> Total {
-        self.funding.fundable(method)
-    }
-
-    fn outside_flow(&self, method: Method) -> (Total, Total) {
-        self.funding.outside_flow(method)
+    fn own_funds(&self, method: Method) -> Total {
+        let lanes = self.books.iter().map(|(_, lane)| lane).filter(|lane| lane.method == method);
+        let uncaptured =
+            |lane: &Lane| lane.counters().earned.saturating_sub(lane.counters().hold_in.captured);
+        let in_holds: Total = lanes.map(|lane| lane.exposure() + uncaptured(lane)).sum();
+        let (available, in_payouts) = self.funding.available_and_owed(method);
+        (available + in_holds).saturating_sub(in_payouts + self.accounts.owed_to_customers(method))
     }
 
     fn event(&mut self, event: PriceEvent) {
         self.events.push(event);
+    }
+}
+
+fn profile(books: &Books, settings: &Settings) -> Profile {
+    let offers = books.iter().filter_map(|(_, lane)| {
+        lane.open_limits().map(|limits| limits.offer(lane.peer.node_id(), lane.method))
+    });
+    let converts = settings.maker.as_ref().map(|maker| Conversions {
+        methods: maker.methods.iter().copied().collect(),
+        spread: maker.swap_cost(),
+    });
+    Profile { fee: settings.fee_ppm, lanes: offers.collect(), converts }
+}
+
+impl Limits {
+    /// How a lane with these limits is announced.
+    pub fn offer(&self, peer: NodeId, method: Method) -> Offer {
+        let hint = |cap| largest_bundle(&Self { cap, ..*self }).saturating_amount();
+        let (largest_bundle, largest_bundle_in) = (hint(self.cap), hint(self.cap_in.unwrap_or(self.cap)));
+        Offer { peer, method, largest_packet: self.largest_packet, largest_bundle, largest_bundle_in }
     }
 }

@@ -221,7 +221,6 @@ impl Funding {
 
     /// What the hubs' statements have shown of the node's own money since the last call: how much came in or went
     /// out, and when. It is journalled as read in this round.
-    #[allow(dead_code)]
     pub fn take_own_money(&mut self) -> impl Iterator<Item = (Method, i128, WallTime)> {
         self.tellers.values_mut().flat_map(|teller| teller.own_money.drain(..))
     }
@@ -230,15 +229,9 @@ impl Funding {
         self.purses().map(|purse| purse.outbox.len()).sum()
     }
 
-    /// How much the node could pay out in a method: its hub balance and its lanes' unspent credit.
-    pub fn fundable(&self, method: Method) -> Total {
-        self.purse(method).map_or(Total::ZERO, Purse::fundable)
-    }
-
-    /// All that was ever deposited to, and withdrawn from, the hub account. Zero until the hub has said.
-    pub fn outside_flow(&self, method: Method) -> (Total, Total) {
-        let balance = self.purse(method).map(|purse| purse.balance).unwrap_or_default();
-        (balance.deposited, balance.withdrawn)
+    /// What is free in the hub account, and what payouts and refunds are waiting for.
+    pub fn available_and_owed(&self, method: Method) -> (Total, Total) {
+        self.purse(method).map(|purse| (purse.balance.available, purse.outbox.total())).unwrap_or_default()
     }
 
     pub fn weight(&self, now: Time, id: LaneId, lane: &Lane) -> u64 {

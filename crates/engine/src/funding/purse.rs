@@ -151,12 +151,6 @@ impl Purse {
         self.outbox.wait_of(payout, self.balance.available, self.short)
     }
 
-    /// The balance and the lanes' unspent credit, less what customers are waiting for.
-    pub fn fundable(&self) -> Total {
-        let credit: Total = self.watches.values().map(|watch| watch.credit).sum();
-        (self.balance.available + credit).saturating_sub(self.outbox.total())
-    }
-
     pub fn on_balance(&mut self, now: Time, balance: Balance) {
         (self.balance, self.has_heard) = (balance, true);
         self.reconsider(now);

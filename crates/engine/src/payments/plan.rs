@@ -229,10 +229,14 @@ impl Surveyor<'_, '_> {
                 let (now, taken, unfit) = (self.cx.now, amount, |error| unfit(maker, error));
                 amount = self.prices.quote(now, maker, from, to, taken).map_err(unfit)?;
                 if shipment.minimum.is_none() {
-                    let needs_backing =
-                        shipment.sets_minimum && !self.settings.trusted_makers.contains(&maker);
-                    let quoted = Quoted { maker, from, to, taken, given: amount, needs_backing };
-                    self.prices.vet(now, &quoted, self.settings.quote_band_ppm).map_err(unfit)?;
+                    let via: Vec<_> = path.steps[..index].iter().map(|step| step.node).collect();
+                    let needs_backing = shipment.sets_minimum;
+                    let quoted = Quoted { maker, via: &via, from, to, taken, given: amount, needs_backing };
+                    // Or a chain of makers that one party runs could take the whole band at each of them.
+                    let conversions =
+                        stops(self.home, path, &shipment.want).filter(|(_, from, to)| from != to);
+                    let band = Ppm(self.settings.quote_band_ppm.0 / conversions.count() as u32);
+                    self.prices.vet(now, &quoted, band, &self.settings.trusted_makers).map_err(unfit)?;
                 }
             }
             amounts.push(amount);
@@ -341,14 +345,14 @@ impl From<prices::Refusal> for Rejection {
     /// Only a T code makes ILP clients try again.
     fn from(refusal: prices::Refusal) -> Self {
         use prices::Refusal::{
-            LossLimit, NoDepth, Nothing, OffMarket, OverDepth, Overflow, PositionLimit, Stale, Unconfirmed,
-            UnknownPair,
+            LossLimit, NoDepth, Nothing, OffMarket, OverDepth, Overflow, Paused, PositionLimit, Stale,
+            Unconfirmed, UnknownPair,
         };
         let code = match refusal {
             Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
             Overflow => Code::F08_AMOUNT_TOO_LARGE,
             NoDepth | OverDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
-            Stale | LossLimit | OffMarket | Unconfirmed | UnknownPair => Code::T99_APPLICATION_ERROR,
+            Stale | LossLimit | Paused | OffMarket | Unconfirmed | UnknownPair => Code::T99_APPLICATION_ERROR,
         };
         Self::new(code, refusal.to_string())
     }

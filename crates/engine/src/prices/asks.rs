@@ -34,6 +34,11 @@ pub(super) struct Asks {
 }
 
 impl Ask {
+    /// Whether only peers wait for it.
+    pub fn is_relayed(&self) -> bool {
+        self.waiters.iter().all(|waiter| matches!(waiter, Waiter::Peer(..)))
+    }
+
     pub fn maker(&self) -> NodeId {
         self.via[self.via.len() - 1]
     }
@@ -53,6 +58,10 @@ impl Asks {
         self.by_route.insert(via.to_vec(), self.last_id);
         self.open.insert(self.last_id, Ask { via: via.to_vec(), sent: now, waiters: vec![waiter] });
         Some(self.last_id)
+    }
+
+    pub fn is_open(&self, via: &[NodeId]) -> bool {
+        self.by_route.contains_key(via)
     }
 
     /// Only the peer that was asked can answer, and only once.

@@ -49,7 +49,7 @@ pub struct Sides {
     pub ask: Amount,
 }
 
-/// Why a swap is not made. The first six pass with time.
+/// Why a swap is not made. The first seven pass with time.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error, ToSchema,
 )]
@@ -64,6 +64,8 @@ pub enum Refusal {
     PositionLimit,
     #[error("the maker has used up its loss budget")]
     LossLimit,
+    #[error("the maker has paused its quotes")]
+    Paused,
     #[error("the maker's price is far from other makers': state a minimum, or widen quote_band_ppm")]
     OffMarket,
     #[error("too few other makers confirm the price: state a minimum, or have the operator trust this maker")]
@@ -76,6 +78,14 @@ pub enum Refusal {
     Overflow,
     #[error("the amount is more than the maker's whole ladder: send it in pieces")]
     OverDepth,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QuoteError {
+    #[error("no live snapshot of the maker is at hand")]
+    Missing,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
 }
 
 /// A swap as the ladders price it, whatever their depth.
@@ -100,14 +110,28 @@ impl Shape {
         2 * self.offset(RUNGS - 1) < MILLION
     }
 
-    /// What the rungs above `used` charge for `worth`, in millionths of its measure (amount times price).
-    fn charge(&self, used: Amount, worth: u128) -> u128 {
-        let start = u128::from(used.0) * Price::STEPS;
-        let beyond = |rung: u32| {
-            let edge = u128::from(self.rung.0) * Price::STEPS * u128::from(rung);
-            (start + worth).saturating_sub(edge).min(worth)
-        };
-        worth * self.offset(0) + (1..RUNGS).map(beyond).sum::<u128>() * u128::from(self.step.0)
+    /// What is left of `worth` (amount times price) once it is sold at the bids and bought at the asks, rounded
+    /// down. `used` is the depth already taken from each of the two ladders.
+    fn pass_on(&self, used: [Amount; 2], mut worth: u128) -> u128 {
+        const SHARES: u128 = MILLION * MILLION;
+        let size = u128::from(self.rung.0) * Price::STEPS;
+        let mut places = used.map(|used| u128::from(used.0) * Price::STEPS);
+        let (mut whole, mut fraction) = (0, 0);
+        while worth > 0 {
+            let (mut stretch, mut share) = (worth, 1);
+            for place in places {
+                let rung = (1..RUNGS).take_while(|rung| size * u128::from(*rung) <= place).count() as u32;
+                if rung + 1 < RUNGS {
+                    stretch = stretch.min(size * u128::from(rung + 1) - place);
+                }
+                share *= MILLION - self.offset(rung);
+            }
+            // In two parts, because the product would not fit.
+            let high = stretch / SHARES;
+            (whole, fraction) = (whole + high * share, fraction + (stretch - high * SHARES) * share);
+            (places, worth) = (places.map(|place| place + stretch), worth - stretch);
+        }
+        whole + fraction / SHARES
     }
 }
 
@@ -155,10 +179,8 @@ impl Board {
         let (bid_used, ask_used) = (used(bid_ladder).bid, used(ask_ladder).ask);
 
         let worth = u128::from(amount.0) * from_mid.steps();
-        // A value that fits an amount keeps `worth` under 2^104, which leaves room for the charges.
         let value = Amount(u64::try_from(worth.div_ceil(Price::STEPS)).or(Err(Refusal::Overflow))?);
-        let charge = self.shape.charge(bid_used, worth) + self.shape.charge(ask_used, worth);
-        let given = (worth - charge.div_ceil(MILLION)) / to_mid.steps();
+        let given = self.shape.pass_on([bid_used, ask_used], worth) / to_mid.steps();
         let given = Amount(u64::try_from(given).or(Err(Refusal::Overflow))?);
         if given == Amount::ZERO && amount != Amount::ZERO {
             return Err(Refusal::Nothing);

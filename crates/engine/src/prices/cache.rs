@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallow_wire::{Budget, NodeId, Now, Time};
 use utoipa::ToSchema;
 
-use super::Record;
+use super::port::Record;
 use super::sequence::{first_number, is_ahead_of_clock};
 use super::snapshot::{CLOCK_TOLERANCE, Head, Held, LONGEST_VALIDITY, Parcel, Sealed, monotonic};
 use super::unsynced::Unsynced;
@@ -71,6 +71,12 @@ pub(super) struct Offer<'a> {
     pub is_wanted: bool,
 }
 
+impl Offer<'_> {
+    fn claimed_until(&self) -> Time {
+        self.since + Duration::from_millis(self.parcel.left_ms.into())
+    }
+}
+
 impl Cache {
     pub fn live(&self, now: Time, maker: NodeId) -> Option<&Held> {
         self.makers.get(&maker)?.held.as_ref().filter(|held| held.is_live(now))
@@ -87,6 +93,22 @@ impl Cache {
         self.makers.iter().map(|(maker, known)| Record::Seen { maker: *maker, sequence: known.sequence })
     }
 
+    /// Lets a second copy of a snapshot correct a life that the first one's bringer cut short. Returns whether
+    /// that has put an expired one back in use.
+    pub fn extend(&mut self, now: Time, offer: &Offer<'_>) -> bool {
+        let (bytes, until) = (offer.parcel.bytes, offer.claimed_until());
+        if let Some(waiting) = self.unsynced.find(bytes) {
+            waiting.extend(until);
+        }
+        let Some(known) = self.makers.get_mut(&offer.maker) else { return false };
+        let Some(held) = known.held.as_mut().filter(|held| held.bytes == bytes) else { return false };
+        let was_live = held.is_live(now);
+        if held.extend(until) {
+            known.arrived = now;
+        }
+        !was_live && held.is_live(now)
+    }
+
     /// The cheap checks come first, so only a plausible snapshot costs a signature check, and `signatures` is
     /// the budget of the link that brought it. Returns None for a snapshot that has joined [`Cache::unsynced`].
     pub fn accept(
@@ -95,7 +117,7 @@ impl Cache {
         offer: &Offer<'_>,
         signatures: &mut Budget,
     ) -> Result<Option<Head>, Rejection> {
-        let Parcel { left_ms, bytes } = offer.parcel;
+        let bytes = offer.parcel.bytes;
         let sealed = Sealed::split(bytes).ok_or(Rejection::Malformed)?;
         let head = sealed.head;
         if head.maker.node_id() != offer.maker {
@@ -105,19 +127,22 @@ impl Cache {
         known.map_or(Ok(()), |known| known.check_sequence(&head, bytes))?;
         let started = self.started.unwrap_or(now.time);
         let memory = now.time.since(if known.is_some() { started } else { started.max(self.forgotten) });
-        let until = monotonic(now, head.expires).min(offer.since + Duration::from_millis(left_ms.into()));
+        // Nobody's unsigned word ends a price sooner than the one that it replaces would have ended.
+        let replaced = known.and_then(|known| known.held.as_ref()).map_or(Time(0), |held| held.until);
+        let signed_until = monotonic(now, head.expires);
+        let until = signed_until.min(offer.claimed_until().max(replaced));
         check_times(now, &head, until, memory)?;
 
         let must_wait = is_ahead_of_clock(head.sequence, now.wall);
-        if (must_wait && self.unsynced.is_full()) || !signatures.take(now.time, 1) {
+        if (must_wait && self.unsynced.is_full(offer.is_wanted)) || !signatures.take(now.time, 1) {
             return Err(Rejection::OverBudget);
         }
         if !sealed.is_genuine() {
             (1..FORGERY_COST).take_while(|_| signatures.take(now.time, 1)).for_each(drop);
             return Err(Rejection::Forged);
         }
-        let held =
-            Held { snapshot: sealed.open().ok_or(Rejection::Malformed)?, bytes: bytes.to_vec(), until };
+        let snapshot = sealed.open().ok_or(Rejection::Malformed)?;
+        let held = Held { snapshot, bytes: bytes.to_vec(), until, signed_until };
         let known = self.remember(offer.maker);
         (known.sequence, known.arrived) = (head.sequence, now.time);
         known.is_wanted |= offer.is_wanted;

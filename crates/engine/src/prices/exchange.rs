@@ -12,14 +12,15 @@ use tallow_wire::{Budget, NodeId, Now, Time, earliest, encode};
 use super::asks::{Ask, Asks, Waiter};
 use super::cache::{Cache, Offer, Rejection};
 use super::panel::Panel;
+use super::port::{Port, PriceEvent, Record};
 use super::refresh::{ASK_GAP, Refresh};
+use super::relay::{REQUESTS, RelayBudget, loops};
 use super::snapshot::{Held, Message, Parcel, millis};
 use super::unsynced::Released;
-use super::{Counters, Port, PriceEvent, Record};
+use super::view::Counters;
 
 const LONGEST_ROUTE: usize = 16;
-/// For each link. A relay may speak for many senders, each with many makers.
-const REQUESTS: Budget = Budget::new(500, 500);
+/// For each link, once for what this node wants and once for what its peers do.
 const SIGNATURES: Budget = Budget::new(400, 400);
 /// A copy with less life than this is not worth handing to a node that has none.
 const WORTH_SENDING: Duration = Duration::from_millis(500);
@@ -28,7 +29,9 @@ const WARM_UP: Duration = Duration::from_secs(2);
 
 struct Link {
     requests: Budget,
+    relayed: RelayBudget,
     signatures: Budget,
+    relayed_signatures: Budget,
     is_up: bool,
     is_silent: bool,
 }
@@ -40,8 +43,8 @@ enum Effect {
     Event(PriceEvent),
 }
 
-#[derive(Default)]
 pub(super) struct Exchange {
+    home: NodeId,
     pub cache: Cache,
     pub refresh: Refresh,
     pub panel: Panel,
@@ -60,9 +63,36 @@ pub(super) struct Exchange {
 }
 
 impl Exchange {
+    pub fn new(home: NodeId) -> Self {
+        let (cache, refresh, panel, counters, links, subscribers, subscriptions) = Default::default();
+        let (asks, repeats, repeat_at, lost, effects) = Default::default();
+        Self {
+            home,
+            cache,
+            refresh,
+            panel,
+            counters,
+            links,
+            subscribers,
+            subscriptions,
+            asks,
+            repeats,
+            repeat_at,
+            lost,
+            effects,
+        }
+    }
+
     pub fn link_up(&mut self, now: Time, peer: NodeId) {
         self.cache.started.get_or_insert(now);
-        let new = Link { requests: REQUESTS, signatures: SIGNATURES, is_up: true, is_silent: false };
+        let new = Link {
+            requests: REQUESTS,
+            relayed: RelayBudget::new(),
+            signatures: SIGNATURES,
+            relayed_signatures: SIGNATURES,
+            is_up: true,
+            is_silent: false,
+        };
         let link = self.links.entry(peer).or_insert(new);
         (link.is_up, link.is_silent) = (true, false);
         if self.subscriptions.contains(&peer) {
@@ -158,7 +188,7 @@ impl Exchange {
     pub fn release_synced(&mut self, now: Time, port: &mut impl Port) -> Vec<NodeId> {
         self.cache.unsynced.write(port);
         let mut makers = Vec::new();
-        while let Some(Released { maker, held, asks }) = self.cache.unsynced.release(now, port.committed()) {
+        while let Some(Released { maker, held, asks }) = self.cache.unsynced.release(now) {
             if let Some(held) = held {
                 self.cache.admit(maker, held);
                 makers.push(maker);
@@ -189,7 +219,7 @@ impl Exchange {
             match effect {
                 Effect::Send(peer, bytes) => port.send(peer, &bytes),
                 Effect::ExpectReply(peer) => port.expect_reply(peer),
-                Effect::Append(record) => drop(port.append(Urgency::Soon, record)),
+                Effect::Append(record) => port.append(Urgency::Soon, record),
                 Effect::Event(event) => port.event(event),
             }
         }
@@ -210,12 +240,11 @@ impl Exchange {
     }
 
     fn consult(&mut self, now: Time, routes: Vec<Vec<NodeId>>) {
-        let members: Vec<NodeId> = routes.iter().filter_map(|via| via.last().copied()).collect();
-        self.panel.convene(members.clone());
+        self.panel.convene(routes.clone());
         // With no members it has already said all that it will.
         self.hear_panel(now);
-        for (via, member) in routes.iter().zip(members) {
-            self.ask(now, via, self.better_than_held(now, member), Waiter::Panel);
+        for via in routes {
+            self.ask(now, &via, self.better_than_held(now, via[via.len() - 1]), Waiter::Panel);
         }
     }
 
@@ -239,6 +268,10 @@ impl Exchange {
     ) {
         let parcel = match via {
             [] | [_] => own.map(|own| own.parcel(now)),
+            [_, onward @ ..] if onward.len() > LONGEST_ROUTE || loops(peer, self.home, onward) => {
+                self.counters.asks_dropped += 1;
+                None
+            }
             [_, onward @ ..] => {
                 let copy =
                     self.cache.live(now, onward[onward.len() - 1]).filter(|held| held.left(now) >= lasting);
@@ -252,7 +285,7 @@ impl Exchange {
     fn ask(&mut self, now: Time, via: &[NodeId], lasting: Duration, waiter: Waiter) {
         let maker = via[via.len() - 1];
         let via = if self.answers(maker) { &[maker] } else { via };
-        if via.len() > LONGEST_ROUTE || !self.answers(via[0]) {
+        if !self.answers(via[0]) || !self.affords(now, via, waiter) {
             self.finish(now, Ask { via: via.to_vec(), sent: now, waiters: vec![waiter] });
         } else if let Some(id) = self.asks.join(now, via, waiter) {
             self.counters.asks_sent += 1;
@@ -261,12 +294,21 @@ impl Exchange {
         }
     }
 
+    /// This node's own asks are never held back, and neither is one that joins another.
+    fn affords(&mut self, now: Time, via: &[NodeId], waiter: Waiter) -> bool {
+        let Waiter::Peer(asker, _) = waiter else { return true };
+        let affords = self.asks.is_open(via)
+            || self.links.get_mut(&via[0]).is_some_and(|link| link.relayed.take(now, asker));
+        self.counters.asks_dropped += u64::from(!affords);
+        affords
+    }
+
     fn take_answer(&mut self, now: Now, peer: NodeId, id: u64, parcel: Option<Parcel<'_>>) -> Option<NodeId> {
         let Some(ask) = self.asks.answered(peer, id) else {
             self.counters.reject(Rejection::Unsolicited);
             return None;
         };
-        let is_wanted = ask.waiters.contains(&Waiter::Own);
+        let is_wanted = !ask.is_relayed();
         // Counting from the ask leaves the answer's time in transit out of the snapshot's life.
         let offer = parcel.map(|parcel| Offer { maker: ask.maker(), parcel, since: ask.sent, is_wanted });
         let verdict = offer.map(|offer| self.consider(now, peer, &offer));
@@ -284,7 +326,11 @@ impl Exchange {
 
     fn consider(&mut self, now: Now, peer: NodeId, offer: &Offer<'_>) -> Result<Option<NodeId>, Rejection> {
         let link = self.links.get_mut(&peer).ok_or(Rejection::Unsolicited)?;
-        let verdict = self.cache.accept(now, offer, &mut link.signatures);
+        if self.cache.extend(now.time, offer) {
+            return Ok(Some(offer.maker));
+        }
+        let signatures = if offer.is_wanted { &mut link.signatures } else { &mut link.relayed_signatures };
+        let verdict = self.cache.accept(now, offer, signatures);
         let head = verdict.inspect_err(|why| self.counters.reject(*why))?;
         self.counters.accepted += 1;
         let Some(head) = head else { return Ok(None) };

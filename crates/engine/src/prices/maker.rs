@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 
 use tallow_journal::Urgency;
-use tallow_money::{Amount, Method, Total};
+use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{Now, SecretKey, Time};
 
-use super::board::{Board, Ladder, MOST_PRICES, Sides};
+use super::board::{Board, Ladder, MOST_PRICES, Refusal, Sides};
 use super::cache::Cache;
-use super::risk::{Risk, worth};
+use super::port::{Port, PriceEvent, Record};
+use super::price::Reading;
+use super::risk::{Adjustment, Fill, Risk, worth};
 use super::sequence::Sequence;
+use super::settings::MakerSettings;
 use super::snapshot::{Head, Held, Snapshot};
 use super::source::{Mids, Source};
-use super::{Fill, MakerSettings, Port, PriceEvent, Reading, Record, Refusal};
 
 pub(super) struct Maker {
     key: SecretKey,
@@ -24,6 +26,10 @@ pub(super) struct Maker {
     pub current: Option<Held>,
     /// The depth taken from each of its ladders.
     pub used: Vec<Sides>,
+    /// The terms have changed since `current` was signed.
+    is_outdated: bool,
+    /// The traded assets that had no price at the last repricing.
+    halted: BTreeSet<Name>,
     /// When the next repricing falls on an even beat.
     beat: Time,
     due: Option<Time>,
@@ -39,6 +45,8 @@ impl Maker {
             source: Source::default(),
             current: None,
             used: Vec::new(),
+            is_outdated: false,
+            halted: BTreeSet::new(),
             beat: Time(0),
             due: None,
         }
@@ -46,14 +54,25 @@ impl Maker {
 
     pub fn configure(&mut self, settings: Option<MakerSettings>) {
         if let Some(settings) = &settings {
-            self.risk.count_in(settings.unit);
+            self.risk.count_in(settings.unit, None);
         }
-        let terms = |settings: &MakerSettings| (settings.unit, settings.valid_ms, settings.follow.clone());
-        if settings.as_ref().map(terms) != self.settings.as_ref().map(terms) {
+        let source = |settings: &MakerSettings| (settings.unit, settings.follow.is_empty());
+        if settings.as_ref().map(source) != self.settings.as_ref().map(source) {
             (self.source, self.current) = (Source::default(), None);
         }
-        self.due = settings.as_ref().map(|_| Time(0));
         self.settings = settings;
+        self.is_outdated = true;
+        self.reprice_at_once();
+    }
+
+    pub fn adjust(&mut self, adjustment: Adjustment) {
+        self.risk.adjust(adjustment);
+        self.reprice_at_once();
+    }
+
+    /// The beat starts again, or each change would push all later repricings back.
+    fn reprice_at_once(&mut self) {
+        (self.beat, self.due) = (Time(0), self.settings.as_ref().map(|_| Time(0)));
     }
 
     pub fn feed(&mut self, now: Now, reading: Reading) -> Result<(), String> {
@@ -76,14 +95,23 @@ impl Maker {
 
     pub fn deadline(&self) -> Option<Time> {
         let repricing = self.due.filter(|_| !self.sequence.is_waiting());
-        tallow_wire::earliest([repricing, self.current.as_ref().map(|held| held.until)])
+        tallow_wire::earliest([
+            repricing,
+            self.risk.unsaved.then_some(Time(0)),
+            self.current.as_ref().map(|held| held.until),
+        ])
     }
 
     /// Returns whether there is a new snapshot.
     pub fn poll(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {
         let is_due = self.due.is_some_and(|due| due <= now.time) && self.sequence.is_ready(now.wall, port);
         let repriced = is_due && self.reprice(now, cache, port);
-        if self.current.take_if(|held| !held.is_live(now.time)).is_some() {
+        if let Some(settings) = self.settings.as_ref().filter(|_| self.is_outdated) {
+            self.risk.note_traded(now.wall, settings);
+        }
+        // Old terms are not traded on, even if new ones cannot be priced.
+        let is_outdated = std::mem::take(&mut self.is_outdated) && !repriced;
+        if self.current.take_if(|held| is_outdated || !held.is_live(now.time)).is_some() {
             port.event(PriceEvent::Stale);
         }
         if std::mem::take(&mut self.risk.unsaved) {
@@ -95,9 +123,18 @@ impl Maker {
     fn reprice(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {
         self.due = None;
         let Some(settings) = &self.settings else { return false };
-        let Some(mids) = self.source.mids(now.time, settings, cache, &self.risk) else { return false };
+        let Some(mut mids) = self.source.read(now.time, settings, cache) else { return false };
+        self.risk.count_in(settings.unit, Some(&mids.prices));
+        self.source.sift(now.time, settings, &self.risk, &mut mids);
+        let traded = settings.methods.iter().map(Method::asset);
+        let halted: BTreeSet<_> = traded.filter(|asset| !mids.prices.contains_key(asset)).collect();
+        for &asset in halted.difference(&self.halted) {
+            port.event(PriceEvent::Halted { asset, reason: self.source.halt_of(asset) });
+        }
+        self.halted = halted;
+
         let was_over_budget = self.risk.is_over_budget(settings);
-        self.risk.revalue(settings, &mids.prices, |method| port.outside_flow(method));
+        self.risk.revalue(settings, &mids.prices);
         if self.risk.is_over_budget(settings) && !was_over_budget {
             port.event(PriceEvent::LossLimit);
         }
@@ -111,7 +148,8 @@ impl Maker {
         };
         let snapshot = Snapshot { head, board: board(settings, &mids, &self.risk, port) };
         self.used = vec![Sides::default(); snapshot.board.ladders.len()];
-        self.current = Some(Held { bytes: snapshot.seal(&self.key), snapshot, until: mids.until });
+        let (bytes, until) = (snapshot.seal(&self.key), mids.until);
+        self.current = Some(Held { bytes, snapshot, until, signed_until: until });
         self.beat = self.beat.max(now.time) + settings.period();
         // Without news the ladders are still refilled, for as long as the old reading lives.
         self.due = Some(self.beat + settings.period() / 4);
@@ -163,9 +201,10 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk, port: &impl Port) -
     let ladder = |&method: &Method| {
         let mid = mids.prices.get(&method.asset()).copied();
         let room = risk.room(settings, method.asset());
-        let depth = mid.filter(|_| !risk.is_over_budget(settings)).map(|mid| {
+        let depth = mid.filter(|_| !risk.is_over_budget(settings) && !risk.positions.is_paused).map(|mid| {
             let offer = |quantity: Total| worth(quantity, mid).saturating_amount().min(settings.depth);
-            Sides { bid: offer(room.inward), ask: offer(room.outward.min(port.fundable(method))) }
+            let payable = port.own_funds(method).saturating_sub(risk.promised(method));
+            Sides { bid: offer(room.inward), ask: offer(room.outward.min(payable)) }
         });
         Ladder { method, mid, depth: depth.unwrap_or_default() }
     };

@@ -12,8 +12,10 @@ mod cache;
 mod exchange;
 mod maker;
 mod panel;
+mod port;
 mod price;
 mod refresh;
+mod relay;
 mod risk;
 mod sequence;
 mod settings;
@@ -24,74 +26,23 @@ mod view;
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use tallow_journal::{Position, Urgency};
-use tallow_money::{Amount, Method, Ppm, Total};
-use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, decode, earliest};
+use tallow_money::{Amount, Method, Ppm};
+use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, WallTime, earliest};
 
-pub use board::{Board, Ladder, MOST_PRICES, Refusal, Shape, Sides};
+pub use board::{Board, Ladder, MOST_PRICES, QuoteError, Refusal, Shape, Sides};
 pub use cache::{MOST_SUBSCRIPTIONS, Rejection};
 use exchange::Exchange;
 use maker::Maker;
 pub use panel::Quoted;
+pub use port::{Port, PriceEvent, Record};
 pub use price::{Price, PriceError, Reading};
 pub(crate) use risk::Holding;
 pub use risk::{Adjustment, Fill, Positions};
 pub use sequence::first_number;
 pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};
 pub use snapshot::{CLOCK_TOLERANCE, Head, LONGEST_VALIDITY, Message, Parcel, Sealed, Snapshot};
+pub use source::Halt;
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
-
-/// What prices need from the rest of the node.
-pub trait Port {
-    fn send(&mut self, peer: NodeId, bytes: &[u8]);
-
-    /// What was just sent to `peer` is a question. A port that watches its links then calls [`Prices::set_silent`].
-    fn expect_reply(&mut self, _peer: NodeId) {}
-    fn append(&mut self, urgency: Urgency, record: Record) -> Position;
-    fn committed(&self) -> Position;
-    /// From a peer of this node to the maker, over any lanes.
-    fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>>;
-    /// Routes to up to `count` other makers that no one peer could have invented, if there are such.
-    fn nearest_makers(&mut self, count: usize) -> Vec<Vec<NodeId>>;
-    /// How much of a method the node could pay out: its hub balance and the unused credit of its lanes.
-    fn fundable(&self, method: Method) -> Total;
-    /// All that was ever deposited to and withdrawn from the node's hub account from outside.
-    fn outside_flow(&self, method: Method) -> (Total, Total);
-    fn event(&mut self, event: PriceEvent);
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Record {
-    /// This node has signed no snapshot with a higher sequence number.
-    Reserved(u64),
-    Seen {
-        maker: NodeId,
-        sequence: u64,
-    },
-    /// Replaces all earlier ones, and the fills before it.
-    Positions(Positions),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PriceEvent {
-    /// A fetch has ended and the maker's snapshot is live, or its quotes can now be vetted.
-    Arrived { maker: NodeId },
-    /// A fetch has ended without one. The maker has no price, or a node on the way withheld it.
-    Failed { maker: NodeId },
-    /// This node's own price has expired, and it has stopped converting.
-    Stale,
-    /// This node has used up its loss budget, and has stopped converting.
-    LossLimit,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum QuoteError {
-    #[error("no live snapshot of the maker is at hand")]
-    Missing,
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-}
 
 pub struct Prices {
     id: NodeId,
@@ -104,11 +55,11 @@ pub struct Prices {
 impl Prices {
     pub fn new(key: &SecretKey) -> Self {
         let id = key.public().node_id();
-        Self { id, maker: Maker::new(key), exchange: Exchange::default(), watched: BTreeSet::new() }
+        Self { id, maker: Maker::new(key), exchange: Exchange::new(id), watched: BTreeSet::new() }
     }
 
     /// Makes this node a maker, or stops it being one. The settings have passed [`MakerSettings::check`].
-    /// Positions outlive any change, and so does the loss unless the unit changes.
+    /// Positions and the loss outlive any change.
     pub fn configure(&mut self, settings: Option<MakerSettings>) {
         self.maker.configure(settings);
         self.resubscribe();
@@ -126,8 +77,21 @@ impl Prices {
 
     /// The next [`Prices::poll`] journals it.
     pub fn adjust(&mut self, adjustment: Adjustment) {
-        self.maker.risk.adjust(adjustment);
-        self.maker.note_news();
+        self.maker.adjust(adjustment);
+    }
+
+    /// The node's own money, and no customer's, came into its hub account or left it. `at` is the hub's date.
+    pub fn note_own_money(&mut self, method: Method, change: i128, at: WallTime) {
+        self.maker.risk.rebalance(method, change, at);
+    }
+
+    /// A record from [`Port::commit`] is on disk.
+    pub fn on_durable(&mut self, record: &Record) {
+        match *record {
+            Record::Reserved(sequence) => self.maker.sequence.on_durable(sequence),
+            Record::Seen { maker, sequence } => self.exchange.cache.unsynced.on_durable(maker, sequence),
+            Record::Positions(_) => {}
+        }
     }
 
     pub fn link_up(&mut self, now: Now, peer: PublicKey) {
@@ -145,7 +109,8 @@ impl Prices {
 
     /// A bad snapshot is counted and dropped. Only bytes that are no message at all are an error.
     pub fn receive(&mut self, now: Now, peer: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
-        let accepted = self.exchange.receive(now, peer, decode(bytes)?, self.maker.live(now.time));
+        let Some(message) = Message::read(bytes)? else { return Ok(()) };
+        let accepted = self.exchange.receive(now, peer, message, self.maker.live(now.time));
         accepted.into_iter().for_each(|maker| self.note_snapshot(maker));
         Ok(())
     }
@@ -157,6 +122,7 @@ impl Prices {
             && let Some(own) = self.maker.live(now.time)
         {
             self.exchange.counters.published += 1;
+            self.exchange.panel.hear_own(self.id, own);
             self.exchange.publish(now.time, own, port);
         }
     }
@@ -208,11 +174,17 @@ impl Prices {
     /// Refuses a quote that most other makers find more than `band` away from their own, or that lacks the
     /// backing that it needs. After [`QuoteError::Missing`] they are being asked, and [`PriceEvent::Arrived`]
     /// follows for the quote's maker.
-    pub fn vet(&mut self, now: Now, quoted: &Quoted, band: Ppm) -> Result<(), QuoteError> {
+    pub fn vet(
+        &mut self,
+        now: Now,
+        quoted: &Quoted<'_>,
+        band: Ppm,
+        trusted: &BTreeSet<NodeId>,
+    ) -> Result<(), QuoteError> {
         if quoted.maker == self.id || quoted.taken == Amount::ZERO {
             return Ok(());
         }
-        self.exchange.panel.vet(now.time, quoted, band)
+        self.exchange.panel.vet(now.time, quoted, band, trusted)
     }
 
     /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about

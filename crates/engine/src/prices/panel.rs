@@ -1,7 +1,8 @@
 //! Second opinions for a sender.
 //!
 //! A minimum that is set as slippage under a quote is only as good as the quote, and a maker can sign any price.
-//! So a quote is first held against what a few other makers last said.
+//! So a quote is first held against what a few other makers last said. Keys are free and peers are not, so all the
+//! makers behind one peer have one vote, and none that shares a node with the quote's route can vouch for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,14 +10,15 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Name, Ppm, Round};
 use tallow_wire::{NodeId, Time};
 
-use super::board::MILLION;
+use super::board::{MILLION, QuoteError, Refusal};
 use super::cache::Cache;
-use super::{Price, QuoteError, Refusal};
+use super::price::Price;
+use super::snapshot::Held;
 
 const SEATS: usize = 5;
 /// When the nearest makers are silent, split or ignorant of a pair, this many are asked.
 const WIDE_SEATS: usize = 16;
-/// With this many opinions in, nobody waits for the rest.
+/// With opinions from this many peers in, nobody waits for the rest.
 const ENOUGH: usize = 3;
 /// The panel is asked again, with nobody waiting, when its opinions are this old, or sooner if they are few.
 const RENEWAL: Duration = Duration::from_secs(60);
@@ -27,18 +29,21 @@ const CONDEMNS_FOR: Duration = Duration::from_secs(1);
 
 /// What one maker offers to give for an amount.
 #[derive(Clone, Copy, Debug)]
-pub struct Quoted {
+pub struct Quoted<'a> {
     pub maker: NodeId,
+    /// The route from a peer of this node to the maker, both included.
+    pub via: &'a [NodeId],
     pub from: Method,
     pub to: Method,
     pub taken: Amount,
     pub given: Amount,
-    /// Money will move on this quote alone, so a maker that nobody contradicts is not enough.
+    /// Money will move on this quote alone, so a maker that nobody contradicts is not enough, unless it is trusted.
     pub needs_backing: bool,
 }
 
 struct Opinion {
-    maker: NodeId,
+    /// From a peer to the maker. Never empty.
+    via: Vec<NodeId>,
     mids: BTreeMap<Name, Price>,
     /// What that maker itself charges for a swap, in millionths.
     cost: u128,
@@ -46,20 +51,47 @@ struct Opinion {
 
 #[derive(Default)]
 pub(super) struct Panel {
+    /// Those behind one peer are together, nearest first.
     opinions: Vec<Opinion>,
+    /// This node's own prices as a maker, and when they expire.
+    own: Option<(Opinion, Time)>,
     heard: Option<Time>,
     /// How many makers to ask next, if any. Then the same for the last asking, and for the opinions in hand.
     seats_wanted: usize,
     seats_asked: usize,
     seats_heard: usize,
-    members: Vec<NodeId>,
+    members: Vec<Vec<NodeId>>,
     unanswered: usize,
     /// The makers whose quotes wait for the panel.
     waiting: BTreeSet<NodeId>,
 }
 
+#[derive(Default)]
+struct Votes {
+    backers: usize,
+    against: usize,
+}
+
+impl FromIterator<bool> for Votes {
+    fn from_iter<I: IntoIterator<Item = bool>>(votes: I) -> Self {
+        votes.into_iter().fold(Self::default(), |Self { backers, against }, agrees| Self {
+            backers: backers + usize::from(agrees),
+            against: against + usize::from(!agrees),
+        })
+    }
+}
+
 impl Opinion {
-    fn agrees(&self, quoted: &Quoted, assets: (Name, Name), band: Ppm) -> Option<bool> {
+    fn new(via: Vec<NodeId>, held: &Held) -> Self {
+        let board = &held.snapshot.board;
+        Self { via, mids: board.mids().collect(), cost: 2 * board.shape.offset(0) }
+    }
+
+    fn maker(&self) -> NodeId {
+        self.via[self.via.len() - 1]
+    }
+
+    fn agrees(&self, quoted: &Quoted<'_>, assets: (Name, Name), band: Ppm) -> Option<bool> {
         let (from, to) = (self.mids.get(&assets.0)?, self.mids.get(&assets.1)?);
         let fair = (u128::from(quoted.taken.0) * from.steps() / to.steps()).min(u64::MAX.into());
         let share = |ppm: u128| Round::Up.divide(fair * ppm, MILLION) + 1;
@@ -70,14 +102,31 @@ impl Opinion {
 }
 
 impl Panel {
-    pub fn vet(&mut self, now: Time, quoted: &Quoted, band: Ppm) -> Result<(), QuoteError> {
-        let verdict = self.judge(quoted, band);
+    pub fn hear_own(&mut self, home: NodeId, own: &Held) {
+        self.own = Some((Opinion::new(vec![home], own), own.until));
+    }
+
+    pub fn vet(
+        &mut self,
+        now: Time,
+        quoted: &Quoted<'_>,
+        band: Ppm,
+        trusted: &BTreeSet<NodeId>,
+    ) -> Result<(), QuoteError> {
+        let assets = (quoted.from.asset(), quoted.to.asset());
+        let agrees = |opinion: &Opinion| opinion.agrees(quoted, assets, band);
+        let own = self.own.as_ref().filter(|(_, until)| now < *until).and_then(|(own, _)| agrees(own));
+        if own == Some(true) {
+            return Ok(());
+        }
+        let verdict = self.judge(quoted, trusted, own, agrees);
         let seats = if verdict == Err(Refusal::Unconfirmed) { WIDE_SEATS } else { SEATS };
 
         let age = self.heard.map_or(Duration::MAX, |heard| now.since(heard));
         let must_wait =
             self.seats_heard < seats || age >= if verdict.is_ok() { CLEARS_FOR } else { CONDEMNS_FOR };
-        let is_ageing = age >= if self.opinions.len() < ENOUGH { RENEWAL_OF_FEW } else { RENEWAL };
+        let is_ageing =
+            age >= if by_peer(&self.opinions).count() < ENOUGH { RENEWAL_OF_FEW } else { RENEWAL };
         if must_wait || (is_ageing && self.unanswered == 0) {
             // Before any have been heard, the nearest may well be enough.
             self.seats_wanted = self.seats_wanted.max(if self.heard.is_some() { seats } else { SEATS });
@@ -89,19 +138,40 @@ impl Panel {
         Ok(verdict?)
     }
 
-    fn judge(&self, quoted: &Quoted, band: Ppm) -> Result<(), Refusal> {
-        let assets = (quoted.from.asset(), quoted.to.asset());
-        let others = self.opinions.iter().filter(|opinion| opinion.maker != quoted.maker);
-        let mut votes = [0; 2];
-        others
-            .filter_map(|opinion| opinion.agrees(quoted, assets, band))
-            .for_each(|agrees| votes[usize::from(agrees)] += 1);
+    fn judge(
+        &self,
+        quoted: &Quoted<'_>,
+        trusted: &BTreeSet<NodeId>,
+        own: Option<bool>,
+        agrees: impl Fn(&Opinion) -> Option<bool>,
+    ) -> Result<(), Refusal> {
+        let needs_backing = quoted.needs_backing && !trusted.contains(&quoted.maker);
+        if needs_backing {
+            // The operator's own sources outrank whatever its peers bring.
+            let chosen = self.opinions.iter().filter(|opinion| trusted.contains(&opinion.maker()));
+            match chosen.filter_map(&agrees).chain(own).collect() {
+                Votes { backers: 0, against: 0 } => {}
+                Votes { backers, against } if backers >= against => return Ok(()),
+                _ => return Err(Refusal::OffMarket),
+            }
+        }
+        let vote = |behind: &[Opinion]| {
+            let is_apart = |opinion: &&Opinion| !opinion.via.iter().any(|node| quoted.via.contains(node));
+            if quoted.via.contains(&behind[0].via[0]) {
+                // A peer on the route can only speak against the quote.
+                let nearest = behind.iter().take_while(|opinion| opinion.maker() != quoted.maker);
+                nearest.filter_map(&agrees).next().filter(|agrees| !agrees)
+            } else {
+                behind.iter().filter(is_apart).find_map(&agrees)
+            }
+        };
         // The maker has a vote too.
-        match votes {
-            [against, backers] if against > backers + 1 => Err(Refusal::OffMarket),
-            _ if !quoted.needs_backing => Ok(()),
-            [against, backers] if backers >= against.max(1) => Ok(()),
-            _ => Err(Refusal::Unconfirmed),
+        match by_peer(&self.opinions).filter_map(vote).chain(own).collect() {
+            Votes { backers, against } if against > backers + 1 => Err(Refusal::OffMarket),
+            Votes { backers, against } if needs_backing && backers < against.max(1) => {
+                Err(Refusal::Unconfirmed)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -110,8 +180,9 @@ impl Panel {
         (self.seats_wanted > 0 && self.unanswered == 0).then_some(self.seats_wanted)
     }
 
-    /// Each member is about to be asked.
-    pub fn convene(&mut self, members: Vec<NodeId>) {
+    /// The maker at the end of each route is about to be asked.
+    pub fn convene(&mut self, mut members: Vec<Vec<NodeId>>) {
+        members.sort_by_key(|via| (via[0], via.len()));
         (self.unanswered, self.seats_asked) = (members.len(), self.seats_wanted);
         self.members = members;
     }
@@ -125,16 +196,17 @@ impl Panel {
         if self.unanswered > 0 && self.members.len() - self.unanswered < ENOUGH {
             return BTreeSet::new();
         }
-        let opinion = |&maker: &NodeId| {
-            let board = &cache.live(now, maker)?.snapshot.board;
-            Some(Opinion { maker, mids: board.mids().collect(), cost: 2 * board.shape.offset(0) })
-        };
+        let opinion = |via: &Vec<NodeId>| Some(Opinion::new(via.clone(), cache.live(now, *via.last()?)?));
         let opinions: Vec<_> = self.members.iter().filter_map(opinion).collect();
-        if self.unanswered > 0 && opinions.len() < ENOUGH {
+        if self.unanswered > 0 && by_peer(&opinions).count() < ENOUGH {
             return BTreeSet::new();
         }
         (self.opinions, self.heard) = (opinions, Some(now));
         (self.seats_heard, self.seats_wanted) = (self.seats_asked, 0);
         std::mem::take(&mut self.waiting)
     }
+}
+
+fn by_peer(opinions: &[Opinion]) -> impl Iterator<Item = &[Opinion]> {
+    opinions.chunk_by(|a, b| a.via[0] == b.via[0])
 }

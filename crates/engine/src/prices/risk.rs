@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
-use super::{MakerSettings, Price, Refusal};
+use super::board::Refusal;
+use super::price::Price;
+use super::settings::MakerSettings;
 
 /// One conversion that a maker has agreed to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +27,7 @@ pub struct Fill {
     pub sequence: u64,
 }
 
-/// An operator's word that lets a stopped maker go on.
+/// An operator's word that stops a maker, or lets a stopped one go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Adjustment {
@@ -32,19 +35,23 @@ pub enum Adjustment {
     ResetLoss,
     /// The position in this asset has been covered elsewhere.
     ClearPosition(Name),
+    /// Pulls all quotes. The terms, the positions and the loss stay.
+    Pause,
+    Resume,
 }
 
 /// The journalled part of a maker's risk.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Positions {
     pub(crate) unit: Option<Name>,
     pub(crate) loss: Total,
     pub(crate) assets: BTreeMap<Name, Holding>,
-    /// The outside deposits and withdrawals that have been counted.
-    pub(crate) flows: BTreeMap<Method, (Total, Total)>,
+    /// When each method was first traded. Money that moved in it before then was capital, and covers no position.
+    pub(crate) traded_since: BTreeMap<Method, WallTime>,
+    pub(crate) is_paused: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Holding {
     /// Negative when short.
     pub quantity: i128,
@@ -66,6 +73,8 @@ pub(super) struct Risk {
     pub positions: Positions,
     /// Fills that are neither settled nor cancelled. Any of them may fail, so the two directions never net.
     pending: BTreeMap<Name, InOut>,
+    /// What those fills will pay out.
+    promised: BTreeMap<Method, Total>,
     /// Whether `positions` has changed in a way that replaying fills would not repeat.
     pub unsaved: bool,
 }
@@ -91,18 +100,67 @@ impl Holding {
     /// Money from outside only ever shrinks a position: the rest of it is the operator's own capital.
     fn work_off(&mut self, change: i128) {
         let (least, most) = (self.quantity.min(0), self.quantity.max(0));
-        self.quantity = self.quantity.saturating_add(change).clamp(least, most);
-        self.value = self.mark.map_or(0, |mark| value_of(self.quantity, mark));
+        let quantity = self.quantity.saturating_add(change).clamp(least, most);
+        // At the last price, so that what recent fills have gained or lost is still counted.
+        let value_at_mark = |quantity| self.mark.map_or(0, |mark| value_of(quantity, mark));
+        self.value += value_at_mark(quantity) - value_at_mark(self.quantity);
+        self.quantity = quantity;
     }
 }
 
 impl Risk {
-    /// Values in another unit mean nothing, so the loss starts again and positions wait for their next price.
-    pub fn count_in(&mut self, unit: Name) {
-        if self.positions.unit.replace(unit).is_some_and(|old| old != unit) {
-            self.positions.loss = Total::ZERO;
-            self.positions.assets.values_mut().for_each(|held| held.mark = None);
+    /// Converts the loss and the values after a change of unit. `mids` are prices in the new unit. Without them
+    /// it may find no rate, and then leaves the work to the next repricing.
+    pub fn count_in(&mut self, unit: Name, mids: Option<&BTreeMap<Name, Price>>) {
+        let old = *self.positions.unit.get_or_insert(unit);
+        if old == unit {
+            return;
         }
+        let mut known = [(unit, Price::ONE)]
+            .into_iter()
+            .chain(mids.into_iter().flatten().map(|(asset, mid)| (*asset, *mid)));
+        let in_old_unit = |asset| if asset == old { Some(Price::ONE) } else { self.mark(asset) };
+        let Positions { loss, .. } = self.positions;
+        match known.find_map(|(asset, mid)| mid.per(in_old_unit(asset)?)) {
+            Some(rate) => {
+                self.positions.loss = worth(loss, rate);
+                for held in self.positions.assets.values_mut() {
+                    held.value = value_of(held.value, rate);
+                    held.mark = held
+                        .mark
+                        .and_then(|mark| Price::from_steps(mark.steps() * rate.steps() / Price::STEPS));
+                }
+            }
+            None if mids.is_none() => return,
+            // The two units have no asset in common, so the loss stays at its figure.
+            None => self.positions.assets.values_mut().for_each(|held| held.mark = None),
+        }
+        (self.positions.unit, self.unsaved) = (Some(unit), true);
+    }
+
+    pub fn note_traded(&mut self, now: WallTime, settings: &MakerSettings) {
+        let before = self.positions.traded_since.len();
+        settings
+            .methods
+            .iter()
+            .for_each(|method| _ = self.positions.traded_since.entry(*method).or_insert(now));
+        self.unsaved |= self.positions.traded_since.len() > before;
+    }
+
+    /// Counts the maker's own money, which came or went outside the mesh.
+    pub fn rebalance(&mut self, method: Method, change: i128, at: WallTime) {
+        let Positions { assets, traded_since, .. } = &mut self.positions;
+        if traded_since.get(&method).is_some_and(|since| *since <= at)
+            && let Some(held) = assets.get_mut(&method.asset())
+        {
+            let before = held.quantity;
+            held.work_off(change);
+            self.unsaved |= held.quantity != before;
+        }
+    }
+
+    pub fn promised(&self, method: Method) -> Total {
+        self.promised.get(&method).copied().unwrap_or_default()
     }
 
     pub fn is_over_budget(&self, settings: &MakerSettings) -> bool {
@@ -129,6 +187,9 @@ impl Risk {
         if self.is_over_budget(settings) {
             return Err(Refusal::LossLimit);
         }
+        if self.positions.is_paused {
+            return Err(Refusal::Paused);
+        }
         let fits = fill.taken.total() <= self.room(settings, from).inward
             && fill.given.total() <= self.room(settings, to).outward;
         if fits { Ok(()) } else { Err(Refusal::PositionLimit) }
@@ -137,11 +198,13 @@ impl Risk {
     pub fn reserve(&mut self, fill: &Fill) {
         self.pending.entry(fill.from.asset()).or_default().inward += fill.taken;
         self.pending.entry(fill.to.asset()).or_default().outward += fill.given;
+        *self.promised.entry(fill.to).or_default() += fill.given;
     }
 
     pub fn release(&mut self, fill: &Fill) {
         self.pending.entry(fill.from.asset()).or_default().inward -= fill.taken;
         self.pending.entry(fill.to.asset()).or_default().outward -= fill.given;
+        *self.promised.entry(fill.to).or_default() -= fill.given;
     }
 
     /// Both legs are booked at one value, so the spread shows as a gain when they are next valued.
@@ -153,38 +216,29 @@ impl Risk {
         }
     }
 
-    /// Values the positions at new prices, then counts what came and went outside the mesh.
-    pub fn revalue(
-        &mut self,
-        settings: &MakerSettings,
-        mids: &BTreeMap<Name, Price>,
-        outside_flow: impl Fn(Method) -> (Total, Total),
-    ) {
+    /// Values the positions at new prices, those in assets that are no longer traded too.
+    pub fn revalue(&mut self, settings: &MakerSettings, mids: &BTreeMap<Name, Price>) {
         let before = self.positions.clone();
-        let Positions { loss, assets, flows, .. } = &mut self.positions;
+        let Positions { loss, assets, .. } = &mut self.positions;
         let mut lost = signed(*loss);
-        for (asset, mid) in mids.iter().filter(|(asset, _)| settings.position_limits.contains_key(asset)) {
+        for (asset, mid) in mids {
+            if !settings.position_limits.contains_key(asset) && !assets.contains_key(asset) {
+                continue;
+            }
             let held = assets.entry(*asset).or_default();
             let value = value_of(held.quantity, *mid);
             lost += held.mark.map_or(0, |_| held.value - value);
             (held.value, held.mark) = (value, Some(*mid));
         }
         *loss = positive(lost);
-
-        for method in settings.methods.iter().filter(|method| mids.contains_key(&method.asset())) {
-            let (deposited, withdrawn) = outside_flow(*method);
-            let counted = flows.entry(*method).or_default();
-            let change =
-                signed(deposited.saturating_sub(counted.0)) - signed(withdrawn.saturating_sub(counted.1));
-            *counted = (deposited.max(counted.0), withdrawn.max(counted.1));
-            assets.entry(method.asset()).or_default().work_off(change);
-        }
         self.unsaved |= self.positions.differs_beyond_marks(&before);
     }
 
     pub fn adjust(&mut self, adjustment: Adjustment) {
         match adjustment {
             Adjustment::ResetLoss => self.positions.loss = Total::ZERO,
+            Adjustment::Pause => self.positions.is_paused = true,
+            Adjustment::Resume => self.positions.is_paused = false,
             Adjustment::ClearPosition(asset) => {
                 if let Some(held) = self.positions.assets.get_mut(&asset) {
                     held.work_off(-held.quantity);
@@ -199,7 +253,6 @@ impl Positions {
     /// A maker with nothing open writes nothing, however its prices move.
     fn differs_beyond_marks(&self, other: &Self) -> bool {
         let open = |held: &Holding| (held.quantity, held.value, held.mark.is_some());
-        (self.loss, &self.flows) != (other.loss, &other.flows)
-            || !self.assets.values().map(open).eq(other.assets.values().map(open))
+        self.loss != other.loss || !self.assets.values().map(open).eq(other.assets.values().map(open))
     }
 }

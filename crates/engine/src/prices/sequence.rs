@@ -4,10 +4,9 @@
 
 use std::time::Duration;
 
-use tallow_journal::{Position, Urgency};
 use tallow_wire::WallTime;
 
-use super::{Port, Record};
+use super::port::{Port, Record};
 
 const PER_MS: u64 = 4096;
 /// How far ahead of the clock one sync reserves numbers.
@@ -29,7 +28,7 @@ pub(super) struct Sequence {
     reserved: u64,
     /// The part of that which is known to be on disk.
     durable: u64,
-    written_at: Option<Position>,
+    is_writing: bool,
 }
 
 impl Sequence {
@@ -47,24 +46,21 @@ impl Sequence {
         // Without a record, a journal may have been lost that had reserved ahead.
         let lead = if self.reserved == 0 { LEAD } else { Duration::ZERO };
         self.last = self.last.max(first_number(wall + lead));
-        self.note_commit(port);
         let room = |lead: Duration| first_number(wall + lead).max(self.last.saturating_add(PER_MS));
-        if self.written_at.is_none() && self.durable < room(LEAD / 2) {
+        if !self.is_writing && self.durable < room(LEAD / 2) {
             self.reserved = self.reserved.max(room(LEAD).saturating_add(PER_MS));
-            self.written_at = Some(port.append(Urgency::Now, Record::Reserved(self.reserved)));
-            self.note_commit(port);
+            self.is_writing = true;
+            port.commit(Record::Reserved(self.reserved));
         }
         self.last < self.durable
     }
 
-    fn note_commit(&mut self, port: &impl Port) {
-        if self.written_at.take_if(|position| *position <= port.committed()).is_some() {
-            self.durable = self.reserved;
-        }
+    pub fn on_durable(&mut self, reserved: u64) {
+        (self.durable, self.is_writing) = (reserved, false);
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.written_at.is_some() && self.last >= self.durable
+        self.is_writing && self.last >= self.durable
     }
 
     pub fn take(&mut self) -> u64 {

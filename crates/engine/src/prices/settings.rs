@@ -41,10 +41,10 @@ pub struct MakerSettings {
     /// The makers whose median is this maker's price. With none, it has its own feed.
     #[serde(default)]
     pub follow: BTreeSet<NodeId>,
-    /// Most of those followed must agree this closely, and a larger move is not believed at once.
+    /// A larger move of a price is not believed at once. Most of those followed must also agree this closely.
     #[serde(default = "defaults::band")]
     pub band_ppm: Ppm,
-    /// How long a move beyond the band must last. The asset is not traded meanwhile.
+    /// How long later readings must confirm a move beyond the band. The asset is not traded meanwhile.
     #[serde(default = "defaults::confirm_ms")]
     pub confirm_ms: u32,
 }

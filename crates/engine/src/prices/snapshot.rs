@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use tallow_wire::{NodeId, Now, PublicKey, SecretKey, Signature, Time, WallTime, decode, encode};
+use tallow_wire::{
+    Malformed, NodeId, Now, PublicKey, SecretKey, Signature, Time, WallTime, decode, encode, take,
+};
 
-use super::Board;
+use super::board::Board;
 
 pub const LARGEST_SNAPSHOT: usize = 4096;
 pub const LONGEST_VALIDITY: Duration = Duration::from_secs(60);
 /// How far ahead of this node's clock a snapshot or a reading may be dated.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
-const PURPOSE: &str = "snapshot 1";
+const PURPOSE: &str = "snapshot 2";
 
 /// All that the cheap checks need. The times are on the maker's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +44,8 @@ pub struct Sealed<'a> {
 /// A snapshot on its way to a peer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Parcel<'a> {
-    /// How long the sender would still use it. This keeps a slow wall clock from lengthening its life.
+    /// How long the sender would still use it. This keeps a slow wall clock from lengthening its life. It is not
+    /// signed, so it binds only until another copy claims more.
     pub left_ms: u32,
     #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],
@@ -71,9 +74,19 @@ pub(super) struct Held {
     pub bytes: Vec<u8>,
     /// Its expiry, fixed on the monotonic clock so that no jump of the wall clock revives it.
     pub until: Time,
+    /// What its signed expiry came to on arrival. No copy moves `until` past this.
+    pub signed_until: Time,
 }
 
 impl<'a> Message<'a> {
+    const KINDS: u32 = 4;
+
+    /// `None` for a kind that only a newer peer knows. Such a peer may also add fields at the end.
+    pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {
+        let kind: u32 = take(&mut { bytes })?;
+        (kind < Self::KINDS).then(|| take(&mut bytes)).transpose()
+    }
+
     pub fn parcel(&self) -> Option<Parcel<'a>> {
         match self {
             Self::Push(parcel) => Some(*parcel),
@@ -85,7 +98,12 @@ impl<'a> Message<'a> {
 
 impl Snapshot {
     pub fn seal(&self, key: &SecretKey) -> Vec<u8> {
-        let mut bytes = encode(&(self.head, Bytes::new(&encode(&self.board))));
+        self.seal_extended(key, &[])
+    }
+
+    /// `extension` is signed and relayed with the rest. This version gives it no meaning.
+    pub fn seal_extended(&self, key: &SecretKey, extension: &[u8]) -> Vec<u8> {
+        let mut bytes = encode(&(self.head, Bytes::new(&encode(&self.board)), Bytes::new(extension)));
         bytes.extend(key.sign(PURPOSE, &bytes).0);
         bytes
     }
@@ -94,7 +112,7 @@ impl Snapshot {
 impl<'a> Sealed<'a> {
     pub fn split(bytes: &'a [u8]) -> Option<Self> {
         let (text, signature) = bytes.split_last_chunk().filter(|_| bytes.len() <= LARGEST_SNAPSHOT)?;
-        let (head, board) = decode::<(Head, &Bytes)>(text).ok()?;
+        let (head, board, _extension) = decode::<(Head, &Bytes, &Bytes)>(text).ok()?;
         Some(Self { head, board, text, signature: Signature(*signature) })
     }
 
@@ -110,6 +128,13 @@ impl<'a> Sealed<'a> {
 impl Held {
     pub fn is_live(&self, now: Time) -> bool {
         now < self.until
+    }
+
+    /// Takes another copy's word for its life, if that is longer. Returns whether it was.
+    pub fn extend(&mut self, until: Time) -> bool {
+        let before = self.until;
+        self.until = before.max(until.min(self.signed_until));
+        self.until > before
     }
 
     pub fn left(&self, now: Time) -> Duration {

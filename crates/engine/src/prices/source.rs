@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tallow_money::Name;
 use tallow_wire::{Now, Time, WallTime};
 
 use super::cache::Cache;
+use super::price::{Price, Reading};
 use super::risk::Risk;
+use super::settings::MakerSettings;
 use super::snapshot::{CLOCK_TOLERANCE, Held, monotonic};
-use super::{MakerSettings, Price, Reading};
 
 /// Prices that the maker believes, and for how long.
 #[derive(Clone)]
@@ -19,11 +21,31 @@ pub(super) struct Mids {
     pub until: Time,
 }
 
+/// Why a maker does not trade an asset, while it has live prices for others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Halt {
+    /// Its feed has no usable price for it, or too few of the makers that it follows agree on one.
+    NoPrice,
+    /// The price has moved beyond the band, and has not yet held still.
+    UnconfirmedMove,
+}
+
+/// A price beyond the band, and when it was first seen and read.
+#[derive(Clone, Copy)]
+struct Doubt {
+    price: Price,
+    since: Time,
+    read_at: WallTime,
+}
+
 #[derive(Default)]
 pub(super) struct Source {
-    reading: Option<Mids>,
-    /// Medians that lie beyond the band, and since when.
-    doubts: BTreeMap<Name, (Price, Time)>,
+    /// The feed's last one, and when a reading of that date first came.
+    reading: Option<(Reading, Now)>,
+    /// The last price believed of each asset in the last reading.
+    believed: BTreeMap<Name, Price>,
+    doubts: BTreeMap<Name, Doubt>,
 }
 
 impl Source {
@@ -42,50 +64,67 @@ impl Source {
             let ahead_ms = read_at.since(now.wall).as_millis();
             return Err(format!("the reading is dated {ahead_ms} ms ahead of this node's clock"));
         }
+        let (reading, mut arrived) = (Reading { prices, read_at }, now);
         // A last reading beyond the horizon means that the clock has been set back since.
-        if self.reading.as_ref().is_some_and(|last| (read_at..=horizon).contains(&last.read_at)) {
-            return Ok(false);
+        match self.reading.as_ref().filter(|(last, _)| (read_at..=horizon).contains(&last.read_at)) {
+            Some((last, _)) if *last == reading => return Ok(false),
+            // A correction lives no longer than what it corrects.
+            Some((last, first_arrived)) if last.read_at == read_at => arrived = *first_arrived,
+            Some((last, _)) => {
+                let behind_ms = last.read_at.since(read_at).as_millis();
+                return Err(format!("the reading is dated {behind_ms} ms before the last one"));
+            }
+            None => {}
         }
-        let until = monotonic(now, read_at.min(now.wall) + settings.validity());
-        if until <= now.time {
+        if reading_until(settings, read_at, arrived) <= now.time {
             let age_ms = now.wall.since(read_at).as_millis();
             return Err(format!("the reading is {age_ms} ms old, and valid_ms is {}", settings.valid_ms));
         }
-        self.reading = Some(Mids { prices, read_at, until });
+        self.reading = Some((reading, arrived));
         Ok(true)
     }
 
-    pub fn mids(&mut self, now: Time, settings: &MakerSettings, cache: &Cache, risk: &Risk) -> Option<Mids> {
+    /// What the source says now, believed or not.
+    pub fn read(&self, now: Time, settings: &MakerSettings, cache: &Cache) -> Option<Mids> {
         let mids = if settings.follow.is_empty() {
-            self.reading.clone()?
+            let (Reading { prices, read_at }, arrived) = self.reading.clone()?;
+            Mids { prices, read_at, until: reading_until(settings, read_at, arrived) }
         } else {
-            let mut mids = consensus(now, settings, cache)?;
-            self.doubts.retain(|asset, _| mids.prices.contains_key(asset));
-            mids.prices
-                .retain(|asset, median| self.believes(now, settings, *asset, *median, risk.mark(*asset)));
-            mids
+            consensus(now, settings, cache)?
         };
         (now < mids.until).then_some(mids)
     }
 
-    /// A median near the last price is believed at once, and any other when it has held still for a while.
-    fn believes(
-        &mut self,
-        now: Time,
-        settings: &MakerSettings,
-        asset: Name,
-        median: Price,
-        last: Option<Price>,
-    ) -> bool {
-        let is_near = |other: Price| median.is_within(settings.band_ppm, other);
-        let doubt = self.doubts.remove(&asset).filter(|(price, _)| is_near(*price)).unwrap_or((median, now));
-        let believed = last.is_none_or(is_near)
-            || now.since(doubt.1) >= Duration::from_millis(settings.confirm_ms.into());
-        if !believed {
-            self.doubts.insert(asset, doubt);
-        }
-        believed
+    /// Leaves in `mids` the prices that are near the last ones, and those that later readings have confirmed.
+    pub fn sift(&mut self, now: Time, settings: &MakerSettings, risk: &Risk, mids: &mut Mids) {
+        let (confirm, read_at) = (Duration::from_millis(settings.confirm_ms.into()), mids.read_at);
+        self.believed.retain(|asset, _| mids.prices.contains_key(asset));
+        let mut doubts = std::mem::take(&mut self.doubts);
+        mids.prices.retain(|&asset, &mut price| {
+            let is_near = |other: Price| price.is_within(settings.band_ppm, other);
+            let earlier =
+                doubts.remove(&asset).filter(|doubt| is_near(doubt.price) && doubt.read_at <= read_at);
+            let doubt = earlier.unwrap_or(Doubt { price, since: now, read_at });
+            let is_confirmed = now.since(doubt.since).min(read_at.since(doubt.read_at)) >= confirm;
+            let is_believed =
+                is_confirmed || self.believed.get(&asset).copied().or(risk.mark(asset)).is_none_or(is_near);
+            if is_believed {
+                self.believed.insert(asset, price);
+            } else {
+                self.doubts.insert(asset, doubt);
+            }
+            is_believed
+        });
     }
+
+    /// Why [`Source::sift`] left an asset without a price.
+    pub fn halt_of(&self, asset: Name) -> Halt {
+        if self.doubts.contains_key(&asset) { Halt::UnconfirmedMove } else { Halt::NoPrice }
+    }
+}
+
+fn reading_until(settings: &MakerSettings, read_at: WallTime, arrived: Now) -> Time {
+    monotonic(arrived, read_at.min(arrived.wall) + settings.validity())
 }
 
 /// The median of each asset on which most of the followed makers agree.

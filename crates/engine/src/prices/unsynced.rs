@@ -5,21 +5,27 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tallow_journal::{Position, Urgency};
 use tallow_wire::{NodeId, Time};
 
 use super::asks::Ask;
+use super::port::{Port, Record};
 use super::snapshot::Held;
-use super::{Port, Record};
 
 const MOST_WAITING: usize = 256;
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(PartialEq)]
+enum Stage {
+    Unwritten,
+    Written,
+    Durable,
+}
 
 struct Waiting {
     maker: NodeId,
     held: Held,
     since: Time,
-    written_at: Option<Position>,
+    stage: Stage,
     asks: Vec<Ask>,
 }
 
@@ -34,12 +40,17 @@ pub(super) struct Released {
 pub(super) struct Unsynced(VecDeque<Waiting>);
 
 impl Unsynced {
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= MOST_WAITING
+    /// Half of the places are kept for makers that this node wants for itself.
+    pub fn is_full(&self, is_wanted: bool) -> bool {
+        self.0.len() >= if is_wanted { MOST_WAITING } else { MOST_WAITING / 2 }
+    }
+
+    pub fn find(&mut self, bytes: &[u8]) -> Option<&mut Held> {
+        self.0.iter_mut().map(|waiting| &mut waiting.held).rfind(|held| held.bytes == bytes)
     }
 
     pub fn push(&mut self, now: Time, maker: NodeId, held: Held) {
-        self.0.push_back(Waiting { maker, held, since: now, written_at: None, asks: Vec::new() });
+        self.0.push_back(Waiting { maker, held, since: now, stage: Stage::Unwritten, asks: Vec::new() });
     }
 
     /// The asks that end when this maker's latest snapshot is released, if one waits.
@@ -48,20 +59,28 @@ impl Unsynced {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let is_written = self.0.back()?.written_at.is_some();
-        Some(if is_written { self.0[0].since + LONGEST_WAIT } else { Time(0) })
+        let (first, last) = (self.0.front()?, self.0.back()?);
+        let has_work = first.stage == Stage::Durable || last.stage == Stage::Unwritten;
+        Some(if has_work { Time(0) } else { first.since + LONGEST_WAIT })
     }
 
     pub fn write(&mut self, port: &mut impl Port) {
-        for waiting in self.0.iter_mut().filter(|waiting| waiting.written_at.is_none()) {
-            let record = Record::Seen { maker: waiting.maker, sequence: waiting.held.snapshot.head.sequence };
-            waiting.written_at = Some(port.append(Urgency::Now, record));
+        for waiting in self.0.iter_mut().filter(|waiting| waiting.stage == Stage::Unwritten) {
+            port.commit(Record::Seen { maker: waiting.maker, sequence: waiting.held.snapshot.head.sequence });
+            waiting.stage = Stage::Written;
         }
     }
 
-    pub fn release(&mut self, now: Time, committed: Position) -> Option<Released> {
+    pub fn on_durable(&mut self, maker: NodeId, sequence: u64) {
+        let is_it = |it: &&mut Waiting| (it.maker, it.held.snapshot.head.sequence) == (maker, sequence);
+        if let Some(waiting) = self.0.iter_mut().find(is_it) {
+            waiting.stage = Stage::Durable;
+        }
+    }
+
+    pub fn release(&mut self, now: Time) -> Option<Released> {
         let first = self.0.front()?;
-        let is_durable = first.written_at.is_some_and(|position| position <= committed);
+        let is_durable = first.stage == Stage::Durable;
         if !is_durable && now < first.since + LONGEST_WAIT {
             return None;
         }

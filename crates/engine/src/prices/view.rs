@@ -1,16 +1,18 @@
 //! What operators see of prices: ladders, their age, the maker's risk, and counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Now};
 use utoipa::ToSchema;
 
-use super::board::{MILLION, RUNGS, Shape, Sides};
+use super::board::{MILLION, RUNGS, Refusal, Shape, Sides};
+use super::cache::Rejection;
+use super::price::Price;
 use super::risk::{Risk, positive, worth};
+use super::settings::MakerSettings;
 use super::snapshot::{Held, millis};
-use super::{MakerSettings, Price, Refusal, Rejection};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PricesView {
@@ -29,7 +31,7 @@ pub struct Counters {
     pub accepted: u64,
     pub rejected: BTreeMap<Rejection, u64>,
     pub asks_sent: u64,
-    /// Peers' requests that were over their link's budget.
+    /// Peers' requests that looped, or were over a link's budget.
     pub asks_dropped: u64,
     pub swaps_refused: BTreeMap<Refusal, u64>,
 }
@@ -71,6 +73,9 @@ pub struct RiskView {
     /// The most that wrong prices can cost until positions are next worked off: the budget, and every position
     /// limit at the last price.
     pub bound: Total,
+    /// The operator has pulled all quotes.
+    pub paused: bool,
+    /// Every asset that has a limit or an open position.
     pub positions: Vec<PositionView>,
 }
 
@@ -129,7 +134,11 @@ fn rungs(shape: &Shape, mid: Price, used: Amount, depth: Amount, price: fn(u128,
 impl RiskView {
     pub(super) fn new(settings: &MakerSettings, risk: &Risk) -> Self {
         let limits = || settings.position_limits.iter().map(|(asset, limit)| (*asset, *limit));
-        let position = |(asset, limit)| {
+        let open =
+            risk.positions.assets.iter().filter(|(_, held)| held.quantity != 0).map(|(asset, _)| asset);
+        let assets: BTreeSet<_> = settings.position_limits.keys().chain(open).copied().collect();
+        let position = |asset| {
+            let limit = settings.position_limit(asset);
             let quantity = risk.positions.assets.get(&asset).map_or(0, |held| held.quantity);
             PositionView { asset, long: positive(quantity), short: positive(-quantity), limit }
         };
@@ -140,7 +149,8 @@ impl RiskView {
             loss: risk.positions.loss,
             loss_budget: settings.loss_budget,
             bound: settings.loss_budget + at_stake,
-            positions: limits().map(position).collect(),
+            paused: risk.positions.is_paused,
+            positions: assets.into_iter().map(position).collect(),
         }
     }
 }

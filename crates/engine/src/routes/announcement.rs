@@ -13,11 +13,11 @@ use tallow_wire::{
 use super::terms::Terms;
 use super::{NodeInfo, Profile};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const PURPOSE: &str = "announcement";
 const SIGNATURE_BYTES: usize = 64;
 /// Above the size of an announcement with the most lanes and methods.
-pub(super) const LARGEST_ANNOUNCEMENT: usize = 58 * 1024;
+pub(super) const LARGEST_ANNOUNCEMENT: usize = 62 * 1024;
 
 /// Names an announcement by its content.
 pub(super) type Fingerprint = [u8; 8];
@@ -30,6 +30,9 @@ struct Body<'a> {
     sequence: u64,
     #[serde(borrow)]
     terms: Terms<'a>,
+    /// Signed and relayed with the rest. This version gives it no meaning.
+    #[serde(with = "serde_bytes")]
+    extension: &'a [u8],
 }
 
 /// Well formed, but perhaps forged.
@@ -44,10 +47,14 @@ pub(super) struct Announcement {
 
 impl Announcement {
     pub fn sign(key: &SecretKey, sequence: u64, profile: &Profile) -> Self {
+        Self::sign_extended(key, sequence, profile, &[])
+    }
+
+    pub fn sign_extended(key: &SecretKey, sequence: u64, profile: &Profile, extension: &[u8]) -> Self {
         let terms = Terms::pack(profile);
         let mut bytes = vec![VERSION];
         encode_into(
-            &Body { key: key.public(), exchange_key: key.exchange_key(), sequence, terms },
+            &Body { key: key.public(), exchange_key: key.exchange_key(), sequence, terms, extension },
             &mut bytes,
         );
         bytes.extend(key.sign(PURPOSE, &bytes).0);
@@ -99,7 +106,7 @@ impl Announcement {
     }
 
     pub fn info(&self) -> Option<NodeInfo> {
-        let Body { key, exchange_key, sequence, terms } = self.body();
+        let Body { key, exchange_key, sequence, terms, .. } = self.body();
         self.is_genuine().then_some(NodeInfo { key, exchange_key, fee: terms.fee, sequence })
     }
 

@@ -147,10 +147,16 @@ impl Finder {
         Err(NoRoute::Refused)
     }
 
-    pub fn nearest_makers(&mut self, now: Time, table: &Table, count: usize) -> Vec<Vec<NodeId>> {
+    pub fn nearest_makers(
+        &mut self,
+        now: Time,
+        table: &Table,
+        count: usize,
+        trusted: &BTreeSet<NodeId>,
+    ) -> Vec<Vec<NodeId>> {
         self.refresh(now, table);
         let Some(home) = self.view.graph.node_index(self.home) else { return Vec::new() };
-        makers::nearest(&self.view.graph, home, |peer| self.linked.contains(&peer), count)
+        makers::nearest(&self.view.graph, home, |peer| self.linked.contains(&peer), count, trusted)
     }
 
     fn refresh(&mut self, now: Time, table: &Table) {

@@ -2,14 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use tallow_wire::{Malformed, decode, encode_into};
+use tallow_wire::{Malformed, encode_into, take};
 
 use super::announcement::{Fingerprint, LARGEST_ANNOUNCEMENT};
 use super::table::Position;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// No gossip payload is longer.
-pub const LARGEST_GOSSIP: usize = 60 * 1024;
+pub const LARGEST_GOSSIP: usize = 64 * 1024;
 /// The most fingerprints in a listing.
 pub(super) const MOST_LISTED: usize = 4096;
 /// The most fingerprints in a fetch.
@@ -55,18 +55,24 @@ pub(super) enum Message<'a> {
 }
 
 impl<'a> Message<'a> {
+    const KINDS: u32 = 5;
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![VERSION];
         encode_into(self, &mut bytes);
         bytes
     }
 
-    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+    /// `None` for a kind that only a newer peer knows. Such a peer may also add fields at the end.
+    pub fn decode(bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {
         match bytes {
             _ if bytes.len() > LARGEST_GOSSIP => {
                 Err(Malformed(format!("gossip over {LARGEST_GOSSIP} bytes")))
             }
-            [VERSION, message @ ..] => decode(message),
+            [VERSION, message @ ..] => {
+                let kind: u32 = take(&mut { message })?;
+                (kind < Self::KINDS).then(|| take(&mut { message })).transpose()
+            }
             [version, ..] => Err(Malformed(format!("gossip of unknown version {version}"))),
             [] => Err(Malformed("empty gossip".into())),
         }

@@ -30,6 +30,7 @@ mod tests;
 mod tree;
 mod view;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tallow_wire::{Malformed, NodeId, Now, SecretKey, Time};
@@ -147,8 +148,9 @@ impl Routes {
     }
 
     /// Ways to up to `count` makers, each from a peer to the maker, and through as many peers as possible.
-    pub fn nearest_makers(&mut self, now: Now, count: usize) -> Vec<Vec<NodeId>> {
-        self.finder.nearest_makers(now.time, &self.table, count)
+    /// The nearest few that are `trusted` come on top.
+    pub fn nearest_makers(&mut self, now: Now, count: usize, trusted: &BTreeSet<NodeId>) -> Vec<Vec<NodeId>> {
+        self.finder.nearest_makers(now.time, &self.table, count, trusted)
     }
 
     /// How long a try may go unanswered before it is [`Outcome::Overdue`].

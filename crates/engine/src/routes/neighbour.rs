@@ -49,8 +49,9 @@ impl Neighbour {
 
     /// Returns whether the message brought a node that the table did not know.
     pub fn receive(&mut self, now: Time, bytes: &[u8], table: &mut Table) -> Result<bool, Malformed> {
-        let message = Message::decode(bytes)?;
-        let Some(session) = &mut self.session else { return Ok(false) };
+        let (Some(message), Some(session)) = (Message::decode(bytes)?, &mut self.session) else {
+            return Ok(false);
+        };
         match message {
             Message::Summary(summary) => session.heard = Some(summary),
             Message::List { tag, after } => session.request = Some(Request::List { tag, after }),

@@ -36,7 +36,7 @@ pub struct Step {
     pub method: Method,
     /// What `node` takes when it forwards.
     pub fee: Ppm,
-    /// The lower of the two ends' hints.
+    /// The lower of the two ends' hints, for this direction.
     pub largest_packet: Amount,
     pub largest_bundle: Amount,
 }

@@ -19,8 +19,21 @@ pub struct Offer {
     pub method: Method,
     /// A hint in the lane's method. It is announced rounded down to three significant digits.
     pub largest_packet: Amount,
-    /// A hint like `largest_packet`.
+    /// Hints like `largest_packet`, for what this end sends and for what it takes in.
     pub largest_bundle: Amount,
+    pub largest_bundle_in: Amount,
+}
+
+impl Offer {
+    pub fn unlimited(peer: NodeId, method: Method) -> Self {
+        Self {
+            peer,
+            method,
+            largest_packet: Amount::MAX,
+            largest_bundle: Amount::MAX,
+            largest_bundle_in: Amount::MAX,
+        }
+    }
 }
 
 /// A maker converts between any two of its methods.

@@ -14,8 +14,8 @@ pub const MOST_LANES: usize = 2_500;
 /// The most methods that one node announces.
 pub const MOST_METHODS: usize = 128;
 
-/// The method's place in the list, the peer, and two hints.
-const LANE_BYTES: usize = 1 + 16 + 2 + 2;
+/// The method's place in the list, the peer, and three hints.
+const LANE_BYTES: usize = 1 + 16 + 3 * 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Terms<'a> {
@@ -41,6 +41,7 @@ pub(super) struct Lane {
     pub peer: NodeId,
     pub largest_packet: Hint,
     pub largest_bundle: Hint,
+    pub largest_bundle_in: Hint,
 }
 
 /// An amount to three significant digits, as `1000 * exponent + digits`. Round figures stay exact.
@@ -63,13 +64,20 @@ impl Lane {
         let mut bytes = [self.method; LANE_BYTES];
         bytes[1..17].copy_from_slice(&self.peer.0);
         bytes[17..19].copy_from_slice(&self.largest_packet.0.to_be_bytes());
-        bytes[19..].copy_from_slice(&self.largest_bundle.0.to_be_bytes());
+        bytes[19..21].copy_from_slice(&self.largest_bundle.0.to_be_bytes());
+        bytes[21..].copy_from_slice(&self.largest_bundle_in.0.to_be_bytes());
         bytes
     }
 
-    fn unpack(&[method, peer @ .., a, b, c, d]: &[u8; LANE_BYTES]) -> Self {
+    fn unpack(&[method, peer @ .., a, b, c, d, e, f]: &[u8; LANE_BYTES]) -> Self {
         let hint = |bytes| Hint(u16::from_be_bytes(bytes));
-        Self { method, peer: NodeId(peer), largest_packet: hint([a, b]), largest_bundle: hint([c, d]) }
+        Self {
+            method,
+            peer: NodeId(peer),
+            largest_packet: hint([a, b]),
+            largest_bundle: hint([c, d]),
+            largest_bundle_in: hint([e, f]),
+        }
     }
 
     fn order(&self) -> (u8, u128) {
@@ -94,6 +102,7 @@ impl Terms<'_> {
                 peer: offer.peer,
                 largest_packet: Hint::at_most(offer.largest_packet),
                 largest_bundle: Hint::at_most(offer.largest_bundle),
+                largest_bundle_in: Hint::at_most(offer.largest_bundle_in),
             })
         });
         let mut lanes: Vec<_> = offers.take(MOST_LANES).collect();

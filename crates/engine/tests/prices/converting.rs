@@ -12,7 +12,11 @@ const fn whole(units: u32) -> Amount {
     Amount::whole(units)
 }
 
-fn limited(position: u64, loss: u64) -> MakerSettings {
+fn amount(text: &str) -> Amount {
+    text.parse().unwrap()
+}
+
+pub fn limited(position: u64, loss: u64) -> MakerSettings {
     let mut settings = MakerSettings { loss_budget: Total::whole(loss), ..settings() };
     settings.position_limits.values_mut().for_each(|limit| *limit = Total::whole(position));
     settings
@@ -44,29 +48,32 @@ fn conversion_is_exact_and_rounds_down() {
 fn the_ratio_is_the_right_way_up_and_a_round_trip_loses_the_spread() {
     let mut mesh = Mesh::lone(MakerSettings { spread_ppm: Ppm(5000), ..settings() }, "10");
     let bought = mesh.trade(0, usd(), eur(), whole(100)).unwrap();
-    assert_eq!(bought, "9.9".parse().unwrap());
-    assert_eq!(mesh.trade(0, eur(), usd(), bought), Ok("98.01".parse().unwrap()));
+    assert_eq!(bought, "9.90025".parse().unwrap());
+    assert_eq!(mesh.trade(0, eur(), usd(), bought), Ok(amount("98.014950062")));
 }
 
 #[test]
 fn a_prepare_takes_depth_and_a_reject_returns_it() {
     let mut mesh = Mesh::lone(MakerSettings { depth: whole(400), step_ppm: Ppm(5000), ..settings() }, "1");
     let fills: Vec<Fill> = (0..4).map(|_| mesh.convert(0, usd(), eur(), whole(100)).unwrap()).collect();
-    assert_eq!(fills.iter().map(|fill| fill.given).collect::<Vec<_>>(), [100, 99, 98, 97].map(whole));
+    assert_eq!(
+        fills.iter().map(|fill| fill.given).collect::<Vec<_>>(),
+        ["100", "99.0025", "98.01", "97.0225"].map(amount)
+    );
     assert_eq!(mesh.convert(0, usd(), eur(), whole(1)), Err(Refusal::NoDepth));
     mesh.nodes[0].prices.cancel(fills[0]);
-    assert_eq!(mesh.trade(0, usd(), eur(), whole(100)), Ok(whole(97)));
+    assert_eq!(mesh.trade(0, usd(), eur(), whole(100)), Ok(amount("97.0225")));
 
     mesh.run(1000);
     mesh.nodes[0].prices.cancel(fills[1]);
     assert_eq!(mesh.convert(0, usd(), eur(), whole(401)), Err(Refusal::OverDepth), "old depth is not added");
-    assert_eq!(mesh.trade(0, usd(), eur(), whole(400)), Ok(whole(394)));
+    assert_eq!(mesh.trade(0, usd(), eur(), whole(400)), Ok(amount("394.035")));
 }
 
 #[test]
 fn ladders_shrink_to_what_can_be_funded() {
     let mut mesh = Mesh::lone(settings(), "2");
-    mesh.nodes[0].wiring.fundable.insert(eur(), Total::whole(50));
+    mesh.nodes[0].wiring.own_funds.insert(eur(), Total::whole(50));
     mesh.run(1000);
     assert_eq!(
         mesh.view(0).snapshots[0].ladders[0].asks,
@@ -154,9 +161,8 @@ fn a_one_way_corridor_flows_for_as_long_as_a_treasury_works_it_off() {
     for second in 0..200 {
         mesh.trade(0, usd(), eur(), whole(100)).unwrap();
         if second % 2 == 1 {
-            let moved = Total::whole(100 * (second + 1));
-            mesh.nodes[0].wiring.flows =
-                [(usd(), (Total::ZERO, moved)), (eur(), (moved, Total::ZERO))].into();
+            mesh.rebalance(0, usd(), -200);
+            mesh.rebalance(0, eur(), 200);
         }
         mesh.run(1000);
     }
@@ -165,8 +171,8 @@ fn a_one_way_corridor_flows_for_as_long_as_a_treasury_works_it_off() {
 #[test]
 fn capital_from_outside_never_widens_a_position_limit() {
     let mut mesh = Mesh::lone(limited(100, 100), "1");
-    let capital = Total::whole(1_000_000);
-    mesh.nodes[0].wiring.flows = [(usd(), (Total::ZERO, capital)), (eur(), (capital, Total::ZERO))].into();
+    mesh.rebalance(0, usd(), -1_000_000);
+    mesh.rebalance(0, eur(), 1_000_000);
     mesh.run(1000);
     mesh.trade(0, usd(), eur(), whole(100)).unwrap();
     mesh.restart(0);
@@ -176,7 +182,7 @@ fn capital_from_outside_never_widens_a_position_limit() {
 
 #[test]
 fn a_seesaw_of_false_prices_costs_no_more_than_the_bound_across_restarts() {
-    let mut mesh = Mesh::lone(limited(1000, 500), "1");
+    let mut mesh = Mesh::lone(MakerSettings { band_ppm: Ppm::WHOLE, ..limited(1000, 500) }, "1");
     let bound = mesh.view(0).risk.unwrap().bound;
     // A EUR is truly worth a USD. The trader buys it when it is quoted cheap, and sells it back when dear.
     let mut gained = Total::ZERO;
@@ -198,6 +204,33 @@ fn a_seesaw_of_false_prices_costs_no_more_than_the_bound_across_restarts() {
     mesh.nodes[0].prices.adjust(Adjustment::ResetLoss);
     mesh.run(1000);
     assert!(mesh.trade(0, usd(), eur(), whole(1)).is_ok());
+}
+
+#[test]
+fn what_the_shown_bids_and_asks_make_is_what_is_paid() {
+    let terms =
+        MakerSettings { depth: whole(4000), spread_ppm: Ppm(20_000), step_ppm: Ppm(10_000), ..settings() };
+    let mut mesh = Mesh::lone(terms, "0.00775");
+    let ladders = mesh.view(0).snapshots.remove(0).ladders;
+    let (bids, asks) = (&ladders[0].bids, &ladders[2].asks);
+    // 150,000 is worth 1,162.50: all of the first rung, and 162.50 of the second.
+    let at = |rung: usize, value: f64| {
+        value / 0.00775 * bids[rung].price.steps() as f64 / asks[rung].price.steps() as f64
+    };
+    let paid = mesh.trade(0, eur(), usd(), whole(150_000)).unwrap();
+    assert_eq!(paid, amount("1113.29625"));
+    assert!((at(0, 1000.0) + at(1, 162.5) - 1113.29625).abs() < 1e-6);
+}
+
+#[test]
+fn swaps_in_flight_count_against_what_can_be_paid_out_after_a_repricing() {
+    let mut mesh = Mesh::lone(settings(), "1");
+    mesh.nodes[0].wiring.own_funds.insert(eur(), Total::whole(100));
+    mesh.run(1000);
+    mesh.convert(0, usd(), eur(), whole(70)).unwrap();
+    mesh.run(1000);
+    assert_eq!(mesh.convert(0, usd(), eur(), whole(31)), Err(Refusal::NoDepth));
+    assert_eq!(mesh.trade(0, usd(), eur(), whole(30)), Ok(whole(30)));
 }
 
 proptest! {

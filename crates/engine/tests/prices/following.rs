@@ -1,18 +1,18 @@
 //! Makers that price from other makers.
 
 use tallow_engine::prices::*;
-use tallow_money::Amount;
+use tallow_money::{Amount, Ppm};
 
 use crate::mesh::*;
 
 const FOLLOWER: usize = 3;
 const STALE: Result<Amount, QuoteError> = Err(QuoteError::Refused(Refusal::Stale));
 
-/// Leaders 0 and 1 are the follower's peers. Leader 2 lies beyond relay 4.
+/// Leaders 0 and 1 are the follower's peers. Leader 2 lies beyond relay 4. All three believe any move at once.
 fn followers(feeds: [&'static str; 3]) -> Mesh {
     let mut mesh = Mesh::new(5, [(0, FOLLOWER), (1, FOLLOWER), (2, 4), (4, FOLLOWER)]);
     for (leader, feed) in feeds.into_iter().enumerate() {
-        mesh.make(leader, settings(), Some(feed));
+        mesh.make(leader, MakerSettings { band_ppm: Ppm::WHOLE, ..settings() }, Some(feed));
     }
     mesh.nodes[FOLLOWER].wiring.routes.insert(id(2), vec![id(4), id(2)]);
     mesh.make(FOLLOWER, MakerSettings { follow: [0, 1, 2].map(id).into(), ..settings() }, None);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallow_engine::prices::*;
-use tallow_journal::{Position, Urgency};
+use tallow_journal::Urgency;
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{NodeId, Now, SecretKey, Time, WallTime, decode, encode};
 
@@ -40,7 +40,7 @@ pub fn settings() -> MakerSettings {
 }
 
 enum Logged {
-    Record(Vec<u8>),
+    Record(Record),
     Fill(Fill),
 }
 
@@ -52,8 +52,9 @@ pub struct Wiring {
     durable: usize,
     pub disk_is_stuck: bool,
     pub routes: BTreeMap<NodeId, Vec<NodeId>>,
-    pub fundable: BTreeMap<Method, Total>,
-    pub flows: BTreeMap<Method, (Total, Total)>,
+    pub own_funds: BTreeMap<Method, Total>,
+    /// The records that the node waits for.
+    committing: Vec<Record>,
     pub events: Vec<PriceEvent>,
 }
 
@@ -62,16 +63,16 @@ impl Port for Wiring {
         self.sent.push((peer, bytes.to_vec()));
     }
 
-    fn append(&mut self, urgency: Urgency, record: Record) -> Position {
-        self.log.push(Logged::Record(encode(&record)));
-        if urgency == Urgency::Now && !self.disk_is_stuck {
-            self.sync();
-        }
-        Position(self.log.len() as u64)
+    fn append(&mut self, _: Urgency, record: Record) {
+        self.log.push(Logged::Record(record));
     }
 
-    fn committed(&self) -> Position {
-        Position(self.durable as u64)
+    fn commit(&mut self, record: Record) {
+        self.append(Urgency::Now, record.clone());
+        self.committing.push(record);
+        if !self.disk_is_stuck {
+            self.sync();
+        }
     }
 
     fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>> {
@@ -82,12 +83,8 @@ impl Port for Wiring {
         self.routes.values().cloned().collect()
     }
 
-    fn fundable(&self, method: Method) -> Total {
-        self.fundable.get(&method).copied().unwrap_or(Total::MAX)
-    }
-
-    fn outside_flow(&self, method: Method) -> (Total, Total) {
-        self.flows.get(&method).copied().unwrap_or_default()
+    fn own_funds(&self, method: Method) -> Total {
+        self.own_funds.get(&method).copied().unwrap_or(Total::MAX)
     }
 
     fn event(&mut self, event: PriceEvent) {
@@ -161,6 +158,21 @@ impl Mesh {
         (node.settings, node.feed) = (Some(settings), feed);
     }
 
+    /// Gives a maker one reading, dated now.
+    pub fn read(&mut self, node: usize, prices: &[(&str, &str)]) -> Result<(), String> {
+        let prices = prices.iter().map(|(asset, price)| (asset.parse().unwrap(), price.parse().unwrap()));
+        let now = self.now(node);
+        self.nodes[node].prices.feed(now, Reading { prices: prices.collect(), read_at: now.wall })?;
+        self.settle_down();
+        Ok(())
+    }
+
+    /// The maker's own money comes into its hub account, or leaves it.
+    pub fn rebalance(&mut self, node: usize, method: Method, units: i128) {
+        let now = self.now(node);
+        self.nodes[node].prices.note_own_money(method, units * i128::from(Amount::whole(1).0), now.wall);
+    }
+
     pub fn now(&self, node: usize) -> Now {
         let wall = (EPOCH_MS + self.elapsed_ms).strict_add_signed(self.nodes[node].skew_ms);
         Now { time: Time(0) + Duration::from_millis(self.elapsed_ms + 1), wall: WallTime(wall) }
@@ -193,6 +205,9 @@ impl Mesh {
         let now = self.now(index);
         let Node { prices, wiring, .. } = &mut self.nodes[index];
         prices.poll(now, wiring);
+        if wiring.durable == wiring.log.len() || !wiring.disk_is_stuck {
+            wiring.committing.drain(..).for_each(|record| prices.on_durable(&record));
+        }
         for (peer, bytes) in std::mem::take(&mut wiring.sent) {
             let to = self.places[&peer];
             assert!(self.links.contains(&(index, to)), "{index} wrote to {to}, which is not its peer");
@@ -212,9 +227,10 @@ impl Mesh {
         let Node { prices, wiring, settings, .. } = &mut self.nodes[index];
         *prices = Prices::new(&key(index));
         wiring.log.truncate(wiring.durable);
+        wiring.committing.clear();
         for logged in &wiring.log {
             match logged {
-                Logged::Record(bytes) => prices.replay(decode(bytes).unwrap()),
+                Logged::Record(record) => prices.replay(record.clone()),
                 Logged::Fill(fill) => prices.replay_fill(*fill),
             }
         }
@@ -229,7 +245,7 @@ impl Mesh {
 
     pub fn checkpoint(&mut self, index: usize) {
         let Node { prices, wiring, .. } = &mut self.nodes[index];
-        wiring.log = prices.checkpoint().map(|record| Logged::Record(encode(&record))).collect();
+        wiring.log = prices.checkpoint().map(Logged::Record).collect();
         wiring.sync();
     }
 
@@ -303,9 +319,13 @@ impl Mesh {
 
     /// Has a puppet answer the last ask that it heard.
     pub fn answer(&mut self, puppet: usize, asker: usize, bytes: &[u8]) {
+        self.answer_with(puppet, asker, Parcel { left_ms: u32::MAX, bytes });
+    }
+
+    pub fn answer_with(&mut self, puppet: usize, asker: usize, parcel: Parcel<'_>) {
         let ask = self.nodes[puppet].heard.pop().unwrap();
         let Ok(Message::Ask { id, .. }) = decode(&ask) else { panic!("the puppet was not asked") };
-        let parcel = Some(Parcel { left_ms: u32::MAX, bytes });
+        let parcel = Some(parcel);
         self.deliver(puppet, asker, &encode(&Message::Answer { id, parcel }));
         self.settle_down();
     }

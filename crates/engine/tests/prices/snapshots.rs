@@ -129,6 +129,7 @@ fn only_a_sequence_ahead_of_the_clock_waits_for_the_disk() {
 
         mesh.nodes[READER].wiring.sync();
         mesh.poll(READER);
+        mesh.settle_down();
         assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
         assert_eq!(mesh.nodes[READER].wiring.events, [PriceEvent::Arrived { maker: id(MAKER) }]);
     }
@@ -172,6 +173,7 @@ fn nothing_is_signed_until_its_sequence_is_reserved_on_disk() {
     assert_eq!(mesh.view(0).counters.published, 0);
     mesh.nodes[0].wiring.sync();
     mesh.poll(0);
+    mesh.settle_down();
     assert_eq!(mesh.view(0).counters.published, 1);
 }
 
@@ -204,7 +206,7 @@ fn invented_makers_neither_grow_the_cache_nor_push_out_one_in_use() {
     let lower = mesh.snapshot(MAKER, 4).head.sequence;
     for invented in 1000..2500 {
         let via = vec![id(READER), id(LIAR), id(invented)];
-        mesh.deliver(LIAR, READER, &encode(&Message::Ask { id: invented as u64, via, lasting_ms: 0 }));
+        mesh.deliver(MAKER, READER, &encode(&Message::Ask { id: invented as u64, via, lasting_ms: 0 }));
         mesh.settle_down();
         let mut snapshot = mesh.snapshot(LIAR, 1);
         snapshot.head.maker = key(invented).public();
@@ -214,6 +216,15 @@ fn invented_makers_neither_grow_the_cache_nor_push_out_one_in_use() {
     let view = mesh.view(READER);
     assert_eq!((view.counters.accepted, view.snapshots.len()), (1501, 1024));
     assert_eq!(issue_numbered(&mut mesh, lower), Err(Rejection::Superseded));
+}
+
+#[test]
+fn a_newer_peers_kinds_of_message_and_added_fields_are_ignored() {
+    let mut mesh = subscribed();
+    mesh.deliver(MAKER, READER, &[99, 1, 2, 3]);
+    let push = encode(&Message::Push(Parcel { left_ms: 3000, bytes: &sealed(&mesh, 1) }));
+    mesh.deliver(MAKER, READER, &[push, vec![7; 9]].concat());
+    assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
 }
 
 proptest! {

@@ -133,3 +133,79 @@ fn two_hundred_subscribers_get_every_snapshot_for_one_signature_each_second() {
     assert_eq!(mesh.view(0).counters.published, 2);
     assert!(mesh.nodes[1..].iter().all(|node| node.prices.counters().accepted == 5));
 }
+
+fn ask(mesh: &mut Mesh, from: usize, via: &[usize], number: u64) {
+    let message =
+        Message::Ask { id: number, via: via.iter().copied().map(id).collect(), lasting_ms: u32::MAX };
+    mesh.deliver(from, via[0], &encode(&message));
+    mesh.settle_down();
+}
+
+#[test]
+fn an_extension_is_signed_relayed_and_ignored() {
+    let mut mesh = chain();
+    mesh.nodes[5].is_puppet = true;
+    let extended = mesh.snapshot(0, 1).seal_extended(&key(0), b"from a later version");
+    let mut altered = extended.clone();
+    *altered.iter_mut().nth_back(64).unwrap() ^= 1;
+    for (bytes, quote) in [(altered, Err(QuoteError::Missing)), (extended, QUOTED)] {
+        mesh.fetch(3, &[2, 5, 0]);
+        mesh.answer(5, 2, &bytes);
+        assert_eq!(mesh.quote(3, 0), quote);
+    }
+}
+
+#[test]
+fn a_false_left_ms_does_not_block_honest_copies() {
+    let mut mesh = chain();
+    mesh.nodes[5].is_puppet = true;
+    ask(&mut mesh, 5, &[0], 1);
+    let answer = mesh.nodes[5].heard.pop().unwrap();
+    let genuine = Message::read(&answer).unwrap().unwrap().parcel().unwrap();
+    ask(&mut mesh, 4, &[2, 5, 0], 2);
+    mesh.answer_with(5, 2, Parcel { left_ms: 5, ..genuine });
+    mesh.run(10);
+    mesh.fetch(3, &[2, 1, 0]);
+    mesh.run(2000);
+    assert_eq!((mesh.quote(2, 0), mesh.quote(3, 0)), (QUOTED, QUOTED));
+}
+
+#[test]
+fn a_false_left_ms_does_not_end_a_live_price() {
+    let mut mesh = chain();
+    mesh.nodes[5].is_puppet = true;
+    mesh.fetch(2, &[1, 0]);
+    mesh.run(100);
+    ask(&mut mesh, 4, &[2, 5, 0], 1);
+    let newer = mesh.snapshot(0, 1).seal(&key(0));
+    mesh.answer_with(5, 2, Parcel { left_ms: 5, bytes: &newer });
+    assert_eq!(mesh.view(2).counters.accepted, 2);
+    mesh.run(2000);
+    assert_eq!(mesh.quote(2, 0), QUOTED);
+}
+
+#[test]
+fn an_ask_that_loops_is_refused_and_not_passed_on() {
+    let mut mesh = chain();
+    mesh.nodes[4].is_puppet = true;
+    for (number, via) in (0..).zip([&[2, 1, 2, 1, 2, 1, 0][..], &[2, 1, 5, 1, 0], &[2, 4, 0]]) {
+        ask(&mut mesh, 4, via, number);
+        let answer = mesh.nodes[4].heard.pop().unwrap();
+        assert!(matches!(Message::read(&answer), Ok(Some(Message::Answer { parcel: None, .. }))), "{via:?}");
+    }
+    assert_eq!(mesh.view(2).counters.asks_sent, 0);
+}
+
+#[test]
+fn relayed_asks_leave_room_for_other_peers_and_for_a_nodes_own() {
+    let mut mesh = Mesh::new(9, [(0, 1), (1, 2), (2, 3), (2, 4), (2, 5), (2, 6), (1, 7)]);
+    [0, 7].into_iter().for_each(|maker| mesh.make(maker, settings(), Some("2")));
+    mesh.run(5010);
+    let flood = |mesh: &mut Mesh, from| (0..500).for_each(|number| ask(mesh, from, &[2, 1, 8], number));
+    flood(&mut mesh, 4);
+    mesh.fetch(3, &[2, 1, 0]);
+    assert_eq!(mesh.quote(3, 0), QUOTED);
+    [5, 6].into_iter().for_each(|from| flood(&mut mesh, from));
+    mesh.fetch(2, &[1, 7]);
+    assert_eq!(mesh.quote(2, 7), QUOTED);
+}

@@ -1,41 +1,57 @@
 //! A sender holds a quote against other makers' prices.
 
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
 use tallow_engine::prices::*;
 use tallow_money::{Amount, Ppm};
+use tallow_wire::NodeId;
 
 use crate::mesh::*;
 
 const SENDER: usize = 0;
+static DIRECT: LazyLock<[NodeId; 1]> = LazyLock::new(|| [id(1)]);
+const UNCONFIRMED: Result<(), QuoteError> = Err(QuoteError::Refused(Refusal::Unconfirmed));
 const OFF_MARKET: Result<(), QuoteError> = Err(QuoteError::Refused(Refusal::OffMarket));
 
 /// Each of the sender's peers is a maker, and sits on its panel.
 fn panel(feeds: &[&'static str]) -> Mesh {
-    let mut mesh = Mesh::new(feeds.len() + 1, (1..=feeds.len()).map(|maker| (SENDER, maker)));
-    for (maker, feed) in (1..).zip(feeds) {
+    tree(&feeds.iter().map(|feed| (SENDER, *feed)).collect::<Vec<_>>())
+}
+
+/// Makers from 1 on, each linked to the sender or to one of its peers.
+fn tree(makers: &[(usize, &'static str)]) -> Mesh {
+    let mut mesh =
+        Mesh::new(makers.len() + 1, (1..).zip(makers).map(|(maker, (behind, _))| (*behind, maker)));
+    for (maker, &(behind, feed)) in (1..).zip(makers) {
         mesh.make(maker, settings(), Some(feed));
-        mesh.nodes[SENDER].wiring.routes.insert(id(maker), vec![id(maker)]);
+        let via = [behind, maker].into_iter().filter(|node| *node != SENDER).map(id).collect();
+        mesh.nodes[SENDER].wiring.routes.insert(id(maker), via);
     }
     mesh.run(5010);
     mesh
 }
 
 /// Maker 1 offers this many USD for 100 EUR.
-fn offer(usd_given: u32) -> Quoted {
+fn offer(usd_given: u32) -> Quoted<'static> {
     let (taken, given) = (Amount::whole(100), Amount::whole(usd_given));
-    Quoted { maker: id(1), from: eur(), to: usd(), taken, given, needs_backing: true }
+    Quoted { maker: id(1), via: &*DIRECT, from: eur(), to: usd(), taken, given, needs_backing: true }
 }
 
-fn vet_at_once(mesh: &mut Mesh, quoted: Quoted) -> Result<(), QuoteError> {
+fn vet_at_once(mesh: &mut Mesh, quoted: Quoted<'_>) -> Result<(), QuoteError> {
     let now = mesh.now(SENDER);
-    mesh.nodes[SENDER].prices.vet(now, &quoted, Ppm(20_000))
+    mesh.nodes[SENDER].prices.vet(now, &quoted, Ppm(20_000), &BTreeSet::new())
 }
 
 /// Waits for the panel, and then for a wider one.
-fn vet_offer(mesh: &mut Mesh, quoted: Quoted) -> Result<(), QuoteError> {
+fn vet_offer(mesh: &mut Mesh, quoted: Quoted<'_>) -> Result<(), QuoteError> {
     for _ in 0..2 {
         if vet_at_once(mesh, quoted) == Err(QuoteError::Missing) {
             mesh.settle_down();
-            assert_eq!(mesh.nodes[SENDER].wiring.events.pop(), Some(PriceEvent::Arrived { maker: id(1) }));
+            assert_eq!(
+                mesh.nodes[SENDER].wiring.events.pop(),
+                Some(PriceEvent::Arrived { maker: quoted.maker })
+            );
         }
     }
     vet_at_once(mesh, quoted)
@@ -55,9 +71,9 @@ fn a_quote_far_from_the_others_is_refused_even_with_an_accomplice() {
 
 #[test]
 fn a_quote_that_will_set_a_minimum_needs_a_majority_and_one_backer() {
-    assert_eq!(vet(&mut panel(&["1"]), 100), Err(Refusal::Unconfirmed.into()));
-    assert_eq!(vet(&mut panel(&["1", "2"]), 100), Err(Refusal::Unconfirmed.into()));
-    assert_eq!(vet(&mut panel(&["1", "1", "2", "2"]), 100), Err(Refusal::Unconfirmed.into()));
+    assert_eq!(vet(&mut panel(&["1"]), 100), UNCONFIRMED);
+    assert_eq!(vet(&mut panel(&["1", "2"]), 100), UNCONFIRMED);
+    assert_eq!(vet(&mut panel(&["1", "1", "2", "2"]), 100), UNCONFIRMED);
     assert_eq!(vet(&mut panel(&["2", "2", "9"]), 200), Ok(()));
 }
 
@@ -96,4 +112,42 @@ fn a_silent_member_holds_up_no_quote() {
     let mut mesh = panel(&["2"; 5]);
     mesh.nodes[2].is_puppet = true;
     assert_eq!(vet(&mut mesh, 200), Ok(()));
+}
+
+#[test]
+fn a_peer_has_one_voice_however_many_makers_stand_behind_it() {
+    let mut mesh = tree(&[(0, "1"), (0, "2"), (0, "2"), (1, "1"), (1, "1"), (1, "1"), (1, "1")]);
+    assert_eq!(vet(&mut mesh, 100), OFF_MARKET);
+    assert_eq!(vet_offer(&mut mesh, Quoted { maker: id(4), via: &[id(1), id(4)], ..offer(100) }), OFF_MARKET);
+    assert_eq!(vet_offer(&mut mesh, Quoted { maker: id(2), via: &[id(2)], ..offer(200) }), Ok(()));
+}
+
+#[test]
+fn a_peer_cannot_vouch_for_a_maker_that_is_reached_through_it() {
+    let mut mesh = tree(&[(0, "1"), (1, "1"), (1, "1")]);
+    assert_eq!(vet(&mut mesh, 100), UNCONFIRMED);
+    assert_eq!(
+        vet_offer(&mut mesh, Quoted { maker: id(2), via: &[id(1), id(2)], ..offer(100) }),
+        UNCONFIRMED
+    );
+    let roundabout = [id(9), id(1), id(2)];
+    assert_eq!(vet_offer(&mut mesh, Quoted { maker: id(2), via: &roundabout, ..offer(100) }), UNCONFIRMED);
+}
+
+#[test]
+fn the_nodes_own_feed_backs_a_quote_and_outranks_its_peers() {
+    let mut mesh = panel(&["1", "1", "1"]);
+    mesh.make(SENDER, settings(), Some("2"));
+    mesh.run(1000);
+    assert_eq!(vet_at_once(&mut mesh, offer(200)), Ok(()));
+    assert_eq!(vet(&mut mesh, 100), OFF_MARKET);
+}
+
+#[test]
+fn a_trusted_maker_vouches_for_another_wherever_it_stands() {
+    let mut mesh = tree(&[(0, "2"), (1, "2")]);
+    assert_eq!(vet(&mut mesh, 200), UNCONFIRMED);
+    let now = mesh.now(SENDER);
+    let mut vet = |given| mesh.nodes[SENDER].prices.vet(now, &offer(given), Ppm(20_000), &[id(2)].into());
+    assert_eq!((vet(200), vet(100)), (Ok(()), OFF_MARKET));
 }

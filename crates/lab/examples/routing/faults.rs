@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use tallow_engine::routes::{Conversions, Offer, Outcome, Path, Refusal, Routes};
 use tallow_lab::plan::{Plan, Process, Target, WARM_UP};
 use tallow_lab::traffic::Traffic;
-use tallow_money::{Amount, Ppm};
+use tallow_money::Ppm;
 
 use crate::tally::{MOST_TRIES, Tally, Timeline, merge, sum};
 use crate::world::{World, at};
@@ -58,12 +58,9 @@ fn lure(world: &mut World<'_>) {
         let profile = &mut world.profiles[node];
         profile.fee = Ppm(0);
         profile.converts = Some(Conversions { methods: methods.clone(), spread: Ppm(0) });
-        profile.lanes.extend(hostile.iter().map(|&accomplice| Offer {
-            peer: plan.nodes[accomplice].id,
-            method: methods[0],
-            largest_packet: Amount::MAX,
-            largest_bundle: Amount::MAX,
-        }));
+        profile.lanes.extend(
+            hostile.iter().map(|&accomplice| Offer::unlimited(plan.nodes[accomplice].id, methods[0])),
+        );
     }
 }
 

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::frame::Frame;
 use tallow_engine::routes::{Conversions, Offer, Profile, Routes};
-use tallow_money::{Amount, Method, Ppm};
+use tallow_money::{Method, Ppm};
 use tallow_wire::{Conn, NetEvent, NodeId, Now, PublicKey, SecretKey, Time, decode, earliest, encode};
 
 use super::{Cue, Part};
@@ -53,7 +53,10 @@ impl FalseRoutes {
             cue: part.cue.clone(),
             key: part.key.clone(),
             peers: peers.map(|peer| peer.key).collect(),
-            lanes: real.chain(false_ones).map(|(peer, method)| boundless(peer.node_id(), method)).collect(),
+            lanes: real
+                .chain(false_ones)
+                .map(|(peer, method)| Offer::unlimited(peer.node_id(), method))
+                .collect(),
             methods,
             invented: VecDeque::new(),
             voice: None,
@@ -68,11 +71,16 @@ impl FalseRoutes {
         let (home, method) = (self.key.public().node_id(), self.methods[0]);
         let key = SecretKey::from_seed(self.rng.random());
         let (id, mut invented) = (key.public().node_id(), Routes::new(&key));
-        invented.announce(now, 1, Profile { lanes: vec![boundless(home, method)], ..Profile::default() });
+        invented.announce(
+            now,
+            1,
+            Profile { lanes: vec![Offer::unlimited(home, method)], ..Profile::default() },
+        );
         self.invented.truncate(INVENTED_PEERS - 1);
         self.invented.push_front(id);
 
-        let lanes = self.lanes.iter().copied().chain(self.invented.iter().map(|id| boundless(*id, method)));
+        let lanes =
+            self.lanes.iter().copied().chain(self.invented.iter().map(|id| Offer::unlimited(*id, method)));
         let converts = Some(Conversions { methods: self.methods.clone(), spread: Ppm(0) });
         voice.announce(now, now.wall.0, Profile { fee: Ppm(0), lanes: lanes.collect(), converts });
         voice.adopt(now, &invented);
@@ -136,8 +144,4 @@ impl Layer for FalseRoutes {
     fn deadline(&self) -> Option<Time> {
         earliest([Some(self.next_lie), self.voice.as_ref().and_then(Routes::deadline)])
     }
-}
-
-fn boundless(peer: NodeId, method: Method) -> Offer {
-    Offer { peer, method, largest_packet: Amount::MAX, largest_bundle: Amount::MAX }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use tallow_engine::routes::{Conversions, Offer, Path, Planner, Profile};
-use tallow_money::{Amount, Method};
+use tallow_money::Method;
 use tallow_wire::NodeId;
 
 use super::Plan;
@@ -140,7 +140,7 @@ pub fn profile(plan: &Plan, node: usize) -> Profile {
     let offer = |&lane: &usize| {
         let lane = &plan.lanes[lane];
         let (peer, method) = (plan.nodes[lane.peer_of(node)].id, plan.methods[lane.method].name);
-        Offer { peer, method, largest_packet: Amount::MAX, largest_bundle: Amount::MAX }
+        Offer::unlimited(peer, method)
     };
     let methods: Vec<_> = plan.traded(node).into_iter().map(|method| plan.methods[method].name).collect();
     Profile {

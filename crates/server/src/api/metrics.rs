@@ -220,6 +220,8 @@ fn risk(out: &mut Out, PricesView { risk, .. }: &PricesView) -> fmt::Result {
     out.each(Gauge, "maker_loss", "What wrong prices have cost, in the maker's unit", loss)?;
     let budget = risk.iter().map(|risk| ([], risk.loss_budget.to_f64()));
     out.each(Gauge, "maker_loss_budget", "The loss at which the maker stops", budget)?;
+    let paused = risk.iter().map(|risk| ([], flag(risk.paused)));
+    out.each(Gauge, "maker_paused", "Whether the operator has pulled the maker's quotes", paused)?;
     let held = || risk.iter().flat_map(|risk| &risk.positions);
     let all = || held().map(|position| ([("asset", position.asset.to_string())], position));
     let positions =

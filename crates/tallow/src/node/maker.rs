@@ -1,4 +1,4 @@
-//! Lets a maker that has reached one of its limits go on.
+//! Pulls a maker's quotes, and lets one that has stopped go on.
 
 use clap::Subcommand;
 use tallow_engine::prices::{Adjustment, PricesView};
@@ -9,6 +9,10 @@ use crate::exit::Exit;
 
 #[derive(Subcommand)]
 pub enum MakerAction {
+    /// Pull all quotes, and keep the terms, the positions and the loss
+    Pause,
+    /// Quote again after a pause
+    Resume,
     /// Accept the loss so far, and start the loss budget again
     ResetLoss,
     /// Say that the position in an asset has been covered elsewhere
@@ -20,6 +24,8 @@ impl MakerAction {
         let risk = node.get::<PricesView>("/v1/prices").await?.risk;
         let risk = risk.ok_or_else(|| Exit::Refused.because("the node is not a maker"))?;
         let (adjustment, done) = match self {
+            Self::Pause => (Adjustment::Pause, "Pulled all quotes".into()),
+            Self::Resume => (Adjustment::Resume, "The maker quotes again".into()),
             Self::ResetLoss => (Adjustment::ResetLoss, "The loss budget starts again".into()),
             Self::ClearPosition { asset }
                 if risk.positions.iter().all(|position| position.asset != asset) =>

@@ -98,11 +98,12 @@ pub async fn prices(node: &Node) -> anyhow::Result<()> {
     })
 }
 
-fn risk(RiskView { unit, loss, loss_budget, positions, .. }: &RiskView) -> String {
+fn risk(RiskView { unit, loss, loss_budget, paused, positions, .. }: &RiskView) -> String {
     let rows =
         positions.iter().map(|position| row![position.asset, position.long, position.short, position.limit]);
     let positions = table(["asset", "long", "short", "limit"], rows);
-    format!("\n\nThis maker has lost {loss} of its budget of {loss_budget} {unit}.\n\n{positions}")
+    let paused = if *paused { "Its quotes are pulled, until `tallow maker resume`.\n\n" } else { "" };
+    format!("\n\nThis maker has lost {loss} of its budget of {loss_budget} {unit}.\n\n{paused}{positions}")
 }
 
 async fn show_lanes<const N: usize>(

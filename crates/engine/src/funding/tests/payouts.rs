@@ -41,7 +41,7 @@ fn p6_a_payout_waits_for_as_long_as_the_account_is_short() {
     world.deposit(NODE, usd("50"));
     world.run(0.5);
     assert_eq!(world.payout("out", "60", None), Ok(PayoutState::Paid));
-    assert_eq!(world.node.machine.funding.outside_flow(method()), (usd("60"), usd("60")));
+    assert_eq!(world.node.machine.funding.available_and_owed(method()), (usd("0"), usd("0")));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tallow_money::Method;
 use tallow_wire::NodeId;
 
 use super::{Adjacency, DESK, Edge, Graph, Node, NodeIndex, Vertex, VertexIndex};
-use crate::routes::terms::{Hint, Terms};
+use crate::routes::terms::{Lane, Terms};
 
 /// What a pass spends on a node beside its lanes, counted in lanes.
 const NODE_WORK: usize = 8;
@@ -107,7 +107,8 @@ impl Builder {
                 if let Some(back) = back {
                     let edge = &mut offered.edges[place];
                     edge.largest_packet = edge.largest_packet.min(back.largest_packet);
-                    edge.largest_bundle = edge.largest_bundle.min(back.largest_bundle);
+                    edge.largest_bundle = edge.largest_bundle.min(back.largest_bundle_in);
+                    edge.largest_bundle_in = edge.largest_bundle_in.min(back.largest_bundle);
                 }
             }
         }
@@ -134,7 +135,7 @@ impl Graph {
     /// Adds the edges that one node claims for its vertices.
     fn offer_edges(&self, node: usize, terms: &Terms<'_>, offered: &mut Adjacency) -> usize {
         let node = &self.nodes[node];
-        let inner = |to| Edge { to, largest_packet: Hint::default(), largest_bundle: Hint::default() };
+        let inner = |to| Edge { to, ..Edge::default() };
         let ports = || node.vertices.clone().zip(&terms.methods);
         let mut lanes = terms.lanes().filter(|lane| lane.peer != node.id).peekable();
         for (place, (port, held)) in ports().enumerate() {
@@ -142,7 +143,8 @@ impl Graph {
             let in_method = std::iter::from_fn(|| lanes.next_if(|lane| usize::from(lane.method) == place));
             let to_peers = in_method.filter_map(|lane| {
                 let to = self.vertex(self.node_index(lane.peer)?, method)?;
-                Some(Edge { to, largest_packet: lane.largest_packet, largest_bundle: lane.largest_bundle })
+                let Lane { largest_packet, largest_bundle, largest_bundle_in, .. } = lane;
+                Some(Edge { to, largest_packet, largest_bundle, largest_bundle_in })
             });
             offered.push_vertex(to_peers.chain(held.converted.then(|| inner(node.vertices.end - 1))));
         }

@@ -45,11 +45,15 @@ struct Vertex {
     method: u32,
 }
 
-#[derive(Clone, Copy)]
+/// Packed, because edges are most of a graph.
+#[derive(Clone, Copy, Default)]
+#[repr(Rust, packed(2))]
 pub(super) struct Edge {
     pub to: VertexIndex,
     largest_packet: Hint,
+    /// Towards `to`, and back from there.
     largest_bundle: Hint,
+    largest_bundle_in: Hint,
 }
 
 /// An edge in the direction of travel. Those of a path are all lanes.

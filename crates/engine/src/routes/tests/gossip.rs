@@ -180,7 +180,7 @@ fn a_large_table_is_pruned_and_made_a_graph_over_many_rounds_while_the_old_graph
 fn pull_tag(routes: &mut Routes, now: Now) -> Option<u32> {
     let mut begun = None;
     routes.poll(now, &mut |_, bytes| {
-        if let Ok(Message::List { tag, .. }) = Message::decode(bytes) {
+        if let Ok(Some(Message::List { tag, .. })) = Message::decode(bytes) {
             begun = Some(tag);
         }
     });

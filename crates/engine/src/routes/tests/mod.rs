@@ -60,7 +60,13 @@ impl Map {
 
     fn offer(&mut self, node: usize, peer: usize, in_method: usize) {
         let (largest_packet, largest_bundle) = (Amount::whole(20), Amount::whole(400));
-        let offer = Offer { peer: self.ids[peer], method: method(in_method), largest_packet, largest_bundle };
+        let offer = Offer {
+            peer: self.ids[peer],
+            method: method(in_method),
+            largest_packet,
+            largest_bundle,
+            largest_bundle_in: largest_bundle,
+        };
         self.profiles[node].lanes.push(offer);
     }
 
@@ -179,7 +185,7 @@ impl Mesh {
             for (from, node) in self.nodes.iter_mut().enumerate().filter(|_| self.now.time < end) {
                 node.poll(self.now, &mut |to, bytes| {
                     let is_summary =
-                        matches!(message::Message::decode(bytes), Ok(message::Message::Summary(_)));
+                        matches!(message::Message::decode(bytes), Ok(Some(message::Message::Summary(_))));
                     if is_summary || !self.silent.contains(&from) {
                         wire.push_back((from, self.numbers[&to], bytes.to_vec()));
                     }

@@ -80,14 +80,35 @@ fn errors_name_their_cause() {
 #[test]
 fn the_largest_profile_is_cut_to_what_one_message_carries() {
     let name = |index: usize| Method::new(&format!("{index:016}"), &"h".repeat(15)).unwrap();
-    let offer = |index: usize| Offer {
-        peer: NodeId((index as u128).to_be_bytes()),
-        method: name(index % 200),
-        largest_packet: Amount::MAX,
-        largest_bundle: Amount::MAX,
-    };
+    let offer = |index: usize| Offer::unlimited(NodeId((index as u128).to_be_bytes()), name(index % 200));
     let profile = Profile { fee: Ppm(u32::MAX), lanes: (0..6_000).map(offer).collect(), converts: None };
     let announcement = Announcement::sign(&key(0), u64::MAX, &profile);
     assert_eq!(announcement.terms().lanes().len(), MOST_LANES);
     assert_eq!(announcement.terms().methods.len(), MOST_METHODS);
+}
+
+#[test]
+fn a_newer_peers_extension_is_signed_relayed_and_ignored() {
+    let map = Map::of_chains(&[&[0, 1, 2, 3]]);
+    let extended = Announcement::sign_extended(&key(3), 2, &map.profiles[3], b"from a later version");
+    let mut mesh = Mesh::converged(map);
+    mesh.nodes[3].table.set_own(extended.clone());
+    mesh.nodes[3].gossip.wake(mesh.now.time);
+    mesh.run(Duration::from_secs(10));
+    assert_eq!(mesh.nodes[0].table.get(mesh.map.ids[3]).unwrap().bytes(), extended.bytes());
+    assert_eq!(mesh.map.route(&mut mesh.nodes[0], mesh.now, mesh.map.want(USD, 3, USD)), Ok(vec![1, 2, 3]));
+
+    let mut altered = extended.bytes().to_vec();
+    *altered.iter_mut().nth_back(64).unwrap() ^= 1;
+    assert!(!Announcement::parse(&altered).unwrap().is_genuine());
+}
+
+#[test]
+fn a_newer_peers_kinds_of_gossip_and_added_fields_are_ignored() {
+    let map = sample_map();
+    let (mut routes, summary) = (map.informed(0), Message::Summary(Summary { head: 6, digest: 1, nodes: 6 }));
+    let version = summary.encode()[0];
+    assert_eq!(routes.receive(after(1), map.ids[1], &[version, 99, 1, 2, 3]), Ok(()));
+    let longer = [summary.encode(), vec![7; 9]].concat();
+    assert!(matches!(Message::decode(&longer), Ok(Some(Message::Summary(Summary { head: 6, .. })))));
 }

@@ -251,3 +251,16 @@ fn hopeless_payments_leave_the_others_their_second_choices() {
     }
     assert!(routes.find(after(0), &want, &mut |path| *path != first).is_ok());
 }
+
+#[test]
+fn a_lane_is_as_wide_as_what_its_payer_sends_and_its_payee_takes() {
+    let mut map = Map::of_chains(&[&[0, 1]]);
+    let wide = &mut map.profiles[0].lanes[0];
+    (wide.largest_bundle, wide.largest_bundle_in) = (Amount::whole(9_000), Amount::whole(9_000));
+    map.profiles[1].lanes[0].largest_bundle_in = Amount::whole(2_000);
+    let width = |from, to| {
+        let path = map.informed(from).find(after(0), &map.want(USD, to, USD), &mut |_| true);
+        path.unwrap().steps[0].largest_bundle
+    };
+    assert_eq!((width(0, 1), width(1, 0)), (Amount::whole(2_000), Amount::whole(400)));
+}

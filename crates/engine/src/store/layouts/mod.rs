@@ -55,6 +55,8 @@ layout!(
         method: Method,
         largest_packet: Amount,
         largest_bundle: Amount,
+        #[since(2, largest_bundle)]
+        largest_bundle_in: Amount,
     }
 );
 layout!(

@@ -20,14 +20,29 @@ layout!(
         sequence: u64,
     }
 );
-layout!(
-    struct Positions {
-        unit: Option<Name>,
-        loss: Total,
-        assets: BTreeMap<Name, Holding>,
-        flows: BTreeMap<Method, (Total, Total)>,
+
+impl<'a> Stored<'a> for Positions {
+    fn write(&self, out: &mut Vec<u8>) {
+        let Self { unit, loss, assets, traded_since, is_paused } = self;
+        (*unit, *loss).write(out);
+        assets.write(out);
+        traded_since.write(out);
+        is_paused.write(out);
     }
-);
+
+    fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let ((unit, loss), assets) = Stored::read(from)?;
+        let (traded_since, is_paused) = if from.version == 1 {
+            // The hub's totals of deposits and withdrawals, which could not tell whose money had moved.
+            BTreeMap::<Method, (Total, Total)>::read(from)?;
+            Default::default()
+        } else {
+            Stored::read(from)?
+        };
+        Ok(Self { unit, loss, assets, traded_since, is_paused })
+    }
+}
+
 layout!(
     struct Holding {
         quantity: i128,

@@ -1,0 +1,51 @@
+//! What prices need from the rest of the node, and what they give it.
+
+use tallow_journal::Urgency;
+use tallow_money::{Method, Name, Total};
+use tallow_wire::NodeId;
+
+use super::risk::Positions;
+use super::source::Halt;
+
+pub trait Port {
+    fn send(&mut self, peer: NodeId, bytes: &[u8]);
+
+    /// What was just sent to `peer` is a question. A port that watches its links then calls `Prices::set_silent`.
+    fn expect_reply(&mut self, _peer: NodeId) {}
+    fn append(&mut self, urgency: Urgency, record: Record);
+    /// Journals the record at once, and hands it to `Prices::on_durable` when it is on disk.
+    fn commit(&mut self, record: Record);
+    /// From a peer of this node to the maker, over any lanes.
+    fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>>;
+    /// Routes to up to `count` other makers, spread over this node's peers, and to the nearest that it trusts.
+    fn nearest_makers(&mut self, count: usize) -> Vec<Vec<NodeId>>;
+    /// The node's own money in a method: all that it could pay out, less what it owes its customers.
+    fn own_funds(&self, method: Method) -> Total;
+    fn event(&mut self, event: PriceEvent);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// This node has signed no snapshot with a higher sequence number.
+    Reserved(u64),
+    Seen {
+        maker: NodeId,
+        sequence: u64,
+    },
+    /// Replaces all earlier ones, and the fills before it.
+    Positions(Positions),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PriceEvent {
+    /// A fetch has ended and the maker's snapshot is live, or its quotes can now be vetted.
+    Arrived { maker: NodeId },
+    /// A fetch has ended without one. The maker has no price, or a node on the way withheld it.
+    Failed { maker: NodeId },
+    /// This node's own price has expired, and it has stopped converting.
+    Stale,
+    /// This node has stopped converting one asset.
+    Halted { asset: Name, reason: Halt },
+    /// This node has used up its loss budget, and has stopped converting.
+    LossLimit,
+}
