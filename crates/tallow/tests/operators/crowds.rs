@@ -3,8 +3,15 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
+use tallow_ledger::{Frame, Request, ToHub};
+use tallow_net::Client;
 use tallow_server::config::{Config, NodeConfig};
+use tallow_wire::{Endpoint, SecretKey, sha256};
 
 use crate::world::{World, eventually};
 
@@ -74,4 +81,36 @@ fn batches_and_btp_sockets_that_send_nothing_keep_nobody_else_out() {
         world.run("alice", "tallow pay $BOB_ADDRESS 10 KES");
     }
     assert_eq!(world.balance("alice"), "4942.50");
+}
+
+#[test]
+fn made_up_keys_that_idle_or_stream_pings_keep_no_member_from_its_hub() {
+    let mut world = World::after_the_guide();
+    limit_files(&mut world, "hub");
+    let hub =
+        Endpoint { key: world.variable("HUB_KEY").parse().unwrap(), address: ports(&world, "hub").remove(0) };
+    let ping = ToHub { id: 0, request: Request::Ping }.to_bytes();
+    let greet = |number: usize| {
+        let mut stranger =
+            Client::new(&SecretKey::from_seed(sha256(&number.to_be_bytes())), hub.clone()).unwrap();
+        stranger.send(&ping, Instant::now() + Duration::from_secs(60)).unwrap();
+        stranger
+    };
+    let mut strangers: Vec<_> = (0..CROWD).map(greet).collect();
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let give_up = Instant::now() + Duration::from_secs(60);
+            while !is_over.load(Ordering::Relaxed) && Instant::now() < give_up {
+                for stranger in strangers.iter_mut().rev().take(200) {
+                    (0..100).try_for_each(|_| stranger.send(&ping, Instant::now())).ok();
+                }
+            }
+        });
+        world.stop_node("alice", Signal::KILL);
+        world.start("alice", "tallow node");
+        world.run("hub", "tallow ledger deposit $ALICE_INVITE 100 KES --customer main");
+        eventually("the deposit shows", || world.balance("alice") == "5072.50");
+        is_over.store(true, Ordering::Relaxed);
+    });
 }

@@ -3,6 +3,7 @@
 mod crowds;
 mod hubs;
 mod monitoring;
+mod payroll;
 mod restoring;
 mod upgrading;
 mod world;
