@@ -20,6 +20,7 @@ use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
 use crate::settings::Limits;
+use crate::slots::Slots;
 use crate::store::Record;
 pub use crate::store::{Counters, LaneId};
 
@@ -64,7 +65,7 @@ pub enum Full {
 
 #[derive(Debug, Default)]
 pub struct Books {
-    lanes: Vec<Lane>,
+    lanes: Slots<Lane>,
     by_peer: BTreeMap<(PublicKey, Method), LaneId>,
     changed: Vec<LaneId>,
 }
@@ -97,6 +98,11 @@ impl Load {
 impl Lane {
     pub fn counters(&self) -> &Counters {
         &self.counters
+    }
+
+    /// Neither hold was ever funded, as far as the hub has said.
+    pub fn is_blank(&self) -> bool {
+        self.counters == Counters::default()
     }
 
     /// The limits, unless the lane is closed or frozen.
@@ -161,15 +167,25 @@ impl Books {
         self.by_peer.get(&(peer, method)).copied()
     }
 
-    /// Every lane that was ever open.
+    /// Every lane that is open, or was ever funded.
     pub fn iter(&self) -> impl Iterator<Item = (LaneId, &Lane)> {
-        (0..).map(LaneId).zip(&self.lanes)
+        self.lanes.iter().map(|(number, lane)| (LaneId(number as u32), lane))
     }
 
-    /// Lanes are numbered in the order in which journalled settings first name them.
+    /// A lane takes the lowest free number when journalled settings first name it.
     pub(crate) fn find_or_add(&mut self, peer: PublicKey, method: Method) -> LaneId {
-        *self.by_peer.entry((peer, method)).or_insert_with(|| {
-            self.lanes.push(Lane {
+        self.find(peer, method).unwrap_or_else(|| {
+            let id = LaneId(u32::try_from(self.lanes.next_free()).expect("lanes are added by hand"));
+            self.add(id, peer, method);
+            id
+        })
+    }
+
+    pub(crate) fn add(&mut self, id: LaneId, peer: PublicKey, method: Method) {
+        self.by_peer.insert((peer, method), id);
+        self.lanes.insert(
+            id.0 as usize,
+            Lane {
                 peer,
                 method,
                 limits: None,
@@ -183,9 +199,20 @@ impl Books {
                 flying_in: Load::default(),
                 counters: Counters::default(),
                 changed: false,
-            });
-            LaneId(u32::try_from(self.lanes.len() - 1).expect("lanes are added by hand"))
-        })
+            },
+        );
+    }
+
+    /// P1 counts over the life of a lane, so only one that was never funded may be forgotten.
+    pub(crate) fn forget(&mut self, id: LaneId) -> Lane {
+        let lane = self.lanes.remove(id.0 as usize);
+        assert!(lane.is_blank(), "a lane with counters is kept for good");
+        self.by_peer.remove(&(lane.peer, lane.method));
+        // A replay has left all its changes in the list, and the lane's is near the end.
+        if let Some(place) = lane.changed.then(|| self.changed.iter().rposition(|it| *it == id)).flatten() {
+            self.changed.remove(place);
+        }
+        lane
     }
 
     /// Asks funding to look at this lane.

@@ -26,6 +26,7 @@ mod recovery;
 mod request;
 pub mod routes;
 mod settings;
+mod slots;
 mod store;
 mod switch;
 mod timers;

@@ -14,6 +14,7 @@ use crate::event::Event;
 use crate::frame::{BundleId, Frame, Rejection};
 use crate::funding::Funding;
 use crate::link::{LinkId, Links};
+use crate::operator::RemovedPeers;
 use crate::payments::Payments;
 use crate::prices::{self, Prices};
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
@@ -47,6 +48,7 @@ pub struct Node {
     pub(crate) books: Books,
     pub(crate) accounts: Accounts,
     pub(crate) links: Links,
+    pub(crate) removed: RemovedPeers,
     pub(crate) switch: Switch,
     pub(crate) payments: Payments,
     pub(crate) funding: Funding,
@@ -92,6 +94,7 @@ impl Node {
             books: Books::default(),
             accounts: Accounts::default(),
             links: Links::default(),
+            removed: RemovedPeers::default(),
             switch: Switch::new(&key),
             payments: Payments::new(&key),
             funding: Funding::default(),
@@ -344,12 +347,14 @@ impl Machine for Node {
             }
         }
         self.release(cx);
+        self.forget_removed_peers(cx);
     }
 
     fn deadline(&self) -> Option<Time> {
         earliest([
             self.switch.deadline(),
             self.links.deadline(),
+            self.removed.deadline(),
             self.payments.deadline(),
             self.funding.deadline(),
             self.prices.deadline(),

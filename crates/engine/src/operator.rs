@@ -1,6 +1,7 @@
 //! What an operator does to a running node. All of it is journalled, and nothing else changes a limit.
 
 mod file;
+mod removed;
 mod rules;
 
 use std::borrow::Cow;
@@ -9,7 +10,8 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
-use crate::books::{Counters, Lane, LaneId};
+pub(crate) use self::removed::RemovedPeers;
+use crate::books::{Lane, LaneId};
 use crate::node::Node;
 use crate::request::{Output, Refusal};
 use crate::settings::{Account, Change, Peer, Settings};
@@ -67,8 +69,7 @@ impl Node {
     /// Holds, payouts and statement lines would all be wrong at another hub. Until there are any, a mistyped
     /// key can be put right.
     fn has_money_at(&self, hub: Name) -> bool {
-        self.funding.has_dealt_with(hub)
-            || self.lanes_at(hub).any(|lane| *lane.counters() != Counters::default())
+        self.funding.has_dealt_with(hub) || self.lanes_at(hub).any(|lane| !lane.is_blank())
     }
 
     fn make(&mut self, cx: &mut Context<'_>, change: Change) {
@@ -78,6 +79,7 @@ impl Node {
             Change::Peer(_, Some(peer)) => dial(cx, peer),
             Change::Peer(name, None) => {
                 if let Some(peer) = self.settings.peers.get(name) {
+                    self.removed.add(cx.now.time, peer.key);
                     cx.net.forget(peer.key);
                     let link = self.links.find_or_add(peer.key);
                     self.links[link].close(cx);
@@ -137,6 +139,10 @@ impl Node {
     pub(crate) fn connect_all(&mut self, cx: &mut Context<'_>) {
         self.settings.hubs.iter().for_each(|(name, hub)| self.funding.set_hub(cx, *name, Some(hub)));
         self.settings.peers.values().for_each(|peer| dial(cx, peer));
+        self.links
+            .iter()
+            .filter(|link| !link.wanted)
+            .for_each(|link| self.removed.add(cx.now.time, link.key));
         let accounts = self
             .settings
             .accounts

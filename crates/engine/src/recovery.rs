@@ -25,7 +25,11 @@ impl Node {
                 let link = self.links.find_or_add(peer);
                 self.links[link].kept.replay(kept);
             }
-            Record::Lane(peer, method) => _ = self.lane(peer, method),
+            Record::Lane(peer, method, number) => {
+                number.into_iter().for_each(|id| self.books.add(id, peer, method));
+                self.lane(peer, method);
+            }
+            Record::LaneForgotten(lane) => self.forget_lane(lane),
             Record::Counters(lane, counters) => self.books.replay(lane, counters),
             Record::Balance { account, method, credited, debited } => {
                 self.accounts.replay(account, method, Total(credited), Total(debited));
@@ -50,7 +54,7 @@ impl Node {
     pub(crate) fn write_checkpoint(&self, out: &mut Checkpoint<'_>) {
         let mut write = |record: Record<'_>| record.with_bytes(&mut *out);
         for (id, lane) in self.books.iter() {
-            write(Record::Lane(lane.peer, lane.method));
+            write(Record::Lane(lane.peer, lane.method, Some(id)));
             write(Record::Counters(id, *lane.counters()));
         }
         let from_nothing =

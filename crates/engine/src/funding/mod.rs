@@ -212,6 +212,15 @@ impl Funding {
         self.tellers.get(&hub).is_some_and(|teller| teller.progress != HubProgress::default())
     }
 
+    /// Whether the books show all that this node has ordered at the hub, with no order under way.
+    pub fn knows_all_holds(&self, hub: Name) -> bool {
+        self.tellers.get(&hub).is_none_or(Teller::knows_all_holds)
+    }
+
+    pub fn forget(&mut self, lane: LaneId, method: Method) {
+        self.teller(method.hub()).purses.entry(method.asset()).and_modify(|purse| purse.forget(lane));
+    }
+
     /// Why a payout is pending, if it is.
     pub fn wait_of(&self, payout: &Payout) -> Option<PayoutWait> {
         let purse = self.purse(payout.method).filter(|_| payout.state == PayoutState::Pending)?;

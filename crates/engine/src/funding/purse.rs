@@ -133,6 +133,14 @@ impl Purse {
         self.watches.get(&id)
     }
 
+    pub fn forget(&mut self, id: LaneId) {
+        self.watches.remove(&id);
+        let Self { to_collect, to_fund, to_fund_later, to_reclaim, to_draw, to_borrow, .. } = self;
+        for agenda in [to_collect, to_fund, to_fund_later, to_reclaim, to_draw, to_borrow] {
+            agenda.lanes.remove(&id);
+        }
+    }
+
     pub fn lanes(&self) -> impl Iterator<Item = LaneId> {
         self.watches.keys().copied()
     }

@@ -95,6 +95,12 @@ impl Teller {
         matches!(self.trust, Trust::Sound)
     }
 
+    pub fn knows_all_holds(&self) -> bool {
+        let is_current =
+            self.subscribed && self.session.as_ref().is_some_and(|session| session.is_idle(Channel::Orders));
+        self.planned.is_empty() && (is_current || self.progress.sequence == 0)
+    }
+
     /// Works on a purse, and notes when it next has something to do.
     pub fn with_purse(&mut self, method: Method, work: impl FnOnce(&mut Purse)) {
         let purse = self.purses.entry(method.asset()).or_insert_with(|| {

@@ -15,6 +15,7 @@ use self::kept::{KEEP, Kept};
 use self::session::{Duty, Session};
 use crate::books::LaneId;
 use crate::frame::{BundleId, Frame, Rejection};
+use crate::slots::Slots;
 use crate::timers::Timers;
 
 /// A link with more than this waiting in its socket takes no new bundles, so that answers are not held up.
@@ -53,7 +54,7 @@ pub(crate) struct Link {
 
 #[derive(Debug, Default)]
 pub(crate) struct Links {
-    links: Vec<Link>,
+    links: Slots<Link>,
     by_node: HashMap<NodeId, LinkId>,
     by_conn: HashMap<Conn, LinkId>,
     duties: Timers<LinkId>,
@@ -73,6 +74,11 @@ impl Link {
 
     pub fn conn(&self) -> Option<Conn> {
         self.open_session().map(|session| session.conn)
+    }
+
+    /// It has no connection, and no answer to wait for or to give again.
+    pub fn is_unused(&self) -> bool {
+        self.session.is_none() && self.unanswered == 0 && self.kept.iter().next().is_none()
     }
 
     /// Open, and not silent.
@@ -175,32 +181,42 @@ impl Links {
     pub fn find_or_add(&mut self, key: PublicKey) -> LinkId {
         let node = key.node_id();
         *self.by_node.entry(node).or_insert_with(|| {
-            self.links.push(Link {
-                key,
-                node,
-                lanes: Vec::new(),
-                wanted: false,
-                frozen: false,
-                peers_lanes: Vec::new(),
-                warned_of_hub: false,
-                kept: Kept::default(),
-                errands: ERRANDS,
-                bulky_bytes: BULKY_BYTES,
-                session: None,
-                unanswered: 0,
-                to_forget: Vec::new(),
-                duty_at: None,
-            });
-            LinkId(self.links.len() - 1)
+            let id = LinkId(self.links.next_free());
+            self.links.insert(
+                id.0,
+                Link {
+                    key,
+                    node,
+                    lanes: Vec::new(),
+                    wanted: false,
+                    frozen: false,
+                    peers_lanes: Vec::new(),
+                    warned_of_hub: false,
+                    kept: Kept::default(),
+                    errands: ERRANDS,
+                    bulky_bytes: BULKY_BYTES,
+                    session: None,
+                    unanswered: 0,
+                    to_forget: Vec::new(),
+                    duty_at: None,
+                },
+            );
+            id
         })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Link> {
-        self.links.iter()
+        self.links.iter().map(|(_, link)| link)
+    }
+
+    /// Its number is used again, so nothing may still name it.
+    pub fn forget(&mut self, id: LinkId) {
+        self.by_node.remove(&self.links.remove(id.0).node);
+        self.by_node.shrink_to(self.by_node.len() * 4);
     }
 
     pub fn start(&mut self, now: Time) {
-        self.links.iter_mut().for_each(|link| link.kept.start(now));
+        self.links.values_mut().for_each(|link| link.kept.start(now));
         self.sweep_at = Some(now + KEEP);
     }
 
@@ -297,7 +313,7 @@ impl Links {
             self.schedule(id);
         }
         if self.sweep_at.is_some_and(|at| at <= now) {
-            self.links.iter_mut().for_each(|link| link.kept.sweep(now));
+            self.links.values_mut().for_each(|link| link.kept.sweep(now));
             self.sweep_at = Some(now + KEEP);
         }
     }

@@ -27,8 +27,10 @@ pub(crate) enum Record<'a> {
     Fulfilled(Transfer, Option<KeptFulfill<'a>>),
     /// Only in checkpoints: an answer whose money is already in the counters.
     Kept(PublicKey, KeptFulfill<'a>),
-    /// Only in checkpoints, where it fixes the lanes' numbers.
-    Lane(PublicKey, Method),
+    /// Only in checkpoints, where it fixes the lane's number. Without one, the lane takes the next.
+    Lane(PublicKey, Method, Option<LaneId>),
+    /// A removed peer's lane that was never funded. Its number is free again.
+    LaneForgotten(LaneId),
     Counters(LaneId, Counters),
     /// Not totals: nothing keeps these two under the largest total that decodes.
     Balance {

@@ -149,6 +149,10 @@ impl Switch {
         now < self.deferred.resuming_until
     }
 
+    pub fn has_deferred(&self) -> bool {
+        self.deferred.retry_at().is_some()
+    }
+
     pub fn in_flight(&self) -> usize {
         self.flights.len()
     }

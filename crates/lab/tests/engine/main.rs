@@ -1,5 +1,6 @@
 //! A node's promises, each on a few simulated nodes with real journals, mirrors and a hub.
 
+mod accounts;
 mod agreement;
 mod dust;
 mod newer_peers;
@@ -9,6 +10,7 @@ mod outside;
 mod packets;
 mod payments;
 mod promised;
+mod removed_peers;
 mod reserves;
 mod restarts;
 mod streams;

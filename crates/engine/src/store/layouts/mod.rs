@@ -28,7 +28,7 @@ scalars!(Amount, Total, Ppm, Name, Method, WallTime, PublicKey, ExchangeKey, Nod
 layout!(enum<'a> Record<'a> {
     0 => Fulfilled(transfer: Transfer, kept: Option<KeptFulfill<'a>>),
     1 => Kept(peer: PublicKey, kept: KeptFulfill<'a>),
-    2 => Lane(peer: PublicKey, method: Method),
+    2 => Lane(peer: PublicKey, method: Method, #[since(2, None)] number: Option<LaneId>),
     3 => Counters(lane: LaneId, counters: Counters),
     4 => Balance { account: Name, method: Method, credited: u128, debited: u128 },
     5 => Payment(progress: Cow<'a, Progress>),
@@ -40,6 +40,7 @@ layout!(enum<'a> Record<'a> {
     11 => Prices(record: crate::prices::Record),
     12 => Funding(record: FundingRecord),
     13 => ClosedUntil(until: WallTime),
+    14 => LaneForgotten(lane: LaneId),
 });
 
 layout!(

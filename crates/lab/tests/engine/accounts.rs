@@ -1,0 +1,145 @@
+//! Customers' accounts: their names, their ceilings, and what closing one does.
+
+use tallow_engine::{
+    Account, AccountView, Change, Invitations, Limits, Mode, Order, Payee, PaymentState, Refusal, Reply,
+    Request,
+};
+use tallow_lab::plan::{Process, customer};
+use tallow_lab::scenario::Disk;
+use tallow_lab::sim::Rig;
+use tallow_money::{Name, Total};
+
+use crate::support::*;
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn terms() -> Account {
+    Account::new(Rig::method(), "another token")
+}
+
+fn change(rig: &mut Rig, change: Change) -> Result<Reply, Refusal> {
+    rig.ask(0, Request::Change(change))
+}
+
+#[track_caller]
+fn assert_invalid(reply: Result<Reply, Refusal>, words: &str) {
+    assert!(matches!(&reply, Err(Refusal::Invalid(cause)) if cause.contains(words)), "{reply:?}");
+}
+
+fn listed(rig: &mut Rig) -> Vec<AccountView> {
+    let Ok(Reply::Accounts(all)) = rig.ask(0, Request::Accounts { after: None }) else { panic!("no list") };
+    all
+}
+
+#[test]
+fn a_name_that_differs_only_in_case_is_refused() {
+    let layout = Rig::line(2);
+    let mut file = layout.settings[0].clone();
+    let mut rig = layout.start(1);
+    change(&mut rig, Change::Account(name("amina"), Some(terms()))).unwrap();
+    assert_invalid(change(&mut rig, Change::Account(name("Amina"), Some(terms()))), "taken for amina");
+    assert_invalid(rig.ask(0, Request::Reopen(name("Amina"), terms())), "taken for amina");
+    file.accounts.insert(name("AMINA"), terms());
+    assert_invalid(rig.ask(0, Request::Reload(Box::new(file))), "taken for amina");
+
+    // Those who paid a closed account still have its address.
+    change(&mut rig, Change::Account(customer(), None)).unwrap();
+    let twin = name(&customer().as_str().to_uppercase());
+    assert_invalid(change(&mut rig, Change::Account(twin, Some(terms()))), "taken for");
+    assert_invalid(
+        change(&mut rig, Change::Hub(name("Hub"), Some(Rig::endpoint(Process::Hub(1))))),
+        "taken for",
+    );
+}
+
+#[test]
+fn a_method_that_no_joined_hub_keeps_is_refused() {
+    let layout = Rig::line(2);
+    let file = layout.settings[0].clone();
+    let mut rig = layout.start(2);
+    for (method, cause) in [("USD@yrok", "no hub named yrok"), ("UDS@hub", "does not keep UDS")] {
+        let (method, mut file) = (method.parse().unwrap(), file.clone());
+        for account in [name("amina"), customer()] {
+            assert_invalid(
+                change(&mut rig, Change::Account(account, Some(Account { method, ..terms() }))),
+                cause,
+            );
+        }
+        let lane = Change::Lane(Process::Node(1).name(), method, Some(Limits::for_hold(Rig::HOLD)));
+        assert_invalid(change(&mut rig, lane), cause);
+        file.accounts.insert(name("amina"), Account { method, ..terms() });
+        assert_invalid(rig.ask(0, Request::Reload(Box::new(file))), cause);
+    }
+
+    change(&mut rig, Change::Hub(name("york"), Some(Rig::endpoint(Process::Hub(1))))).unwrap();
+    let account = Account { method: "USD@york".parse().unwrap(), ..terms() };
+    change(&mut rig, Change::Account(name("amina"), Some(account))).unwrap();
+    assert_invalid(change(&mut rig, Change::Hub(name("york"), None)), "account amina uses");
+}
+
+#[test]
+fn a_closed_accounts_money_stays_listed_and_no_file_hands_it_over() {
+    let layout = Rig::line(2);
+    let mut file = layout.settings[0].clone();
+    let mut rig = layout.start(3);
+    change(&mut rig, Change::Account(name("empty"), Some(terms()))).unwrap();
+    for account in [customer(), name("empty")] {
+        change(&mut rig, Change::Account(account, None)).unwrap();
+    }
+    file.accounts.insert(customer(), terms());
+    assert_invalid(rig.ask(0, Request::Reload(Box::new(file))), "reopen");
+
+    let [view] = &listed(&mut rig)[..] else { panic!("only the account with money is listed") };
+    assert_eq!((view.name, view.closed, view.balances[0].balance), (customer(), true, Rig::FUNDS));
+}
+
+#[test]
+fn nothing_more_leaves_a_closed_account() {
+    for restarts in [false, true] {
+        let mut rig = Rig::line(2).start(4);
+        rig.kill(Process::Node(1), Disk::Kept);
+        rig.run(SECOND * 2);
+        let order = Order { timeout_s: 600, ..rig.order(1, units(250)) };
+        let find = Request::Payment { account: customer(), key: order.key.clone() };
+        rig.ask(0, Request::Pay { order, wait: SECOND }).unwrap();
+        change(&mut rig, Change::Account(customer(), None)).unwrap();
+        if restarts {
+            rig.kill(Process::Node(0), Disk::UnsyncedLost);
+            rig.heal(Process::Node(0));
+        }
+        rig.heal(Process::Node(1));
+        rig.run(SECOND * 30);
+
+        let Ok(Reply::Payment(payment)) = rig.ask(0, find) else { panic!("the payment is not found") };
+        assert_eq!(payment.state, PaymentState::Failed);
+        assert_eq!(payment.failure.unwrap().message, "the account was closed");
+        assert_eq!((gain(&mut rig, 0), gain(&mut rig, 1)), (0, 0));
+    }
+}
+
+#[test]
+fn a_ceiling_holds_for_native_and_stream_payments() {
+    let mut rig = Rig::line(2).start(5);
+    let capped = Account { ceiling: Some(Rig::FUNDS + Total::whole(300)), ..terms() };
+    rig.ask(1, Request::Change(Change::Account(customer(), Some(capped)))).unwrap();
+
+    let order = Order { timeout_s: 2, ..rig.order(1, units(400)) };
+    let native = pay(&mut rig, 0, order);
+    assert_eq!((native.state, code(&native), gain(&mut rig, 1)), (PaymentState::Failed, "T04", 0));
+    assert_eq!(rig.pay(0, 1, units(100)).state, PaymentState::Complete);
+
+    let details =
+        Invitations::new(&Rig::secret_key(Process::Node(1))).invite(&Rig::address(1), [1; 16]).into();
+    let order = Order {
+        to: Payee::Outside("$wallet.example".into()),
+        mode: Mode::Streamed,
+        timeout_s: 5,
+        ..rig.order(1, units(400))
+    };
+    let ticket = rig.send(0, Request::PayOutside { order, details, wait: SECOND * 60 });
+    let streamed = rig.payment(ticket);
+    assert_eq!((streamed.state, code(&streamed)), (PaymentState::Partial, "T04"));
+    assert_eq!(gain(&mut rig, 1), units(300).0.into());
+}
