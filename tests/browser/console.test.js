@@ -112,6 +112,22 @@ test("it fits a telephone", async (t) => {
   }
 });
 
+test("a node that names its problems is not said to be silent", async (t) => {
+  const [page, message] = [await consoleOf(t, west), "no mirror answers"];
+  await page.route("**/v1/**", async (route) => {
+    if (route.request().url().endsWith("/journal")) return route.continue();
+    if (!route.request().url().endsWith("/status"))
+      return route.fulfill({ status: 503, json: { error: { message } } });
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, problems: [message, "the disk is slow"] } });
+  });
+  await page.reload();
+  await shown(page, "#trouble", message);
+  assert.equal(await page.locator("#problems").innerText(), "the disk is slow");
+  await shown(page, ".tile", /Peers up1 of 1/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("it follows rejects and a peer's fall, and says when its own node has gone", async (t) => {
   const page = await consoleOf(t, west);
   await shown(page, "#traffic canvas");
