@@ -135,7 +135,8 @@ pub struct BalanceView {
 }
 
 impl Node {
-    pub(crate) fn status(&self, cx: &Context<'_>) -> Status {
+    /// It may show what is not yet durable.
+    pub fn status(&self, cx: &Context<'_>) -> Status {
         let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());
         Status {
             id: self.id,

@@ -9,7 +9,7 @@ use tallow_wire::PublicKey;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use super::auth::{Customer, Operator};
+use super::auth::{Customer, Operator, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{ApiError, Routes, Shared, ask};
 use crate::config::Token;
@@ -35,9 +35,9 @@ pub struct AccountTerms {
     /// Without one, an account keeps its token and a new account gets a random one.
     #[schema(value_type = Option<String>, min_length = 16)]
     pub token: Option<Token>,
-    /// How far below zero the balance may go. Defaults to 0.
+    /// How far below zero the account's own ILP packets may take the balance. Defaults to 0.
     pub overdraft: Option<Total>,
-    /// The balance above which no more packets go to the account's own ILP client. Defaults to none.
+    /// The most that the balance in the home method may reach, however the money comes. Defaults to none.
     pub ceiling: Option<Total>,
     /// The largest of the account's own ILP packets.
     pub largest_packet: Option<Amount>,
@@ -146,8 +146,8 @@ async fn accounts(
 
 /// An account's address and balances
 #[utoipa::path(get, path = "/v1/accounts/{account}", responses((status = OK, body = AccountView)))]
-async fn account(customer: Customer, State(api): Shared) -> Result<Json<AccountView>, ApiError> {
-    Ok(Json(ask!(api, Request::Account(customer.name) => Account)))
+async fn account(viewer: Viewer, State(api): Shared) -> Result<Json<AccountView>, ApiError> {
+    Ok(Json(ask!(api, Request::Account(viewer.name) => Account)))
 }
 
 /// Open an account, or change its terms or token
@@ -176,7 +176,7 @@ async fn set_account(
     Ok(Json(OpenedAccount { address, token }))
 }
 
-/// Close an account. Its balances and history stay in the books
+/// Close an account. Nothing more leaves it, and it stays listed while it holds money
 #[utoipa::path(delete, path = "/v1/accounts/{account}", responses((status = NO_CONTENT)))]
 async fn remove_account(
     _: Operator,

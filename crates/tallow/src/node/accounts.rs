@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use tallow_engine::{AccountView, Credit, PayoutState, PayoutView, PayoutWait};
-use tallow_money::Name;
+use tallow_engine::{AccountView, BalanceView, Credit, PayoutState, PayoutView, PayoutWait, Settings};
+use tallow_money::{Name, Total};
 use tallow_server::api::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
 use tallow_server::config::Token;
 use tallow_wire::PublicKey;
@@ -31,7 +31,7 @@ pub enum AccountAction {
     },
     /// Replace an account's token
     Token { name: Name },
-    /// Close an account. Its balances and history stay in the books
+    /// Close an account. Nothing more leaves it, and it stays listed while it holds money
     Remove { name: Name },
 }
 
@@ -82,8 +82,7 @@ impl AccountAction {
                 (name, terms)
             }
             Self::Remove { name } => {
-                let (what, path) = (format!("account {name}"), format!("/v1/accounts/{name}"));
-                return node.remove(what, &path, |all| all.accounts.contains_key(&name)).await;
+                return remove(node, name, &settings).await;
             }
         };
         let opened = node.client.put(&format!("/v1/accounts/{name}"), &terms).await.map_err(explain)?;
@@ -91,6 +90,28 @@ impl AccountAction {
             columns([row!["Address", address], row!["Token", or_dash(token.as_ref().map(Token::as_str))]])
         })
     }
+}
+
+async fn remove(node: &Node, name: Name, settings: &Settings) -> anyhow::Result<()> {
+    if !settings.accounts.contains_key(&name) {
+        return Err(Exit::Refused.because(format!("the node has no account {name}")));
+    }
+    let path = format!("/v1/accounts/{name}");
+    node.client.delete(&path).await.map_err(explain)?;
+    // An account that never held money is gone altogether.
+    let balances = node.get::<AccountView>(&path).await.map(|view| view.balances).unwrap_or_default();
+    let left = balances.iter().filter(|view| view.balance + view.overdrawn > Total::ZERO);
+    let left: Vec<_> = left.map(|view| format!("{} {}", signed(view), view.method)).collect();
+    node.say(match left.join(" and ").as_str() {
+        "" => format!("Removed the account {name}"),
+        left => {
+            format!("Closed the account {name}, which keeps {left}. To move that, add it again with --reopen")
+        }
+    })
+}
+
+fn signed(view: &BalanceView) -> String {
+    if view.overdrawn > Total::ZERO { format!("-{}", view.overdrawn) } else { view.balance.to_string() }
 }
 
 impl Deposit {
@@ -171,10 +192,9 @@ pub fn balances(accounts: &[AccountView]) -> String {
             .is_empty()
             .then(|| row![account.name, account.address.method, 0, 0, account.address]);
         let rows = account.balances.iter().map(|view| {
-            let balance =
-                if view.overdrawn.0 > 0 { format!("-{}", view.overdrawn) } else { view.balance.to_string() };
             let address = tallow_engine::Address { method: view.method, ..account.address };
-            row![account.name, view.method, balance, view.reserved, address]
+            let address = if account.closed { "closed".into() } else { address.to_string() };
+            row![account.name, view.method, signed(view), view.reserved, address]
         });
         rows.chain(empty)
     });
