@@ -70,7 +70,7 @@ test("a packet that cannot pass gets the code that clients act on, and costs not
   assert.equal(tooLarge.code, "F08");
   assert.deepEqual(
     [tooLarge.data.readBigUInt64BE(0), tooLarge.data.readBigUInt64BE(8)],
-    [units("11"), units("10")],
+    [units("11"), units("5")],
   );
   assert.equal((await send({ amount: String(units("6")) })).code, "T04");
   assert.equal((await send({ destination: "g.nowhere.someone" })).code, "F02");

@@ -165,7 +165,7 @@ test("a receiver that takes only part leaves an exact account", async (t) => {
 
 test("a payment carries on after its node is killed, and nothing is paid twice", async (t) => {
   const payer = await dollars("100");
-  const receiver = await statelessReceiver(await overBtp(t, (await shillings()).btp));
+  const receiver = await streamServer(await overBtp(t, (await shillings()).btp));
   const order = {
     ...direct(receiver),
     key: "long",

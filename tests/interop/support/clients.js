@@ -1,6 +1,8 @@
 // The npm packages, used as their own documentation shows.
 
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { createRequire } from "node:module";
 import { eventually, HOST, start } from "./processes.js";
 
@@ -83,6 +85,37 @@ export async function stream(plugin, credentials, amount) {
   await connection.createStream().sendTotal(String(amount));
   await connection.end();
   return BigInt(connection.totalDelivered);
+}
+
+/**
+ * An HTTP server on loopback, which is closed when the test ends.
+ * @param {import("node:test").TestContext} test
+ * @param {import("node:http").RequestListener} handle
+ * @returns {Promise<string>} Its URL.
+ */
+export async function serve(test, handle) {
+  const server = createServer(handle);
+  await once(server.listen(0, HOST), "listening");
+  test.after(() => server.close().closeAllConnections());
+  return `http://${HOST}:${server.address().port}`;
+}
+
+/**
+ * Has the plugin's receiver take the first packet with money, and then holds back its Fulfill.
+ * @param {{_dataHandler: (bytes: Buffer) => Promise<Buffer>}} plugin
+ * @returns {Promise<() => void>} Once it is taken, what lets the Fulfill go.
+ */
+export function holdFulfill(plugin) {
+  const receive = plugin._dataHandler;
+  return new Promise((taken) => {
+    plugin._dataHandler = async (bytes) => {
+      const reply = await receive(bytes);
+      if (Packet.deserializeIlpPrepare(bytes).amount === "0") return reply;
+      plugin._dataHandler = receive;
+      await new Promise((release) => taken(() => release()));
+      return reply;
+    };
+  });
 }
 
 /** Pays with @interledger/pay, and gives what the sender says arrived. */
