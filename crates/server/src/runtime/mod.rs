@@ -74,7 +74,7 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
     let side = Side::<MirrorConfig>::spawn(path, driver.waker(), std::future::pending)?;
-    let mut mirror = Mirror::new(config.clients, Sizes::REAL);
+    let mut mirror = Mirror::new(config.clients, Sizes::REAL).with_memory(memory_bytes());
     driver.start(&mut mirror)?;
     loop {
         driver.receive(&mut mirror, None)?;
@@ -85,6 +85,12 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
         }
         driver.finish(&mut mirror)?;
     }
+}
+
+/// The machine's memory.
+fn memory_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    u64::from(system.mem_unit).saturating_mul(system.totalram as _)
 }
 
 fn journalled<M: Machine>(
