@@ -3,12 +3,14 @@
 mod ambush;
 mod holds;
 mod liar;
+mod many_makers;
 mod noise;
 mod packets;
 mod peers;
 mod prices;
 mod routes;
 mod tries;
+mod voice;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use tallow_wire::{PublicKey, SecretKey};
 
 use self::ambush::{Ambush, Ambusher, ambushes};
 use self::holds::{CaptureAll, NeverFund};
+use self::many_makers::ManyMakers;
 use self::noise::Noise;
 use self::packets::Meddler;
 use self::routes::FalseRoutes;
@@ -88,6 +91,7 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
         Act::Replay | Act::Garbage | Act::ReconnectStorm => part.perform(act, Noise::new(act, part), node),
         Act::StalePrices | Act::ForgedPrices => part.perform(act, PriceFlood::new(act, part), node),
         Act::LyingPrices => part.perform(act, Liar::new(part), node),
+        Act::ManyMakers => part.perform(act, ManyMakers::new(part), node),
         Act::FalseRoutes => part.perform(act, FalseRoutes::new(part), node),
     })
 }

@@ -87,6 +87,7 @@ pub enum Act {
     ForgedPrices,
     LyingPrices,
     FalseRoutes,
+    ManyMakers,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -3,6 +3,7 @@
 mod accounts;
 mod agreement;
 mod dust;
+mod makers;
 mod newer_peers;
 mod operator;
 mod outages;

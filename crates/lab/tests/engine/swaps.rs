@@ -13,12 +13,12 @@ use tallow_money::{Amount, Method, Total};
 
 use crate::support::*;
 
-fn euros() -> Method {
+pub fn euros() -> Method {
     "EUR@hub".parse().unwrap()
 }
 
 /// Nodes 0, 1 and 2 form a triangle whose links all carry both methods.
-fn market_layout() -> Layout {
+pub fn market_layout() -> Layout {
     let mut layout = Layout::new(&[(0, 1), (1, 2), (2, 0)]);
     for peer in layout.settings.iter_mut().flat_map(|settings| settings.peers.values_mut()) {
         peer.lanes.insert(euros(), Limits::for_hold(Rig::HOLD));
@@ -41,18 +41,18 @@ fn market(seed: u64) -> Rig {
     market_layout().start(seed)
 }
 
-fn price_the_euro(rig: &mut Rig, dollars: &str) {
+pub fn price_the_euro(rig: &mut Rig, dollars: &str) {
     price_the_euro_at(rig, 1, dollars);
     rig.run(SECOND);
 }
 
-fn price_the_euro_at(rig: &mut Rig, maker: usize, dollars: &str) {
+pub fn price_the_euro_at(rig: &mut Rig, maker: usize, dollars: &str) {
     let prices = [(euros().asset(), dollars.parse().unwrap())].into();
     let reading = Reading { prices, read_at: rig.mesh.wall(Process::Node(maker)) };
     rig.ask(maker, Request::Feed(reading)).unwrap();
 }
 
-fn in_euros(rig: &mut Rig, to: usize, amount: Amount) -> Order {
+pub fn in_euros(rig: &mut Rig, to: usize, amount: Amount) -> Order {
     Order {
         to: Address { method: euros(), ..Rig::address(to) }.into(),
         timeout_s: 2,

@@ -47,3 +47,11 @@ fn liars_who_capture_a_median_gain_something_but_no_more_than_the_bound() {
     let violations = audit(&plan, &evidence, Moment::Settled).violations;
     assert!(violations.iter().any(|violation| violation.starts_with("F2: prices cost")), "{violations:?}");
 }
+
+#[test]
+fn a_peer_with_many_makers_behind_it_takes_nothing() {
+    let scenario = include_str!("../../../../tests/broken-rules/many-makers.toml");
+    let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
+    assert_eq!(report.audit.violations, [""; 0]);
+    assert!(report.payments.complete * 100 >= report.payments.offered * 95, "{:?}", report.payments);
+}
