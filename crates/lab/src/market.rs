@@ -14,6 +14,8 @@ use crate::traffic::Payment;
 
 /// The walk goes on for this long after the traffic. Then it retraces its steps, to and fro, for ever.
 const TAIL: Duration = Duration::from_secs(600);
+/// No route that a plan offers converts more often.
+pub const MAX_CONVERSIONS: usize = 4;
 const MOST_STEPS: usize = 100_000;
 
 #[derive(Clone, Debug)]
@@ -22,6 +24,10 @@ pub struct Market {
     /// For each method, its price in dollars after each step.
     walks: Vec<Vec<f64>>,
     schedule: Schedule,
+    /// By maker and method: the factor by which its feed is always wrong.
+    errors: Vec<Vec<f64>>,
+    /// How long a price may be used.
+    validity: Duration,
 }
 
 impl Market {
@@ -35,7 +41,19 @@ impl Market {
             let next = |price: &f64| Some(price * (volatility * normal(&mut rng)).exp());
             std::iter::successors(Some(plan.methods[method].usd), next).take(steps).collect()
         };
-        Self { step, walks: (0..plan.methods.len()).map(walk).collect(), schedule: plan.schedule.clone() }
+        // Prices are in dollars, so that one is never wrong.
+        let errors = |maker| {
+            let (deviation, mut rng) = (prices.maker_error_ppm / 1e6, plan.rng("maker error", maker));
+            let error = |method| if method == DOLLAR { 1.0 } else { (deviation * normal(&mut rng)).exp() };
+            (0..plan.methods.len()).map(error).collect()
+        };
+        Self {
+            step,
+            walks: (0..plan.methods.len()).map(walk).collect(),
+            schedule: plan.schedule.clone(),
+            errors: plan.makers().map(errors).collect(),
+            validity: Duration::from_millis(prices.valid_ms.into()),
+        }
     }
 
     /// The dollars that one whole unit is worth, at a time on the run's clock. Zero gives the opening price.
@@ -55,21 +73,40 @@ impl Market {
         // Its followers may trade other assets, so it hears of as many as a snapshot holds.
         let traded = Some(plan.traded(node)).filter(|traded| !traded.is_empty())?;
         let others = (0..plan.methods.len()).filter(|method| !traded.contains(method));
-        let errors = Self::errors(plan, node);
         let price = |method: usize| {
-            let steps = self.usd(method, at) * errors[method] * Price::STEPS as f64;
+            let steps = self.usd(method, at) * self.errors[node][method] * Price::STEPS as f64;
             Some((plan.methods[method].name.asset(), Price::from_steps(steps as u128)?))
         };
         let prices = traded.iter().copied().chain(others).take(MOST_PRICES).filter_map(price).collect();
         Some(Reading { prices, read_at })
     }
 
-    /// By method: the factor by which a maker's feed is always wrong. Prices are in dollars, so that one is right.
-    pub fn errors(plan: &Plan, maker: usize) -> Vec<f64> {
-        let (deviation, mut rng) =
-            (plan.scenario.prices.maker_error_ppm / 1e6, plan.rng("maker error", maker));
-        let error = |method| if method == DOLLAR { 1.0 } else { (deviation * normal(&mut rng)).exp() };
-        (0..plan.methods.len()).map(error).collect()
+    /// The lowest and the highest price that any honest maker's feed ever gives.
+    pub fn extremes(&self, method: usize) -> [f64; 2] {
+        let [lowest, highest] =
+            self.range(method, Duration::ZERO, self.step * self.walks[method].len() as u32);
+        let [under, over] = extremes(self.errors.iter().map(|errors| errors[method]).chain([1.0]));
+        [lowest * under, highest * over]
+    }
+
+    /// The most by which honest makers' prices can take a route's rate from the market's, either way, for a payment
+    /// that is under way between these times.
+    pub fn play(&self, from: Duration, until: Duration) -> f64 {
+        let width = |[lowest, highest]: [f64; 2]| highest / lowest;
+        let moved = |method| width(self.range(method, from.saturating_sub(self.validity), until));
+        let mut moves = Vec::from_iter((0..self.walks.len()).map(moved));
+        moves.sort_by(|a, b| b.total_cmp(a));
+        let worst_feed =
+            self.errors.iter().map(|errors| width(extremes(errors.iter().copied()))).fold(1.0, f64::max);
+        moves.iter().take(MAX_CONVERSIONS + 1).product::<f64>() * worst_feed.powi(MAX_CONVERSIONS as i32)
+    }
+
+    fn range(&self, method: usize, from: Duration, until: Duration) -> [f64; 2] {
+        let next = |&at: &Duration| {
+            let next = (at + self.step).min(self.schedule.next_change(Target::Price(method), at));
+            (at < until).then_some(next.min(until))
+        };
+        extremes(std::iter::successors(Some(from), next).map(|at| self.usd(method, at)))
     }
 
     /// What a payment lost against the true prices when it was due. `None` if nothing was sent.
@@ -79,6 +116,10 @@ impl Market {
         let kept = worth(delivered, payment.receiver) / worth(sent, payment.sender);
         (sent > Total::ZERO).then(|| ((1.0 - kept) * 1e6).round() as i64)
     }
+}
+
+fn extremes(values: impl Iterator<Item = f64>) -> [f64; 2] {
+    values.fold([f64::INFINITY, 0.0], |[lowest, highest], value| [lowest.min(value), highest.max(value)])
 }
 
 /// A standard normal draw, by the Box-Muller transform.

@@ -49,9 +49,11 @@ impl Account {
     fn new(plan: &Plan, node: usize, method: usize) -> Self {
         let float = if method == plan.nodes[node].home { plan.float(node) } else { Total::ZERO };
         let opening = plan.opening_balance(node, method);
-        let closing_worth = opening.max(plan.capital(node, method)) + float;
+        let enough = opening.max(plan.capital(node, method)) + float;
         // A node that is meant to be short does not get to fund holds from its customer's float.
-        let worth = if plan.scenario.network.funding < 1.0 { opening } else { closing_worth };
+        let worth = if plan.scenario.network.funding < 1.0 { opening } else { enough };
+        // The customer is left with more than its float once payouts stop, and a maker may not sell that money.
+        let closing_worth = if plan.nodes[node].is_maker() { enough + float } else { enough };
         Self { node, method, worth, closing_worth }
     }
 }
@@ -114,8 +116,7 @@ impl Treasury {
         orders
     }
 
-    /// Brings each node's money back to where it opened, given the hub's whole ledger. One of these that
-    /// is lost or refused is made good in the next round.
+    /// Brings each node's money back to where it opened, given the hub's whole ledger.
     pub fn restore(
         &self,
         plan: &Plan,

@@ -1,16 +1,17 @@
 //! What the audit works from. Each machine of a drill collects its share, and the shares merge.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::books::Counters;
-use tallow_engine::{PaymentState, PeerView};
-use tallow_ledger::{Balance, Hold, HoldId};
-use tallow_money::{Method, Name, Total};
+use tallow_engine::{Mode, PaymentState, PeerView};
+use tallow_ledger::Hold;
+use tallow_money::{Method, Round, Total};
 use tallow_wire::{PublicKey, WallTime};
 
-use super::Payouts;
 use super::prices::PriceRecord;
+use super::{CashBook, Ledger, Payouts, Supply, floor};
 use crate::market::Market;
 use crate::plan::Plan;
 use crate::report::Histogram;
@@ -19,9 +20,6 @@ use crate::shortage::Split;
 use crate::traffic::Payment;
 use crate::treasury::Treasury;
 use crate::witness::{LaneTally, Witness};
-
-/// No conversion in a scenario is this many times better than the opening prices.
-const BEST_RATE: f64 = 4.0;
 
 /// A lane of the plan, and one of its two sides.
 pub type LaneEnd = (usize, usize);
@@ -56,15 +54,6 @@ pub struct Evidence {
     pub wrong_answers: u64,
 }
 
-/// All of one method's money, by its hub's ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Supply {
-    pub deposited: Total,
-    pub withdrawn: Total,
-    /// In accounts and holds.
-    pub present: Total,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub owed: Total,
@@ -80,9 +69,10 @@ pub struct Customer {
     pub sent: Total,
     /// What other customers were told that it got.
     pub received: Total,
-    /// The most that payments with no final answer can have taken from it, or brought it.
+    /// The most that payments with no final answer can have taken from it.
     pub doubtful_sent: Total,
-    pub doubtful_received: Total,
+    /// What such payments to it were worth at the opening prices.
+    pub doubtful_usd: f64,
     /// What its node said at the end, once no payout was pending.
     pub balance: Option<Total>,
     /// What its own account at the hub held after that.
@@ -106,82 +96,78 @@ impl Evidence {
         self.locked_usd.extend(treasury.mean_locked_usd().map(|usd| (hub, usd)));
     }
 
-    /// Takes the last answer to an order, once. With none, or one that is not final, the payment is in doubt.
-    pub fn add_payment(&mut self, plan: &Plan, payment: &Payment, told: Option<&tallow_engine::Payment>) {
+    /// What a node's witness saw at one end of a lane, if it was heard.
+    pub(super) fn tally(&self, node: usize, end: LaneEnd) -> Option<LaneTally> {
+        self.witnessed.contains(&node).then(|| self.tallies.get(&end).copied().unwrap_or_default())
+    }
+
+    /// What a node's books say of one end of a lane, if it showed them.
+    pub(super) fn claim(&self, node: usize, end: LaneEnd) -> Option<Claim> {
+        self.questioned.contains(&node).then(|| self.claims.get(&end).copied().unwrap_or_default())
+    }
+
+    /// Takes a payment that has no final answer.
+    pub fn add_doubt(&mut self, plan: &Plan, payment: &Payment) {
+        let usd = plan.home(payment.sender).in_usd(payment.amount());
+        self.customer(payment.sender).doubtful_sent += payment.amount();
+        self.customer(payment.receiver).doubtful_usd += usd;
+    }
+
+    /// Takes the last answer to an order, once. It came at `at`, on the run's clock.
+    pub fn add_payment(
+        &mut self,
+        plan: &Plan,
+        market: &Market,
+        payment: &Payment,
+        at: Duration,
+        told: &tallow_engine::Payment,
+    ) {
         use PaymentState::{Abandoned, Complete, Failed, Partial, Pending};
-        let Some(told) = told.filter(|told| !matches!(told.state, Pending | Abandoned)) else {
-            let (from, to) = (plan.home(payment.sender), plan.home(payment.receiver));
-            let most = to.worth(BEST_RATE * from.in_usd(payment.amount())) + to.unit();
-            self.customer(payment.sender).doubtful_sent += payment.amount();
-            self.customer(payment.receiver).doubtful_received += most;
-            return;
-        };
-        self.customer(payment.sender).sent += told.sent;
-        self.customer(payment.receiver).received += told.delivered;
+        let &tallow_engine::Payment { state, sent, delivered, minimum, .. } = told;
+        if matches!(state, Pending | Abandoned) {
+            return self.add_doubt(plan, payment);
+        }
+        self.customer(payment.sender).sent += sent;
+        self.customer(payment.receiver).received += delivered;
         if plan.schedule.is_hostile(payment.sender) {
             return;
         }
 
-        let [amount, sent, delivered] = [told.order.amount, told.sent, told.delivered].map(|a| a.0);
-        let least = told.minimum.map_or(0, |minimum| minimum.0 * sent / amount);
-        self.swaps_below_minimum += u64::from(delivered < least);
-        let fits = match told.state {
+        let amount = payment.amount().total();
+        let stated =
+            minimum.map_or(Total::ZERO, |minimum| minimum.share(sent.min(amount), amount, Round::Down));
+        if delivered < stated || floor::is_breached(plan, market, payment, at, [sent, delivered]) {
+            tracing::debug!(?told, "a payment arrived under its minimum");
+            self.swaps_below_minimum += 1;
+        }
+        let fits = match state {
             Complete => sent == amount,
-            Partial => sent < amount && told.order.mode == tallow_engine::Mode::Streamed,
-            Failed | Pending | Abandoned => sent == 0 && delivered == 0,
+            Partial => sent < amount && payment.order(plan).mode != Mode::Whole,
+            Failed | Pending | Abandoned => sent == Total::ZERO && delivered == Total::ZERO,
         };
         if !fits {
-            tracing::warn!(?told, "a payment's amounts contradict its state");
+            tracing::debug!(?told, "a payment's amounts contradict its order or its state");
             self.wrong_answers += 1;
         }
     }
 
-    /// Takes a hub's whole ledger, as it stood at one moment.
-    pub fn add_ledger(
-        &mut self,
-        plan: &Plan,
-        hub: usize,
-        balances: impl IntoIterator<Item = ((PublicKey, Name), Balance)>,
-        holds: impl IntoIterator<Item = (HoldId, Hold)>,
-    ) {
-        let balances: BTreeMap<_, _> = balances.into_iter().collect();
+    /// Takes a hub's ledger once no payout is under way, and its operator's record if that is whole.
+    pub fn add_ledger(&mut self, plan: &Plan, hub: usize, ledger: &Ledger, cash: Option<&CashBook>) {
         for node in (0..plan.nodes.len()).filter(|&node| plan.home(node).hub == hub) {
-            let wallet = balances.get(&(plan.wallet(node), plan.home(node).name.asset()));
-            self.customer(node).wallet = Some(wallet.map_or(Total::ZERO, |wallet| wallet.available));
+            self.customer(node).wallet =
+                Some(ledger.available(plan.wallet(node), plan.home(node).name.asset()));
         }
-        self.add_money(plan, hub, balances, holds);
+        self.add_money(plan, hub, ledger, cash);
     }
 
     /// The part of [`Evidence::add_ledger`] that means something while payouts are under way.
-    pub fn add_money(
-        &mut self,
-        plan: &Plan,
-        hub: usize,
-        balances: impl IntoIterator<Item = ((PublicKey, Name), Balance)>,
-        holds: impl IntoIterator<Item = (HoldId, Hold)>,
-    ) {
-        let kept_here = (0..plan.methods.len()).filter(|&method| plan.methods[method].hub == hub);
-        let methods: BTreeMap<_, _> = kept_here.map(|at| (plan.methods[at].name.asset(), at)).collect();
-        self.supplies.extend(methods.values().map(|&method| (method, Supply::default())));
-
-        for ((_, asset), balance) in balances {
-            let supply = self.supplies.entry(methods[&asset]).or_default();
-            supply.deposited += balance.deposited;
-            supply.withdrawn += balance.withdrawn;
-            supply.present += balance.available;
+    pub fn add_money(&mut self, plan: &Plan, hub: usize, ledger: &Ledger, cash: Option<&CashBook>) {
+        let is_here = |method: usize| plan.methods[method].hub == hub;
+        for method in (0..plan.methods.len()).filter(|&method| is_here(method)) {
+            self.supplies.insert(method, ledger.supply(plan, method, cash));
         }
-
-        let holds: BTreeMap<_, _> = holds.into_iter().collect();
-        for (id, hold) in &holds {
-            self.supplies.entry(methods[&id.asset]).or_default().present += hold.locked();
-        }
-        for (place, lane) in plan.lanes.iter().enumerate() {
-            let method = &plan.methods[lane.method];
-            for side in (0..2).filter(|_| method.hub == hub) {
-                let [payer, payee] = [side, 1 - side].map(|side| plan.nodes[lane.ends[side]].key);
-                let hold = holds.get(&HoldId { payer, payee, asset: method.name.asset() });
-                self.holds.extend(hold.map(|hold| ((place, side), *hold)));
-            }
+        for lane in (0..plan.lanes.len()).filter(|&lane| is_here(plan.lanes[lane].method)) {
+            self.holds.extend((0..2).filter_map(|side| Some(((lane, side), ledger.hold(plan, lane, side)?))));
         }
     }
 
@@ -249,7 +235,7 @@ impl Evidence {
             ours.sent += theirs.sent;
             ours.received += theirs.received;
             ours.doubtful_sent += theirs.doubtful_sent;
-            ours.doubtful_received += theirs.doubtful_received;
+            ours.doubtful_usd += theirs.doubtful_usd;
             ours.balance = ours.balance.or(theirs.balance);
             ours.wallet = ours.wallet.or(theirs.wallet);
         }

@@ -31,7 +31,7 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
     // The loss and the bound of each payer, with each peer, on each hub.
     let mut stakes = BTreeMap::<_, (f64, f64)>::new();
     // Just after a restart, a hostile node's replay can be counted by the payer alone on an honest lane.
-    let has_replays = (0..plan.nodes.len()).any(|node| plan.schedule.is_hostile(node));
+    let has_replays = plan.schedule.has_hostile_nodes();
     for flow in flows(plan, evidence) {
         if !has_replays && moment == Moment::Settled {
             flow.check_agreement(found);
@@ -74,13 +74,11 @@ fn flows<'a>(plan: &'a Plan, evidence: &'a Evidence) -> impl Iterator<Item = Flo
     lanes.flat_map(move |(place, lane)| {
         let end = move |side: usize| {
             let (node, at) = (lane.ends[side], (place, side));
-            let tally = || evidence.tallies.get(&at).copied().unwrap_or_default();
-            let claim = || evidence.claims.get(&at).copied().unwrap_or_default();
             End {
                 node,
                 honest: !plan.schedule.is_hostile(node),
-                tally: evidence.witnessed.contains(&node).then(tally),
-                claim: evidence.questioned.contains(&node).then(claim),
+                tally: evidence.tally(node, at),
+                claim: evidence.claim(node, at),
             }
         };
         (0..2).map(move |side| Flow {
@@ -119,11 +117,18 @@ impl Flow<'_> {
                 format_args!("rule 1: credit is {credit}, with {served} owed and a limit of {limit}"),
             );
         }
-        let Some(LaneTally { heard, acknowledged, over_cap, over_credit, .. }) = self.payer.tally else {
+        let Some(LaneTally { heard, acknowledged, over_cap, over_credit, wrong_fee, .. }) = self.payer.tally
+        else {
             return;
         };
         if over_credit > 0 {
             self.report(found, format_args!("rule 2: {over_credit} bundles were sent beyond the credit"));
+        }
+        if wrong_fee > 0 {
+            self.report(
+                found,
+                format_args!("fee: {wrong_fee} bundles were passed on for other than the payer's fee"),
+            );
         }
         if over_cap > 0 {
             self.report(found, format_args!("P5: the payer took {over_cap} bundles over this lane's caps"));

@@ -2,19 +2,24 @@
 //!
 //! A node's own books are read only to be checked against those, so nothing that a node says can clear it.
 
+mod coverage;
+mod customers;
 mod evidence;
+mod floor;
+mod flows;
+mod hubs;
 mod lanes;
 mod payouts;
 mod prices;
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-pub use evidence::{Claim, Customer, Evidence, LaneEnd, Supply};
+pub use evidence::{Claim, Customer, Evidence, LaneEnd};
+pub use hubs::{CashBook, Ledger, Supply};
 pub use payouts::Payouts;
-use tallow_money::Total;
 
-use crate::plan::{Plan, Process};
+use crate::market::Market;
+use crate::plan::Plan;
 use crate::report::{Audit, Capital, Hostile, Report};
 
 /// One broken rule tends to show on every lane.
@@ -48,30 +53,38 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
     let mut found = Findings::default();
     lanes::check(plan, evidence, moment, &mut found);
     prices::check(plan, evidence, &mut found);
-    check_supplies(plan, evidence, &mut found);
+    hubs::check(plan, evidence, &mut found);
     check_answers(evidence, &mut found);
     if moment == Moment::Settled {
-        check_customers(plan, evidence, &mut found);
+        let market = Market::new(plan);
+        customers::check(plan, &market, evidence, &mut found);
+        flows::check(plan, &market, evidence, &mut found);
     }
     if found.violations.len() > MOST_LISTED {
         let unlisted = found.violations.drain(MOST_LISTED..).count();
         found.violations.push(format!("and {unlisted} more"));
     }
-    let saw_prices = !evidence.prices.is_empty();
+    // Evidence with gaps can show that something is wrong, but not that nothing is.
+    let checked = coverage::measure(plan, evidence);
+    let count = |count: u64, share: f64| (count > 0 || share == 1.0).then_some(count);
+    let ratio = |ratio: f64, share: f64| (ratio > 1.0 || share == 1.0).then_some(ratio);
+    let money = checked.customers.min(checked.senders).min(checked.ledgers);
+    let prices = if evidence.prices.is_empty() { 0.0 } else { checked.witnesses };
     Audit {
         violations: found.violations,
-        worst_loss_over_bound: Some(found.worst_loss_over_bound),
-        lanes_with_drift: Some(found.lanes_with_drift),
-        drift_usd: Some(found.drift_usd),
-        lanes_dead: Some(found.lanes_dead),
-        acknowledged_but_lost: Some(found.acknowledged_but_lost),
-        paid_twice: Some(found.paid_twice),
-        swaps_below_minimum: Some(evidence.swaps_below_minimum),
-        settlements_lost: Some(found.settlements_lost),
-        money_created: Some(found.money_created),
-        bad_snapshots_accepted: saw_prices.then_some(found.bad_snapshots_accepted),
-        stale_swaps: saw_prices.then_some(found.stale_swaps),
-        worst_price_loss_over_budget: saw_prices.then_some(found.worst_price_loss_over_budget),
+        worst_loss_over_bound: ratio(found.worst_loss_over_bound, checked.lanes),
+        lanes_with_drift: (checked.lanes == 1.0).then_some(found.lanes_with_drift),
+        drift_usd: (checked.lanes == 1.0).then_some(found.drift_usd),
+        lanes_dead: count(found.lanes_dead, checked.lanes),
+        acknowledged_but_lost: count(found.acknowledged_but_lost, money),
+        paid_twice: count(found.paid_twice, money),
+        swaps_below_minimum: count(evidence.swaps_below_minimum, checked.senders),
+        settlements_lost: count(found.settlements_lost, money),
+        money_created: count(found.money_created, checked.deposits),
+        bad_snapshots_accepted: count(found.bad_snapshots_accepted, prices),
+        stale_swaps: count(found.stale_swaps, prices),
+        worst_price_loss_over_budget: ratio(found.worst_price_loss_over_budget, prices),
+        checked,
     }
 }
 
@@ -88,7 +101,7 @@ pub fn conclude(plan: &Plan, evidence: &Evidence, report: &mut Report) {
         locked_s: locked_usd.map(|usd| usd / plan.mean_offered_usd()).filter(|seconds| seconds.is_finite()),
         longest_payout_wait_ms: longest_wait.map(|wait| wait.as_millis() as f64),
         hold_limits_usd: Some(plan.hold_limits_usd()),
-        settled_usd: Some(settled.sum()),
+        settled_usd: (evidence.supplies.len() == plan.methods.len()).then(|| settled.sum()),
         settlement_lag_ms_p99: evidence.settlement_lags_ms.quantile(0.99).map(|lag| lag as f64),
     };
     report.funding = evidence.split.report();
@@ -102,18 +115,6 @@ pub fn conclude(plan: &Plan, evidence: &Evidence, report: &mut Report) {
     report.hostile = evidence.tries.iter().map(hostile).collect();
 }
 
-fn check_supplies(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
-    for (&method, &Supply { deposited, withdrawn, present }) in &evidence.supplies {
-        if present + withdrawn != deposited {
-            found.money_created += 1;
-            let name = plan.methods[method].name;
-            found
-                .violations
-                .push(format!("{name}: the hub has {present}, after {deposited} in and {withdrawn} out"));
-        }
-    }
-}
-
 fn check_answers(evidence: &Evidence, found: &mut Findings) {
     let Evidence { swaps_below_minimum, wrong_answers, .. } = *evidence;
     if swaps_below_minimum > 0 {
@@ -123,40 +124,5 @@ fn check_answers(evidence: &Evidence, found: &mut Findings) {
         found
             .violations
             .push(format!("P7: {wrong_answers} answers contradict their orders or earlier answers"));
-    }
-}
-
-/// A customer ends with what it was given and sent, less what it paid.
-fn check_customers(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
-    // A machine that left no record took with it what its senders were told.
-    let all_senders_heard = evidence.senders_heard.len() == plan.nodes.len();
-    for (&node, customer) in evidence.customers.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node)) {
-        let Customer { credited, sent, received, balance: Some(balance), wallet: Some(wallet), .. } =
-            *customer
-        else {
-            continue;
-        };
-        let paid_out = evidence.payouts.get(&node).map_or(Total::ZERO, Payouts::confirmed);
-        if wallet < paid_out {
-            found.settlements_lost += 1;
-            let node = Process::Node(node);
-            found.violations.push(format!("P6: {node} confirmed payouts of {paid_out}, and paid {wallet}"));
-        }
-        let (has, due) = (balance + wallet + sent, credited + received);
-        let (count, wrong) = match has.cmp(&due) {
-            Ordering::Less if due - has > customer.doubtful_sent => {
-                (&mut found.acknowledged_but_lost, format!("{} too little", due - has))
-            }
-            Ordering::Greater if all_senders_heard && has - due > customer.doubtful_received => {
-                (&mut found.paid_twice, format!("{} too much", has - due))
-            }
-            _ => continue,
-        };
-        *count += 1;
-        found.violations.push(format!(
-            "P7: {}'s customer has {wrong}: credited {credited}, received {received}, sent {sent}, \
-             paid out {wallet}, left {balance}",
-            Process::Node(node)
-        ));
     }
 }

@@ -117,7 +117,7 @@ async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
         whole: true,
     };
     let told = pay(mesh, sender, Order { packet: None, ..payment.order(plan) }).await?;
-    record.evidence.add_payment(plan, &payment, Some(&told));
+    record.evidence.add_payment(plan, &mesh.market, &payment, mesh.clock.now(), &told);
     ensure!(told.state == PaymentState::Complete, "the remittance failed: {:?}", told.failure);
     let cost = mesh.market.cost_ppm(plan, &payment, told.sent, told.delivered).unwrap_or_default();
     let [delivered, minimum] =

@@ -1,6 +1,6 @@
 //! The faults that are done to a process from outside: kills, what they do to its disk, and pauses.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -31,10 +31,10 @@ pub struct Faults<'a> {
     /// When to copy whose disk, and for the kill at which time.
     copies: VecDeque<(Duration, Process, Duration)>,
     killed: BTreeSet<Process>,
-    /// Those that stopped although nothing was wrong with them.
-    stopped: BTreeSet<Process>,
-    /// Processes that died of a panic or a signal that was not ours. No fault excuses that.
-    pub crashes: Vec<String>,
+    /// When each process that has been restarted last started.
+    started: BTreeMap<Process, Duration>,
+    /// The processes that stopped by themselves. Only a full disk excuses that, and nothing excuses a crash.
+    violations: Vec<String>,
 }
 
 impl<'a> Faults<'a> {
@@ -49,8 +49,8 @@ impl<'a> Faults<'a> {
         }
         let is_here = |&(_, process): &(_, _)| mesh.plan.placement.machine_of(process) == mesh.machine;
         let changes = schedule.changes().into_iter().filter(is_here).collect();
-        let (killed, stopped, crashes) = Default::default();
-        Self { mesh, changes, copies: copies.into_iter().collect(), killed, stopped, crashes }
+        let (killed, started, violations) = Default::default();
+        Self { mesh, changes, copies: copies.into_iter().collect(), killed, started, violations }
     }
 
     /// Returns only if it fails.
@@ -74,18 +74,24 @@ impl<'a> Faults<'a> {
         }
     }
 
+    /// Looks for the last time.
+    pub fn violations(mut self) -> Vec<String> {
+        self.exited();
+        self.violations
+    }
+
     fn exited(&mut self) -> BTreeSet<Process> {
-        let exited = self.mesh.children().reap();
+        let (exited, now) = (self.mesh.children().reap(), self.mesh.clock.now());
         for &(process, status) in &exited {
-            let words =
-                || format!("{process} stopped ({status}): {}", self.mesh.folder.of(process).last_words());
+            let started = self.started.get(&process).copied().unwrap_or_default();
+            let mut episodes = self.mesh.plan.schedule.episodes(Target::Process(process)).iter();
+            let had_full_disk = episodes.any(|episode| {
+                episode.fault == Fault::DiskFull && episode.from <= now && started < episode.until
+            });
             let is_crash = status.signal().is_some() || status.code() == Some(PANIC);
-            if is_crash && self.crashes.len() < MOST_NOTED {
-                self.crashes.push(words());
-            }
-            let is_excused = self.mesh.plan.schedule.condition(process, self.mesh.clock.now()).disk_full;
-            if !is_excused && self.stopped.len() < MOST_NOTED && self.stopped.insert(process) {
-                eprintln!("warning: {}", words());
+            if (is_crash || !had_full_disk) && self.violations.len() < MOST_NOTED {
+                let words = self.mesh.folder.of(process).last_words();
+                self.violations.push(format!("P7: {process} stopped ({status}): {words}"));
             }
         }
         exited.into_iter().map(|(process, _)| process).collect()
@@ -110,6 +116,7 @@ impl<'a> Faults<'a> {
             self.killed.remove(&process);
             if !condition.disk_full && mesh.children().id(process).is_none() {
                 mesh.start(process)?;
+                self.started.insert(process, at);
             }
             mesh.children().signal(process, if condition.paused { Signal::STOP } else { Signal::CONT });
         }

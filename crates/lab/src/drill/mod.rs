@@ -118,7 +118,7 @@ impl Drill {
             done = self.traffic_and_settlement(rejoined) => done?,
         }
         self.say("collecting the evidence");
-        self.record.violations.extend(faults.crashes);
+        self.record.violations.extend(faults.violations());
         mesh.children().kill(&Vec::from_iter(mesh.nodes().map(Process::Node)));
         if rejoined.is_none() {
             closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
@@ -224,6 +224,7 @@ impl Drill {
                 Err(error) => self.record.violations.push(format!("{error:#}")),
             }
         }
+        self.record.violations.extend(Faults::new(&self.mesh).violations());
         self.mesh.roll.meet(Stage::Recorded).await;
         self.mesh.roll.linger().await;
         Ok(self.record)

@@ -26,14 +26,14 @@ pub struct Progress {
     /// By sender and number: the payments that have no final answer.
     open: BTreeMap<(usize, u64), Payment>,
     /// These wait to learn whether the machines of their receiver and hubs were running when they were due.
-    uncounted: VecDeque<(Payment, Option<Ending>)>,
+    uncounted: VecDeque<(Payment, Ending)>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Ending {
     at: Duration,
     fulfilled: u32,
-    code: String,
+    code: Option<String>,
     hops: u32,
     cost_ppm: Option<i64>,
 }
@@ -54,7 +54,8 @@ impl Progress {
         payment: Payment,
         told: &tallow_engine::Payment,
     ) -> Option<Payment> {
-        self.evidence.add_payment(&mesh.plan, &payment, Some(told));
+        let at = mesh.clock.now();
+        self.evidence.add_payment(&mesh.plan, &mesh.market, &payment, at, told);
         let failure = told.failure.as_ref().filter(|_| told.state != PaymentState::Complete);
         let code = failure.map(|failure| failure.code.clone()).unwrap_or_default();
         if let Some(sequel) = payment.sequel(told.state, &code) {
@@ -63,27 +64,24 @@ impl Progress {
         }
         let cost_ppm = mesh.market.cost_ppm(&mesh.plan, &payment, told.sent, told.delivered);
         let fulfilled = payment.packets_in(told.sent);
-        self.end(
-            payment,
-            Some(Ending { at: mesh.clock.now(), fulfilled, code, hops: told.hops.into(), cost_ppm }),
-        );
+        self.end(payment, Ending { at, fulfilled, code: Some(code), hops: told.hops.into(), cost_ppm });
         None
     }
 
     /// The node did not take the payment on.
     pub fn refused(&mut self, at: Duration, payment: Payment, code: String) {
-        self.end(payment, Some(Ending { at, fulfilled: 0, code, hops: 0, cost_ppm: None }));
+        self.end(payment, Ending { at, code: Some(code), ..Ending::default() });
     }
 
     /// Whatever is still open stays in doubt.
     pub fn give_up(&mut self, mesh: &Mesh) {
         for payment in std::mem::take(&mut self.open).into_values() {
-            self.evidence.add_payment(&mesh.plan, &payment, None);
-            self.uncounted.push_back((payment, None));
+            self.evidence.add_doubt(&mesh.plan, &payment);
+            self.uncounted.push_back((payment, Ending { at: mesh.clock.now(), ..Ending::default() }));
         }
     }
 
-    fn end(&mut self, payment: Payment, ending: Option<Ending>) {
+    fn end(&mut self, payment: Payment, ending: Ending) {
         self.open.remove(&(payment.sender, payment.number));
         self.uncounted.push_back((payment, ending));
     }
@@ -98,10 +96,9 @@ impl Progress {
                 return false;
             };
             if ends_up && payment.counts(&mesh.plan) {
-                let answer = ending.as_ref().map(|&Ending { at, fulfilled, ref code, hops, cost_ppm }| {
-                    Answer { at, fulfilled, code, hops, cost_ppm }
-                });
-                self.tally.count(payment, answer.as_ref(), hubs_up && payment.has_hubs(&mesh.plan));
+                let &Ending { at, fulfilled, ref code, hops, cost_ppm } = ending;
+                let answer = Answer { at, fulfilled, code: code.as_deref(), hops, cost_ppm };
+                self.tally.count(payment, &answer, hubs_up && payment.has_hubs(&mesh.plan));
             } else {
                 self.tally.exclude(payment);
             }

@@ -62,7 +62,7 @@ impl Record {
     }
 }
 
-/// The report of a run. A machine that left no record is listed in `missed`, and what it ran is not audited.
+/// The report of a run. A machine that left no record is listed in `missed`, and the rest is audited without it.
 pub fn merge(records: Vec<Record>) -> anyhow::Result<Report> {
     let run = &records.first().context("there are no records")?.run;
     ensure!(records.iter().all(|record| record.run == *run), "the records are not all of one run");

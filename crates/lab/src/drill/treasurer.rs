@@ -9,7 +9,7 @@ use anyhow::Context;
 use tallow_ledger::{Order, Refusal};
 use tallow_server::{HubClient, HubError};
 
-use crate::audit::Evidence;
+use crate::audit::{CashBook, Evidence, Ledger};
 use crate::mesh::{Mesh, carry_out};
 use crate::treasury::{READING_PERIOD, Treasury};
 
@@ -36,6 +36,8 @@ struct Worker {
     treasury: Treasury,
     /// Orders that the hub has yet to confirm.
     backlog: Vec<Order>,
+    /// A machine that has rejoined has lost it.
+    cash: Option<CashBook>,
     restored: Duration,
     read: Duration,
 }
@@ -50,6 +52,7 @@ impl Treasurer {
             client,
             treasury,
             backlog,
+            cash: (!mesh.clock.is_set()).then(CashBook::default),
             restored: Duration::ZERO,
             read: Duration::ZERO,
         };
@@ -84,9 +87,10 @@ impl Worker {
                 Err(error) => return Err(error.into()),
             }
         }
-        carry_out(&mut self.client, &self.backlog)?;
+        self.clear_backlog()?;
         let mut evidence = Evidence::default();
-        evidence.add_ledger(&self.mesh.plan, hub, self.client.balances(None)?, self.client.holds(None)?);
+        let ledger = Ledger::new(self.client.balances(None)?, self.client.holds(None)?);
+        evidence.add_ledger(&self.mesh.plan, hub, &ledger, self.cash.as_ref());
         evidence.add_treasury(hub, &self.treasury);
         let Mesh { plan, clock, .. } = &*self.mesh;
         for &node in self.treasury.credited().keys() {
@@ -96,12 +100,21 @@ impl Worker {
         Ok(evidence)
     }
 
+    /// An order that got no answer stays, and is sent again under its key.
+    fn clear_backlog(&mut self) -> Result<(), HubError> {
+        let moved = carry_out(&mut self.client, &self.backlog)?;
+        for (order, moved) in self.backlog.drain(..).zip(moved) {
+            self.cash.iter_mut().for_each(|cash| cash.enter(&order, moved));
+        }
+        Ok(())
+    }
+
     fn round(&mut self) -> Result<(), HubError> {
-        let (plan, at) = (&self.mesh.plan, self.mesh.clock.now());
+        let mesh = self.mesh.clone();
+        let (plan, at) = (&mesh.plan, mesh.clock.now());
         let is_over = at >= plan.end();
         self.backlog.extend(self.treasury.refills(plan, if is_over { Duration::MAX } else { at }));
-        carry_out(&mut self.client, &self.backlog)?;
-        self.backlog.clear();
+        self.clear_backlog()?;
         self.signs.opened.store(true, Ordering::Relaxed);
         self.signs.refilled.store(is_over, Ordering::Relaxed);
 
@@ -114,8 +127,8 @@ impl Worker {
         self.treasury.observe(plan, at, holds.iter().copied());
         self.read = at;
         if is_due {
-            self.client.orders(&self.treasury.restore(plan, at, balances, holds))?;
-            self.restored = at;
+            (self.backlog, self.restored) = (self.treasury.restore(plan, at, balances, holds), at);
+            self.clear_backlog()?;
         }
         Ok(())
     }

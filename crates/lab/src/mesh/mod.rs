@@ -178,9 +178,9 @@ impl Mesh {
     }
 }
 
-/// Has a hub carry out orders that must all stand.
-pub fn carry_out(hub: &mut HubClient, orders: &[Order]) -> Result<(), tallow_server::HubError> {
-    hub.orders(orders)?.into_iter().try_for_each(|outcome| Ok(outcome.map(drop)?))
+/// Has a hub carry out orders that must all stand, and gives what each moved.
+pub fn carry_out(hub: &mut HubClient, orders: &[Order]) -> Result<Vec<Total>, tallow_server::HubError> {
+    hub.orders(orders)?.into_iter().map(|outcome| Ok(outcome?)).collect()
 }
 
 /// Runs `work` on this thread. Ctrl-C and SIGTERM end it early, with `None`.

@@ -227,7 +227,7 @@ fn open_accounts(mesh: &Mesh, hub: usize) -> anyhow::Result<()> {
     loop {
         match carry_out(&mut client, &orders) {
             Err(HubError::Unreachable(_)) => {}
-            done => return done.with_context(|| format!("cannot open the accounts at hub{hub}")),
+            done => return done.map(drop).with_context(|| format!("cannot open the accounts at hub{hub}")),
         }
     }
 }

@@ -29,7 +29,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use schedule::{Condition, Episode, Schedule, Target};
 use serde::{Deserialize, Serialize};
-pub use settings::{Addresses, customer};
+pub use settings::{Addresses, DEAREST_SWAP, RELAY_FEE, customer};
 use tallow_money::Name;
 use tallow_wire::{NodeId, PublicKey, SecretKey, hmac};
 pub use world::{DOLLAR, PlannedMethod};

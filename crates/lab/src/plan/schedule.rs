@@ -143,6 +143,10 @@ impl Schedule {
         changes
     }
 
+    pub fn has_hostile_nodes(&self) -> bool {
+        self.episodes.values().flatten().any(|episode| matches!(episode.fault, Fault::Hostile(_)))
+    }
+
     /// Whether a node is hostile at any time.
     pub fn is_hostile(&self, node: usize) -> bool {
         let episodes = self.episodes(Target::Process(Process::Node(node)));

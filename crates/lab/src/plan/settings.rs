@@ -1,6 +1,7 @@
 //! What the operator of each planned node and hub would write in its file.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use tallow_engine::prices::{LONGEST_VALIDITY, MOST_PRICES, MakerSettings, SHORTEST_REPRICE_MS};
 use tallow_engine::{Account, Address, Limits, Peer, Settings};
@@ -12,6 +13,9 @@ use crate::scenario::Sizing;
 
 const SPREAD: Ppm = Ppm(500);
 pub(super) const SWAP_COST: Ppm = Ppm(2 * SPREAD.0);
+/// On the last rung of both ladders, which by default lies 600 ppm beyond the first.
+pub const DEAREST_SWAP: Ppm = Ppm(2 * (SPREAD.0 + 600));
+pub const RELAY_FEE: Ppm = Ppm(200);
 /// A lane's count cap covers at least this many seconds of its packets.
 const COUNT_S: f64 = 2.0;
 /// A ladder's depth over what it is expected to convert between two repricings.
@@ -35,7 +39,7 @@ pub fn customer() -> Name {
 
 /// Makers are cheaper, so that traffic between others crosses the wide lanes.
 pub(super) fn fee(node: &PlannedNode) -> Ppm {
-    if node.is_maker() { Ppm(100) } else { Ppm(200) }
+    if node.is_maker() { Ppm(100) } else { RELAY_FEE }
 }
 
 impl Plan {
@@ -114,12 +118,38 @@ impl Plan {
             let largest_packet = home.worth(self.scenario.limits.hold_floor_usd / 10.0).max(home.unit());
             account.largest_packet = largest_packet.saturating_amount();
             settings.dust = self.dust(node);
-            if makers().count() <= FEW_MAKERS {
-                settings.trusted_makers = makers().collect();
-            }
         }
+        settings.trusted_makers = self.trusted_makers(node).map(|maker| self.nodes[maker].id).collect();
         settings.accounts.insert(customer(), account);
         settings
+    }
+
+    /// A quote needs a second opinion, and each peer gives one at most. Where that leaves too few, it trusts all.
+    fn trusted_makers(&self, node: usize) -> impl Iterator<Item = usize> {
+        let makers = self.makers().len();
+        let has_few_opinions = makers <= FEW_MAKERS || self.nodes[node].peers.len() < FEW_MAKERS;
+        0..if self.scenario.limits.sizing == Sizing::Planned && has_few_opinions { makers } else { 0 }
+    }
+
+    pub fn makers(&self) -> Range<usize> {
+        0..self.nodes.partition_point(PlannedNode::is_maker)
+    }
+
+    /// Such a maker has chosen to take a liar's word, up to its loss budget.
+    pub fn follows_a_hostile_maker(&self, node: usize) -> bool {
+        let Pricing::Follower(leaders) = &self.nodes[node].pricing else { return false };
+        leaders.iter().any(|&leader| self.schedule.is_hostile(leader))
+    }
+
+    /// Whether a node has no way to tell a hostile maker's price from the market's: its settings tell it to believe
+    /// one, or half of all makers are hostile or follow one that is.
+    pub fn relies_on_a_hostile_maker(&self, node: usize) -> bool {
+        let misleads =
+            |&maker: &usize| self.schedule.is_hostile(maker) || self.follows_a_hostile_maker(maker);
+        let misleading = self.makers().filter(misleads).count();
+        self.follows_a_hostile_maker(node)
+            || self.trusted_makers(node).any(|maker| misleads(&maker))
+            || misleading > 0 && 2 * misleading >= self.makers().len()
     }
 
     /// Empty, unless the scenario's smallest packets would be dust by default.

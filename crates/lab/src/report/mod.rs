@@ -144,6 +144,23 @@ pub struct Audit {
     pub worst_price_loss_over_budget: Option<f64>,
     pub settlements_lost: Option<u64>,
     pub money_created: Option<u64>,
+    pub checked: Checked,
+}
+
+/// The shares of a run that the audit had evidence for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checked {
+    /// Nodes whose customers' answers were all heard.
+    pub senders: f64,
+    /// Honest nodes whose customers' closing balances and wallets were read.
+    pub customers: f64,
+    /// Honest nodes whose witnesses were heard.
+    pub witnesses: f64,
+    /// Lanes with their hub's ledger, and a witness at one end at least.
+    pub lanes: f64,
+    /// Methods whose ledgers were read, and those of which the operator's own record is whole too.
+    pub ledgers: f64,
+    pub deposits: f64,
 }
 
 impl Report {
@@ -258,6 +275,13 @@ impl fmt::Display for Audit {
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))?;
         let verdict = if self.violations.is_empty() { "clean" } else { "FAILED" };
         let (loss, drift) = (figure(self.worst_loss_over_bound, 3), figure(self.drift_usd, 2));
-        write!(f, "audit     {verdict}: worst loss {loss} of its bound, drift {drift} USD")
+        write!(f, "audit     {verdict}: worst loss {loss} of its bound, drift {drift} USD")?;
+        let Checked { senders, customers, witnesses, lanes, ledgers, deposits } = self.checked;
+        let names = ["senders", "customers", "witnesses", "lanes", "ledgers", "deposits"];
+        let shares = [senders, customers, witnesses, lanes, ledgers, deposits].into_iter().zip(names);
+        let gaps = shares.filter(|(share, _)| *share < 1.0);
+        let gaps =
+            Vec::from_iter(gaps.map(|(share, name)| format!("{}% of {name}", (share * 100.0).floor())));
+        if gaps.is_empty() { Ok(()) } else { write!(f, "\n          it saw only {}", gaps.join(", ")) }
     }
 }

@@ -12,14 +12,15 @@ use crate::traffic::Payment;
 /// A sender counts as served from this share of its packets.
 const SERVED: f64 = 0.99;
 
-/// A payment's final answer.
+/// A payment's final answer, or the moment at which the run gave up waiting for one.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Answer<'a> {
     /// On the run's clock.
     pub at: Duration,
     /// How many of the payment's packets arrived. The others count as rejected, under `code`.
     pub fulfilled: u32,
-    pub code: &'a str,
+    /// `None` without an answer.
+    pub code: Option<&'a str>,
     pub hops: u32,
     /// From [`crate::market::Market::cost_ppm`].
     pub cost_ppm: Option<i64>,
@@ -56,15 +57,14 @@ struct Served {
 }
 
 impl Packets {
-    fn add(&mut self, payment: &Payment, answer: Option<&Answer<'_>>) {
+    fn add(&mut self, payment: &Payment, answer: &Answer<'_>) {
         let offered = u64::from(payment.packets);
         self.offered += offered;
-        let Some(answer) = answer else { return };
         let fulfilled = u64::from(answer.fulfilled).min(offered);
         self.fulfilled += fulfilled;
         self.latency_us.add(answer.latency_us(payment), offered);
-        if fulfilled < offered {
-            *self.rejected.entry(answer.code.into()).or_default() += offered - fulfilled;
+        if let Some(code) = answer.code.filter(|_| fulfilled < offered) {
+            *self.rejected.entry(code.into()).or_default() += offered - fulfilled;
         }
     }
 
@@ -97,7 +97,7 @@ fn latency_ms(latency_us: &Histogram) -> Latency {
 impl Tally {
     /// Counts a payment once, with its final answer or with none. One due in the warm-up counts nowhere.
     /// `hubs_up` is whether the hubs of both its methods were running when it was due.
-    pub fn count(&mut self, payment: &Payment, answer: Option<&Answer<'_>>, hubs_up: bool) {
+    pub fn count(&mut self, payment: &Payment, answer: &Answer<'_>, hubs_up: bool) {
         let Some(since_start) = payment.due.checked_sub(WARM_UP) else { return };
         self.seconds.entry(since_start.as_secs() as u32).or_default().add(payment, answer);
         if hubs_up {
@@ -107,10 +107,9 @@ impl Tally {
         let offered = u64::from(payment.packets);
         sender.offered += offered;
         self.payments += 1;
-        let Some(answer) = answer else {
+        if answer.code.is_none() {
             self.unanswered += offered;
-            return;
-        };
+        }
 
         let fulfilled = u64::from(answer.fulfilled).min(offered);
         sender.fulfilled += fulfilled;
@@ -220,7 +219,7 @@ mod tests {
         Answer {
             at: WARM_UP + Duration::from_millis(after_ms),
             fulfilled,
-            code: "T04",
+            code: Some("T04"),
             hops: 3,
             cost_ppm: None,
         }
@@ -229,10 +228,14 @@ mod tests {
     #[test]
     fn merged_tallies_count_each_packet_once_from_when_it_was_due() {
         let (mut here, mut there) = (Tally::default(), Tally::default());
-        here.count(&payment(0, Duration::ZERO), Some(&answer(0, 4)), true);
-        here.count(&payment(0, WARM_UP), Some(&answer(8, 4)), true);
-        there.count(&payment(1, WARM_UP), Some(&answer(1500, 1)), false);
-        there.count(&payment(1, WARM_UP + Duration::from_secs(1)), None, true);
+        here.count(&payment(0, Duration::ZERO), &answer(0, 4), true);
+        here.count(&payment(0, WARM_UP), &answer(8, 4), true);
+        there.count(&payment(1, WARM_UP), &answer(1500, 1), false);
+        there.count(
+            &payment(1, WARM_UP + Duration::from_secs(1)),
+            &Answer { code: None, ..answer(9000, 0) },
+            true,
+        );
         there.exclude(&payment(2, WARM_UP));
         here.merge(&there);
 
@@ -243,7 +246,7 @@ mod tests {
         assert_eq!((report.senders_served_share, report.mean_hops), (Some(0.5), Some(3.0)));
         assert_eq!((report.hubs_up.offered, report.hubs_up.fulfilled_share), (8, Some(0.5)));
         assert_eq!(report.fulfilled_latency_ms.p50.map(f64::floor), Some(8.0));
-        assert_eq!(report.latency_ms.max, Some(1500.0));
+        assert_eq!([report.fulfilled_latency_ms.max, report.latency_ms.max], [Some(1500.0), Some(8000.0)]);
         assert_eq!(Vec::from_iter(report.timeline.iter().map(|second| second.offered)), [8, 4]);
     }
 

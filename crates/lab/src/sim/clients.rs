@@ -110,16 +110,16 @@ impl<'a> Clients<'a> {
     }
 
     /// Stops waiting, and returns the payments that never ended.
-    pub fn give_up(&mut self) -> Vec<Payment> {
+    pub fn give_up(&mut self, at: Duration) -> Vec<Payment> {
         let asked = self.customers.iter_mut().flat_map(|customer| std::mem::take(&mut customer.asked));
         let mut unended = Vec::new();
         for (_, ask) in asked.collect::<Vec<_>>() {
             if let Ask::Pay(payment) | Ask::Probe(payment) = ask {
-                self.evidence.add_payment(self.plan, &payment, None);
+                self.evidence.add_doubt(self.plan, &payment);
                 unended.push(payment);
             }
             if let Ask::Pay(payment) = ask {
-                self.count(&payment, None);
+                self.count(&payment, &Answer { at, ..Answer::default() });
             }
         }
         unended
@@ -147,11 +147,11 @@ impl<'a> Clients<'a> {
         match (ask, reply) {
             (Ask::Pay(payment), Ok(Reply::Payment(told))) => self.on_end(mesh, at, payment, told),
             (Ask::Pay(payment), Err(refusal)) => {
-                self.count(&payment, Some(&Answer { at, code: code_of(&refusal), ..Answer::default() }));
+                self.count(&payment, &Answer { at, code: Some(code_of(&refusal)), ..Answer::default() });
             }
             (Ask::Probe(payment), Ok(Reply::Payment(told))) => {
                 tracing::debug!(?at, ?payment, ?told.failure, "a probe ended");
-                self.evidence.add_payment(self.plan, &payment, Some(&told));
+                self.evidence.add_payment(self.plan, self.market, &payment, at, &told);
                 self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
             }
             (Ask::Repeat(_, before), Ok(Reply::Payment(told))) if told == before => {}
@@ -186,7 +186,7 @@ impl<'a> Clients<'a> {
     }
 
     fn on_end(&mut self, mesh: &mut Mesh, at: Duration, payment: Payment, told: Box<tallow_engine::Payment>) {
-        self.evidence.add_payment(self.plan, &payment, Some(&told));
+        self.evidence.add_payment(self.plan, self.market, &payment, at, &told);
         let code = told.failure.as_ref().map_or("", |failure| &failure.code);
         if let Some(sequel) = payment.sequel(told.state, code) {
             return self.ask(mesh, payment.sender, Ask::Pay(sequel));
@@ -196,7 +196,7 @@ impl<'a> Clients<'a> {
         }
         let cost_ppm = self.market.cost_ppm(self.plan, &payment, told.sent, told.delivered);
         let fulfilled = payment.packets_in(told.sent);
-        self.count(&payment, Some(&Answer { at, fulfilled, code, hops: told.hops.into(), cost_ppm }));
+        self.count(&payment, &Answer { at, fulfilled, code: Some(code), hops: told.hops.into(), cost_ppm });
 
         let Customer { confirmed, proven, .. } = &mut self.customers[payment.sender];
         if told.state == PaymentState::Complete
@@ -210,7 +210,7 @@ impl<'a> Clients<'a> {
         confirmed.push_back((payment, told));
     }
 
-    fn count(&mut self, payment: &Payment, answer: Option<&Answer<'_>>) {
+    fn count(&mut self, payment: &Payment, answer: &Answer<'_>) {
         if payment.counts(self.plan) {
             self.tally.count(payment, answer, payment.has_hubs(self.plan));
         } else {

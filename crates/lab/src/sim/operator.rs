@@ -7,6 +7,8 @@ use tallow_journal::{Io, Service};
 use tallow_ledger::{Frame, FromHub, LARGEST_BATCH, Line, Order, PAGE, Refusal, Reply, Request, ToHub};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time};
 
+use crate::audit::CashBook;
+
 /// A batch with no answer by then is sent again, which also finds a connection that has died silently.
 const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -24,6 +26,7 @@ struct HubLink {
     hub: Endpoint,
     conn: Option<Conn>,
     orders: VecDeque<Order>,
+    cash: CashBook,
     /// The accounts whose statements are to be read, once the orders are done.
     unread: VecDeque<PublicKey>,
     /// Orders and pages that have been answered. It is the id of the next request.
@@ -37,6 +40,7 @@ impl Operator {
             hub,
             conn: None,
             orders: VecDeque::new(),
+            cash: CashBook::default(),
             unread: VecDeque::new(),
             answered: 0,
             send_at: Time(0),
@@ -50,6 +54,11 @@ impl Operator {
 
     pub fn read_statement(&mut self, hub: PublicKey, account: PublicKey) {
         self.links.get_mut(&hub).expect("it operates every hub").unread.push_back(account);
+    }
+
+    /// `None` while the hub may have done more than the operator knows.
+    pub fn cash_book(&self, hub: PublicKey) -> Option<&CashBook> {
+        Some(&self.links[&hub]).filter(|link| link.orders.is_empty()).map(|link| &link.cash)
     }
 
     pub fn is_done_at(&self, hub: PublicKey) -> bool {
@@ -70,8 +79,12 @@ impl Operator {
         let Some(link) = links.find(|link| link.conn == Some(conn) && link.answered == id) else { return };
         match reply {
             Reply::Batch(outcomes) => {
-                let answered = link.orders.drain(..outcomes.len()).zip(outcomes);
-                self.refused.extend(answered.filter_map(|(order, outcome)| Some((order, outcome.err()?))));
+                for (order, outcome) in link.orders.drain(..outcomes.len()).zip(outcomes) {
+                    match outcome {
+                        Ok(moved) => link.cash.enter(&order, moved),
+                        Err(refusal) => self.refused.push((order, refusal)),
+                    }
+                }
             }
             Reply::Statement(lines) => {
                 self.statements.entry(link.unread[0]).or_default().extend(&lines);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallow_engine::Limits;
 use tallow_engine::frame::{Bundle, Proof};
-use tallow_money::{Amount, Method, Total};
+use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Now, PublicKey, Time, sha256};
 
 use super::clock::Expiry;
@@ -37,6 +37,7 @@ pub struct Bundles {
     pub lanes: Vec<Lane>,
     pub record: Record,
     pub prices: PriceWatch,
+    fee: Ppm,
     /// Honest peers pass on a hostile node's replays, so with one anywhere, no `Forget` can be believed.
     expects_replays: bool,
     received: HashMap<Key, Received>,
@@ -127,11 +128,12 @@ impl Sent {
 }
 
 impl Bundles {
-    pub fn new(lanes: Vec<Lane>, prices: PriceWatch, expects_replays: bool) -> Self {
+    pub fn new(lanes: Vec<Lane>, prices: PriceWatch, fee: Ppm, expects_replays: bool) -> Self {
         Self {
             record: Record::new(lanes.len()),
             lanes,
             prices,
+            fee,
             expects_replays,
             received: HashMap::new(),
             sent: HashMap::new(),
@@ -185,6 +187,12 @@ impl Bundles {
         let sent = Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying };
         if sent.conversion(&self.lanes).is_some() && self.prices.is_stale(now) {
             self.record.count_prices(|tally| tally.stale_swaps += 1);
+        }
+        if let Some((from, taken)) = cause
+            && self.lanes[from].method == self.lanes[lane].method
+            && value != self.fee.take_from(taken)
+        {
+            self.record.tally_mut(lane).wrong_fee += 1;
         }
         self.sent.insert(key, sent);
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
@@ -300,11 +308,6 @@ impl Bundles {
         if let Some(mut sent) = self.sent.remove(&key) {
             sent.leave_flight(&mut self.lanes, Stage::Doubtful);
         }
-    }
-
-    /// The node has dealt with the frame that it was given.
-    pub fn end_frame(&mut self) {
-        self.last_received = None;
     }
 
     pub fn end_round(&mut self, round: Now) {

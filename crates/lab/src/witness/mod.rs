@@ -75,7 +75,12 @@ impl Witness {
             peers,
             parties,
             conns: BTreeMap::new(),
-            bundles: Bundles::new(lanes, PriceWatch::new(settings.maker.as_ref()), !brief.hostile.is_empty()),
+            bundles: Bundles::new(
+                lanes,
+                PriceWatch::new(settings.maker.as_ref()),
+                settings.fee_ppm,
+                !brief.hostile.is_empty(),
+            ),
         }
     }
 
@@ -240,7 +245,6 @@ impl Layer for Witness {
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
         self.bundles.handled();
-        self.bundles.end_frame();
         self.bundles.prices.judge(now, node.node().prices().counters().accepted, &mut self.bundles.record);
         self.remember_used_snapshots(node);
     }

@@ -17,7 +17,7 @@ use tallow_wire::{NodeId, WallTime, decode, encode_into};
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
 const SLACK_BYTES: usize = 256 * 1024;
 
@@ -37,6 +37,8 @@ pub struct LaneTally {
     pub over_cap: u32,
     /// Bundles that it sent beyond the credit that the hub had reported.
     pub over_credit: u32,
+    /// Bundles that it relayed in one method, and of which it kept more or less than its fee.
+    pub wrong_fee: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,12 +1,16 @@
 //! The audit can fail: each test doctors the evidence of a clean run.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
+use tallow_engine::Payment;
 use tallow_lab::audit::{Evidence, LaneEnd, Moment, audit};
+use tallow_lab::market::Market;
 use tallow_lab::plan::Plan;
 use tallow_lab::report::Audit;
-use tallow_lab::sim::{Options, run};
-use tallow_money::Total;
+use tallow_lab::sim::{Options, Rig, run};
+use tallow_lab::traffic::Traffic;
+use tallow_money::{Amount, Total};
 
 const SCENARIO: &str = "
     network = { nodes = 6, hubs = 2, methods = 2, countries = 2, peers = [2, 4], maker_share = 0.3 }
@@ -83,14 +87,81 @@ fn money_from_nowhere_is_found() {
 }
 
 #[test]
-fn a_machine_that_left_no_record_is_not_held_against_the_others() {
-    let found = doctored(|evidence, payer, _| {
-        let node = CLEAN.0.lanes[payer.0].ends[payer.1];
-        evidence.witnessed.remove(&node);
-        evidence.questioned.remove(&node);
-        evidence.senders_heard.remove(&node);
-        evidence.customers.remove(&node);
-        evidence.customers.values_mut().for_each(|customer| customer.received = Total::ZERO);
+fn deposits_that_nobody_ordered_are_found_although_the_ledger_adds_up() {
+    let found = doctored(|evidence, _, _| {
+        let supply = evidence.supplies.get_mut(&0).unwrap();
+        (supply.present, supply.deposited) = (supply.present + ONE, supply.deposited + ONE);
     });
+    assert_eq!((found.money_created, found.violations.len()), (Some(1), 1));
+}
+
+#[test]
+fn a_node_that_gives_out_more_than_it_takes_in_is_found() {
+    // The first is a maker, and the last a relay.
+    for node in [0, 5] {
+        let found = doctored(|evidence, _, _| {
+            let customer = evidence.customer(node);
+            let gift = Total::whole(1_000_000);
+            (customer.received, customer.balance) =
+                (customer.received + gift, customer.balance.map(|left| left + gift));
+        });
+        assert_eq!(found.violations.len(), 1);
+        assert_names(&found, &format!("flow: node{node} "));
+    }
+}
+
+/// Takes away all that the machine of one node would have recorded.
+fn lose_record(evidence: &mut Evidence, lost: usize) {
+    let plan = &CLEAN.0;
+    for heard in [&mut evidence.witnessed, &mut evidence.questioned, &mut evidence.senders_heard] {
+        heard.remove(&lost);
+    }
+    evidence.customers.remove(&lost);
+    let (market, mut traffic) = (Market::new(plan), Traffic::new(plan, [lost]));
+    while let Some(payment) = traffic.pop(plan, Duration::MAX) {
+        let usd = payment.amount().total().to_f64() * market.usd(plan.nodes[lost].home, payment.due);
+        let about = plan.home(payment.receiver).worth(usd * 0.995);
+        let receiver = evidence.customer(payment.receiver);
+        receiver.received = receiver.received.saturating_sub(about);
+    }
+}
+
+#[test]
+fn a_machine_that_left_no_record_is_not_held_against_the_others_and_no_count_reads_zero() {
+    let found = doctored(|evidence, _, _| lose_record(evidence, 0));
     assert_eq!(found.violations, [""; 0]);
+    assert_eq!([found.paid_twice, found.acknowledged_but_lost, found.swaps_below_minimum], [None; 3]);
+    assert_eq!((found.money_created, found.checked.customers), (Some(0), 5.0 / 6.0));
+}
+
+#[test]
+fn a_machine_that_left_no_record_does_not_hide_a_double_payment() {
+    for node in 1..6 {
+        let found = doctored(|evidence, _, _| {
+            let customer = evidence.customer(node);
+            customer.balance = customer.balance.map(|left| left + Total(customer.received.0 / 10));
+            lose_record(evidence, 0);
+        });
+        assert_eq!(found.paid_twice, Some(1), "node{node}");
+    }
+}
+
+#[test]
+fn a_payment_is_held_to_its_order_and_the_market_whatever_minimum_its_node_states() {
+    let (plan, mut rig) = (&CLEAN.0, Rig::line(2).start(1));
+    let (market, mut traffic) = (Market::new(plan), Traffic::new(plan, 0..6));
+    let answer = rig.pay(0, 1, Amount::whole(1));
+    for payment in std::iter::from_fn(|| traffic.pop(plan, Duration::MAX)).take(50) {
+        let sent = payment.amount().total();
+        let usd = sent.to_f64() * market.usd(plan.nodes[payment.sender].home, payment.due);
+        let is_below = |kept: f64| {
+            let units = usd * kept / market.usd(plan.nodes[payment.receiver].home, payment.due);
+            let delivered = Total((units * ONE.0 as f64) as u128);
+            let told = Payment { sent, delivered, minimum: Some(Total(1)), ..answer.clone() };
+            let mut evidence = Evidence::default();
+            evidence.add_payment(plan, &market, &payment, payment.due, &told);
+            evidence.swaps_below_minimum == 1
+        };
+        assert_eq!([0.985, 0.97].map(is_below), [false, true], "{payment:?}");
+    }
 }

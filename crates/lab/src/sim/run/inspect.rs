@@ -3,7 +3,7 @@
 use tallow_engine::Engine;
 
 use super::{Chore, GLANCE, Run};
-use crate::audit::{Evidence, Moment, audit};
+use crate::audit::{Evidence, Ledger, Moment, audit};
 use crate::plan::Process;
 
 impl Run<'_> {
@@ -31,7 +31,8 @@ impl Run<'_> {
             evidence.add_prices(self.plan, self.market, self.epoch(), node, &self.mesh.node(node).layer);
         }
         for (hub, ledger) in (0..self.plan.hubs.len()).filter_map(|hub| Some((hub, self.mesh.ledger(hub)?))) {
-            evidence.add_ledger(self.plan, hub, ledger.balances(), ledger.holds());
+            let cash = self.mesh.operator().cash_book(self.plan.hubs[hub].key);
+            evidence.add_ledger(self.plan, hub, &Ledger::new(ledger.balances(), ledger.holds()), cash);
         }
         evidence
     }
@@ -39,7 +40,7 @@ impl Run<'_> {
     pub(super) fn check(&mut self) {
         let mut evidence = self.lanes(Evidence::default());
         for (hub, ledger) in (0..self.plan.hubs.len()).filter_map(|hub| Some((hub, self.mesh.ledger(hub)?))) {
-            evidence.add_money(self.plan, hub, ledger.balances(), ledger.holds());
+            evidence.add_money(self.plan, hub, &Ledger::new(ledger.balances(), ledger.holds()), None);
         }
         let (at, found) = (self.clock(), audit(self.plan, &evidence, Moment::Running).violations);
         if found.is_empty() {

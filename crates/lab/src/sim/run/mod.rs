@@ -166,7 +166,9 @@ impl Run<'_> {
         self.wait(LONGEST_PHASE, |run| {
             let evidence = run.evidence();
             let all_closed = run.unclosed(&evidence).next().is_none();
-            let done = all_closed && audit(run.plan, &evidence, Moment::Settled).violations.is_empty();
+            let done = all_closed
+                && run.mesh.operator().is_done()
+                && audit(run.plan, &evidence, Moment::Settled).violations.is_empty();
             if !done {
                 run.clients.read_closing_balances(&mut run.mesh);
             }
@@ -225,14 +227,14 @@ impl Run<'_> {
     /// A hostile node that stands on every route can keep a payment from ending.
     fn give_up(&mut self) {
         let all_honest = self.all_honest();
-        for payment in self.clients.give_up().into_iter().filter(|_| all_honest) {
+        for payment in self.clients.give_up(self.clock()).into_iter().filter(|_| all_honest) {
             let (sender, key) = (Process::Node(payment.sender), payment.key());
             self.violations.push(format!("P7: payment {key} at {sender} never ended"));
         }
     }
 
     fn all_honest(&self) -> bool {
-        !(0..self.plan.nodes.len()).any(|node| self.plan.schedule.is_hostile(node))
+        !self.plan.schedule.has_hostile_nodes()
     }
 
     /// The wall time at which the run's clock started.

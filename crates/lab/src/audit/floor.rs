@@ -1,0 +1,39 @@
+//! P3: the least that a payment must deliver, from its order and the market. The node's own `minimum` plays no part.
+
+use std::time::Duration;
+
+use tallow_engine::Settings;
+use tallow_engine::frame::MOST_HOPS;
+use tallow_money::{Ppm, Total};
+
+use crate::market::{MAX_CONVERSIONS, Market};
+use crate::plan::{DEAREST_SWAP, Plan, RELAY_FEE};
+use crate::traffic::Payment;
+
+/// Whether a payment that ended at `at` delivered less than its slippage under the worst quote that it could
+/// honestly have got.
+pub fn is_breached(
+    plan: &Plan,
+    market: &Market,
+    payment: &Payment,
+    at: Duration,
+    [sent, delivered]: [Total; 2],
+) -> bool {
+    let usd = |amount: Total, node: usize| amount.to_f64() * market.usd(plan.nodes[node].home, payment.due);
+    let left = |ppm: Ppm| 1.0 - f64::from(ppm.0) / 1e6;
+    let share = left(Ppm(plan.scenario.traffic.slippage_ppm))
+        * left(RELAY_FEE).powi(MOST_HOPS as i32)
+        * left(DEAREST_SWAP).powi(MAX_CONVERSIONS as i32);
+    let (least_usd, delivered_usd) = (usd(sent, payment.sender) * share, usd(delivered, payment.receiver));
+    if delivered_usd >= least_usd || plan.relies_on_a_hostile_maker(payment.sender) {
+        return false;
+    }
+
+    // Every hop may round each packet down by one step of the dearest asset.
+    let step_usd = plan.methods.iter().map(|method| method.in_usd(Total(1))).fold(0.0, f64::max);
+    let rounding_usd = step_usd * f64::from(payment.packets) * 2.0 * MOST_HOPS as f64;
+    // A sender believes a price that is within its band of other makers'.
+    let believed =
+        if plan.schedule.has_hostile_nodes() { left(Settings::default().quote_band_ppm) } else { 1.0 };
+    delivered_usd + rounding_usd < least_usd * believed / market.play(payment.due, at)
+}
