@@ -69,7 +69,8 @@ PRELUDES = {"crates/wire/src/lib.rs": SWITCH, "crates/engine/src/lib.rs": ENGINE
 
 # A file, text that occurs once in it, and its replacement, in which $0 is that text.
 PATCHES = [
-    # The engine's own assertion would stop it before the audit could speak.
+    # The engine's own assertions would stop it before the audit could speak.
+    ("switch/answer.rs", "transfer.fill.is_some() || transfer.given <= transfer.taken", "true || $0"),
     (
         "books.rs",
         "assert!(*earned + *released <= hold_in.funded",
@@ -104,10 +105,10 @@ PATCHES = [
     ),
     (
         "switch/admit.rs",
-        "let resent = bundle.resent;",
-        """$0 crate::REVIVING.set(resent && crate::broken("revive-packets-unchecked"));""",
+        "let resent = bundle.resent.then_some(frame);",
+        """$0 crate::REVIVING.set(bundle.resent && crate::broken("revive-packets-unchecked"));""",
     ),
-    ("node.rs", "self.expire(cx);", "crate::REVIVING.set(false); $0"),
+    ("node/mod.rs", "self.links.fire_timers(cx);", "crate::REVIVING.set(false); $0"),
     (
         "books.rs",
         "hold_in.funded.saturating_sub(released + earned + self.flying_in.value)",
@@ -116,37 +117,37 @@ PATCHES = [
     ),
     (
         "switch/answer.rs",
-        "if self.switch.conditions.are_met(flight.conditions, flight.passage.parts, &proofs)",
+        "if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs)",
         """$0 || crate::broken("count-a-wrong-preimage")""",
     ),
     (
         "switch/answer.rs",
-        "if let Some(flight) = self.switch.flights.remove_if(id, awaited) {",
-        """if let Some((lane, given)) = crate::ENDED.with_borrow_mut(|ended| ended.remove(&(self.id, id)))
+        "if let Some(flight) = self.flights.remove_if(id, awaited) {",
+        """if let Some((lane, given)) = crate::ENDED.with_borrow_mut(|ended| ended.remove(&(parts.id, id)))
             && answer.is_ok()
         {
-            self.books.count_owed(lane, given);
+            parts.books.count_owed(lane, given);
         }
         $0""",
     ),
     (
         "switch/forward.rs",
-        "self.flying_out(*downstream).remove(passage.load_out());",
+        "Self::flying_out(parts, *downstream).remove(passage.load_out());",
         """$0
         if let Downstream::Peer { lane, .. } = flight.downstream
             && crate::broken(if now >= flight.deadline { "count-late-fulfills" } else { "count-duplicate-fulfills" })
         {
-            crate::ENDED.with_borrow_mut(|ended| ended.insert((self.id, flight.bundle().id), (lane, flight.passage.given)));
+            crate::ENDED.with_borrow_mut(|ended| ended.insert((parts.id, flight.bundle().id), (lane, flight.passage.given)));
         }""",
     ),
     (
         "switch/answer.rs",
-        "self.gate.hold(durable_at, Held::Fulfill(link, frame));",
-        """if crate::broken("answer-before-durable") { self.links[link].send(cx, &frame); } $0""",
+        "parts.gate.hold(durable_at, Held::Fulfill(link, frame));",
+        """if crate::broken("answer-before-durable") { parts.links[link].send(cx, &frame); } $0""",
     ),
     (
-        "recovery.rs",
-        "self.links[link].kept.replay(kept);",
+        "node/recovery.rs",
+        "self.links[link].replies.replay(kept);",
         """if !crate::broken("forget-duplicates-over-a-restart") { $0 }""",
     ),
     (
@@ -184,22 +185,23 @@ PATCHES = [
             || arrived == Amount::ZERO {""",
     ),
     (
-        "node.rs",
+        "node/mod.rs",
         "NetEvent::Down(conn) => self.on_down(conn),",
         """NetEvent::Down(conn) => {
             let link = self.links.hear(conn, cx.now.time).filter(|_| crate::broken("reject-on-disconnect"));
             self.on_down(conn);
-            link.into_iter().for_each(|link| self.reject_flights(cx, link));
+            link.into_iter().for_each(|link| self.with_switch(|switch, parts| switch.reject_flights(cx, parts, link)));
         }""",
     ),
     (
         "switch/answer.rs",
         "pub(crate) fn expire(",
-        """pub(crate) fn reject_flights(&mut self, cx: &mut Context<'_>, link: LinkId) {
-            let mut ids: Vec<_> = self.switch.flights.iter().map(|(id, _)| id).collect();
+        """pub(crate) fn reject_flights(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
+            let mut ids: Vec<_> = self.flights.iter().map(|(id, _)| id).collect();
             ids.sort();
             for id in ids {
-                self.on_answer(cx, link, id, Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the link broke")));
+                let rejection = Rejection::new(Code::T01_PEER_UNREACHABLE, "the link broke");
+                self.on_answer(cx, parts, link, id, Err(rejection));
             }
         }
         $0""",
@@ -211,7 +213,7 @@ PATCHES = [
         let chosen = match (relays, fill.is_some(), next) {
             (true, false, _) if crate::broken("relays-give-more-than-they-take") => 1100,
             (true, true, _) if crate::broken("makers-give-more-than-they-take") => 1100,
-            (_, false, Next::Receiver(_)) if crate::broken("receivers-credit-more-than-came") => 1100,
+            (_, false, Next::Local(_)) if crate::broken("receivers-credit-more-than-came") => 1100,
             (true, false, _) if crate::broken("relays-keep-more-than-their-fee") => 998,
             (true, _, _) if crate::broken("slip-ninety-times-as-far") => 800,
             _ => 1000,
@@ -232,7 +234,7 @@ PATCHES = [
     ),
     (
         "switch/answer.rs",
-        "self.accounts.count_credit(account, method, transfer.given.total());",
+        "parts.accounts.count_credit(account, method, transfer.given.total());",
         """$0 if crate::broken("credit-customers-twice") { $0 }""",
     ),
     (

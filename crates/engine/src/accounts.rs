@@ -9,7 +9,6 @@ use tallow_money::{Method, Name, Total};
 
 use crate::books::Load;
 use crate::frame::Rejection;
-use crate::payments::Throttle;
 use crate::settings::{Account, twins};
 use crate::store::Record;
 use crate::view::BalanceView;
@@ -22,8 +21,6 @@ pub(crate) struct Balance {
     pub debited: Total,
     /// What payments that have not ended may still spend.
     pub reserved: Total,
-    pub payments: usize,
-    pub throttle: Throttle,
     /// Packets from and to the account's own ILP client.
     pub flying_in: Load,
     pub flying_out: Load,
@@ -49,7 +46,7 @@ impl Balance {
     /// Nothing is owed either way, and nothing is under way.
     fn is_settled(&self) -> bool {
         self.credited == self.debited
-            && self.payments == 0
+            && self.reserved == Total::ZERO
             && self.flying_in.count + self.flying_out.count == 0
     }
 }
@@ -80,11 +77,6 @@ impl Accounts {
             return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account is at its ceiling"));
         }
         Ok(())
-    }
-
-    /// How many of the account's payments have not ended, in all methods.
-    pub fn payments(&self, account: Name) -> usize {
-        self.balances(account).map(|balance| balance.payments).sum()
     }
 
     /// Whether any money has ever entered or left the account, or may be about to.

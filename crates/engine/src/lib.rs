@@ -5,24 +5,20 @@
 
 mod accounts;
 mod address;
-mod agreement;
 mod allowance;
 mod announcer;
 pub mod books;
-mod cashier;
 mod event;
 pub mod frame;
 pub mod funding;
+mod gate;
 mod history;
 mod link;
 mod node;
-mod operator;
 mod order;
 mod payee;
 mod payments;
-mod ports;
 pub mod prices;
-mod recovery;
 mod request;
 pub mod routes;
 mod settings;
@@ -30,6 +26,7 @@ mod slots;
 mod store;
 mod switch;
 mod timers;
+mod upstream;
 mod view;
 
 pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};

@@ -277,3 +277,9 @@ pub(crate) fn check_key(key: &str) -> Result<(), Refusal> {
     }
     Ok(())
 }
+
+impl Refusal {
+    pub(crate) fn no_account(name: Name) -> Self {
+        Self::NotFound(format!("there is no account named {name}"))
+    }
+}

@@ -1,10 +1,8 @@
 //! What a node shows of itself.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, PublicKey};
 use utoipa::ToSchema;
@@ -12,11 +10,8 @@ use utoipa::ToSchema;
 use crate::address::Address;
 use crate::books::{Counters, Lane, Load};
 use crate::history::Payout;
-use crate::node::Node;
-use crate::request::Refusal;
-use crate::settings::Limits;
 
-const ACCOUNTS_PAGE: usize = 1_000;
+use crate::settings::Limits;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -134,66 +129,8 @@ pub struct BalanceView {
     pub reserved: Total,
 }
 
-impl Node {
-    /// It may show what is not yet durable.
-    pub fn status(&self, cx: &Context<'_>) -> Status {
-        let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());
-        Status {
-            id: self.id,
-            key: self.key,
-            peers: self.settings.peers.len(),
-            peers_up: self.links.iter().filter(|link| link.is_alive()).count(),
-            lanes: open().count(),
-            lanes_funded: open().filter(|(_, lane)| lane.sendable() > Total::ZERO).count(),
-            known_nodes: self.routes.known_nodes(),
-            pending_payments: self.payments.pending(),
-            pending_payouts: self.funding.pending_payouts(),
-            bundles_in_flight: self.switch.in_flight(),
-            commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
-            traffic: self.traffic.clone(),
-            hub_accounts: self.funding.view(),
-        }
-    }
-
-    pub(crate) fn peer_views(&self) -> Vec<PeerView> {
-        let names: BTreeMap<_, _> =
-            self.settings.peers.iter().map(|(name, peer)| (peer.key, *name)).collect();
-        let links = self.links.iter().filter(|link| link.wanted || !link.lanes.is_empty());
-        let views = links.map(|link| PeerView {
-            name: names.get(&link.key).copied(),
-            key: link.key,
-            id: link.node,
-            up: link.conn().is_some(),
-            frozen: link.frozen,
-            lanes: link.lanes.iter().map(|(_, lane)| LaneView::of(&self.books[*lane])).collect(),
-        });
-        views.collect()
-    }
-
-    pub(crate) fn account_view(&self, name: Name) -> Result<AccountView, Refusal> {
-        let (account, balances) = (self.account(name), self.accounts.view(name));
-        let closed = account.is_err();
-        let method = match account {
-            Ok(account) => account.method,
-            Err(_) if self.accounts.has_books(name) => balances[0].method,
-            Err(missing) => return Err(missing),
-        };
-        Ok(AccountView { name, address: Address { node: self.id, method, account: name }, closed, balances })
-    }
-
-    pub(crate) fn account_views(&self, after: Option<Name>) -> Vec<AccountView> {
-        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let open = self.settings.accounts.range(range).map(|(name, _)| *name);
-        let mut names: BTreeSet<_> = open.take(ACCOUNTS_PAGE).collect();
-        let last = names.last().filter(|_| names.len() == ACCOUNTS_PAGE).copied();
-        let range = (range.0, last.map_or(Bound::Unbounded, Bound::Included));
-        names.extend(self.accounts.unsettled(range).take(ACCOUNTS_PAGE));
-        names.into_iter().take(ACCOUNTS_PAGE).filter_map(|name| self.account_view(name).ok()).collect()
-    }
-}
-
 impl LaneView {
-    fn of(lane: &Lane) -> Self {
+    pub(crate) fn of(lane: &Lane) -> Self {
         Self {
             method: lane.method,
             limits: lane.limits,

@@ -1,7 +1,7 @@
 //! Links: the connection to each peer, and what lets it resume where it broke.
 
-mod kept;
-mod session;
+mod connection;
+mod reply_cache;
 
 use std::collections::HashMap;
 use std::ops::{Index, IndexMut};
@@ -11,15 +11,15 @@ use tallow_journal::Context;
 use tallow_money::Method;
 use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
 
-use self::kept::{KEEP, Kept};
-use self::session::{Duty, Session};
+use self::connection::{Connection, Duty};
+use self::reply_cache::{KEEP, ReplyCache};
 use crate::books::LaneId;
 use crate::frame::{BundleId, Frame, Rejection};
 use crate::slots::Slots;
 use crate::timers::Timers;
 
 /// A link with more than this waiting in its socket takes no new bundles, so that answers are not held up.
-const MOST_UNSENT: usize = 512 << 10;
+const MAX_UNSENT: usize = 512 << 10;
 /// `Forget` rides with any other frame but a Fulfill, and goes by itself only once there is this much to say.
 const FORGET_BATCH: usize = 512;
 const ERRANDS: Budget = Budget::new(2_000, 4_000);
@@ -41,11 +41,11 @@ pub(crate) struct Link {
     /// What the peer last said it has open, with each hub's key.
     pub peers_lanes: Vec<(Method, PublicKey)>,
     pub warned_of_hub: bool,
-    pub kept: Kept,
+    pub replies: ReplyCache,
     /// For work that the peer can ask of this node's receiver without paying.
     pub errands: Budget,
     bulky_bytes: Budget,
-    session: Option<Session>,
+    connection: Option<Connection>,
     /// Bundles that the peer has yet to answer.
     unanswered: u32,
     to_forget: Vec<BundleId>,
@@ -68,31 +68,31 @@ impl Link {
         self.lanes.iter().find(|(of, _)| *of == method).map(|(_, lane)| *lane)
     }
 
-    fn open_session(&self) -> Option<&Session> {
-        self.session.as_ref().filter(|session| session.is_open())
+    fn open_connection(&self) -> Option<&Connection> {
+        self.connection.as_ref().filter(|connection| connection.is_open())
     }
 
     pub fn conn(&self) -> Option<Conn> {
-        self.open_session().map(|session| session.conn)
+        self.open_connection().map(|connection| connection.conn)
     }
 
     /// It has no connection, and no answer to wait for or to give again.
     pub fn is_unused(&self) -> bool {
-        self.session.is_none() && self.unanswered == 0 && self.kept.iter().next().is_none()
+        self.connection.is_none() && self.unanswered == 0 && self.replies.iter().next().is_none()
     }
 
     /// Open, and not silent.
     pub fn is_alive(&self) -> bool {
-        self.open_session().is_some_and(|session| !session.is_silent)
+        self.open_connection().is_some_and(|connection| !connection.is_silent)
     }
 
     /// Its last Pong was late. If it is silent as well, it is more likely busy than gone.
     pub fn is_behind(&self) -> bool {
-        self.open_session().is_some_and(|session| session.is_behind)
+        self.open_connection().is_some_and(|connection| connection.is_behind)
     }
 
     pub fn is_backed_up(&self, cx: &Context<'_>) -> bool {
-        self.conn().is_some_and(|conn| cx.net.unsent(conn) > MOST_UNSENT)
+        self.conn().is_some_and(|conn| cx.net.unsent(conn) > MAX_UNSENT)
     }
 
     /// Whether an answer may carry this many bytes of data. No cap on packets in flight bounds those: the next
@@ -100,7 +100,7 @@ impl Link {
     pub fn affords_answer(&mut self, cx: &Context<'_>, bytes: usize) -> bool {
         bytes <= ORDINARY_ANSWER
             || (!self.is_backed_up(cx)
-                && !self.kept.is_full()
+                && !self.replies.is_full()
                 && self.bulky_bytes.take(cx.now.time, bytes.try_into().unwrap_or(u32::MAX)))
     }
 
@@ -116,7 +116,7 @@ impl Link {
     }
 
     pub fn on_peer_clock(&self, ours: Time) -> Option<Time> {
-        self.open_session().map(|session| session.on_peer_clock(ours))
+        self.open_connection().map(|connection| connection.on_peer_clock(ours))
     }
 
     /// A frame for a link that is down is dropped: resumption sends again what matters.
@@ -130,15 +130,6 @@ impl Link {
     /// No `Forget` rides with it. A commit lets out both kinds in turn, so each would name only one bundle.
     pub fn send_fulfill(&self, cx: &mut Context<'_>, frame: &[u8]) {
         self.conn().inspect(|conn| cx.net.send(*conn, frame));
-    }
-
-    /// Sends a kept Fulfill again, unless it is not yet durable.
-    pub fn send_kept(&self, cx: &mut Context<'_>, id: BundleId) {
-        if let Some((frame, durable_at)) = self.kept.get(id)
-            && durable_at <= cx.journal.committed()
-        {
-            self.send_fulfill(cx, frame);
-        }
     }
 
     /// The peer's Fulfill is on our disk, so the peer need not keep it.
@@ -157,19 +148,19 @@ impl Link {
     }
 
     pub fn close(&self, cx: &mut Context<'_>) {
-        self.session.as_ref().inspect(|session| cx.net.close(session.conn));
+        self.connection.as_ref().inspect(|connection| cx.net.close(connection.conn));
     }
 
     fn ping(&mut self, cx: &mut Context<'_>) {
         self.send_forget(cx);
-        if let Some(session) = &mut self.session {
-            session.pinged(cx.now.time);
-            cx.net.send(session.conn, &encode(&Frame::Ping(cx.now.time)));
+        if let Some(connection) = &mut self.connection {
+            connection.pinged(cx.now.time);
+            cx.net.send(connection.conn, &encode(&Frame::Ping(cx.now.time)));
         }
     }
 
     fn next_duty(&self) -> Option<(Time, Duty)> {
-        self.session.as_ref().map(|session| session.next_duty(self.unanswered > 0))
+        self.connection.as_ref().map(|connection| connection.next_duty(self.unanswered > 0))
     }
 }
 
@@ -192,10 +183,10 @@ impl Links {
                     frozen: false,
                     peers_lanes: Vec::new(),
                     warned_of_hub: false,
-                    kept: Kept::default(),
+                    replies: ReplyCache::default(),
                     errands: ERRANDS,
                     bulky_bytes: BULKY_BYTES,
-                    session: None,
+                    connection: None,
                     unanswered: 0,
                     to_forget: Vec::new(),
                     duty_at: None,
@@ -216,7 +207,7 @@ impl Links {
     }
 
     pub fn start(&mut self, now: Time) {
-        self.links.values_mut().for_each(|link| link.kept.start(now));
+        self.links.values_mut().for_each(|link| link.replies.start(now));
         self.sweep_at = Some(now + KEEP);
     }
 
@@ -227,7 +218,7 @@ impl Links {
             return cx.net.close(conn);
         };
         self.by_conn.insert(conn, id);
-        self[id].session = Some(Session::new(conn, cx.now.time));
+        self[id].connection = Some(Connection::new(conn, cx.now.time));
         self[id].ping(cx);
         self.schedule(id);
     }
@@ -235,19 +226,19 @@ impl Links {
     /// Returns the link if it was open.
     pub fn disconnect(&mut self, conn: Conn) -> Option<LinkId> {
         let id = self.by_conn.remove(&conn)?;
-        let session = self[id].session.take()?;
+        let connection = self[id].connection.take()?;
         self.schedule(id);
-        session.is_open().then_some(id)
+        connection.is_open().then_some(id)
     }
 
     /// Notes that a frame came, and returns its link.
     pub fn hear(&mut self, conn: Conn, now: Time) -> Option<LinkId> {
         let id = *self.by_conn.get(&conn)?;
-        let session = self.links[id.0].session.as_mut()?;
-        if session.is_silent {
+        let connection = self.links[id.0].connection.as_mut()?;
+        if connection.is_silent {
             self.turned.push(id);
         }
-        if session.heard(now) {
+        if connection.heard(now) {
             self.schedule(id);
         }
         Some(id)
@@ -255,21 +246,21 @@ impl Links {
 
     /// Takes the clock from a Ping or a Pong, and returns whether that opened the link.
     pub fn read_clock(&mut self, id: LinkId, now: Time, clock: Time) -> bool {
-        let Some(session) = &mut self[id].session else { return false };
-        let opens = !session.is_open();
-        session.read_clock(now, clock);
+        let Some(connection) = &mut self[id].connection else { return false };
+        let opens = !connection.is_open();
+        connection.read_clock(now, clock);
         opens
     }
 
     pub fn ponged(&mut self, id: LinkId, now: Time) {
-        self[id].session.iter_mut().for_each(|session| session.ponged(now));
+        self[id].connection.iter_mut().for_each(|connection| connection.ponged(now));
         self.schedule(id);
     }
 
     pub fn expect_answer(&mut self, id: LinkId, now: Time) {
         self[id].unanswered += 1;
         if self[id].unanswered == 1 {
-            self[id].session.iter_mut().for_each(|session| session.begin_waiting(now));
+            self[id].connection.iter_mut().for_each(|connection| connection.begin_waiting(now));
             self.schedule(id);
         }
     }
@@ -277,8 +268,8 @@ impl Links {
     /// The peer owes a reply to something that is no bundle, so silence is noticed as soon.
     pub fn expect_reply(&mut self, node: NodeId, now: Time) {
         let Some(id) = self.find(node) else { return };
-        let Link { session, unanswered, .. } = &mut self[id];
-        session.iter_mut().for_each(|session| session.asked(now, *unanswered > 0));
+        let Link { connection, unanswered, .. } = &mut self[id];
+        connection.iter_mut().for_each(|connection| connection.asked(now, *unanswered > 0));
         self.schedule(id);
     }
 
@@ -305,7 +296,7 @@ impl Links {
                 }
                 Some((at, Duty::Ping)) if at <= now => self[id].ping(cx),
                 Some((at, Duty::Silence)) if at <= now => {
-                    self[id].session.iter_mut().for_each(|session| session.is_silent = true);
+                    self[id].connection.iter_mut().for_each(|connection| connection.is_silent = true);
                     self.turned.push(id);
                 }
                 _ => {}
@@ -313,7 +304,7 @@ impl Links {
             self.schedule(id);
         }
         if self.sweep_at.is_some_and(|at| at <= now) {
-            self.links.values_mut().for_each(|link| link.kept.sweep(now));
+            self.links.values_mut().for_each(|link| link.replies.sweep(now));
             self.sweep_at = Some(now + KEEP);
         }
     }

@@ -15,16 +15,16 @@ use crate::allowance::Allowance;
 const FAILURES: u32 = 4;
 /// Scouts are this part of the blockage's age apart, so the end of a short one is noticed soon.
 const GAPS_PER_AGE: u32 = 8;
-const SHORTEST_GAP: Duration = Duration::from_millis(10);
-const LONGEST_GAP: Duration = Duration::from_secs(1);
+const MIN_GAP: Duration = Duration::from_millis(10);
+const MAX_GAP: Duration = Duration::from_secs(1);
 /// From this age, a corridor that is busy takes no new payments.
 const LASTING: Duration = Duration::from_secs(1);
 /// A corridor gets a scout this often whatever the allowance.
-const LONGEST_UNSCOUTED: Duration = Duration::from_secs(4);
+const MAX_UNSCOUTED: Duration = Duration::from_secs(4);
 /// A corridor with no failure for this long has no payment waiting.
 const FORGOTTEN: Duration = Duration::from_secs(10);
 /// Beyond these, a corridor's payments only back off one by one.
-const MOST_BLOCKAGES: usize = 65_536;
+const MAX_BLOCKAGES: usize = 65_536;
 
 /// The account is part of it, so that one customer's hopeless payments hold up nobody else's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,7 +69,7 @@ impl Blockages {
             self.by_corridor.retain(|_, blockage| blockage.is_current(now));
             self.swept_at = now;
         }
-        let has_room = self.by_corridor.len() < MOST_BLOCKAGES;
+        let has_room = self.by_corridor.len() < MAX_BLOCKAGES;
         match self.by_corridor.get_mut(&corridor).filter(|blockage| blockage.is_current(now)) {
             Some(blockage) => {
                 blockage.failures = blockage.failures.saturating_add(1);
@@ -90,7 +90,7 @@ impl Blockages {
     /// Whether busy hops have let nothing through for long, and still do.
     pub fn is_overloaded(&self, now: Time, corridor: &Corridor) -> bool {
         let is_overloaded = |blockage: &Blockage| {
-            blockage.is_busy && blockage.has_lasted() && now < blockage.failed_at + LONGEST_GAP
+            blockage.is_busy && blockage.has_lasted() && now < blockage.failed_at + MAX_GAP
         };
         self.by_corridor.get(corridor).is_some_and(is_overloaded)
     }
@@ -109,9 +109,9 @@ impl Blockages {
             return Turn::Open;
         };
         let age = now.since(blockage.since);
-        let gap = (age / GAPS_PER_AGE).clamp(SHORTEST_GAP, LONGEST_GAP);
+        let gap = (age / GAPS_PER_AGE).clamp(MIN_GAP, MAX_GAP);
         let last = if is_retry { &mut blockage.retried_at } else { &mut blockage.first_tried_at };
-        if now < *last + gap || (now < *last + LONGEST_UNSCOUTED && !scouts.take(now)) {
+        if now < *last + gap || (now < *last + MAX_UNSCOUTED && !scouts.take(now)) {
             return Turn::Wait(gap);
         }
         *last = now;

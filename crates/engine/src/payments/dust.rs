@@ -15,12 +15,14 @@ use tallow_wire::{Budget, Now, Time, WallTime};
 
 use crate::allowance::Allowance;
 use crate::frame::Rejection;
-use crate::node::Node;
+use crate::payments::Payments;
+use crate::payments::host::Host;
 use crate::store::Record;
-use crate::switch::{Passage, Upstream};
+use crate::switch::Passage;
+use crate::upstream::Upstream;
 
 const FREE: Budget = Budget::new(1, 10_000);
-const MOST_EARNED: u32 = 100_000;
+const MAX_EARNED: u32 = 100_000;
 /// How long a payment's date stays open, so that few senders need a new one.
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -35,7 +37,7 @@ pub(crate) struct Dust {
 
 impl Dust {
     pub fn new() -> Self {
-        Self { allowance: Allowance::new(FREE, 1, MOST_EARNED), closed_until: WallTime(0), moved_at: None }
+        Self { allowance: Allowance::new(FREE, 1, MAX_EARNED), closed_until: WallTime(0), moved_at: None }
     }
 
     /// The date to use instead, if this one is closed.
@@ -51,16 +53,17 @@ impl Dust {
     }
 }
 
-impl Node {
+impl Payments {
     /// Whether the history has room for the receipt of what `passage` gives in `method`.
     pub(super) fn afford_receipt(
         &mut self,
         cx: &Context<'_>,
+        host: &mut Host<'_>,
         passage: &Passage,
         method: Method,
     ) -> Result<(), Rejection> {
-        let allowance = &mut self.payments.dust.allowance;
-        if passage.given >= self.settings.dust_of(method.asset()) {
+        let allowance = &mut self.dust.allowance;
+        if passage.given >= host.parts.settings.dust_of(method.asset()) {
             allowance.earn(1);
             return Ok(());
         }
@@ -72,7 +75,7 @@ impl Node {
     /// Closes a payment that has no receipt, and returns whether that takes one. Once the allowance is spent, all
     /// that are long overdue are closed at a stroke, so a flood can delay an honest closing but not prevent it.
     pub(super) fn close_unseen(&mut self, cx: &mut Context<'_>, date: WallTime) -> Result<bool, Rejection> {
-        let dust = &mut self.payments.dust;
+        let dust = &mut self.dust;
         if date <= dust.closed_until {
             return Ok(false);
         }

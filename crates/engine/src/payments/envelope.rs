@@ -13,14 +13,12 @@ use tallow_journal::EntryKey;
 use tallow_money::{Amount, Total};
 use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac};
 
-use crate::address::Address;
+use crate::address::{Address, PAYMENT_MARK};
 
-/// Starts the last segment of a Tallow payment's destination. It is also the version of all in this file.
-const MARK: &str = "~1";
 /// A STREAM frame type that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
 const USUAL_DESTINATION: usize = 160;
-const MOST_SECRETS: usize = 8_192;
+const MAX_SECRETS: usize = 8_192;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,13 +75,8 @@ pub(super) struct Secrets {
     receivers: HashMap<NodeId, ExchangeKey>,
 }
 
-/// Whether the segments after an account's address name a Tallow payment.
-pub(crate) fn is_for_receiver(rest: &str) -> bool {
-    rest.starts_with(MARK)
-}
-
 pub(super) fn sender_of(destination: &str) -> Option<ExchangeKey> {
-    let token = BASE64URL_NOPAD.decode(destination.rsplit_once(MARK)?.1.as_bytes()).ok()?;
+    let token = BASE64URL_NOPAD.decode(destination.rsplit_once(PAYMENT_MARK)?.1.as_bytes()).ok()?;
     token.first_chunk().copied().map(ExchangeKey)
 }
 
@@ -106,7 +99,7 @@ impl Secrets {
         token[..32].copy_from_slice(&self.own.0);
         token[32..].copy_from_slice(&self.blind.hash(key).as_bytes());
         let mut destination = String::with_capacity(USUAL_DESTINATION);
-        write!(destination, "{to}.{MARK}").expect("a string takes any text");
+        write!(destination, "{to}.{PAYMENT_MARK}").expect("a string takes any text");
         BASE64URL_NOPAD.encode_append(&token, &mut destination);
         destination
     }
@@ -117,7 +110,7 @@ impl Secrets {
         node: NodeId,
         announced: impl FnOnce() -> Option<ExchangeKey>,
     ) -> Option<ExchangeKey> {
-        if self.receivers.len() > MOST_SECRETS {
+        if self.receivers.len() > MAX_SECRETS {
             self.receivers.retain(|_, key| *key == self.own);
         }
         match self.receivers.entry(node) {
@@ -132,7 +125,7 @@ impl Secrets {
 
     pub fn envelope(&mut self, other: &ExchangeKey, destination: &str) -> Option<Envelope> {
         if !self.knows(other) {
-            if self.agreed.len() >= MOST_SECRETS {
+            if self.agreed.len() >= MAX_SECRETS {
                 self.agreed.clear();
             }
             self.agreed.insert(*other, self.key.agree(other)?);

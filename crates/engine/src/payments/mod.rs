@@ -11,6 +11,8 @@ mod blockages;
 mod dust;
 mod envelope;
 mod fees;
+mod host;
+mod lowest_fees;
 mod orders;
 mod outcome;
 mod outside;
@@ -25,31 +27,34 @@ mod sending;
 mod strain;
 mod throttle;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tallow_journal::EntryKey;
+use tallow_money::{Method, Name};
 use tallow_wire::{NodeId, SecretKey, Time, earliest};
 
 use self::blockages::Blockages;
 use self::dust::Dust;
 use self::envelope::Secrets;
-pub(crate) use self::envelope::is_for_receiver;
-use self::fees::Fees;
-pub(crate) use self::outcome::{Outcome, lesson};
+pub(crate) use self::host::Host;
+use self::lowest_fees::LowestFees;
+
 use self::outside::Connections;
-pub(crate) use self::outside::is_invited;
+
 pub use self::outside::{Invitations, StreamDetails};
 pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
 use self::sending::Sending;
 use self::strain::Strain;
-pub(crate) use self::throttle::Throttle;
+use self::throttle::Throttle;
 use crate::request::{PendingCursor, Ticket};
 use crate::timers::Timers;
 
 #[derive(Debug)]
 pub(crate) struct Payments {
-    pub outcomes: VecDeque<(EntryKey, Outcome)>,
+    /// Payments that have ended since the process started.
+    pub complete: u64,
+    pub incomplete: u64,
     pub dust: Dust,
     sending: HashMap<EntryKey, Box<Sending>>,
     /// The same payments, in the order in which they are listed.
@@ -60,8 +65,10 @@ pub(crate) struct Payments {
     /// Payments that wait for a maker's snapshot.
     unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
     enquiries: Vec<Enquiry>,
-    fees: Fees,
+    fees: LowestFees,
     secrets: Secrets,
+    pending_by_account: HashMap<Name, usize>,
+    throttles: HashMap<(Name, Method), Throttle>,
     strain: Strain,
     blockages: Blockages,
     invitations: Invitations,
@@ -71,11 +78,14 @@ pub(crate) struct Payments {
 impl Payments {
     pub fn new(key: &SecretKey) -> Self {
         Self {
-            outcomes: VecDeque::new(),
+            complete: 0,
+            incomplete: 0,
+            pending_by_account: HashMap::new(),
+            throttles: HashMap::new(),
             dust: Dust::new(),
             sending: HashMap::new(),
             listed: BTreeSet::new(),
-            fees: Fees::default(),
+            fees: LowestFees::default(),
             retries: Timers::default(),
             waits: Timers::default(),
             unpriced: BTreeMap::new(),
@@ -93,8 +103,7 @@ impl Payments {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let outcomes = self.outcomes.front().map(|_| Time(0));
-        earliest([outcomes, self.retries.next(), self.waits.next()])
+        earliest([self.retries.next(), self.waits.next()])
     }
 
     pub fn replay(&mut self, progress: Progress) {

@@ -12,21 +12,22 @@ use super::Payments;
 use super::sending::{Phase, Sending};
 use super::{Progress, StreamDetails};
 use crate::history::{Activity, Failure, Payment, PaymentState};
-use crate::node::Node;
+use crate::payments::host::Host;
 use crate::request::{Doubt, Order, PendingCursor, Refusal, Reply, Ticket};
 use crate::store::Record;
 use crate::store::entry_key;
 
-const MOST_PENDING: usize = 262_144;
-const MOST_PENDING_PER_ACCOUNT: usize = 65_536;
+const MAX_PENDING: usize = 262_144;
+const MAX_PENDING_PER_ACCOUNT: usize = 65_536;
 /// Further callers hear "pending" at once.
-const MOST_WAITERS: usize = 16;
+const MAX_WAITERS: usize = 16;
 const KIND: &str = "sent";
 
-impl Node {
+impl Payments {
     pub(crate) fn pay(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         ticket: Ticket,
         order: Order,
         details: Option<StreamDetails>,
@@ -34,80 +35,74 @@ impl Node {
     ) -> Result<(), Refusal> {
         order.check()?;
         let (key, until) = (order.entry_key(), cx.now.time + wait);
-        if let Some(sending) = self.payments.sending.get_mut(&key) {
+        if let Some(sending) = self.sending.get_mut(&key) {
             order.check_repeats(&sending.progress.payment.order)?;
-            let waits = sending.waiters.len() < MOST_WAITERS && !sending.progress.is_abandoned();
+            let waits = sending.waiters.len() < MAX_WAITERS && !sending.progress.is_abandoned();
             let until = if waits { until } else { cx.now.time };
             sending.waiters.push((until, ticket));
-            self.payments.waits.set(until, (key, ticket));
+            self.waits.set(until, (key, ticket));
             return Ok(());
         }
         if let Some(Activity::Sent(payment)) = Activity::find(cx, &key) {
             order.check_repeats(&payment.order)?;
-            self.reply(cx, ticket, Ok(Reply::Payment(payment)));
+            host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(payment)));
             return Ok(());
         }
 
-        self.check_new(&order)?;
-        let outside = self.outside_of(&order, details)?;
+        self.check_new(host, &order)?;
+        let outside = self.outside_of(host, &order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.check_load(cx, &sending)?;
         self.join_connection(cx, &mut sending.progress)?;
         sending.waiters.push((until, ticket));
-        self.payments.waits.set(until, (key, ticket));
-        self.take_on(cx, key, &mut sending);
-        self.advance(cx, key, sending);
+        self.waits.set(until, (key, ticket));
+        self.take_on(cx, host, key, &mut sending);
+        self.advance(cx, host, key, sending);
         Ok(())
     }
 
-    fn check_new(&self, order: &Order) -> Result<(), Refusal> {
-        self.account(order.account)?;
-        let (available, needed) = (self.accounts.available(order.account, order.from), order.amount);
+    fn check_new(&self, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
+        host.parts.account(order.account)?;
+        let (available, needed) = (host.parts.accounts.available(order.account, order.from), order.amount);
         if available < needed {
             return Err(Refusal::Insufficient { method: order.from, available, needed });
         }
-        if !has_slot(self.accounts.payments(order.account), self.payments.pending()) {
+        if !has_slot(self.pending_by_account.get(&order.account).copied().unwrap_or(0), self.pending()) {
             return Err(Refusal::Busy("too many payments are pending"));
         }
-        if self.draining.is_some() {
+        if host.parts.is_draining {
             return Err(Refusal::Busy("the node is shutting down"));
         }
         Ok(())
     }
 
     /// Sets aside what the payment may still spend, and starts its clock.
-    fn take_on(&mut self, cx: &Context<'_>, key: EntryKey, sending: &mut Sending) {
+    fn take_on(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
         let Payment { order, at, .. } = &sending.progress.payment;
-        let balance = self.accounts.balance(order.account, order.from);
+        let balance = host.parts.accounts.balance(order.account, order.from);
         balance.reserved += sending.progress.reserved();
-        balance.payments += 1;
-        self.payments.listed.insert(PendingCursor(order.account, *at, key));
-        self.payments.connections.insert(&sending.progress, key);
+        *self.pending_by_account.entry(order.account).or_default() += 1;
+        self.listed.insert(PendingCursor(order.account, *at, key));
+        self.connections.insert(&sending.progress, key);
         let timeout = Duration::from_secs(order.timeout_s.into());
         sending.taken_at = cx.now.time;
         sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));
     }
 
     /// Carries on with the payments that the journal left unfinished.
-    pub(crate) fn resume_payments(&mut self, cx: &Context<'_>) {
-        let keys: Vec<_> =
-            self.payments.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
+    pub(crate) fn resume(&mut self, cx: &Context<'_>, host: &mut Host<'_>) {
+        let keys: Vec<_> = self.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
         for key in keys {
-            let mut sending = self.payments.sending.remove(&key).expect("just listed");
+            let mut sending = self.sending.remove(&key).expect("just listed");
             sending.recover(cx.now.time);
-            self.take_on(cx, key, &mut sending);
+            self.take_on(cx, host, key, &mut sending);
             self.park(key, sending, Some(cx.now.time));
         }
     }
 
-    pub(crate) fn find_payment(
-        &mut self,
-        cx: &mut Context<'_>,
-        account: Name,
-        key: &str,
-    ) -> Result<Reply, Refusal> {
+    pub(crate) fn find(&mut self, cx: &mut Context<'_>, account: Name, key: &str) -> Result<Reply, Refusal> {
         let entry = entry_key(KIND, account, key);
-        if let Some(sending) = self.payments.sending.get_mut(&entry) {
+        if let Some(sending) = self.sending.get_mut(&entry) {
             return Ok(Reply::Payment(sending.report(cx).into()));
         }
         match Activity::find(cx, &entry) {
@@ -121,84 +116,97 @@ impl Node {
     pub(crate) fn abandon(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         account: Name,
         key: &str,
         doubt: Doubt,
     ) -> Result<Reply, Refusal> {
         let entry = entry_key(KIND, account, key);
-        let Some(sending) = self.payments.sending.get(&entry) else {
-            return self.find_payment(cx, account, key);
+        let Some(sending) = self.sending.get(&entry) else {
+            return self.find(cx, account, key);
         };
         let is_flying = matches!(&sending.phase, Phase::Flying { .. })
             && sending.progress.attempt.as_ref().is_some_and(|attempt| attempt.value > Amount::ZERO);
         if is_flying && doubt != Doubt::Reserve {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
-        let mut sending = self.payments.sending.remove(&entry).expect("just found");
-        self.reserve_only_doubt(&mut sending.progress);
+        let mut sending = self.sending.remove(&entry).expect("just found");
+        self.reserve_only_doubt(host, &mut sending.progress);
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
-            self.end(cx, entry, *sending, state);
+            self.end(cx, host, entry, *sending, state);
         } else if doubt != Doubt::Reserve {
             if doubt == Doubt::Charge {
-                self.charge_doubt(cx, &mut sending);
+                self.charge_doubt(cx, host, &mut sending);
             } else {
                 sending.progress.payment.written_off = sending.progress.doubt();
             }
-            self.end(cx, entry, *sending, PaymentState::Abandoned);
+            self.end(cx, host, entry, *sending, PaymentState::Abandoned);
         } else {
-            self.publish_doubt(cx, entry, &mut sending);
-            self.payments.sending.insert(entry, sending);
+            self.publish_doubt(cx, host, entry, &mut sending);
+            self.sending.insert(entry, sending);
         }
-        self.find_payment(cx, account, key)
+        self.find(cx, account, key)
     }
 
     /// Marks the payment as abandoned, and gives its account back all that cannot have arrived.
-    pub(super) fn reserve_only_doubt(&mut self, progress: &mut Progress) {
+    pub(super) fn reserve_only_doubt(&mut self, host: &mut Host<'_>, progress: &mut Progress) {
         let was_reserved = progress.reserved();
         (progress.payment.state, progress.payment.in_doubt) = (PaymentState::Abandoned, progress.doubt());
         let order = &progress.payment.order;
-        self.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
+        host.parts.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
     }
 
-    pub(super) fn publish_doubt(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: &mut Sending) {
+    pub(super) fn publish_doubt(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) {
         sending.record(cx);
-        self.publish(cx, key, sending.progress.payment.clone(), std::mem::take(&mut sending.waiters));
+        self.publish(cx, host, key, sending.progress.payment.clone(), std::mem::take(&mut sending.waiters));
     }
 
     /// Tells callers who have waited long enough that their payment is still pending.
-    pub(super) fn end_waits(&mut self, cx: &mut Context<'_>) {
-        while let Some((key, ticket)) = self.payments.waits.pop_due(cx.now.time) {
-            let sending = self.payments.sending.get_mut(&key).expect("a payment that ends cancels its waits");
+    pub(super) fn end_waits(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        while let Some((key, ticket)) = self.waits.pop_due(cx.now.time) {
+            let sending = self.sending.get_mut(&key).expect("a payment that ends cancels its waits");
             sending.waiters.retain(|(_, waiter)| *waiter != ticket);
             let reply = Reply::Payment(sending.report(cx).into());
-            self.reply(cx, ticket, Ok(reply));
+            host.parts.gate.reply(cx, ticket, Ok(reply));
         }
     }
 
     pub(super) fn end(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         key: EntryKey,
         mut sending: Sending,
         state: PaymentState,
     ) {
-        self.payments.retries.reset(&mut sending.retry_at, None, key);
+        self.retries.reset(&mut sending.retry_at, None, key);
         self.give_up_place(cx.now.time, &mut sending);
-        self.payments.connections.remove(&sending.progress, key);
+        self.connections.remove(&sending.progress, key);
         let unspent = sending.progress.reserved();
         let mut payment = sending.progress.payment;
-        self.payments.listed.remove(&PendingCursor(payment.order.account, payment.at, key));
-        let balance = self.accounts.balance(payment.order.account, payment.order.from);
+        self.listed.remove(&PendingCursor(payment.order.account, payment.at, key));
+        let balance = host.parts.accounts.balance(payment.order.account, payment.order.from);
         balance.reserved -= unspent;
-        balance.payments -= 1;
+        let pending = self.pending_by_account.get_mut(&payment.order.account).expect("it was taken on");
+        *pending -= 1;
+        if *pending == 0 {
+            self.pending_by_account.remove(&payment.order.account);
+        }
+        assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
 
         (payment.state, payment.in_doubt) = (state, Total::ZERO);
         if state == PaymentState::Complete {
             payment.failure = None;
-            self.traffic.payments_complete += 1;
+            self.complete += 1;
         } else {
-            self.traffic.payments_incomplete += 1;
+            self.incomplete += 1;
             if state != PaymentState::Abandoned {
                 payment.failure.get_or_insert_with(|| Failure {
                     code: Code::R00_TRANSFER_TIMED_OUT.to_string(),
@@ -207,13 +215,14 @@ impl Node {
             }
         }
         Record::PaymentEnded(key).append(cx, Urgency::Now);
-        self.publish(cx, key, payment, sending.waiters);
+        self.publish(cx, host, key, payment, sending.waiters);
     }
 
     /// Puts the payment in the history, and answers those who wait for it.
     fn publish(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         key: EntryKey,
         payment: Payment,
         waiters: Vec<(Time, Ticket)>,
@@ -221,8 +230,8 @@ impl Node {
         let payment = Box::new(payment);
         Activity::Sent(payment.clone()).archive(cx, key);
         for (until, ticket) in waiters {
-            self.payments.waits.cancel(until, (key, ticket));
-            self.reply(cx, ticket, Ok(Reply::Payment(payment.clone())));
+            self.waits.cancel(until, (key, ticket));
+            host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(payment.clone())));
         }
     }
 }
@@ -249,7 +258,7 @@ impl Payments {
 /// A receiver that never answers keeps a payment pending for ever, at no cost to a customer in league with it.
 /// So an account holds no more slots than it leaves free.
 fn has_slot(own: usize, pending: usize) -> bool {
-    own < MOST_PENDING_PER_ACCOUNT.min(MOST_PENDING.saturating_sub(pending))
+    own < MAX_PENDING_PER_ACCOUNT.min(MAX_PENDING.saturating_sub(pending))
 }
 
 impl Order {
@@ -274,6 +283,6 @@ mod tests {
         for _ in 0..8 {
             pending += (0..).take_while(|own| has_slot(*own, pending + own)).count();
         }
-        assert!(has_slot(1_000, pending + 1_000) && pending < MOST_PENDING);
+        assert!(has_slot(1_000, pending + 1_000) && pending < MAX_PENDING);
     }
 }

@@ -11,32 +11,26 @@ use super::plan::Plan;
 use super::progress::Attempt;
 use super::sending::{Phase, Sending};
 use crate::frame::Rejection;
-use crate::node::Node;
+use crate::payments::Payments;
+use crate::payments::host::Host;
 use crate::routes::{self, Path, Refusal};
+use crate::switch::{Outcome, lesson};
 
-/// How a payment's bundle ended.
-#[derive(Debug)]
-pub(crate) enum Outcome {
-    /// With the data of the first part's Fulfill.
-    Fulfilled(Vec<u8>),
-    Rejected(Rejection),
-}
-
-impl Outcome {
-    pub(super) fn rejection(&self) -> Option<&Rejection> {
-        if let Self::Rejected(rejection) = self { Some(rejection) } else { None }
-    }
-}
-
-impl Node {
-    pub(super) fn absorb(&mut self, cx: &mut Context<'_>, sending: &mut Sending, outcome: Outcome) {
+impl Payments {
+    pub(super) fn absorb(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+        outcome: Outcome,
+    ) {
         let (Phase::Flying { since, envelope, plan }, Some(attempt)) =
             (std::mem::replace(&mut sending.phase, Phase::Ready), sending.progress.attempt.take())
         else {
             unreachable!("only a bundle in flight has an outcome");
         };
         if sending.progress.outside.is_some() {
-            return self.absorb_outside(cx, sending, (since, &envelope, plan), &attempt, &outcome);
+            return self.absorb_outside(cx, host, sending, (since, &envelope, plan), &attempt, &outcome);
         }
         let now = cx.now.time;
         let (sent, delivered) = (sending.progress.payment.sent, sending.progress.payment.delivered);
@@ -44,13 +38,13 @@ impl Node {
         let tally = match &outcome {
             Outcome::Fulfilled(data) => {
                 // The switch has charged the account, in the record that counted the Fulfill.
-                self.spend(sending, attempt.end());
+                self.spend(host, sending, attempt.end());
                 open(Kind::Fulfill, data)
             }
             Outcome::Rejected(rejection) => open(Kind::Reject, &rejection.reject.data),
         };
         if let Some(tally) = tally {
-            self.believe(cx, sending, tally);
+            self.believe(cx, host, sending, tally);
         }
 
         let moved = sending.progress.payment.sent > sent;
@@ -58,7 +52,7 @@ impl Node {
         let taught = match (&outcome, tally.map(|tally| tally.verdict)) {
             (Outcome::Rejected(rejection), None) => {
                 sending.refused(now, &attempt, path(), rejection);
-                self.refetch_price(cx, plan.as_ref(), rejection);
+                self.refetch_price(cx, host, plan.as_ref(), rejection);
                 lesson(rejection)
             }
             (Outcome::Rejected(_), Some(Verdict::UnderMinimum)) => {
@@ -86,13 +80,13 @@ impl Node {
         };
         self.end_try(now, sending, outcome.rejection().filter(|_| tally.is_none()));
         if let Some(plan) = &plan {
-            self.routes.report(cx.now, &plan.path, taught);
+            host.parts.routes.report(cx.now, &plan.path, taught);
         }
         if moved {
             (sending.setbacks, sending.fetches) = (0, 0);
-            self.payments.strain.earn_tries();
+            self.strain.earn_tries();
             if let Some(plan) = plan.as_ref().filter(|plan| plan.value > Amount::ZERO) {
-                self.payments.fees.note(now, &sending.want(), plan);
+                self.fees.note(now, &sending.want(), plan);
             }
             sending.window = Amount(sending.window.0.saturating_mul(2));
             // A payment that is about to end needs no record of this step.
@@ -103,22 +97,22 @@ impl Node {
     }
 
     /// Moves the payment's `sent` up to `until`, out of what it had reserved, and returns the step.
-    pub(super) fn spend(&mut self, sending: &mut Sending, until: Total) -> Total {
+    pub(super) fn spend(&mut self, host: &mut Host<'_>, sending: &mut Sending, until: Total) -> Total {
         let payment = &mut sending.progress.payment;
         let step = until.saturating_sub(payment.sent);
-        self.accounts.balance(payment.order.account, payment.order.from).reserved -= step;
+        host.parts.accounts.balance(payment.order.account, payment.order.from).reserved -= step;
         payment.sent = payment.sent.max(until);
         payment.in_doubt = payment.in_doubt.saturating_sub(step);
         step
     }
 
     /// The customer pays for what the receiver took, even if its Fulfill was lost on the way back.
-    fn believe(&mut self, cx: &mut Context<'_>, sending: &mut Sending, tally: Tally) {
+    fn believe(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, sending: &mut Sending, tally: Tally) {
         let taken = tally.taken.min(sending.progress.reached);
-        let uncharged = self.spend(sending, taken);
+        let uncharged = self.spend(host, sending, taken);
         let (told, payment) = (&mut sending.progress.told, &mut sending.progress.payment);
         if uncharged > Total::ZERO {
-            self.accounts.debit(cx, payment.order.account, payment.order.from, uncharged);
+            host.parts.accounts.debit(cx, payment.order.account, payment.order.from, uncharged);
         }
         if taken >= *told {
             (*told, payment.delivered, payment.packets) = (taken, tally.delivered, tally.packets);
@@ -127,12 +121,18 @@ impl Node {
     }
 
     /// A maker that refuses on price may have a newer snapshot than the one that was quoted from.
-    pub(super) fn refetch_price(&mut self, cx: &Context<'_>, plan: Option<&Plan>, rejection: &Rejection) {
+    pub(super) fn refetch_price(
+        &mut self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        plan: Option<&Plan>,
+        rejection: &Rejection,
+    ) {
         let Some(steps) = plan.map(|plan| &plan.path.steps) else { return };
         if let routes::Outcome::Refused { by: by @ 1.., kind: Refusal::Price } = lesson(rejection)
             && steps.get(by).is_some_and(|next| next.method != steps[by - 1].method)
         {
-            self.prices.fetch(cx.now, &steps[..by].iter().map(|step| step.node).collect::<Vec<_>>());
+            host.parts.prices.fetch(cx.now, &steps[..by].iter().map(|step| step.node).collect::<Vec<_>>());
         }
     }
 }
@@ -174,20 +174,6 @@ impl Sending {
             self.set_back(now, None, &Rejection::new(Code::T05_RATE_LIMITED, cause));
         }
     }
-}
-
-/// What a Reject teaches the routes.
-pub(crate) fn lesson(rejection: &Rejection) -> routes::Outcome {
-    let by = usize::from(rejection.distance);
-    let kind = match rejection.reject.code {
-        Code::R00_TRANSFER_TIMED_OUT => return routes::Outcome::TimedOut { by: Some(by) },
-        Code::T04_INSUFFICIENT_LIQUIDITY | Code::T05_RATE_LIMITED => Refusal::Full,
-        Code::T01_PEER_UNREACHABLE | Code::T02_PEER_BUSY => Refusal::Unreachable,
-        Code::T03_CONNECTOR_BUSY => Refusal::Busy,
-        Code::T99_APPLICATION_ERROR | Code::F04_INSUFFICIENT_DESTINATION_AMOUNT => Refusal::Price,
-        _ => Refusal::Other,
-    };
-    routes::Outcome::Refused { by, kind }
 }
 
 fn shortfall(expected: Amount, arrived: Amount) -> Ppm {

@@ -11,24 +11,24 @@ use super::Throttle;
 use super::blockages::{Corridor, Turn};
 use super::sending::{Delay, Phase, Sending};
 use crate::frame::Rejection;
-use crate::node::Node;
+use crate::payments::Payments;
 use crate::request::Refusal;
 
 /// A retry that the node has not earned waits, but not for longer than the second of these in all.
 const HOLD_BACK: Duration = Duration::from_millis(400);
-const LONGEST_HOLD_BACK: Duration = Duration::from_secs(4);
+const MAX_HOLD_BACK: Duration = Duration::from_secs(4);
 /// A younger payment does not join the backlog, or a lane that is full for a moment would send all new ones there.
 const OLD: Duration = Duration::from_secs(2);
 
-impl Node {
+impl Payments {
     /// Refuses a new payment that would only add to a backlog.
     pub(super) fn check_load(&mut self, cx: &Context<'_>, sending: &Sending) -> Result<(), Refusal> {
         let (now, corridor) = (cx.now.time, sending.progress.corridor());
         let cause = if !self.throttle(&corridor).admits(now) {
             "the mesh is overloaded"
-        } else if self.payments.strain.is_behind(now, cx.journal.lag(now)) {
+        } else if self.strain.is_behind(now, cx.journal.lag(now)) {
             "the node's journal is behind"
-        } else if self.payments.blockages.is_overloaded(now, &corridor) {
+        } else if self.blockages.is_overloaded(now, &corridor) {
             "the routes to the receiver are overloaded"
         } else {
             return Ok(());
@@ -55,11 +55,11 @@ impl Node {
 
     /// Until when a try of `value` must wait, if it must.
     fn put_off(&mut self, now: Time, key: &EntryKey, sending: &mut Sending, value: Total) -> Option<Time> {
-        let (corridor, strain) = (sending.progress.corridor(), &mut self.payments.strain);
+        let (corridor, strain) = (sending.progress.corridor(), &mut self.strain);
         let (delay, is_retry) = (sending.delay.take(), sending.setbacks > 0);
         // Retries after a busy answer are the throttle's to pace.
-        let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + LONGEST_HOLD_BACK;
-        let wait = match self.payments.blockages.turn(now, &corridor, value, is_retry, &mut strain.scouts) {
+        let must_be_earned = is_retry && !sending.met_busy && now < sending.tried_at + MAX_HOLD_BACK;
+        let wait = match self.blockages.turn(now, &corridor, value, is_retry, &mut strain.scouts) {
             Turn::Wait(gap) => gap,
             Turn::Open if delay == Some(Delay::Booked) => return None,
             Turn::Open if must_be_earned && !strain.retries.take(now) => HOLD_BACK,
@@ -82,10 +82,10 @@ impl Node {
         let corridor = sending.progress.corridor();
         let was_busy = std::mem::replace(&mut sending.met_busy, rejection.is_some_and(is_for_load));
         if rejection.is_some() {
-            self.payments.blockages.failed(now, corridor, sending.tried_value, sending.met_busy);
+            self.blockages.failed(now, corridor, sending.tried_value, sending.met_busy);
         } else {
             self.throttle(&corridor).delivered(now, now.since(sending.tried_at));
-            self.payments.blockages.delivered(&corridor);
+            self.blockages.delivered(&corridor);
         }
         let throttle = self.throttle(&corridor);
         if !sending.met_busy || throttle.is_flowing(now) {
@@ -103,21 +103,21 @@ impl Node {
             return;
         }
         let order = &sending.progress.payment.order;
-        let throttle = &mut self.accounts.balance(order.account, order.from).throttle;
+        let throttle = self.throttles.entry((order.account, order.from)).or_default();
         throttle.leave();
         while let Some(key) = throttle.call_next() {
             // The operator may have abandoned it meanwhile.
-            let Some(next) = self.payments.sending.get_mut(&key) else {
+            let Some(next) = self.sending.get_mut(&key) else {
                 throttle.leave();
                 continue;
             };
             (next.has_place, next.phase, next.tried_at) = (true, Phase::Trying, now);
-            self.payments.retries.reset(&mut next.retry_at, Some(now), key);
+            self.retries.reset(&mut next.retry_at, Some(now), key);
         }
     }
 
     fn throttle(&mut self, corridor: &Corridor) -> &mut Throttle {
-        &mut self.accounts.balance(corridor.account, corridor.from).throttle
+        self.throttles.entry((corridor.account, corridor.from)).or_default()
     }
 }
 

@@ -6,15 +6,16 @@ use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::NodeId;
 
 use super::fees::fee_of;
+use super::host::Host;
 use crate::books::{Books, Lane, Load};
 use crate::frame::{MOST_PARTS, Rejection};
 use crate::link::Links;
-use crate::node::Node;
+
 use crate::prices::{self, Prices, QuoteError, Quoted};
 use crate::routes::{NoRoute, Path, Routes, Step, Want};
 use crate::settings::{Limits, Settings};
 use crate::store::Party;
-use crate::switch::{Switch, no_lane};
+use crate::switch::{Parts, Switch};
 
 /// After a conversion, parts are sized this much under a hop's limit, because the price may move.
 const HEADROOM: Ppm = Ppm(20_000);
@@ -77,7 +78,7 @@ struct Surveyor<'a, 'b> {
     switch: &'a mut Switch,
 }
 
-impl Node {
+impl Host<'_> {
     pub(super) fn plan(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
         let (mut surveyor, routes) = self.surveyor(cx);
         let mut best: Option<Result<Plan, Stuck>> = None;
@@ -106,35 +107,8 @@ impl Node {
         best.unwrap_or_else(|| Err(self.no_route(cx, found.err().unwrap_or(NoRoute::Refused))))
     }
 
-    /// A route for a packet of an ILP client, which sets its own minimum and needs no quote.
-    pub(crate) fn path_for_packet(
-        &mut self,
-        cx: &Context<'_>,
-        account: Name,
-        want: &Want<'_>,
-        amount: Amount,
-    ) -> Result<Path, Rejection> {
-        let (mut surveyor, routes) = self.surveyor(cx);
-        let mut has_room = |path: &Path| {
-            let first =
-                path.steps.first().filter(|step| step.method == want.from).map_or(Amount::ZERO, |_| amount);
-            surveyor.check_first_lane(path, Party::Account(account, want.from), Load::of(first, 1)).is_ok()
-        };
-        // If none has room, the switch refuses the best one with the right code.
-        let found =
-            routes.find(cx.now, want, &mut has_room).or_else(|_| routes.find(cx.now, want, &mut |_| true));
-        found.map_err(|why| self.no_route(cx, why).into())
-    }
-
     fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {
-        // A node that has just started, or is cut off, may know only part of the mesh.
-        let knows_mesh = || {
-            self.routes.settled(cx.now)
-                && !self.announcer.is_news(cx.now.time)
-                && !self.switch.is_resuming(cx.now.time)
-                && self.links.iter().all(|link| !link.wanted || link.is_alive())
-        };
-        if why == NoRoute::Unknown && knows_mesh() {
+        if self.switch.is_final(cx, &self.parts, why) {
             Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))
         } else {
             Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, why.to_string()))
@@ -142,7 +116,7 @@ impl Node {
     }
 
     fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
-        let Self { id, prices, links, books, switch, routes, settings, .. } = self;
+        let Self { switch, parts: Parts { id, prices, links, books, routes, settings, .. } } = self;
         (Surveyor { cx, home: *id, prices, settings, links, books, switch }, routes)
     }
 }
@@ -186,7 +160,14 @@ impl Surveyor<'_, '_> {
         }
         if let (Some(account), Some(first)) = (shipment.account, plan.amounts.first()) {
             let from = Party::Account(account, shipment.want.from);
-            self.check_first_lane(path, from, Load::of(*first, plan.parts.into()))
+            self.switch
+                .check_first_lane(
+                    self.cx,
+                    (self.links, self.books),
+                    path,
+                    from,
+                    Load::of(*first, plan.parts.into()),
+                )
                 .map_err(|rejection| Stuck::AtFirstLane(value, rejection))?;
         }
         Ok(plan)
@@ -271,19 +252,6 @@ impl Surveyor<'_, '_> {
     fn own_lane(&self, step: &Step) -> Option<&Lane> {
         Some(&self.books[self.links[self.links.find(step.node)?].lane(step.method)?])
     }
-
-    fn check_first_lane(&mut self, path: &Path, from: Party, load: Load) -> Result<(), Rejection> {
-        let Some(step) = path.steps.first() else { return Ok(()) };
-        let link = &self.links[self.links.find(step.node).ok_or_else(no_lane)?];
-        link.check(self.cx)?;
-        self.switch.check_room(
-            self.cx.now.time,
-            self.books,
-            from,
-            link.lane(step.method).ok_or_else(no_lane)?,
-            load,
-        )
-    }
 }
 
 impl Plan {
@@ -338,22 +306,5 @@ impl From<Stuck> for Rejection {
                 rejection
             }
         }
-    }
-}
-
-impl From<prices::Refusal> for Rejection {
-    /// Only a T code makes ILP clients try again.
-    fn from(refusal: prices::Refusal) -> Self {
-        use prices::Refusal::{
-            LossLimit, NoDepth, Nothing, OffMarket, OverDepth, Overflow, Paused, PositionLimit, Stale,
-            Unconfirmed, UnknownPair,
-        };
-        let code = match refusal {
-            Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
-            Overflow => Code::F08_AMOUNT_TOO_LARGE,
-            NoDepth | OverDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
-            Stale | LossLimit | Paused | OffMarket | Unconfirmed | UnknownPair => Code::T99_APPLICATION_ERROR,
-        };
-        Self::new(code, refusal.to_string())
     }
 }

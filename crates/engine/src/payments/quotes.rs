@@ -8,13 +8,14 @@ use super::fees::combined;
 use super::plan::{Plan, Shipment, Stuck};
 use crate::address::Address;
 use crate::frame::Rejection;
-use crate::node::Node;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
+use crate::payments::Payments;
+use crate::payments::host::Host;
 use crate::request::{Output, Quote, QuotedHop, Refusal, Reply, Ticket};
 use crate::routes::{Path, Want};
 
-const MOST_WAITING: usize = 4_096;
-const MOST_FETCHES: u8 = 6;
+const MAX_WAITING: usize = 4_096;
+const MAX_FETCHES: u8 = 6;
 
 /// A quote that waits for a maker's snapshot.
 #[derive(Debug)]
@@ -31,10 +32,11 @@ pub(super) struct Enquiry {
     fetches: u8,
 }
 
-impl Node {
+impl Payments {
     pub(crate) fn quote(
         &mut self,
         cx: &Context<'_>,
+        host: &mut Host<'_>,
         ticket: Ticket,
         (from, to): (Method, Address),
         amount: Total,
@@ -43,32 +45,38 @@ impl Node {
         if amount == Total::ZERO {
             return Err(Refusal::Invalid("the amount must be above zero".into()));
         }
-        if self.payments.enquiries.len() >= MOST_WAITING {
+        if self.enquiries.len() >= MAX_WAITING {
             return Err(Refusal::Busy("too many quotes are waiting for prices"));
         }
         let (needs_minimum, awaited, avoid) = Default::default();
         self.enquire(
             cx,
+            host,
             Enquiry { ticket, from, to, amount, mode, needs_minimum, awaited, avoid, fetches: 0 },
         );
         Ok(())
     }
 
-    pub(super) fn resume_quotes(&mut self, cx: &Context<'_>, maker: NodeId, arrived: bool) {
+    pub(super) fn resume_quotes(
+        &mut self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        maker: NodeId,
+        arrived: bool,
+    ) {
         let awaits =
             |enquiry: &mut Enquiry| enquiry.awaited.as_ref().is_some_and(|(awaited, _)| *awaited == maker);
-        for mut enquiry in self.payments.enquiries.extract_if(.., awaits).collect::<Vec<_>>() {
+        for mut enquiry in self.enquiries.extract_if(.., awaits).collect::<Vec<_>>() {
             enquiry.avoid.extend(enquiry.awaited.take().filter(|_| !arrived).map(|(_, path)| path));
-            self.enquire(cx, enquiry);
+            self.enquire(cx, host, enquiry);
         }
     }
 
-    fn enquire(&mut self, cx: &Context<'_>, mut enquiry: Enquiry) {
+    fn enquire(&mut self, cx: &Context<'_>, host: &mut Host<'_>, mut enquiry: Enquiry) {
         let Enquiry { ticket, from, to, amount, .. } = enquiry;
         let want = Want { from, to: to.node, to_method: to.method, avoid: &enquiry.avoid };
         let (divisible, sets_minimum) = (enquiry.mode != Mode::Whole, enquiry.needs_minimum.is_none());
-        let lowest_fee =
-            self.payments.fees.lowest(cx.now.time, &want, if divisible { Total::ZERO } else { amount });
+        let lowest_fee = self.fees.lowest(cx.now.time, &want, if divisible { Total::ZERO } else { amount });
         let shipment = Shipment {
             want,
             account: None,
@@ -81,24 +89,24 @@ impl Node {
                 .map_or(Ppm::WHOLE, |fee| combined([fee, DEFAULT_SLIPPAGE])),
             sets_minimum,
         };
-        let quote = match self.plan(cx, &shipment) {
+        let quote = match host.plan(cx, &shipment) {
             Ok(plan) => {
-                self.payments.fees.note(cx.now.time, &want, &plan);
+                self.fees.note(cx.now.time, &want, &plan);
                 quote(&plan, enquiry)
                     .ok_or_else(|| Refusal::Invalid("more would arrive than an account can hold".into()))
             }
-            Err(Stuck::Unpriced(maker, path)) if enquiry.fetches < MOST_FETCHES => {
+            Err(Stuck::Unpriced(maker, path)) if enquiry.fetches < MAX_FETCHES => {
                 enquiry.fetches += 1;
                 enquiry.awaited = Some((maker, path));
-                return self.payments.enquiries.push(enquiry);
+                return self.enquiries.push(enquiry);
             }
             Err(stuck) if sets_minimum => {
                 (enquiry.needs_minimum, enquiry.fetches) = (Some(Rejection::from(stuck).reject.message), 0);
-                return self.enquire(cx, enquiry);
+                return self.enquire(cx, host, enquiry);
             }
             Err(stuck) => Err(Refusal::Unreachable(Rejection::from(stuck).reject.message)),
         };
-        self.outputs.push(Output::Reply(ticket, quote.map(Reply::Quote)));
+        host.parts.gate.pass(Output::Reply(ticket, quote.map(Reply::Quote)));
     }
 }
 

@@ -7,13 +7,14 @@ use tallow_money::{Amount, Total};
 use tallow_wire::sha256;
 
 use super::envelope::{Envelope, Tally, Terms, Verdict, contents, sender_of};
-use crate::address::Address;
-use crate::frame::{Bundle, Proof, Rejection};
+use crate::address::{Address, INVITATION_MARK};
+use crate::frame::{Bundle, Rejection};
 use crate::history::{Activity, Receipt};
-use crate::node::{Held, Node};
+use crate::payments::Payments;
+use crate::payments::host::Host;
 use crate::request::LONGEST_MEMO;
-use crate::store::Party;
-use crate::switch::{Passage, Upstream};
+use crate::switch::{Delivery, Passage, Reception};
+use crate::upstream::Upstream;
 
 /// A bundle whose parts are all there, and all from the sender.
 struct Opened {
@@ -24,40 +25,46 @@ struct Opened {
     preimages: Vec<[u8; 32]>,
 }
 
-impl Node {
-    pub(crate) fn receive(
+impl Payments {
+    /// On `Err` nothing has changed, and the upstream party has yet to be told.
+    pub(crate) fn deliver(
         &mut self,
         cx: &mut Context<'_>,
-        passage: Passage,
-        to: Address,
-        bundle: &Bundle<'_>,
+        host: &mut Host<'_>,
+        delivery: &Delivery<'_>,
     ) -> Result<(), Rejection> {
-        let (envelope, opened) = self.unseal(cx, passage.upstream, bundle)?;
-        let tally = self.account_for(cx, &passage, &to, bundle.destination, &opened)?;
-        let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
-        if tally.verdict == Verdict::Taken {
-            let reply = reply(Kind::Fulfill);
-            let mut proofs: Vec<_> =
-                opened.preimages.iter().map(|&preimage| Proof { preimage, data: &[] }).collect();
-            proofs[0].data = &reply;
-            self.fulfill(cx, passage, Party::Account(to.account, to.method), proofs);
-            self.traffic.packets_received += passage.parts as u64;
-        } else {
-            if let Some(fill) = passage.fill {
-                self.prices.cancel(fill);
-            }
-            // The sender will rely on this tally, so it waits for the disk as a Fulfill does.
-            let reject =
-                Reject { data: reply(Kind::Reject), ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
-            self.gate.hold(cx.journal.flush(), Held::Reject(Box::new((passage.upstream, reject.into()))));
+        let answer = self.receive(cx, host, delivery);
+        host.switch.settle(cx, &mut host.parts, delivery, answer)
+    }
+
+    fn receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        delivery: &Delivery<'_>,
+    ) -> Result<Reception, Rejection> {
+        let Delivery { passage, to, ref bundle, .. } = *delivery;
+        if Address::split(bundle.destination).is_some_and(|(_, rest)| rest.starts_with(INVITATION_MARK)) {
+            return self.receive_invited(cx, host, passage, to, bundle);
         }
-        Ok(())
+        let (envelope, opened) = self.unseal(cx, host, passage.upstream, bundle)?;
+        let tally = self.account_for(cx, host, &passage, &to, bundle.destination, &opened)?;
+        let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
+        Ok(if tally.verdict == Verdict::Taken {
+            Reception::Taken { data: reply(Kind::Fulfill), preimages: opened.preimages }
+        } else {
+            Reception::Declined(Reject {
+                data: reply(Kind::Reject),
+                ..Reject::new(Code::F99_APPLICATION_ERROR, "", "")
+            })
+        })
     }
 
     /// Brings the payment's receipt up to date.
     fn account_for(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         passage: &Passage,
         to: &Address,
         destination: &str,
@@ -66,15 +73,15 @@ impl Node {
         let (key, mut receipt) = Receipt::open(cx, to, destination);
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
-        let has_account = self.settings.accounts.contains_key(&to.account);
-        let verdict = match self.payments.dust.later_date(opened.terms.date) {
+        let has_account = host.parts.settings.accounts.contains_key(&to.account);
+        let verdict = match self.dust.later_date(opened.terms.date) {
             Some(date) if would_begin => Verdict::Outdated(date),
             _ => take(&mut receipt, opened, passage.given, has_account),
         };
         let Receipt { taken, delivered, packets, closed, .. } = receipt;
         let is_news = if verdict == Verdict::Taken {
-            self.check_ceiling(to, passage.given)?;
-            self.afford_receipt(cx, passage, to.method)?;
+            self.check_ceiling(host, to, passage.given)?;
+            self.afford_receipt(cx, host, passage, to.method)?;
             true
         } else {
             closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
@@ -85,10 +92,15 @@ impl Node {
         Ok(Tally { verdict, taken, delivered, packets, closed })
     }
 
-    pub(super) fn check_ceiling(&self, to: &Address, amount: Amount) -> Result<(), Rejection> {
-        self.accounts.check_ceiling(
+    pub(super) fn check_ceiling(
+        &self,
+        host: &Host<'_>,
+        to: &Address,
+        amount: Amount,
+    ) -> Result<(), Rejection> {
+        host.parts.accounts.check_ceiling(
             to.account,
-            &self.settings.accounts[&to.account],
+            &host.parts.settings.accounts[&to.account],
             to.method,
             amount.total(),
         )
@@ -97,27 +109,33 @@ impl Node {
     fn unseal(
         &mut self,
         cx: &Context<'_>,
+        host: &mut Host<'_>,
         upstream: Upstream,
         bundle: &Bundle<'_>,
     ) -> Result<(Envelope, Opened), Rejection> {
         let unexpected =
             || Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the bundle is not as its sender sealed it");
         let sender = sender_of(bundle.destination).ok_or_else(unexpected)?;
-        if !self.payments.secrets.knows(&sender) {
-            self.charge_errand(cx, upstream)?;
+        if !self.secrets.knows(&sender) {
+            self.charge_errand(cx, host, upstream)?;
         }
-        let envelope = self.payments.secrets.envelope(&sender, bundle.destination).ok_or_else(unexpected)?;
+        let envelope = self.secrets.envelope(&sender, bundle.destination).ok_or_else(unexpected)?;
         let opened = open(&envelope, bundle).ok_or_else(unexpected)?;
         if opened.terms.value == Amount::ZERO {
-            self.charge_errand(cx, upstream)?;
+            self.charge_errand(cx, host, upstream)?;
         }
         Ok((envelope, opened))
     }
 
     /// Agreeing on a key and closing a payment cost this node something, and the sender nothing.
-    fn charge_errand(&mut self, cx: &Context<'_>, upstream: Upstream) -> Result<(), Rejection> {
+    fn charge_errand(
+        &mut self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        upstream: Upstream,
+    ) -> Result<(), Rejection> {
         match upstream {
-            Upstream::Peer { link, .. } if !self.links[link].errands.take(cx.now.time, 1) => Err(
+            Upstream::Peer { link, .. } if !host.parts.links[link].errands.take(cx.now.time, 1) => Err(
                 Rejection::new(Code::T05_RATE_LIMITED, "too many new senders and empty payments on one link"),
             ),
             _ => Ok(()),

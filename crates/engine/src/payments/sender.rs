@@ -15,55 +15,63 @@ use super::plan::{Plan, Stuck};
 use super::progress::{Attempt, Progress};
 use super::sending::{PROMPT_RETRIES, Phase, Sending};
 use crate::frame::{Bundle, Part, Rejection};
-use crate::node::{Held, Node};
+use crate::gate::Held;
+use crate::payments::Payments;
+use crate::payments::host::Host;
 use crate::prices;
 use crate::routes::{Outcome, Refusal};
-use crate::switch::{MARGIN, Upstream};
+use crate::switch::MARGIN;
+use crate::upstream::Upstream;
 
 /// What the last hop gets. A node on the route that crashes has this long to come back.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
 const FREE_FETCHES: u32 = 3;
 const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 
-impl Node {
-    pub(crate) fn step_payments(&mut self, cx: &mut Context<'_>) {
-        while let Some(key) = self.payments.retries.pop_due(cx.now.time) {
-            let mut sending =
-                self.payments.sending.remove(&key).expect("a payment that ends cancels its retry");
+impl Payments {
+    pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        while let Some(key) = self.retries.pop_due(cx.now.time) {
+            let mut sending = self.sending.remove(&key).expect("a payment that ends cancels its retry");
             if let Phase::Flying { plan: Some(plan), .. } = &sending.phase {
                 // Until this bundle expired, every new payment would follow it into the same stall.
-                self.routes.report(cx.now, &plan.path, Outcome::Overdue);
+                host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
                 // Or a few peers that sit on bundles would keep the whole window.
                 self.give_up_place(cx.now.time, &mut sending);
-                self.await_answer(cx, key, sending);
+                self.await_answer(cx, host, key, sending);
             } else {
-                self.advance(cx, key, sending);
+                self.advance(cx, host, key, sending);
             }
         }
-        self.end_waits(cx);
+        self.end_waits(cx, host);
     }
 
     /// Runs last in every round, so that a Fulfill and the payment's progress commit together.
-    pub(crate) fn absorb_outcomes(&mut self, cx: &mut Context<'_>) {
-        while let Some((key, outcome)) = self.payments.outcomes.pop_front() {
+    pub(crate) fn absorb_outcomes(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        while let Some((key, outcome)) = host.switch.next_outcome() {
             // A payment that is written off may leave a bundle of nothing behind.
-            let Some(mut sending) = self.payments.sending.remove(&key) else { continue };
-            self.absorb(cx, &mut sending, outcome);
-            if sending.progress.exit().0 == self.id && sending.final_state(cx.now.time).is_none() {
+            let Some(mut sending) = self.sending.remove(&key) else { continue };
+            self.absorb(cx, host, &mut sending, outcome);
+            if sending.progress.exit().0 == host.parts.id && sending.final_state(cx.now.time).is_none() {
                 // This node's own receiver answers at once, so the next bundle waits for the next round.
                 let retry_at = cx.now.time + sending.pause(cx.now.time, &key);
                 self.park(key, sending, Some(retry_at));
             } else {
-                self.carry_on(cx, key, sending);
+                self.carry_on(cx, host, key, sending);
             }
         }
     }
 
     /// A fetch of the maker's snapshot has ended.
-    pub(crate) fn on_fetched(&mut self, cx: &mut Context<'_>, maker: NodeId, arrived: bool) {
-        self.resume_quotes(cx, maker, arrived);
-        for key in self.payments.unpriced.remove(&maker).unwrap_or_default() {
-            let Some(mut sending) = self.payments.sending.remove(&key) else { continue };
+    pub(crate) fn on_fetched(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        maker: NodeId,
+        arrived: bool,
+    ) {
+        self.resume_quotes(cx, host, maker, arrived);
+        for key in self.unpriced.remove(&maker).unwrap_or_default() {
+            let Some(mut sending) = self.sending.remove(&key) else { continue };
             let (Phase::Unpriced(path), false) =
                 (std::mem::replace(&mut sending.phase, Phase::Ready), arrived)
             else {
@@ -71,43 +79,49 @@ impl Node {
                 if sending.fetches <= FREE_FETCHES {
                     sending.phase = Phase::Trying;
                 }
-                self.advance(cx, key, sending);
+                self.advance(cx, host, key, sending);
                 continue;
             };
             let by = path.steps.iter().position(|step| step.node == maker).map_or(0, |index| index + 1);
-            self.routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
+            host.parts.routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
             let rejection = prices::Refusal::Stale.into();
             self.end_try(cx.now.time, &mut sending, Some(&rejection));
             sending.set_back(cx.now.time, Some(path), &rejection);
-            self.carry_on(cx, key, sending);
+            self.carry_on(cx, host, key, sending);
         }
     }
 
     /// Takes the next step, now or after a pause.
-    fn carry_on(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: Box<Sending>) {
+    fn carry_on(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: Box<Sending>) {
         match sending.pause(cx.now.time, &key) {
-            Duration::ZERO => self.advance(cx, key, sending),
+            Duration::ZERO => self.advance(cx, host, key, sending),
             pause => self.park(key, sending, Some(cx.now.time + pause)),
         }
     }
 
-    fn await_answer(&mut self, cx: &Context<'_>, key: EntryKey, sending: Box<Sending>) {
-        self.park(key, sending, Some(cx.now.time + self.routes.patience()));
+    fn await_answer(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: Box<Sending>) {
+        self.park(key, sending, Some(cx.now.time + host.parts.routes.patience()));
     }
 
     pub(super) fn park(&mut self, key: EntryKey, mut sending: Box<Sending>, retry_at: Option<Time>) {
-        self.payments.retries.reset(&mut sending.retry_at, retry_at, key);
-        self.payments.sending.insert(key, sending);
+        self.retries.reset(&mut sending.retry_at, retry_at, key);
+        self.sending.insert(key, sending);
     }
 
     /// Ends the payment, or sends its next bundle. It has none in flight.
-    pub(super) fn advance(&mut self, cx: &mut Context<'_>, key: EntryKey, mut sending: Box<Sending>) {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        mut sending: Box<Sending>,
+    ) {
         let now = cx.now.time;
         if let (Phase::Recovering { until }, Some(attempt)) =
             (&sending.phase, sending.progress.attempt.clone())
         {
             let patient = now < *until;
-            match self.send(cx, key, &mut sending, attempt, None) {
+            match self.send(cx, host, key, &mut sending, attempt, None) {
                 Ok(()) => return self.park(key, sending, None),
                 Err(refused) if patient && refused.reject.code.is_temporary() => {
                     return self.park(key, sending, Some(now + RECOVERY_RETRY));
@@ -116,17 +130,17 @@ impl Node {
             }
         }
         // Nothing more leaves a closed account. Its payment still asks the receiver what has arrived.
-        if now < sending.give_up_at && self.account(sending.progress.payment.order.account).is_err() {
+        if now < sending.give_up_at && host.parts.account(sending.progress.payment.order.account).is_err() {
             sending.set_back(now, None, &Rejection::new(Code::F00_BAD_REQUEST, "the account was closed"));
             sending.give_up(now);
         }
-        if !self.review_outside(cx, key, &mut sending) {
+        if !self.review_outside(cx, host, key, &mut sending) {
             return self.park(key, sending, None);
         }
         if let Some(state) = sending.final_state(now) {
-            return self.end(cx, key, *sending, state);
+            return self.end(cx, host, key, *sending, state);
         }
-        if self.draining.is_some() {
+        if host.parts.is_draining {
             return self.park(key, sending, None);
         }
 
@@ -134,20 +148,27 @@ impl Node {
         if !has_begun && let Err(retry_at) = self.begin_try(now, key, &mut sending) {
             return self.park(key, sending, retry_at);
         }
-        match self.attempt(cx, key, &mut sending) {
-            Ok(()) => self.await_answer(cx, key, sending),
-            Err(stuck) => self.on_stuck(cx, key, sending, stuck),
+        match self.attempt(cx, host, key, &mut sending) {
+            Ok(()) => self.await_answer(cx, host, key, sending),
+            Err(stuck) => self.on_stuck(cx, host, key, sending, stuck),
         }
     }
 
-    fn on_stuck(&mut self, cx: &mut Context<'_>, key: EntryKey, mut sending: Box<Sending>, stuck: Stuck) {
+    fn on_stuck(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        mut sending: Box<Sending>,
+        stuck: Stuck,
+    ) {
         let now = cx.now.time;
         let rejection = match stuck {
             Stuck::Unpriced(maker, path) => {
                 sending.fetches += 1;
                 sending.setbacks += u32::from(sending.fetches > FREE_FETCHES);
                 sending.phase = Phase::Unpriced(path);
-                self.payments.unpriced.entry(maker).or_default().push(key);
+                self.unpriced.entry(maker).or_default().push(key);
                 return self.park(key, sending, None);
             }
             Stuck::ForNow(ref rejection)
@@ -163,25 +184,31 @@ impl Node {
         }
         // The same routes would give the same answer at once.
         sending.setbacks = sending.setbacks.max(PROMPT_RETRIES + 1);
-        self.carry_on(cx, key, sending);
+        self.carry_on(cx, host, key, sending);
     }
 
-    fn attempt(&mut self, cx: &mut Context<'_>, key: EntryKey, sending: &mut Sending) -> Result<(), Stuck> {
-        let (now, fees) = (cx.now.time, &self.payments.fees);
+    fn attempt(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) -> Result<(), Stuck> {
+        let (now, fees) = (cx.now.time, &self.fees);
         let lowest_fee = sending.lowest_fee(now, fees);
-        let plan = self.plan(cx, &sending.shipment(now, lowest_fee))?;
+        let plan = host.plan(cx, &sending.shipment(now, lowest_fee))?;
         if sending.progress.payment.minimum.is_none() && plan.value > Amount::ZERO {
-            self.payments.fees.note(now, &sending.want(), &plan);
+            self.fees.note(now, &sending.want(), &plan);
         }
         let progress = &mut sending.progress;
         let (to, _) = progress.exit();
-        let announced = || Some(self.routes.node(to)?.exchange_key);
-        progress.receiver = progress.receiver.or_else(|| self.payments.secrets.receiver(to, announced));
+        let announced = || Some(host.parts.routes.node(to)?.exchange_key);
+        progress.receiver = progress.receiver.or_else(|| self.secrets.receiver(to, announced));
         let attempt = progress
             .next_attempt(&plan, lowest_fee)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         let value = attempt.value;
-        self.send(cx, key, sending, attempt, Some(plan))
+        self.send(cx, host, key, sending, attempt, Some(plan))
             .map_err(|rejection| Stuck::AtFirstLane(value, rejection))
     }
 
@@ -190,8 +217,8 @@ impl Node {
         if let Some(outside) = &progress.outside {
             return Some((outside.details.destination.clone(), Envelope::new(outside.details.secret)));
         }
-        let destination = self.payments.secrets.destination(progress.payment.order.to.address()?, key);
-        let envelope = self.payments.secrets.envelope(&progress.receiver?, &destination)?;
+        let destination = self.secrets.destination(progress.payment.order.to.address()?, key);
+        let envelope = self.secrets.envelope(&progress.receiver?, &destination)?;
         Some((destination, envelope))
     }
 
@@ -199,13 +226,14 @@ impl Node {
     fn send(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         key: EntryKey,
         sending: &mut Sending,
         attempt: Attempt,
         plan: Option<Plan>,
     ) -> Result<(), Rejection> {
         let progress = &mut sending.progress;
-        let nonce = || self.switch.outgoing_id(key, !cx.now.wall.0).0;
+        let nonce = || host.switch.outgoing_id(key, !cx.now.wall.0).0;
         let deadline = (progress.begin_packet(cx.now, &attempt, plan.is_none(), nonce))
             .unwrap_or(cx.now.time + LAST_HOP_EXPIRY + MARGIN * attempt.route.len() as u32);
         let order = &progress.payment.order;
@@ -219,7 +247,7 @@ impl Node {
             condition: sha256(&envelope.preimage(data)),
             data,
         });
-        let id = self.switch.outgoing_id(key, attempt.number.into());
+        let id = host.switch.outgoing_id(key, attempt.number.into());
         let bundle = Bundle {
             id,
             deadline,
@@ -229,16 +257,20 @@ impl Node {
             destination: &destination,
             parts: parts.collect(),
         };
-        self.forward(
+        let delivery = host.switch.forward(
             cx,
+            &mut host.parts,
             Upstream::Payment { account: order.account, method: order.from, key },
             bundle,
             attempt.value,
         )?;
+        if let Some(delivery) = delivery {
+            self.deliver(cx, host, &delivery)?;
+        }
 
         progress.launched(attempt);
         sending.phase = Phase::Flying { since: cx.now.time, envelope: Box::new(envelope), plan };
-        self.gate.hold(sending.record(cx), Held::Launch(id));
+        host.parts.gate.hold(sending.record(cx), Held::Launch(id));
         Ok(())
     }
 }

@@ -7,27 +7,29 @@ use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::Time;
 
+use super::Progress;
 use super::envelope::Envelope;
-use super::fees::{Fees, combined};
+use super::fees::combined;
+use super::lowest_fees::LowestFees;
 use super::plan::{Plan, Shipment};
-use super::{Progress, lesson};
 use crate::frame::Rejection;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::request::{Minimum, Mode, Ticket};
 use crate::routes::{Outcome, Path, Refusal, Want};
 use crate::store::Record;
+use crate::switch::lesson;
 
 /// After a restart, how long the bundle that was in flight waits for its first link.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
 /// The first retries take another route at once. Later ones wait, each twice as long.
 pub(super) const PROMPT_RETRIES: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_CLOSING_PAUSE: Duration = Duration::from_secs(4);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+const MAX_CLOSING_PAUSE: Duration = Duration::from_secs(4);
 /// A bundle shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
-const MOST_NARROWING: u64 = 256;
-const MOST_AVOIDED: usize = 8;
-const LONGEST_FAILURE: usize = 200;
+const MAX_NARROWING: u64 = 256;
+const MAX_AVOIDED: usize = 8;
+const MAX_FAILURE: usize = 200;
 
 #[derive(Debug)]
 pub(super) struct Sending {
@@ -136,13 +138,13 @@ impl Sending {
     pub fn set_back(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
         self.setbacks += 1;
         if let Some(path) = path {
-            self.avoid.drain(..(self.avoid.len() + 1).saturating_sub(MOST_AVOIDED));
+            self.avoid.drain(..(self.avoid.len() + 1).saturating_sub(MAX_AVOIDED));
             self.avoid.push(path);
         }
         // Trouble in closing is not why the payment fell short.
         if !self.is_closing(now) || self.progress.payment.failure.is_none() {
             let message = &rejection.reject.message;
-            let message = message[..message.floor_char_boundary(LONGEST_FAILURE)].into();
+            let message = message[..message.floor_char_boundary(MAX_FAILURE)].into();
             self.progress.payment.failure =
                 Some(Failure { code: rejection.reject.code.to_string(), message });
         }
@@ -152,7 +154,7 @@ impl Sending {
     pub fn narrow(&mut self, value: Amount, rejection: &Rejection) {
         let is_full = matches!(lesson(rejection), Outcome::Refused { kind: Refusal::Full, .. });
         if is_full && value > Amount::ZERO && self.progress.payment.order.mode == Mode::Streamed {
-            self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MOST_NARROWING)));
+            self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MAX_NARROWING)));
             self.window = Amount(value.0.div_ceil(2)).max(self.narrowest);
         }
     }
@@ -202,7 +204,7 @@ impl Sending {
         if self.setbacks <= PROMPT_RETRIES || self.final_state(now).is_some() {
             return Duration::ZERO;
         }
-        let longest = if self.is_closing(now) { LONGEST_CLOSING_PAUSE } else { LONGEST_PAUSE };
+        let longest = if self.is_closing(now) { MAX_CLOSING_PAUSE } else { MAX_PAUSE };
         let pause = (FIRST_PAUSE * (1 << (self.setbacks - PROMPT_RETRIES - 1).min(16))).min(longest);
         self.spread(pause, key)
     }
@@ -218,7 +220,7 @@ impl Sending {
     }
 
     /// What the payment's slippage is measured from, until its minimum is set.
-    pub fn lowest_fee(&self, now: Time, fees: &Fees) -> Option<Ppm> {
+    pub fn lowest_fee(&self, now: Time, fees: &LowestFees) -> Option<Ppm> {
         let Payment { order, minimum, .. } = &self.progress.payment;
         let bundle = if order.mode == Mode::Whole { order.amount } else { Total::ZERO };
         minimum.is_none().then(|| fees.lowest(now, &self.want(), bundle))?

@@ -8,16 +8,16 @@ use tallow_wire::{Budget, Time};
 
 use super::patience::Patience;
 use crate::allowance::Allowance;
-use crate::switch::MOST_LAG;
+use crate::switch::MAX_LAG;
 
-const LONGEST_STALL: Duration = Duration::from_millis(500);
+const MAX_STALL: Duration = Duration::from_millis(500);
 /// 8,000 a second is about a third of what a node can send, so that new payments have the rest.
 const BACKLOG_GAP: Duration = Duration::from_micros(125);
 const BACKLOG_AT_ONCE: u32 = 500;
 const FREE_TRIES: Budget = Budget::new(5, 50);
 /// In the units that deliveries earn.
 const TRY: u32 = 16;
-const MOST_SAVED_TRIES: u32 = 2_000;
+const MAX_SAVED_TRIES: u32 = 2_000;
 
 #[derive(Debug)]
 pub(super) struct Strain {
@@ -32,13 +32,13 @@ pub(super) struct Strain {
 
 impl Strain {
     pub fn new() -> Self {
-        let tries = || Allowance::new(FREE_TRIES, TRY, MOST_SAVED_TRIES);
-        Self { retries: tries(), scouts: tries(), last_turn: Time(0), patience: Patience::new(LONGEST_STALL) }
+        let tries = || Allowance::new(FREE_TRIES, TRY, MAX_SAVED_TRIES);
+        Self { retries: tries(), scouts: tries(), last_turn: Time(0), patience: Patience::new(MAX_STALL) }
     }
 
     /// Whether the journal is behind, and has been for too long.
     pub fn is_behind(&mut self, now: Time, lag: Duration) -> bool {
-        let Some(excess) = lag.checked_sub(MOST_LAG) else { return false };
+        let Some(excess) = lag.checked_sub(MAX_LAG) else { return false };
         self.patience.wear(now, excess);
         self.patience.is_lost(now)
     }

@@ -21,7 +21,7 @@ const SHRINKAGE: usize = 8;
 const SLOW_GROWTH: usize = 1;
 const PROMPT_GROWTH: usize = 16;
 /// A sender always finds out when the overload is over, and hundreds of quiet ones do not keep it going.
-const SMALLEST_WINDOW: usize = 2 * PLACE;
+const MIN_WINDOW: usize = 2 * PLACE;
 /// Between spells of trouble a line may be this long, or chance alone would get a sender with a small window refused.
 const SHORT_LINE: usize = 8;
 /// This long after the last trouble, any delivery counts as prompt.
@@ -33,7 +33,7 @@ const WHOLE: u32 = 1 << 10;
 const TROUBLING_SHARE: u32 = WHOLE / 5;
 const RECENT: u32 = 8;
 /// A hop is not busy until it is 125 ms behind, so this rides out a stall of over 400 ms.
-const LONGEST_TROUBLE: Duration = Duration::from_millis(300);
+const MAX_TROUBLE: Duration = Duration::from_millis(300);
 /// One spell of refusals hits every try, so the window halves only once in this long.
 const SPELL: Duration = Duration::from_millis(200);
 /// A delivery is slow if it took this much longer than usual.
@@ -64,11 +64,11 @@ impl Default for Throttle {
         Self {
             busy_share: 0,
             troubled_at: Time(0),
-            patience: Patience::new(LONGEST_TROUBLE),
+            patience: Patience::new(MAX_TROUBLE),
             usual_delay: Duration::ZERO,
             delivered_at: Time(0),
             was_prompt: false,
-            floor: (SMALLEST_WINDOW, Time(0)),
+            floor: (MIN_WINDOW, Time(0)),
             window: None,
             needed_at: Time(0),
             under_way: 0,
@@ -140,7 +140,7 @@ impl Throttle {
         }
         let Some(window) = &mut self.window else { return };
         if now >= self.floor.1 || *window < self.floor.0 {
-            self.floor = ((*window / 2).max(SMALLEST_WINDOW), now + SPELL);
+            self.floor = ((*window / 2).max(MIN_WINDOW), now + SPELL);
         }
         *window = window.saturating_sub(SHRINKAGE).max(self.floor.0);
     }

@@ -6,20 +6,20 @@ use std::time::Duration;
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
 use tallow_money::Amount;
-use tallow_wire::{Conn, Time, decode};
+use tallow_wire::{Conn, Time};
 
-use super::{LONGEST_EXPIRY, MARGIN, MOST_LAG, Upstream};
+use super::{Delivery, LONGEST_EXPIRY, MARGIN, MAX_LAG, Parts, Switch};
 use crate::books::{Full, LaneId, Load};
-use crate::frame::{Bundle, BundleId, Frame, Rejection};
+use crate::frame::{Bundle, BundleId, Rejection};
 use crate::link::LinkId;
-use crate::node::Node;
+use crate::upstream::Upstream;
 
 const RETRY: Duration = Duration::from_millis(50);
 /// Keeps the retries to a small share of the node's time, however many wait.
 const RETRY_PER_BUNDLE: Duration = Duration::from_micros(20);
-const MOST_DEFERRED_BYTES: usize = 16 << 20;
+const MAX_DEFERRED_BYTES: usize = 16 << 20;
 /// A smaller frame counts as this much, which bounds their number and so the wait between retries.
-const LEAST_DEFERRED_BYTES: usize = 512;
+const MIN_DEFERRED_BYTES: usize = 512;
 
 /// Bundles that were in flight when this node crashed, and that it cannot forward again just yet: a link is
 /// still down, or no price has come. Refusing one that the next hop has fulfilled would make drift.
@@ -45,8 +45,8 @@ impl Deferred {
     /// Any peer can call a bundle re-sent, so a link gets no more room than it leaves free.
     fn push(&mut self, now: Time, link: LinkId, conn: Conn, frame: &[u8]) -> bool {
         let (own, charge) =
-            (self.bytes_by_link.entry(link).or_default(), frame.len().max(LEAST_DEFERRED_BYTES));
-        let fits = *own + self.bytes + 2 * charge <= MOST_DEFERRED_BYTES;
+            (self.bytes_by_link.entry(link).or_default(), frame.len().max(MIN_DEFERRED_BYTES));
+        let fits = *own + self.bytes + 2 * charge <= MAX_DEFERRED_BYTES;
         if fits {
             (*own, self.bytes) = (*own + charge, self.bytes + charge);
             self.frames.push((link, conn, frame.into()));
@@ -56,92 +56,116 @@ impl Deferred {
     }
 }
 
-impl Node {
+impl Switch {
     /// `frame` is the encoding of `bundle`.
-    pub(crate) fn on_prepare(
+    pub(crate) fn on_prepare<'b>(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         link: LinkId,
         conn: Conn,
-        mut bundle: Bundle<'_>,
-        frame: &[u8],
-    ) {
+        mut bundle: Bundle<'b>,
+        frame: &'b [u8],
+    ) -> Option<Delivery<'b>> {
         let (now, id) = (cx.now.time, bundle.id);
-        let outgoing = self.switch.outgoing_id(self.links[link].node.0, id.0);
-        if let Some((_, durable_at)) = self.links[link].kept.get(id) {
-            // The peer is passing on another's replay, and would count the same Fulfill a second time.
-            if !bundle.resent && durable_at <= cx.journal.committed() {
+        let outgoing = self.outgoing_id(parts.links[link].node.0, id.0);
+        if let Some((fulfill, durable_at)) = parts.links[link].replies.get(id) {
+            if !parts.gate.has_passed(durable_at) {
+                // The gate still has the Fulfill, and will send it.
+            } else if bundle.resent {
+                parts.links[link].send_fulfill(cx, fulfill);
+            } else {
+                // The peer is passing on another's replay, and would count the same Fulfill a second time.
                 let rejection =
                     Rejection::new(Code::F00_BAD_REQUEST, "a bundle with this id was fulfilled before");
-                self.count_rejection(&rejection);
-                return self.reject_peer(cx, link, conn, id, rejection);
+                self.refuse_peer(cx, parts, (link, conn, id), rejection, None);
             }
-            return self.links[link].send_kept(cx, id);
+            return None;
         }
-        if let Some(flight) = self.switch.flights.get_mut(outgoing) {
+        if let Some(flight) = self.flights.get_mut(outgoing) {
             if let Upstream::Peer { link: from, conn: last, .. } = &mut flight.passage.upstream
                 && *from == link
             {
                 *last = conn;
             }
-            return;
+            return None;
         }
 
-        bundle.resent &= self.switch.is_resuming(now);
-        let resent = bundle.resent;
-        let Err(rejection) = self.admit(cx, link, conn, outgoing, bundle) else { return };
-        if !(resent
-            && rejection.reject.code.is_temporary()
-            && self.switch.deferred.push(now, link, conn, frame))
-        {
+        bundle.resent &= self.is_resuming(now);
+        let resent = bundle.resent.then_some(frame);
+        match self.admit(cx, parts, link, conn, outgoing, bundle) {
+            Ok(delivery) => return delivery.map(|delivery| Delivery { resent, ..delivery }),
+            Err(rejection) => self.refuse_peer(cx, parts, (link, conn, id), rejection, resent),
+        }
+        None
+    }
+
+    /// A bundle that was `resent` after a crash waits instead, if the refusal may pass.
+    pub(super) fn refuse_peer(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        (link, conn, id): (LinkId, Conn, BundleId),
+        rejection: Rejection,
+        resent: Option<&[u8]>,
+    ) {
+        let resent = resent.filter(|_| rejection.reject.code.is_temporary());
+        if !resent.is_some_and(|frame| self.deferred.push(cx.now.time, link, conn, frame)) {
             self.count_rejection(&rejection);
-            self.reject_peer(cx, link, conn, id, rejection);
+            self.reject_peer(cx, parts, link, conn, id, rejection);
         }
     }
 
-    fn admit(
+    fn admit<'b>(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         link: LinkId,
         conn: Conn,
         outgoing: BundleId,
-        bundle: Bundle<'_>,
-    ) -> Result<(), Rejection> {
+        bundle: Bundle<'b>,
+    ) -> Result<Option<Delivery<'b>>, Rejection> {
         let value = bundle.value().map_err(|limit| Rejection::new(Code::F01_INVALID_PACKET, limit))?;
-        let lane = self.links[link].lane(bundle.method).ok_or_else(no_lane)?;
+        let lane = parts.links[link].lane(bundle.method).ok_or_else(no_lane)?;
         if bundle.deadline <= cx.now.time + MARGIN {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left"));
         }
-        if bundle.route.iter().any(|hop| hop.node == self.id) {
+        if bundle.route.iter().any(|hop| hop.node == parts.id) {
             return Err(Rejection::new(Code::F02_UNREACHABLE, "the route passes through this node twice"));
         }
-        self.check_lane_in(lane, &bundle, value)?;
-        self.check_pace(cx)?;
-        if self.links[link].is_backed_up(cx) || self.links[link].kept.is_full() {
+        self.check_lane_in(parts, lane, &bundle, value)?;
+        self.check_pace(cx, parts)?;
+        if parts.links[link].is_backed_up(cx) || parts.links[link].replies.is_full() {
             return Err(Rejection::new(Code::T05_RATE_LIMITED, "the peer is not taking its answers"));
         }
         let upstream = Upstream::Peer { link, lane, conn, id: bundle.id };
-        self.forward(cx, upstream, Bundle { id: outgoing, ..bundle }, value)
+        self.forward(cx, parts, upstream, Bundle { id: outgoing, ..bundle }, value)
     }
 
     /// The packet limit comes first: a sender shrinks its packets on F08, but only waits on T04.
-    fn check_lane_in(&mut self, lane: LaneId, bundle: &Bundle<'_>, value: Amount) -> Result<(), Rejection> {
-        let limit = self.books[lane].open_limits().ok_or(Full::Closed)?.largest_packet;
+    fn check_lane_in(
+        &mut self,
+        parts: &mut Parts<'_>,
+        lane: LaneId,
+        bundle: &Bundle<'_>,
+        value: Amount,
+    ) -> Result<(), Rejection> {
+        let limit = parts.books[lane].open_limits().ok_or(Full::Closed)?.largest_packet;
         let largest = bundle.largest_part();
         if largest > limit {
             return Err(Reject::too_large("", largest.0, limit.0).into());
         }
-        let admitted = self.books[lane].can_admit(Load::of(value, bundle.weight()));
-        admitted.map_err(|full| self.books.refuse(lane, full).into())
+        let admitted = parts.books[lane].can_admit(Load::of(value, bundle.weight()));
+        admitted.map_err(|full| parts.books.refuse(lane, full).into())
     }
 
-    pub(super) fn check_pace(&self, cx: &Context<'_>) -> Result<(), Rejection> {
-        let (code, cause) = if self.draining.is_some() {
+    pub(super) fn check_pace(&self, cx: &Context<'_>, parts: &Parts<'_>) -> Result<(), Rejection> {
+        let (code, cause) = if parts.is_draining {
             (Code::T03_CONNECTOR_BUSY, "the node is shutting down")
         } else if cx.journal.is_stalled(cx.now.time) {
             // Not T03, which makes senders send less.
             (Code::T00_INTERNAL_ERROR, "the node's journal has stalled")
-        } else if cx.journal.lag(cx.now.time) > MOST_LAG {
+        } else if cx.journal.lag(cx.now.time) > MAX_LAG {
             (Code::T03_CONNECTOR_BUSY, "the node's journal is behind")
         } else {
             return Ok(());
@@ -149,21 +173,14 @@ impl Node {
         Err(Rejection::new(code, cause))
     }
 
-    pub(crate) fn retry_deferred(&mut self, cx: &mut Context<'_>) {
-        let deferred = &mut self.switch.deferred;
-        if deferred.retry_at.take_if(|at| *at <= cx.now.time).is_none() {
-            return;
+    /// The Prepares to offer again.
+    pub(crate) fn take_deferred(&mut self, now: Time) -> Vec<(LinkId, Conn, Vec<u8>)> {
+        if self.deferred.retry_at.take_if(|at| *at <= now).is_none() {
+            return Vec::new();
         }
-        deferred.bytes = 0;
-        deferred.bytes_by_link.clear();
-        for (link, conn, frame) in std::mem::take(&mut deferred.frames) {
-            // On a new connection the peer sends it again itself.
-            if let Ok(Frame::Prepare(bundle)) = decode(&frame)
-                && self.links[link].conn() == Some(conn)
-            {
-                self.on_prepare(cx, link, conn, bundle, &frame);
-            }
-        }
+        self.deferred.bytes = 0;
+        self.deferred.bytes_by_link.clear();
+        std::mem::take(&mut self.deferred.frames)
     }
 }
 

@@ -7,12 +7,13 @@ use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Amount, Ppm};
 use tallow_wire::{Conn, encode, with_encoded};
 
-use super::{Downstream, Flight, Passage, Upstream};
+use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch, lesson};
 use crate::address::PREFIX;
 use crate::frame::{BundleId, Frame, Proof, Rejection};
+use crate::gate::Held;
 use crate::link::LinkId;
-use crate::node::{Held, Node};
-use crate::payments::{Outcome, lesson};
+use crate::upstream::Upstream;
+
 use crate::request::{Output, Reply};
 use crate::routes;
 use crate::store::{KeptFulfill, Party, Record, Transfer};
@@ -20,41 +21,49 @@ use crate::store::{KeptFulfill, Party, Record, Transfer};
 /// The value that the next hop counted and its proofs, or why it refused.
 type Answer<'a> = Result<(Amount, Vec<Proof<'a>>), Rejection>;
 
-impl Node {
+impl Switch {
     /// A peer's answer. One for a bundle that is not in flight to that peer is late or a replay, and is dropped.
-    pub(crate) fn on_answer(&mut self, cx: &mut Context<'_>, link: LinkId, id: BundleId, answer: Answer<'_>) {
+    pub(crate) fn on_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        link: LinkId,
+        id: BundleId,
+        answer: Answer<'_>,
+    ) {
         let awaited = |flight: &Flight| {
             !flight.held && matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link)
         };
-        if let Some(flight) = self.switch.flights.remove_if(id, awaited) {
-            self.conclude(cx, id, flight, answer);
+        if let Some(flight) = self.flights.remove_if(id, awaited) {
+            self.conclude(cx, parts, id, flight, answer);
         }
     }
 
     pub(super) fn conclude(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         id: BundleId,
         flight: Flight,
         answer: Answer<'_>,
     ) {
-        self.land(cx.now.time, &flight);
+        self.land(parts, cx.now.time, &flight);
         let rejection = match answer {
             // The timer may not have fired yet, after a pause.
             _ if cx.now.time > flight.deadline => self.counted(expired()),
             Ok((counted, proofs))
-                if self.switch.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) =>
+                if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) =>
             {
                 // The next hop's word can only lower what it is owed.
                 let passage = Passage { given: flight.passage.given.min(counted), ..flight.passage };
-                let durable_at = self.fulfill(cx, passage, flight.downstream.party(), proofs);
+                let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
                 if let Downstream::Peer { link, lane } = flight.downstream {
-                    self.books[lane].packets_sent += flight.passage.parts as u64;
-                    self.gate.hold(durable_at, Held::Forget(link, id));
+                    parts.books[lane].packets_sent += flight.passage.parts as u64;
+                    parts.gate.hold(durable_at, Held::Forget(link, id));
                 }
                 if let Some(path) = &flight.path {
                     let took = cx.now.time.since(flight.since);
-                    self.routes.report(cx.now, path, routes::Outcome::Delivered { shortfall: Ppm(0), took });
+                    parts.routes.report(cx.now, path, routes::Outcome::Delivered { shortfall: Ppm(0), took });
                 }
                 self.traffic.packets_sent += flight.passage.parts as u64;
                 return;
@@ -70,34 +79,85 @@ impl Node {
                     && rejection.distance == 0
                     && rejection.reject.code == Code::T04_INSUFFICIENT_LIQUIDITY
                 {
-                    self.books.starve(lane);
+                    parts.books.starve(lane);
                 }
                 Rejection { distance: rejection.distance.saturating_add(1), ..rejection }
             }
         };
-        self.abort(cx, flight, rejection);
+        self.abort(cx, parts, flight, rejection);
     }
 
-    pub(crate) fn expire(&mut self, cx: &mut Context<'_>) {
-        while let Some(flight) = self.switch.flights.pop_expired(cx.now.time) {
-            self.land(cx.now.time, &flight);
+    pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        while let Some(flight) = self.flights.pop_expired(cx.now.time) {
+            self.land(parts, cx.now.time, &flight);
             let rejection = self.counted(expired());
-            self.abort(cx, flight, rejection);
+            self.abort(cx, parts, flight, rejection);
         }
     }
 
-    /// Rule 4. Counts both sides in one record, and answers upstream once that is durable.
-    pub(crate) fn fulfill(
+    /// Takes the receiver's answer. On `Err` nothing has changed, and the upstream party has yet to be told.
+    pub(crate) fn settle(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        delivery: &Delivery<'_>,
+        answer: Result<Reception, Rejection>,
+    ) -> Result<(), Rejection> {
+        let Delivery { passage, to, .. } = *delivery;
+        if let Some(fill) = passage.fill.filter(|_| !matches!(answer, Ok(Reception::Taken { .. }))) {
+            parts.prices.cancel(fill);
+        }
+        match answer? {
+            Reception::Taken { preimages, data } => {
+                assert_eq!(preimages.len(), passage.parts, "the receiver proves every part");
+                let mut proofs: Vec<_> =
+                    preimages.into_iter().map(|preimage| Proof { preimage, data: &[] }).collect();
+                proofs[0].data = &data;
+                self.fulfill(cx, parts, passage, Party::Account(to.account, to.method), proofs);
+                self.traffic.packets_received += passage.parts as u64;
+            }
+            Reception::Declined(reject) => {
+                parts
+                    .gate
+                    .hold(cx.journal.flush(), Held::Reject(Box::new((passage.upstream, reject.into()))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers a bundle that went no further than this node. `resent` is as in a [`Delivery`].
+    pub(crate) fn refuse(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        upstream: Upstream,
+        rejection: Rejection,
+        resent: Option<&[u8]>,
+    ) {
+        if let Upstream::Peer { link, conn, id, .. } = upstream {
+            return self.refuse_peer(cx, parts, (link, conn, id), rejection, resent);
+        }
+        self.count_rejection(&rejection);
+        self.reject(cx, parts, upstream, rejection);
+    }
+
+    /// Rule 4. Counts both sides in one record, and answers upstream once that is durable.
+    fn fulfill(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         passage: Passage,
         to: Party,
         mut proofs: Vec<Proof<'_>>,
     ) -> Position {
         let transfer = passage.transfer(to);
-        self.count(&transfer);
+        assert!(
+            transfer.fill.is_some() || transfer.given <= transfer.taken,
+            "only a conversion gives more than it takes"
+        );
+        self.count(parts, &transfer);
         if let Some(fill) = transfer.fill {
-            self.prices.settle(fill);
+            parts.prices.settle(fill);
         }
         let record = |cx: &mut Context<'_>, kept: Option<KeptFulfill<'_>>| {
             let record = Record::Fulfilled(transfer, kept);
@@ -110,65 +170,75 @@ impl Node {
         let Proof { preimage, data } = proofs[0];
         match passage.upstream {
             Upstream::Peer { link, id, .. } => {
-                if !self.links[link].affords_answer(cx, proofs.iter().map(|proof| proof.data.len()).sum()) {
+                if !parts.links[link].affords_answer(cx, proofs.iter().map(|proof| proof.data.len()).sum()) {
                     proofs.iter_mut().for_each(|proof| proof.data = &[]);
                 }
                 let frame = with_encoded(&Frame::Fulfill(id, passage.taken, proofs), |frame| Rc::from(frame));
                 let durable_at =
-                    self.links[link].kept.insert(id, &frame, cx.now.time, |kept| record(cx, Some(kept)));
-                self.gate.hold(durable_at, Held::Fulfill(link, frame));
+                    parts.links[link].replies.insert(id, &frame, cx.now.time, |kept| record(cx, Some(kept)));
+                parts.gate.hold(durable_at, Held::Fulfill(link, frame));
                 durable_at
             }
             Upstream::Client { ticket, .. } => {
                 let durable_at = record(cx, None);
-                self.reply(cx, ticket, Ok(Reply::Packet(Ok(Fulfill { preimage, data: data.into() }))));
+                parts.gate.reply(cx, ticket, Ok(Reply::Packet(Ok(Fulfill { preimage, data: data.into() }))));
                 durable_at
             }
             Upstream::Payment { key, .. } => {
-                self.payments.outcomes.push_back((key, Outcome::Fulfilled(data.into())));
+                self.outcomes.push_back((key, Outcome::Fulfilled(data.into())));
                 record(cx, None)
             }
         }
     }
 
     /// Moves the counters. Replay comes here too.
-    pub(crate) fn count(&mut self, transfer: &Transfer) {
+    pub(crate) fn count(&mut self, parts: &mut Parts<'_>, transfer: &Transfer) {
         match transfer.from {
-            Party::Lane(lane) => self.books.count_earned(lane, transfer.taken),
+            Party::Lane(lane) => parts.books.count_earned(lane, transfer.taken),
             Party::Account(account, method) => {
-                self.accounts.count_debit(account, method, transfer.taken.total());
+                parts.accounts.count_debit(account, method, transfer.taken.total());
             }
         }
         match transfer.to {
-            Party::Lane(lane) => self.books.count_owed(lane, transfer.given),
+            Party::Lane(lane) => parts.books.count_owed(lane, transfer.given),
             Party::Account(account, method) => {
-                self.accounts.count_credit(account, method, transfer.given.total());
+                parts.accounts.count_credit(account, method, transfer.given.total());
             }
         }
     }
 
-    fn abort(&mut self, cx: &mut Context<'_>, Flight { passage, path, .. }: Flight, rejection: Rejection) {
+    fn abort(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        Flight { passage, path, .. }: Flight,
+        rejection: Rejection,
+    ) {
         // A client's receiver turns its probes away, and that is no fault of the route.
         let code = rejection.reject.code;
         if let Some(path) = path.filter(|_| code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT) {
-            self.routes.report(cx.now, &path, lesson(&rejection));
+            parts.routes.report(cx.now, &path, lesson(&rejection));
         }
         if let Some(fill) = passage.fill {
-            self.prices.cancel(fill);
+            parts.prices.cancel(fill);
         }
-        self.reject(cx, passage.upstream, rejection);
+        self.reject(cx, parts, passage.upstream, rejection);
     }
 
-    pub(crate) fn reject(&mut self, cx: &mut Context<'_>, upstream: Upstream, rejection: Rejection) {
+    pub(crate) fn reject(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        upstream: Upstream,
+        rejection: Rejection,
+    ) {
         match upstream {
-            Upstream::Peer { link, conn, id, .. } => self.reject_peer(cx, link, conn, id, rejection),
+            Upstream::Peer { link, conn, id, .. } => self.reject_peer(cx, parts, link, conn, id, rejection),
             Upstream::Client { ticket, .. } => {
-                let reject = self.signed(rejection).reject;
-                self.outputs.push(Output::Reply(ticket, Ok(Reply::Packet(Err(reject)))));
+                let reject = self.signed(parts, rejection).reject;
+                parts.gate.pass(Output::Reply(ticket, Ok(Reply::Packet(Err(reject)))));
             }
-            Upstream::Payment { key, .. } => {
-                self.payments.outcomes.push_back((key, Outcome::Rejected(rejection)))
-            }
+            Upstream::Payment { key, .. } => self.outcomes.push_back((key, Outcome::Rejected(rejection))),
         }
     }
 
@@ -177,24 +247,25 @@ impl Node {
     pub(super) fn reject_peer(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         link: LinkId,
         conn: Conn,
         id: BundleId,
         mut rejection: Rejection,
     ) {
-        if self.links[link].conn() == Some(conn) {
+        if parts.links[link].conn() == Some(conn) {
             let Reject { code, triggered_by, message, data } = &rejection.reject;
-            if !self.links[link].affords_answer(cx, triggered_by.len() + message.len() + data.len()) {
+            if !parts.links[link].affords_answer(cx, triggered_by.len() + message.len() + data.len()) {
                 rejection.reject = Reject::new(*code, "", "");
             }
-            let frame = encode(&Frame::Reject(id, self.signed(rejection)));
-            self.links[link].send(cx, &frame);
+            let frame = encode(&Frame::Reject(id, self.signed(parts, rejection)));
+            parts.links[link].send(cx, &frame);
         }
     }
 
-    fn signed(&self, mut rejection: Rejection) -> Rejection {
+    fn signed(&self, parts: &Parts<'_>, mut rejection: Rejection) -> Rejection {
         if rejection.distance == 0 {
-            rejection.reject.triggered_by = format!("{PREFIX}.{}", self.id);
+            rejection.reject.triggered_by = format!("{PREFIX}.{}", parts.id);
         }
         rejection
     }

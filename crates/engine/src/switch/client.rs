@@ -5,46 +5,48 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
-use super::{Downstream, Flight, MARGIN, Switch, Upstream};
+use super::{Delivery, Downstream, Flight, MARGIN, Parts, Switch};
 use crate::address::Address;
 use crate::books::{Full, Load};
 use crate::frame::{Bundle, BundleId, Hop, Part, Proof, Rejection};
-use crate::node::Node;
 use crate::request::{Output, Refusal, Ticket};
-use crate::routes::Want;
+use crate::routes::{NoRoute, Path, Want};
 use crate::settings::Gateway;
+use crate::store::Party;
+use crate::upstream::Upstream;
 
 /// The largest packet with which deployed senders probe a path. They go on until it passes or gets F08, so a T04
 /// would stop even a payment that the account can afford.
 const RATE_PROBE: Amount = Amount::whole(1_000);
 
-impl Node {
-    pub(crate) fn on_client_prepare(
+impl Switch {
+    pub(crate) fn on_client_prepare<'b>(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         ticket: Ticket,
         name: Name,
-        prepare: &Prepare,
-    ) -> Result<(), Refusal> {
-        let method = self.account(name)?.method;
+        prepare: &'b Prepare,
+    ) -> Result<Option<Delivery<'b>>, Refusal> {
+        let method = parts.account(name)?.method;
         let upstream = Upstream::Client { account: name, method, ticket };
-        if let Err(rejection) = self.admit_client(cx, upstream, name, prepare) {
-            self.count_rejection(&rejection);
-            self.reject(cx, upstream, rejection);
-        }
-        Ok(())
+        Ok(self.admit_client(cx, parts, upstream, name, prepare).unwrap_or_else(|rejection| {
+            self.refuse(cx, parts, upstream, rejection, None);
+            None
+        }))
     }
 
-    fn admit_client(
+    fn admit_client<'b>(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         upstream: Upstream,
         name: Name,
-        prepare: &Prepare,
-    ) -> Result<(), Rejection> {
-        let (account, amount) = (&self.settings.accounts[&name], Amount(prepare.amount));
+        prepare: &'b Prepare,
+    ) -> Result<Option<Delivery<'b>>, Rejection> {
+        let (account, amount) = (&parts.settings.accounts[&name], Amount(prepare.amount));
         let method = account.method;
-        let balance = self.accounts.balance(name, account.method);
+        let balance = parts.accounts.balance(name, account.method);
         // Senders probe with packets side by side, so those in flight do not lower the limit that they learn.
         let spendable = balance.available(account.overdraft) + balance.flying_in.value;
         let limit = passable(account.largest_packet, spendable);
@@ -57,7 +59,7 @@ impl Node {
         if balance.flying_in.count >= account.count {
             return Err(Full::Count.into());
         }
-        self.check_pace(cx)?;
+        self.check_pace(cx, parts)?;
         // The client's clock is not ours, so it gets a second margin.
         let deadline = cx.now.time + WallTime(prepare.expires_at_ms).since(cx.now.wall) - MARGIN;
         if deadline <= cx.now.time + MARGIN {
@@ -65,12 +67,12 @@ impl Node {
         }
 
         let unreachable = || Rejection::new(Code::F02_UNREACHABLE, "no route covers the destination");
-        let (to, to_method) = self.exit_for(name, &prepare.destination).ok_or_else(unreachable)?;
+        let (to, to_method) = self.exit_for(parts, name, &prepare.destination).ok_or_else(unreachable)?;
         let path =
-            self.path_for_packet(cx, name, &Want { from: method, to, to_method, avoid: &[] }, amount)?;
-        self.switch.client_packets += 1;
+            self.path_for_packet(cx, parts, name, &Want { from: method, to, to_method, avoid: &[] }, amount)?;
+        self.client_packets += 1;
         let bundle = Bundle {
-            id: self.switch.outgoing_id(self.switch.run.to_le_bytes(), self.switch.client_packets),
+            id: self.outgoing_id(self.run.to_le_bytes(), self.client_packets),
             deadline,
             resent: false,
             method,
@@ -84,45 +86,100 @@ impl Node {
         };
         bundle.value().map_err(|limit| Rejection::new(Code::F01_INVALID_PACKET, limit))?;
         let id = bundle.id;
-        self.forward(cx, upstream, bundle, amount)?;
-        if let Some(flight) = self.switch.flights.get_mut(id) {
+        let delivery = self.forward(cx, parts, upstream, bundle, amount)?;
+        if let Some(flight) = self.flights.get_mut(id) {
             flight.path = Some(path);
         }
-        Ok(())
+        Ok(delivery)
+    }
+
+    /// A route for a packet of an ILP client, which sets its own minimum and needs no quote.
+    fn path_for_packet(
+        &mut self,
+        cx: &Context<'_>,
+        parts: &mut Parts<'_>,
+        account: Name,
+        want: &Want<'_>,
+        amount: Amount,
+    ) -> Result<Path, Rejection> {
+        let mut has_room = |path: &Path| {
+            let first =
+                path.steps.first().filter(|step| step.method == want.from).map_or(Amount::ZERO, |_| amount);
+            let from = Party::Account(account, want.from);
+            self.check_first_lane(cx, (parts.links, parts.books), path, from, Load::of(first, 1)).is_ok()
+        };
+        // If none has room, the best one is refused with the right code.
+        let found = parts
+            .routes
+            .find(cx.now, want, &mut has_room)
+            .or_else(|_| parts.routes.find(cx.now, want, &mut |_| true));
+        found.map_err(|why| {
+            let code = if self.is_final(cx, parts, why) {
+                Code::F02_UNREACHABLE
+            } else {
+                Code::T01_PEER_UNREACHABLE
+            };
+            Rejection::new(code, why.to_string())
+        })
+    }
+
+    /// A node that has just started, or is cut off, may know only part of the mesh.
+    pub(crate) fn is_final(&self, cx: &Context<'_>, parts: &Parts<'_>, why: NoRoute) -> bool {
+        why == NoRoute::Unknown
+            && parts.routes.settled(cx.now)
+            && !parts.announcer.is_news(cx.now.time)
+            && !self.is_resuming(cx.now.time)
+            && parts.links.iter().all(|link| !link.wanted || link.is_alive())
     }
 
     /// The node at which a packet for `destination` leaves the mesh or ends, and its method from there on.
-    pub(crate) fn exit_for(&self, sender: Name, destination: &str) -> Option<(NodeId, Method)> {
+    pub(crate) fn exit_for(
+        &self,
+        parts: &Parts<'_>,
+        sender: Name,
+        destination: &str,
+    ) -> Option<(NodeId, Method)> {
         if let Some((address, _)) = Address::split(destination) {
             return Some((address.node, address.method));
         }
-        match self.settings.gateway(destination)? {
+        match parts.settings.gateway(destination)? {
             Gateway::Node { id, method } => Some((id, method)),
             Gateway::Account(gateway) if gateway == sender => None,
-            Gateway::Account(gateway) => Some((self.id, self.settings.accounts.get(&gateway)?.method)),
+            Gateway::Account(gateway) => Some((parts.id, parts.settings.accounts.get(&gateway)?.method)),
         }
     }
 
-    pub(super) fn check_client_room(&mut self, name: Name, load: Load) -> Result<(), Rejection> {
-        let account = &self.settings.accounts[&name];
-        self.accounts.check_ceiling(name, account, account.method, load.value)?;
-        let balance = self.accounts.balance(name, account.method);
+    pub(super) fn check_client_room(
+        &mut self,
+        parts: &mut Parts<'_>,
+        name: Name,
+        load: Load,
+    ) -> Result<(), Rejection> {
+        let account = &parts.settings.accounts[&name];
+        parts.accounts.check_ceiling(name, account, account.method, load.value)?;
+        let balance = parts.accounts.balance(name, account.method);
         if balance.flying_out.count >= account.count {
             return Err(Full::Count.into());
         }
         Ok(())
     }
 
-    pub(crate) fn on_client_answer(&mut self, cx: &mut Context<'_>, id: BundleId, answer: &Answer) {
+    pub(crate) fn on_client_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        answer: &Answer,
+    ) {
         let awaited = |flight: &Flight| matches!(flight.downstream, Downstream::Client { .. });
-        if let Some(flight) = self.switch.flights.remove_if(id, awaited) {
+        if let Some(flight) = self.flights.remove_if(id, awaited) {
             let answer = match answer {
                 Ok(fulfill) => {
                     Ok((Amount::MAX, vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]))
                 }
                 Err(reject) => Err(reject.clone().into()),
             };
-            self.conclude(cx, id, flight, answer);
+            self.conclude(cx, parts, id, flight, answer);
         }
     }
 }

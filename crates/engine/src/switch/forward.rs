@@ -9,13 +9,16 @@ use tallow_wire::{Time, decode, encode};
 
 use super::admit::no_lane;
 use super::client::{delivery, passable};
-use super::{Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Passage, Switch, Upstream};
-use crate::address::Address;
+use super::{
+    Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Parts, Passage, Switch,
+};
+use crate::address::{Address, INVITATION_MARK, PAYMENT_MARK};
 use crate::books::{Books, Full, LaneId, Load};
 use crate::frame::{Bundle, BundleId, Frame, Rejection};
-use crate::link::LinkId;
-use crate::node::Node;
-use crate::payments;
+use crate::link::{LinkId, Links};
+use crate::routes::Path;
+use crate::upstream::Upstream;
+
 use crate::settings::Gateway;
 use crate::store::Party;
 
@@ -23,27 +26,26 @@ use crate::store::Party;
 enum Next {
     Away(Downstream),
     /// This node's own STREAM receiver.
-    Receiver(Address),
-    /// The same, for a sender that is not a Tallow node.
-    Invited(Address),
+    Local(Address),
 }
 
-impl Node {
+impl Switch {
     /// Takes a bundle of `taken` that has its outgoing id, but is otherwise as it came in. On `Ok` the
-    /// upstream party gets exactly one answer; on `Err` nothing has changed.
-    pub(crate) fn forward(
+    /// upstream party gets exactly one answer, for which a [`Delivery`] must be settled; on `Err` nothing has changed.
+    pub(crate) fn forward<'b>(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         upstream: Upstream,
-        mut bundle: Bundle<'_>,
+        mut bundle: Bundle<'b>,
         taken: Amount,
-    ) -> Result<(), Rejection> {
-        let (next, method, least) = self.next_stop(&mut bundle)?;
+    ) -> Result<Option<Delivery<'b>>, Rejection> {
+        let (next, method, least) = self.next_stop(parts, &mut bundle)?;
         let relays = matches!((upstream, next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
-        let net = if relays { self.settings.fee_ppm.take_from(taken) } else { taken };
+        let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };
         // A bundle of nothing carries only data, and needs no price.
         let converts = method != bundle.method && net > Amount::ZERO;
-        let fill = converts.then(|| self.prices.convert(cx.now, bundle.method, method, net)).transpose()?;
+        let fill = converts.then(|| parts.prices.convert(cx.now, bundle.method, method, net)).transpose()?;
         let given = fill.map_or(net, |fill| fill.given);
 
         let passage =
@@ -52,43 +54,45 @@ impl Node {
             let largest_in = bundle.largest_part();
             bundle.convert(method, taken, given);
             match next {
-                Next::Receiver(address) => self.receive(cx, passage, address, &bundle),
-                Next::Invited(address) => self.receive_invited(cx, passage, address, &bundle),
-                Next::Away(downstream) => self.launch(cx, passage, downstream, bundle, largest_in),
+                Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
+                Next::Away(downstream) => {
+                    self.launch(cx, parts, passage, downstream, bundle, largest_in).map(|()| None)
+                }
             }
         });
         if let (Err(_), Some(fill)) = (&passed, fill) {
-            self.prices.cancel(fill);
+            parts.prices.cancel(fill);
         }
         passed
     }
 
     /// Takes the next hop off the route, and gives its method and the least that it must get.
-    fn next_stop(&self, bundle: &mut Bundle<'_>) -> Result<(Next, Method, Amount), Rejection> {
+    fn next_stop(
+        &self,
+        parts: &Parts<'_>,
+        bundle: &mut Bundle<'_>,
+    ) -> Result<(Next, Method, Amount), Rejection> {
         if !bundle.route.is_empty() {
             let hop = bundle.route.remove(0);
-            let link = self.links.find(hop.node).ok_or_else(no_lane)?;
-            let lane = self.links[link].lane(hop.method).ok_or_else(no_lane)?;
+            let link = parts.links.find(hop.node).ok_or_else(no_lane)?;
+            let lane = parts.links[link].lane(hop.method).ok_or_else(no_lane)?;
             return Ok((Next::Away(Downstream::Peer { link, lane }), hop.method, hop.least));
         }
         let unreachable = |cause| Rejection::new(Code::F02_UNREACHABLE, cause);
         let (account, method) = match Address::split(bundle.destination) {
-            Some((address, _)) if address.node != self.id => {
+            Some((address, _)) if address.node != parts.id => {
                 return Err(unreachable("the route ends at the wrong node"));
             }
-            Some((address, rest)) if payments::is_for_receiver(rest) => {
-                return Ok((Next::Receiver(address), address.method, Amount::ZERO));
-            }
-            Some((address, rest)) if payments::is_invited(rest) => {
-                return Ok((Next::Invited(address), address.method, Amount::ZERO));
+            Some((address, rest)) if rest.starts_with(PAYMENT_MARK) || rest.starts_with(INVITATION_MARK) => {
+                return Ok((Next::Local(address), address.method, Amount::ZERO));
             }
             Some((address, _)) => (address.account, Some(address.method)),
-            None => match self.settings.gateway(bundle.destination) {
+            None => match parts.settings.gateway(bundle.destination) {
                 Some(Gateway::Account(account)) => (account, None),
                 _ => return Err(unreachable("no route covers the destination")),
             },
         };
-        let home = self.settings.accounts.get(&account).map(|account| account.method);
+        let home = parts.settings.accounts.get(&account).map(|account| account.method);
         let method = home.filter(|home| method.is_none_or(|method| method == *home));
         let method = method.ok_or_else(|| unreachable("there is no such account"))?;
         Ok((Next::Away(Downstream::Client { account, method }), method, Amount::ZERO))
@@ -97,6 +101,7 @@ impl Node {
     fn launch(
         &mut self,
         cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
         passage: Passage,
         downstream: Downstream,
         mut bundle: Bundle<'_>,
@@ -111,41 +116,42 @@ impl Node {
         if deadline <= now + next_margin {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
         }
-        self.check_packet_size(downstream, largest_in, bundle.largest_part())?;
-        if self.switch.flights.get(id).is_some() {
+        self.check_packet_size(parts, downstream, largest_in, bundle.largest_part())?;
+        if self.flights.get(id).is_some() {
             return Err(Rejection::new(Code::T00_INTERNAL_ERROR, "two bundles drew the same id"));
         }
 
         let held = matches!(passage.upstream, Upstream::Payment { .. });
-        let conditions = self.switch.conditions.of(&bundle);
+        let conditions = self.conditions.of(&bundle);
         let frame = match downstream {
             Downstream::Peer { link, lane } => {
-                self.links[link].check(cx)?;
+                parts.links[link].check(cx)?;
                 let (from, load) = (passage.upstream.party(), passage.load_out());
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
-                    self.books[lane].can_relay(load).map_err(|full| self.books.refuse(lane, full))?;
+                    parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
                 }
-                self.switch.check_room(now, &mut self.books, from, lane, load)?;
-                bundle.deadline = self.links[link].on_peer_clock(deadline).expect("the link is alive");
+                self.check_room(now, parts.books, from, lane, load)?;
+                bundle.deadline = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
                 let frame = encode(&Frame::Prepare(bundle));
                 if !held {
-                    self.links[link].send(cx, &frame);
+                    parts.links[link].send(cx, &frame);
                 }
                 frame
             }
             Downstream::Client { account, .. } => {
-                self.switch.check_deliverable(&bundle)?;
-                self.check_client_room(account, passage.load_out())?;
+                self.check_deliverable(&bundle)?;
+                self.check_client_room(parts, account, passage.load_out())?;
                 if !held {
-                    self.outputs.push(delivery(cx, account, &bundle, deadline));
+                    parts.gate.pass(delivery(cx, account, &bundle, deadline));
                 }
                 encode(&Frame::Prepare(bundle))
             }
         };
         let conn =
-            if let Downstream::Peer { link, .. } = downstream { self.links[link].conn() } else { None };
+            if let Downstream::Peer { link, .. } = downstream { parts.links[link].conn() } else { None };
         self.take_off(
+            parts,
             id,
             Flight { passage, downstream, since: now, deadline, held, conditions, frame, conn, path: None },
         );
@@ -155,18 +161,19 @@ impl Node {
     /// A refusal gives the limit in the method that the bundle came in.
     fn check_packet_size(
         &self,
+        parts: &Parts<'_>,
         to: Downstream,
         largest_in: Amount,
         largest_out: Amount,
     ) -> Result<(), Rejection> {
         let (limit, room) = match to {
             Downstream::Peer { lane, .. } => {
-                let limits = self.books[lane].open_limits().ok_or(Full::Closed)?;
+                let limits = parts.books[lane].open_limits().ok_or(Full::Closed)?;
                 (limits.largest_packet, super::largest_bundle(limits).min(limits.hold))
             }
             Downstream::Client { account: name, method } => {
-                let account = &self.settings.accounts[&name];
-                (account.largest_packet, self.accounts.room(name, account, method))
+                let account = &parts.settings.accounts[&name];
+                (account.largest_packet, parts.accounts.room(name, account, method))
             }
         };
         if largest_out > limit {
@@ -176,89 +183,104 @@ impl Node {
         Ok(())
     }
 
-    fn take_off(&mut self, id: BundleId, flight: Flight) {
+    fn take_off(&mut self, parts: &mut Parts<'_>, id: BundleId, flight: Flight) {
         let Flight { passage, downstream, .. } = &flight;
-        if let Some(flying) = self.flying_in(passage.upstream) {
+        if let Some(flying) = Self::flying_in(parts, passage.upstream) {
             flying.add(passage.load_in());
         }
-        self.flying_out(*downstream).add(passage.load_out());
+        Self::flying_out(parts, *downstream).add(passage.load_out());
         if let Downstream::Peer { link, lane } = *downstream {
-            self.switch.shares.take(flight.since, (passage.upstream.party(), lane), passage.load_out());
-            self.links.expect_answer(link, flight.since);
+            self.shares.take(flight.since, (passage.upstream.party(), lane), passage.load_out());
+            parts.links.expect_answer(link, flight.since);
         }
-        self.switch.flights.insert(id, flight);
+        self.flights.insert(id, flight);
     }
 
-    /// Undoes the rest of [`Node::take_off`], for a flight that has been removed.
-    pub(super) fn land(&mut self, now: Time, flight: &Flight) {
+    /// Undoes the rest of [`Switch::take_off`], for a flight that has been removed.
+    pub(super) fn land(&mut self, parts: &mut Parts<'_>, now: Time, flight: &Flight) {
         let Flight { passage, downstream, .. } = flight;
-        if let Some(flying) = self.flying_in(passage.upstream) {
+        if let Some(flying) = Self::flying_in(parts, passage.upstream) {
             flying.remove(passage.load_in());
         }
-        self.flying_out(*downstream).remove(passage.load_out());
+        Self::flying_out(parts, *downstream).remove(passage.load_out());
         if let Downstream::Peer { link, lane } = *downstream {
-            let (key, limits) = ((passage.upstream.party(), lane), self.books[lane].limits.as_ref());
-            self.switch.shares.give_back(now, key, limits, passage.load_out(), flight.since);
-            self.links.answered(link);
+            let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
+            self.shares.give_back(now, key, limits, passage.load_out(), flight.since);
+            parts.links.answered(link);
         }
     }
 
     /// A payment has reserved its whole amount, so its bundles need no count of their own.
-    fn flying_in(&mut self, upstream: Upstream) -> Option<&mut Load> {
+    fn flying_in<'a>(parts: &'a mut Parts<'_>, upstream: Upstream) -> Option<&'a mut Load> {
         match upstream {
-            Upstream::Peer { lane, .. } => Some(&mut self.books[lane].flying_in),
+            Upstream::Peer { lane, .. } => Some(&mut parts.books[lane].flying_in),
             Upstream::Client { account, method, .. } => {
-                Some(&mut self.accounts.balance(account, method).flying_in)
+                Some(&mut parts.accounts.balance(account, method).flying_in)
             }
             Upstream::Payment { .. } => None,
         }
     }
 
-    fn flying_out(&mut self, downstream: Downstream) -> &mut Load {
+    fn flying_out<'a>(parts: &'a mut Parts<'_>, downstream: Downstream) -> &'a mut Load {
         match downstream {
-            Downstream::Peer { lane, .. } => &mut self.books[lane].flying_out,
-            Downstream::Client { account, method } => &mut self.accounts.balance(account, method).flying_out,
+            Downstream::Peer { lane, .. } => &mut parts.books[lane].flying_out,
+            Downstream::Client { account, method } => &mut parts.accounts.balance(account, method).flying_out,
         }
     }
 
     /// The payment behind this bundle is durable, so the bundle may leave.
-    pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, id: BundleId) {
-        if let Some(flight) = self.switch.flights.get_mut(id) {
+    pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
+        if let Some(flight) = self.flights.get_mut(id) {
             flight.held = false;
-            self.send_prepare(cx, id, false);
+            self.send_prepare(cx, parts, id, false);
         }
     }
 
     /// Sends again, oldest first, all that the peer has not answered.
-    pub(crate) fn resume(&mut self, cx: &mut Context<'_>, link: LinkId) {
+    pub(crate) fn resume(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
         let on_link =
             |flight: &Flight| matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link);
-        let mut unanswered: Vec<_> = (self.switch.flights.iter())
+        let mut unanswered: Vec<_> = (self.flights.iter())
             .filter(|(_, flight)| !flight.held && on_link(flight))
             .map(|(id, flight)| (flight.since, id))
             .collect();
         unanswered.sort_unstable();
-        unanswered.into_iter().for_each(|(_, id)| self.send_prepare(cx, id, true));
+        unanswered.into_iter().for_each(|(_, id)| self.send_prepare(cx, parts, id, true));
     }
 
-    fn send_prepare(&mut self, cx: &mut Context<'_>, id: BundleId, again: bool) {
-        let flight = self.switch.flights.get(id).expect("the caller found it");
+    fn send_prepare(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId, again: bool) {
+        let flight = self.flights.get(id).expect("the caller found it");
         if let Downstream::Client { account, .. } = flight.downstream {
-            self.outputs.push(delivery(cx, account, &flight.bundle(), flight.deadline));
+            parts.gate.pass(delivery(cx, account, &flight.bundle(), flight.deadline));
         } else if let Downstream::Peer { link, .. } = flight.downstream
-            && let Some(deadline) = self.links[link].on_peer_clock(flight.deadline)
+            && let Some(deadline) = parts.links[link].on_peer_clock(flight.deadline)
         {
-            if !again && flight.conn == self.links[link].conn() {
-                return self.links[link].send(cx, &flight.frame);
+            if !again && flight.conn == parts.links[link].conn() {
+                return parts.links[link].send(cx, &flight.frame);
             }
             let bundle = flight.bundle();
             let frame = Frame::Prepare(Bundle { deadline, resent: again || bundle.resent, ..bundle });
-            self.links[link].send(cx, &encode(&frame));
+            parts.links[link].send(cx, &encode(&frame));
         }
     }
 }
 
 impl Switch {
+    /// Whether the path's first lane would take `load` now.
+    pub fn check_first_lane(
+        &mut self,
+        cx: &Context<'_>,
+        (links, books): (&Links, &mut Books),
+        path: &Path,
+        from: Party,
+        load: Load,
+    ) -> Result<(), Rejection> {
+        let Some(step) = path.steps.first() else { return Ok(()) };
+        let link = &links[links.find(step.node).ok_or_else(no_lane)?];
+        link.check(cx)?;
+        self.check_room(cx.now.time, books, from, link.lane(step.method).ok_or_else(no_lane)?, load)
+    }
+
     /// Rule 2, and the party's share of the lane.
     pub fn check_room(
         &mut self,

@@ -2,6 +2,9 @@
 //!
 //! A bundle in flight lives in memory only. After a crash its upstream peer sends it again, it gets the same
 //! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal.
+//!
+//! It never calls the payments above it. A bundle for this node's receiver is returned as a [`Delivery`], and the
+//! answer to a payment's bundle waits as an [`Outcome`].
 
 mod admit;
 mod answer;
@@ -9,28 +12,36 @@ mod client;
 mod conditions;
 mod flights;
 mod forward;
+mod outcome;
+mod parts;
 mod shares;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use siphasher::sip::SipHasher13;
+use tallow_ilp::Reject;
 use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name};
 use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
 
 use self::admit::Deferred;
-pub(crate) use self::admit::no_lane;
+
 use self::conditions::{Conditions, Fingerprint};
 use self::flights::Flights;
+pub(crate) use self::outcome::{Outcome, lesson};
+pub(crate) use self::parts::Parts;
 use self::shares::Shares;
 pub(crate) use self::shares::largest_bundle;
+use crate::address::Address;
 use crate::books::{LaneId, Load};
-use crate::frame::BundleId;
+use crate::frame::{Bundle, BundleId};
 use crate::link::LinkId;
 use crate::prices::Fill;
-use crate::request::Ticket;
 use crate::routes::Path;
 use crate::store::{Party, Transfer};
+use crate::upstream::Upstream;
+use crate::view::Traffic;
 
 /// Each hop gives the next this much less time, in which to commit a Fulfill and send it on.
 pub const MARGIN: Duration = Duration::from_millis(500);
@@ -39,34 +50,12 @@ pub const LONGEST_EXPIRY: Duration = Duration::from_secs(15);
 /// A bundle that converts is a free option to whoever holds it.
 pub const LONGEST_SWAP_EXPIRY: Duration = Duration::from_secs(6);
 /// With commits slower than this, a Fulfill at the last instant could miss its deadline upstream.
-pub(crate) const MOST_LAG: Duration = MARGIN.checked_div(4).unwrap();
+pub(crate) const MAX_LAG: Duration = MARGIN.checked_div(4).unwrap();
 
 const _: () = assert!(
     LONGEST_SWAP_EXPIRY.as_millis() >= MARGIN.as_millis() * crate::frame::MOST_HOPS as u128,
     "a swap must be able to cross the longest route"
 );
-
-/// Where a bundle came from, and so where its answer goes.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Upstream {
-    /// `conn` is the connection on which the peer last sent it.
-    Peer {
-        link: LinkId,
-        lane: LaneId,
-        conn: Conn,
-        id: BundleId,
-    },
-    Client {
-        account: Name,
-        method: Method,
-        ticket: Ticket,
-    },
-    Payment {
-        account: Name,
-        method: Method,
-        key: EntryKey,
-    },
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Downstream {
@@ -83,6 +72,24 @@ pub(crate) struct Passage {
     pub parts: usize,
     pub weight: usize,
     pub fill: Option<Fill>,
+}
+
+/// A bundle for this node's own receiver. It goes back to [`Switch::settle`] before anything else happens.
+#[must_use]
+pub(crate) struct Delivery<'a> {
+    pub passage: Passage,
+    pub to: Address,
+    pub bundle: Bundle<'a>,
+    /// Its frame, if a peer sent it again after this node's crash.
+    pub resent: Option<&'a [u8]>,
+}
+
+/// What the receiver makes of a [`Delivery`].
+pub(crate) enum Reception {
+    /// `data` goes with the first part.
+    Taken { preimages: Vec<[u8; 32]>, data: Vec<u8> },
+    /// The sender will rely on this, so it waits for the disk as a Fulfill does.
+    Declined(Reject),
 }
 
 #[derive(Debug)]
@@ -108,6 +115,8 @@ pub(crate) struct Switch {
     conditions: Conditions,
     shares: Shares,
     deferred: Deferred,
+    outcomes: VecDeque<(EntryKey, Outcome)>,
+    traffic: Traffic,
     /// Keyed, so that no peer can aim an id at another's bundle.
     ids: SipHasher13,
     /// Makes the ids of clients' packets, which are never sent again, differ from those of every other run.
@@ -124,6 +133,8 @@ impl Switch {
             conditions: Conditions::new(key),
             shares: Shares::default(),
             deferred: Deferred::default(),
+            outcomes: VecDeque::new(),
+            traffic: Traffic::default(),
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),
             run: 0,
             client_packets: 0,
@@ -157,19 +168,17 @@ impl Switch {
         self.flights.len()
     }
 
-    pub fn deadline(&self) -> Option<Time> {
-        earliest([self.flights.deadline(), self.deferred.retry_at()])
+    /// Of a payment's bundle, with the key that it was sent under.
+    pub fn next_outcome(&mut self) -> Option<(EntryKey, Outcome)> {
+        self.outcomes.pop_front()
     }
-}
 
-impl Upstream {
-    pub fn party(&self) -> Party {
-        match *self {
-            Self::Peer { lane, .. } => Party::Lane(lane),
-            Self::Client { account, method, .. } | Self::Payment { account, method, .. } => {
-                Party::Account(account, method)
-            }
-        }
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.outcomes.front().map(|_| Time(0)), self.flights.deadline(), self.deferred.retry_at()])
     }
 }
 

@@ -16,8 +16,8 @@ use crate::settings::Limits;
 use crate::store::Party;
 
 const WHOLE: u128 = 1 << 16;
-const LARGEST_SHARE: u128 = WHOLE * 7 / 8;
-const SMALLEST_SHARE: u128 = WHOLE / 8;
+const MAX_SHARE: u128 = WHOLE * 7 / 8;
+const MIN_SHARE: u128 = WHOLE / 8;
 /// An honest bundle is answered sooner, even from across the world.
 const LINGER: Duration = Duration::from_millis(1_500);
 /// How long the smallest share takes to grow back into the largest.
@@ -46,7 +46,7 @@ struct Tally {
 
 /// The largest bundle that an idle lane takes from one party.
 pub(crate) fn largest_bundle(limits: &Limits) -> Total {
-    Total(limits.cap.0 * LARGEST_SHARE / WHOLE)
+    Total(limits.cap.0 * MAX_SHARE / WHOLE)
 }
 
 impl Shares {
@@ -59,11 +59,12 @@ impl Shares {
         (flying, load): (Load, Load),
         flights: impl Iterator<Item = (Key, Load)>,
     ) -> bool {
-        let lost = self.restored_at.get(&key).map_or(0, |at| {
-            (LARGEST_SHARE - SMALLEST_SHARE) * at.since(now).as_micros() / RECOVERY.as_micros()
-        });
+        let lost = self
+            .restored_at
+            .get(&key)
+            .map_or(0, |at| (MAX_SHARE - MIN_SHARE) * at.since(now).as_micros() / RECOVERY.as_micros());
         let fits = |own: u128, more: u128, all: u128, cap: u128| {
-            own + more <= (cap.saturating_sub(all - own) * (LARGEST_SHARE - lost)).div_ceil(WHOLE)
+            own + more <= (cap.saturating_sub(all - own) * (MAX_SHARE - lost)).div_ceil(WHOLE)
         };
         let fits_beside = |own: Load| {
             fits(own.value.0, load.value.0, flying.value.0, limits.cap.0)

@@ -13,11 +13,12 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Now, Time, sha256};
 
-use super::{is_invited, packets};
-use crate::address::Address;
+use super::packets;
+use crate::address::{Address, INVITATION_MARK};
 use crate::frame::Rejection;
-use crate::node::Node;
+use crate::payments::Payments;
 use crate::payments::Progress;
+use crate::payments::host::Host;
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::request::Refusal;
@@ -125,7 +126,7 @@ impl Sending {
     }
 }
 
-impl Node {
+impl Payments {
     /// Payments that overlap on one connection move one total, so it tells none of them anything.
     pub(in crate::payments) fn join_connection(
         &mut self,
@@ -133,8 +134,8 @@ impl Node {
         new: &mut Progress,
     ) -> Result<(), Refusal> {
         let Some(outside) = &mut new.outside else { return Ok(()) };
-        let Some(first) = self.payments.connections.first_on(outside.connection()) else { return Ok(()) };
-        let first = self.payments.sending.get_mut(&first).expect("a payment that ends leaves its connection");
+        let Some(first) = self.connections.first_on(outside.connection()) else { return Ok(()) };
+        let first = self.sending.get_mut(&first).expect("a payment that ends leaves its connection");
         if matches!(first.outside().stage, Stage::Asking | Stage::AskingByName)
             && !first.progress.is_abandoned()
         {
@@ -152,6 +153,7 @@ impl Node {
     pub(in crate::payments) fn review_outside(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         key: EntryKey,
         sending: &mut Sending,
     ) -> bool {
@@ -167,14 +169,16 @@ impl Node {
                 sending.outside().stage = Stage::Closed;
                 sending.give_up(now);
             }
-            Stage::Checking if is_unanswerable || sending.is_closing(now) => self.dismiss_doubt(cx, sending),
+            Stage::Checking if is_unanswerable || sending.is_closing(now) => {
+                self.dismiss_doubt(cx, host, sending)
+            }
             Stage::Checking => {}
             Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
                 if !sending.progress.is_abandoned() && (is_unanswerable || is_overdue) {
                     sending.report_doubt(now);
-                    self.reserve_only_doubt(&mut sending.progress);
-                    self.publish_doubt(cx, key, sending);
+                    self.reserve_only_doubt(host, &mut sending.progress);
+                    self.publish_doubt(cx, host, key, sending);
                 }
                 if is_unanswerable {
                     self.give_up_place(now, sending);
@@ -189,6 +193,7 @@ impl Node {
     pub(super) fn hear_total(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         sending: &mut Sending,
         since: Time,
         reply: &Packet,
@@ -196,7 +201,7 @@ impl Node {
         let asked_at = Now { time: since, wall: cx.now.wall - cx.now.time.since(since) };
         match sending.read_total(asked_at, reply) {
             Finding::Arrived(amount) => {
-                self.charge_doubt(cx, sending);
+                self.charge_doubt(cx, host, sending);
                 sending.count_packet(cx.now.time, Some(amount), packets::total(reply));
                 sending.record(cx);
             }
@@ -204,7 +209,7 @@ impl Node {
                 if sending.outside().stage != Stage::Checking {
                     sending.setbacks = 0;
                 }
-                self.dismiss_doubt(cx, sending);
+                self.dismiss_doubt(cx, host, sending);
             }
             Finding::NotYetKnown => sending.setbacks += 1,
             Finding::Unanswerable => {
@@ -215,31 +220,36 @@ impl Node {
     }
 
     /// The last packet did not arrive. That is journalled, or a restart would doubt it again.
-    pub(super) fn dismiss_doubt(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
+    pub(super) fn dismiss_doubt(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, sending: &mut Sending) {
         sending.outside().stage = Stage::Paying;
         let progress = &mut sending.progress;
         let was_reserved = progress.reserved();
         (progress.reached, progress.payment.in_doubt) = (progress.payment.sent, Total::ZERO);
         let order = &progress.payment.order;
-        self.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
+        host.parts.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
         sending.record(cx);
     }
 
     /// The account pays for what was in doubt. If one of this node's own clients carried it, that one is paid.
-    pub(in crate::payments) fn charge_doubt(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
-        let amount = self.spend(sending, sending.progress.reached);
+    pub(in crate::payments) fn charge_doubt(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+    ) {
+        let amount = self.spend(host, sending, sending.progress.reached);
         let Progress { payment, outside, .. } = &sending.progress;
         let (account, method) = (payment.order.account, payment.order.from);
-        self.accounts.debit(cx, account, method, amount);
-        let local = outside.as_ref().filter(|outside| outside.exit == (self.id, method));
-        if let Some(carrier) = local.and_then(|outside| self.client_for(&outside.details.destination)) {
-            self.accounts.credit(cx, carrier, method, amount);
+        host.parts.accounts.debit(cx, account, method, amount);
+        let local = outside.as_ref().filter(|outside| outside.exit == (host.parts.id, method));
+        if let Some(carrier) = local.and_then(|outside| self.client_for(host, &outside.details.destination)) {
+            host.parts.accounts.credit(cx, carrier, method, amount);
         }
     }
 
-    fn client_for(&self, destination: &str) -> Option<Name> {
-        match (Address::split(destination), self.settings.gateway(destination)) {
-            (Some((address, rest)), _) => (!is_invited(rest)).then_some(address.account),
+    fn client_for(&self, host: &Host<'_>, destination: &str) -> Option<Name> {
+        match (Address::split(destination), host.parts.settings.gateway(destination)) {
+            (Some((address, rest)), _) => (!rest.starts_with(INVITATION_MARK)).then_some(address.account),
             (None, Some(Gateway::Account(account))) => Some(account),
             (None, _) => None,
         }

@@ -10,5 +10,4 @@ mod sender;
 
 pub(super) use self::doubt::Connections;
 pub use self::receiver::Invitations;
-pub(crate) use self::receiver::is_invited;
 pub use crate::payee::StreamDetails;

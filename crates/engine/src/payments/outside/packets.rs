@@ -6,10 +6,11 @@ use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
 use tallow_money::{Amount, Round, SCALE, Total};
 use tallow_wire::{Now, Time};
 
+use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::progress::Attempt;
-use crate::payments::{Outcome, Progress};
 use crate::store::{Outside, Stage};
+use crate::switch::Outcome;
 use crate::switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 
 /// The one stream on which this node sends.

@@ -10,16 +10,14 @@ use tallow_money::{Amount, SCALE, Total};
 use tallow_wire::{SecretKey, hmac, sha256};
 
 use super::StreamDetails;
-use crate::address::Address;
-use crate::frame::{Bundle, Part, Proof, Rejection};
+use crate::address::{Address, INVITATION_MARK};
+use crate::frame::{Bundle, Part, Rejection};
 use crate::history::{Activity, Receipt};
-use crate::node::{Held, Node};
+use crate::payments::Payments;
 use crate::payments::envelope::Envelope;
-use crate::store::Party;
-use crate::switch::Passage;
+use crate::payments::host::Host;
+use crate::switch::{Passage, Reception};
 
-/// Starts the segment after the account in an address that this node gave out.
-const MARK: &str = "~s";
 /// AES-GCM is safe for twice as many under one key, and both ends use it.
 const MAX_PACKETS: u64 = 1 << 31;
 /// A stream costs this receiver nothing, so a sender may open as many as it likes.
@@ -28,10 +26,6 @@ const MAX_STREAM: u64 = u32::MAX as u64;
 /// Makes the addresses and secrets that outside senders pay to. The node's key is all the state there is.
 pub struct Invitations([u8; 32]);
 
-pub(crate) fn is_invited(rest: &str) -> bool {
-    rest.starts_with(MARK)
-}
-
 impl Invitations {
     pub fn new(key: &SecretKey) -> Self {
         Self(key.derive("stream secrets"))
@@ -39,7 +33,7 @@ impl Invitations {
 
     /// Each `nonce` gives an address of its own.
     pub fn invite(&self, to: &Address, nonce: [u8; 16]) -> StreamDetails {
-        let destination = format!("{to}.{MARK}{}", BASE64URL_NOPAD.encode(&nonce));
+        let destination = format!("{to}.{INVITATION_MARK}{}", BASE64URL_NOPAD.encode(&nonce));
         StreamDetails { secret: self.secret(&destination), destination }
     }
 
@@ -54,20 +48,21 @@ impl std::fmt::Debug for Invitations {
     }
 }
 
-impl Node {
+impl Payments {
     pub(crate) fn receive_invited(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         passage: Passage,
         to: Address,
         bundle: &Bundle<'_>,
-    ) -> Result<(), Rejection> {
-        let envelope = Envelope::new(self.payments.invitations.secret(bundle.destination));
+    ) -> Result<Reception, Rejection> {
+        let envelope = Envelope::new(self.invitations.secret(bundle.destination));
         let unexpected =
             || Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the packet is not for this receiver");
         let [Part { amount, condition, data }] = bundle.parts[..] else { return Err(unexpected()) };
         let request = envelope.open_part(data).ok_or_else(unexpected)?;
-        if !self.settings.accounts.contains_key(&to.account) {
+        if !host.parts.settings.accounts.contains_key(&to.account) {
             return Err(Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"));
         }
 
@@ -80,8 +75,8 @@ impl Node {
             && receipt.delivered + amount <= Total::MAX;
         let is_paid = is_taken && amount > Amount::ZERO;
         if is_paid {
-            self.check_ceiling(&to, amount)?;
-            self.afford_receipt(cx, &passage, to.method)?;
+            self.check_ceiling(host, &to, amount)?;
+            self.afford_receipt(cx, host, &passage, to.method)?;
             (receipt.delivered, receipt.packets) =
                 (receipt.delivered + amount, receipt.packets.saturating_add(1));
         }
@@ -97,24 +92,10 @@ impl Node {
         }
 
         if is_taken {
-            self.fulfill(
-                cx,
-                passage,
-                Party::Account(to.account, to.method),
-                vec![Proof { preimage, data: &reply }],
-            );
-            self.traffic.packets_received += 1;
-            return Ok(());
+            return Ok(Reception::Taken { preimages: vec![preimage], data: reply });
         }
-        let rejection = Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") }.into();
-        if !is_news {
-            return Err(rejection);
-        }
-        if let Some(fill) = passage.fill {
-            self.prices.cancel(fill);
-        }
-        self.gate.hold(cx.journal.flush(), Held::Reject(Box::new((passage.upstream, rejection))));
-        Ok(())
+        let reject = Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
+        if is_news { Ok(Reception::Declined(reject)) } else { Err(reject.into()) }
     }
 }
 

@@ -11,25 +11,28 @@ use tallow_wire::{Time, WallTime};
 
 use super::{StreamDetails, packets};
 use crate::frame::Rejection;
-use crate::node::Node;
 use crate::payee::Payee;
+use crate::payments::Payments;
+use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
+use crate::payments::host::Host;
 use crate::payments::plan::Plan;
 use crate::payments::progress::Attempt;
 use crate::payments::sending::{PROMPT_RETRIES, Sending};
-use crate::payments::{Outcome, Progress, lesson};
 use crate::request::{Minimum, Order, Refusal};
 use crate::routes;
 use crate::store::{Outside, Stage};
+use crate::switch::{Outcome, lesson};
 
 /// An amount in the receiver's units must fit 64 bits, which at a finer scale is less than one whole unit.
 const MAX_SCALE: u8 = 19;
 /// Room at the receiver for less than one such part of the payment is not worth a packet.
 const DUST: u128 = 1_000_000;
 
-impl Node {
+impl Payments {
     pub(in crate::payments) fn outside_of(
         &self,
+        host: &Host<'_>,
         order: &Order,
         details: Option<StreamDetails>,
     ) -> Result<Option<Box<Outside>>, Refusal> {
@@ -37,7 +40,8 @@ impl Node {
         let details =
             details.ok_or_else(|| Refusal::Invalid("an outside receiver needs a shared secret".into()))?;
         let unreachable = || Refusal::Unreachable(format!("no route covers {}", details.destination));
-        let exit = self.exit_for(order.account, &details.destination).ok_or_else(unreachable)?;
+        let exit =
+            host.switch.exit_for(&host.parts, order.account, &details.destination).ok_or_else(unreachable)?;
         Ok(Some(Box::new(Outside {
             details,
             exit,
@@ -53,6 +57,7 @@ impl Node {
     pub(in crate::payments) fn absorb_outside(
         &mut self,
         cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         sending: &mut Sending,
         (since, envelope, plan): (Time, &Envelope, Option<Plan>),
         attempt: &Attempt,
@@ -64,25 +69,25 @@ impl Node {
         match (outcome, &reply) {
             _ if stage == Stage::Closing => {}
             (Outcome::Fulfilled(_), _) if has_money => {
-                self.spend(sending, attempt.end());
+                self.spend(host, sending, attempt.end());
                 sending.paid(now, attempt, reply.as_ref());
                 sending.record(cx);
             }
             (_, Some(reply)) if has_money => {
                 sending.declined(now, attempt, plan.as_ref(), reply);
-                self.dismiss_doubt(cx, sending);
+                self.dismiss_doubt(cx, host, sending);
             }
             (Outcome::Rejected(rejection), None) => {
                 sending.refused_outside(now, attempt, plan.as_ref(), rejection);
-                self.refetch_price(cx, plan.as_ref(), rejection);
+                self.refetch_price(cx, host, plan.as_ref(), rejection);
                 match sending.outside().stage_after(attempt, plan.is_none(), rejection) {
                     _ if !has_money => {}
-                    Stage::Paying => self.dismiss_doubt(cx, sending),
+                    Stage::Paying => self.dismiss_doubt(cx, host, sending),
                     stage => sending.outside().stage = stage,
                 }
             }
             _ if stage == Stage::Paying => sending.greeted(now, reply.as_ref()),
-            (_, Some(reply)) => self.hear_total(cx, sending, since, reply),
+            (_, Some(reply)) => self.hear_total(cx, host, sending, since, reply),
             (_, None) => sending.setbacks += 1,
         }
         self.end_try(now, sending, rejection);
@@ -91,7 +96,7 @@ impl Node {
         // What the other network finds wrong for good is no fault of the route to it.
         let is_final = matches!(taught, routes::Outcome::Refused { kind: routes::Refusal::Other, .. });
         if let Some(plan) = plan.filter(|_| !is_final) {
-            self.routes.report(cx.now, &plan.path, taught);
+            host.parts.routes.report(cx.now, &plan.path, taught);
         }
     }
 }

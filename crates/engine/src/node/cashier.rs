@@ -11,7 +11,7 @@ use crate::store::entry_key;
 use crate::view::PayoutView;
 
 impl Node {
-    pub(crate) fn credit(
+    pub(super) fn credit(
         &mut self,
         cx: &mut Context<'_>,
         account: Name,
@@ -45,7 +45,7 @@ impl Node {
         Ok(Reply::Credit(credit))
     }
 
-    pub(crate) fn payout(
+    pub(super) fn payout(
         &mut self,
         cx: &mut Context<'_>,
         account: Name,

@@ -2,27 +2,33 @@
 //!
 //! This file routes what comes in to the part that handles it, and lets out what has become durable.
 
-use std::rc::Rc;
+mod agreement;
+mod cashier;
+mod operator;
+mod ports;
+mod recovery;
+mod switching;
+mod views;
 
-use tallow_journal::{Checkpoint, Context, Gate, Machine};
+use crate::gate::{Gate, Held};
+use tallow_journal::{Checkpoint, Context, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
+use self::operator::RemovedPeers;
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::books::Books;
 use crate::event::Event;
-use crate::frame::{BundleId, Frame, Rejection};
+use crate::frame::Frame;
 use crate::funding::Funding;
 use crate::link::{LinkId, Links};
-use crate::operator::RemovedPeers;
 use crate::payments::Payments;
-use crate::prices::{self, Prices};
+use crate::prices::Prices;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
-use crate::routes::{Profile, Routes};
+use crate::routes::Routes;
 use crate::settings::Settings;
 use crate::store::Record;
-use crate::switch::{Switch, Upstream};
-use crate::view::Traffic;
+use crate::switch::Switch;
 
 /// What a server or simulator drives: a [`Node`], or something wrapped around one.
 pub trait Engine: Machine {
@@ -36,48 +42,45 @@ pub trait Engine: Machine {
     fn node(&self) -> &Node;
 }
 
+/// Owns the parts of a node and calls them in order. Each keeps its own state, and is lent those below it.
+///
+/// # A round
+///
+/// 1. [`Machine::on_net`] and [`Engine::request`] take what has come, in any order. Bundles are forwarded at once.
+/// 2. [`Machine::end_round`] then:
+///    1. opens the gate for what has become durable;
+///    2. expires bundles, notices silent links, and offers deferred bundles again;
+///    3. lets payments try again, polls prices, and hands payments their bundles' outcomes. That comes last of the
+///       three, so that a Fulfill and its payment's progress commit together;
+///    4. polls routes, and lets funding act on the books as they now stand;
+///    5. opens the gate again, for what needed no commit.
+/// 3. The caller takes the outputs, starts one commit, and sleeps until [`Machine::deadline`] or more input.
 pub struct Node {
-    pub(crate) key: PublicKey,
-    pub(crate) id: NodeId,
-    pub(crate) settings: Settings,
+    key: PublicKey,
+    id: NodeId,
+    settings: Settings,
     /// The settings file as it was last applied, and as it is at this start.
-    pub(crate) filed: Settings,
+    filed: Settings,
     unapplied: Option<Settings>,
     baseline: Option<Settings>,
 
-    pub(crate) books: Books,
-    pub(crate) accounts: Accounts,
-    pub(crate) links: Links,
-    pub(crate) removed: RemovedPeers,
-    pub(crate) switch: Switch,
-    pub(crate) payments: Payments,
-    pub(crate) funding: Funding,
-    pub(crate) prices: Prices,
-    pub(crate) routes: Routes,
-    pub(crate) announcer: Announcer,
+    books: Books,
+    accounts: Accounts,
+    links: Links,
+    removed: RemovedPeers,
+    switch: Switch,
+    payments: Payments,
+    funding: Funding,
+    prices: Prices,
+    routes: Routes,
+    announcer: Announcer,
 
-    /// The one place where things wait for the disk.
-    pub(crate) gate: Gate<Held>,
+    gate: Gate,
     /// This round's, which go into the gate at its end.
-    pub(crate) events: Vec<Event>,
-    pub(crate) outputs: Vec<Output>,
-    pub(crate) traffic: Traffic,
+    events: Vec<Event>,
     /// Set once the node takes no new work, with those who wait for the old to end.
-    pub(crate) draining: Option<Vec<Ticket>>,
+    draining: Option<Vec<Ticket>>,
     halted: Option<String>,
-}
-
-/// What must not leave before a record is durable.
-#[derive(Debug)]
-pub(crate) enum Held {
-    Fulfill(LinkId, Rc<[u8]>),
-    Forget(LinkId, BundleId),
-    Frame(LinkId, Box<[u8]>),
-    Launch(BundleId),
-    Announcement(Box<(u64, Profile)>),
-    Prices(Box<prices::Record>),
-    Reject(Box<(Upstream, Rejection)>),
-    Output(Box<Output>),
 }
 
 impl Node {
@@ -103,8 +106,7 @@ impl Node {
             announcer: Announcer::default(),
             gate: Gate::default(),
             events: Vec::new(),
-            outputs: Vec::new(),
-            traffic: Traffic::default(),
+
             draining: None,
             halted: None,
         })
@@ -126,15 +128,6 @@ impl Node {
 
     pub fn prices(&self) -> &Prices {
         &self.prices
-    }
-
-    /// A reply may show any of the node's state, so it waits until all of that is durable.
-    pub(crate) fn reply(&mut self, cx: &mut Context<'_>, ticket: Ticket, reply: Result<Reply, Refusal>) {
-        self.output(cx, Output::Reply(ticket, reply));
-    }
-
-    pub(crate) fn output(&mut self, cx: &mut Context<'_>, output: Output) {
-        self.gate.hold(cx.journal.flush(), Held::Output(Box::new(output)));
     }
 
     fn on_frame(
@@ -159,9 +152,13 @@ impl Node {
                 return Err(Malformed("a link opens with a Ping".into()));
             }
             Frame::Prepare(bundle) => self.on_prepare(cx, link, conn, bundle, bytes),
-            Frame::Fulfill(id, counted, proofs) => self.on_answer(cx, link, id, Ok((counted, proofs))),
-            Frame::Reject(id, rejection) => self.on_answer(cx, link, id, Err(rejection)),
-            Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].kept.forget(id)),
+            Frame::Fulfill(id, counted, proofs) => {
+                self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Ok((counted, proofs))))
+            }
+            Frame::Reject(id, rejection) => {
+                self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Err(rejection)))
+            }
+            Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].replies.forget(id)),
             Frame::Release(method, most) => self.links[link]
                 .lane(method)
                 .into_iter()
@@ -176,7 +173,7 @@ impl Node {
     fn read_clock(&mut self, cx: &mut Context<'_>, link: LinkId, clock: Time) {
         if self.links.read_clock(link, cx.now.time, clock) {
             let peer = self.links[link].key;
-            self.resume(cx, link);
+            self.with_switch(|switch, parts| switch.resume(cx, parts, link));
             self.state_lanes(cx, link);
             self.announcer.link_up(cx.now.time);
             self.routes.link_up(cx.now, self.links[link].node);
@@ -195,16 +192,18 @@ impl Node {
     }
 
     fn release(&mut self, cx: &mut Context<'_>) {
-        while let Some(held) = self.gate.release(cx.journal.committed()) {
+        while let Some(held) = self.gate.release(cx) {
             match held {
                 Held::Fulfill(link, frame) => self.links[link].send_fulfill(cx, &frame),
                 Held::Forget(link, id) => self.links[link].let_forget(cx, id),
                 Held::Frame(link, frame) => self.links[link].send(cx, &frame),
-                Held::Launch(id) => self.let_leave(cx, id),
+                Held::Launch(id) => self.with_switch(|switch, parts| switch.let_leave(cx, parts, id)),
                 Held::Announcement(held) => self.routes.announce(cx.now, held.0, held.1),
                 Held::Prices(record) => self.prices.on_durable(&record),
-                Held::Reject(held) => self.reject(cx, held.0, held.1),
-                Held::Output(output) => self.outputs.push(*output),
+                Held::Reject(held) => {
+                    self.with_switch(|switch, parts| switch.reject(cx, parts, held.0, held.1))
+                }
+                Held::Output(output) => self.gate.pass(*output),
             }
         }
     }
@@ -219,29 +218,33 @@ impl Engine for Node {
         // `None`: the part that took the request will answer it.
         let later = |()| None;
         let reply = match request {
-            Request::Quote { from, to, amount, mode } => {
-                self.quote(cx, ticket, (from, to), amount, mode).map(later)
-            }
-            Request::Pay { order, wait } => self.pay(cx, ticket, order, None, wait).map(later),
-            Request::PayOutside { order, details, wait } => {
-                self.pay(cx, ticket, order, Some(*details), wait).map(later)
-            }
+            Request::Quote { from, to, amount, mode } => self
+                .with_payments(|payments, host| payments.quote(cx, host, ticket, (from, to), amount, mode))
+                .map(later),
+            Request::Pay { order, wait } => self
+                .with_payments(|payments, host| payments.pay(cx, host, ticket, order, None, wait))
+                .map(later),
+            Request::PayOutside { order, details, wait } => self
+                .with_payments(|payments, host| payments.pay(cx, host, ticket, order, Some(*details), wait))
+                .map(later),
             Request::Send { account, prepare } => {
                 self.on_client_prepare(cx, ticket, account, &prepare).map(later)
             }
             Request::Answer { id, answer } => {
-                self.on_client_answer(cx, id, &answer);
-                return self.outputs.push(Output::Reply(ticket, Ok(Reply::Done)));
+                self.with_switch(|switch, parts| switch.on_client_answer(cx, parts, id, &answer));
+                return self.gate.pass(Output::Reply(ticket, Ok(Reply::Done)));
             }
             Request::Drain => {
                 self.draining.get_or_insert_default().push(ticket);
                 Ok(None)
             }
-            Request::Payment { account, key } => self.find_payment(cx, account, &key).map(Some),
+            Request::Payment { account, key } => self.payments.find(cx, account, &key).map(Some),
             Request::Pending { account, after, limit } => {
                 Ok(Some(self.payments.list(cx, account, after, limit)))
             }
-            Request::Abandon { account, key, doubt } => self.abandon(cx, account, &key, doubt).map(Some),
+            Request::Abandon { account, key, doubt } => self
+                .with_payments(|payments, host| payments.abandon(cx, host, account, &key, doubt))
+                .map(Some),
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)
             }
@@ -269,14 +272,14 @@ impl Engine for Node {
         };
         match reply.transpose() {
             // Refusing for load says nothing of the books, and must be quick.
-            Some(Err(busy @ Refusal::Busy(_))) => self.outputs.push(Output::Reply(ticket, Err(busy))),
-            Some(reply) => self.reply(cx, ticket, reply),
+            Some(Err(busy @ Refusal::Busy(_))) => self.gate.pass(Output::Reply(ticket, Err(busy))),
+            Some(reply) => self.gate.reply(cx, ticket, reply),
             None => {}
         }
     }
 
     fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
-        outputs.append(&mut self.outputs);
+        self.gate.take_outputs(outputs);
     }
 }
 
@@ -288,6 +291,10 @@ impl Machine for Node {
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
         self.replay_record(Record::read(record)?);
         Ok(())
+    }
+
+    fn check(&self, records: &[&[u8]]) -> Result<(), Malformed> {
+        records.iter().try_for_each(|record| Record::read(record).map(drop))
     }
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {
@@ -306,7 +313,7 @@ impl Machine for Node {
                 .err()
                 .map(|refusal| format!("the settings file cannot be applied: {refusal}"));
         }
-        self.resume_payments(cx);
+        self.with_payments(|payments, host| payments.resume(cx, host));
     }
 
     fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {
@@ -328,22 +335,22 @@ impl Machine for Node {
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
         self.release(cx);
-        self.expire(cx);
+        self.with_switch(|switch, parts| switch.expire(cx, parts));
         self.links.fire_timers(cx);
         self.note_silences();
         self.retry_deferred(cx);
-        self.step_payments(cx);
+        self.with_payments(|payments, host| payments.step(cx, host));
         self.poll_prices(cx);
-        self.absorb_outcomes(cx);
+        self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
         self.poll_routes(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
 
         for event in std::mem::take(&mut self.events) {
-            self.output(cx, Output::Event(event));
+            self.gate.output(cx, Output::Event(event));
         }
         if self.switch.in_flight() == 0 {
             for ticket in self.draining.as_mut().map(std::mem::take).unwrap_or_default() {
-                self.reply(cx, ticket, Ok(Reply::Done));
+                self.gate.reply(cx, ticket, Ok(Reply::Done));
             }
         }
         self.release(cx);

@@ -7,14 +7,14 @@ use tallow_wire::{Conn, Time};
 /// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
 /// unanswered before the link takes no new ones. Two round trips are added to each.
 const PATIENCE: Duration = Duration::from_millis(150);
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
 const IDLE: Duration = Duration::from_secs(20);
 const DEAD: Duration = Duration::from_secs(5);
 /// Two monotonic clocks drift apart by no more than one part in this many.
 const CLOCK_TOLERANCE: u64 = 2_000;
 
 #[derive(Debug)]
-pub(crate) struct Session {
+pub(crate) struct Connection {
     pub conn: Conn,
     /// The peer's clock was at least the first time when ours was the second.
     reading: Option<(Time, Time)>,
@@ -43,7 +43,7 @@ pub(crate) enum Duty {
     Close,
 }
 
-impl Session {
+impl Connection {
     pub fn new(conn: Conn, now: Time) -> Self {
         Self {
             conn,
@@ -99,9 +99,9 @@ impl Session {
         let Some(took) = self.timed.take().map(|timed| now.since(timed)) else { return };
         let usual = if self.round_trip.is_zero() { took } else { self.round_trip.min(took) };
         self.is_behind = took > PATIENCE + usual * 2;
-        self.held_up = took > LONGEST_ROUND_TRIP * 2;
+        self.held_up = took > MAX_ROUND_TRIP * 2;
         // It stands for the distance, so a peer's backlog raises it only slowly.
-        self.round_trip = usual + took.min(LONGEST_ROUND_TRIP).saturating_sub(usual) / 16;
+        self.round_trip = usual + took.min(MAX_ROUND_TRIP).saturating_sub(usual) / 16;
     }
 
     /// Keeps the reading that was delayed least.
@@ -140,7 +140,7 @@ impl Session {
     }
 
     fn patience(&self) -> Duration {
-        PATIENCE + self.round_trip.min(LONGEST_ROUND_TRIP) * 2
+        PATIENCE + self.round_trip.min(MAX_ROUND_TRIP) * 2
     }
 }
 
@@ -154,42 +154,42 @@ mod tests {
     #[test]
     fn a_deadline_is_never_later_on_the_peers_clock_than_on_ours() {
         const AHEAD: u64 = 7_000_000;
-        let mut session = Session::new(Conn(1), Time(0));
+        let mut connection = Connection::new(Conn(1), Time(0));
         for (sent, delay) in [(0, 900_000), (1_000_000, 20_000), (2_000_000, 400_000)] {
-            session.read_clock(Time(sent + delay), Time(sent + AHEAD));
+            connection.read_clock(Time(sent + delay), Time(sent + AHEAD));
         }
-        let early = Time(5_000_000 + AHEAD).since(session.on_peer_clock(Time(5_000_000)));
+        let early = Time(5_000_000 + AHEAD).since(connection.on_peer_clock(Time(5_000_000)));
         assert!((20..25).contains(&early.as_millis()), "early by the quickest trip, not by {early:?}");
     }
 
     #[test]
     fn an_unanswered_ping_silences_a_link_until_anything_is_heard() {
-        let mut session = Session::new(Conn(1), Time(0));
-        assert_eq!(session.next_duty(true), (Time(0) + PATIENCE, Duty::Ping));
-        session.pinged(Time(0) + PATIENCE);
-        assert_eq!(session.next_duty(true), (Time(0) + PATIENCE * 2, Duty::Silence));
-        session.is_silent = true;
-        assert_eq!(session.next_duty(true).1, Duty::Close);
-        session.heard(Time(400_000));
-        assert!(!session.is_silent);
+        let mut connection = Connection::new(Conn(1), Time(0));
+        assert_eq!(connection.next_duty(true), (Time(0) + PATIENCE, Duty::Ping));
+        connection.pinged(Time(0) + PATIENCE);
+        assert_eq!(connection.next_duty(true), (Time(0) + PATIENCE * 2, Duty::Silence));
+        connection.is_silent = true;
+        assert_eq!(connection.next_duty(true).1, Duty::Close);
+        connection.heard(Time(400_000));
+        assert!(!connection.is_silent);
     }
 
     /// The peer sends frames all the time, and answers each Ping a round trip later, but none while it stalls.
     /// Returns the last moment in 20 s at which it counted as behind.
     fn last_behind(round_trip_ms: u64, stall_ms: Range<u64>) -> Option<u64> {
-        let (mut session, mut pongs) = (Session::new(Conn(1), Time(0)), VecDeque::new());
+        let (mut connection, mut pongs) = (Connection::new(Conn(1), Time(0)), VecDeque::new());
         let is_behind = |ms: &u64| {
             let now = Time(ms * 1_000);
-            if *ms == 0 || *ms == stall_ms.start || session.next_duty(true).0 <= now {
-                session.pinged(now);
+            if *ms == 0 || *ms == stall_ms.start || connection.next_duty(true).0 <= now {
+                connection.pinged(now);
                 pongs.push_back(ms + round_trip_ms);
             }
-            session.heard(now);
+            connection.heard(now);
             while pongs.pop_front_if(|at| *at <= *ms && !stall_ms.contains(ms)).is_some() {
-                session.ponged(now);
-                session.read_clock(now, now);
+                connection.ponged(now);
+                connection.read_clock(now, now);
             }
-            session.is_behind
+            connection.is_behind
         };
         (0..20_000).filter(is_behind).last()
     }

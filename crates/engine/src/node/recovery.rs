@@ -10,10 +10,10 @@ use crate::settings::Settings;
 use crate::store::{Party, Record};
 
 impl Node {
-    pub(crate) fn replay_record(&mut self, record: Record<'_>) {
+    pub(super) fn replay_record(&mut self, record: Record<'_>) {
         match record {
             Record::Fulfilled(transfer, kept) => {
-                self.count(&transfer);
+                self.with_switch(|switch, parts| switch.count(parts, &transfer));
                 if let Some(fill) = transfer.fill {
                     self.prices.replay_fill(fill);
                 }
@@ -23,7 +23,7 @@ impl Node {
             }
             Record::Kept(peer, kept) => {
                 let link = self.links.find_or_add(peer);
-                self.links[link].kept.replay(kept);
+                self.links[link].replies.replay(kept);
             }
             Record::Lane(peer, method, number) => {
                 number.into_iter().for_each(|id| self.books.add(id, peer, method));
@@ -51,7 +51,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn write_checkpoint(&self, out: &mut Checkpoint<'_>) {
+    pub(super) fn write_checkpoint(&self, out: &mut Checkpoint<'_>) {
         let mut write = |record: Record<'_>| record.with_bytes(&mut *out);
         for (id, lane) in self.books.iter() {
             write(Record::Lane(lane.peer, lane.method, Some(id)));
@@ -63,7 +63,7 @@ impl Node {
         from_nothing(&self.filed).map(Record::Filed).for_each(&mut write);
         for link in self.links.iter() {
             link.frozen.then_some(Record::Frozen(link.key, true)).into_iter().for_each(&mut write);
-            link.kept.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
+            link.replies.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
         }
         if let Some((sequence, profile)) = &self.announcer.last {
             write(Record::Announced(*sequence, Cow::Borrowed(profile)));

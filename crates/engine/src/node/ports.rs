@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 
-use tallow_journal::{Context, Gate, Urgency};
+use crate::gate::Gate;
+use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Total};
 use tallow_wire::NodeId;
 
@@ -11,8 +12,9 @@ use crate::books::{Books, Lane};
 use crate::event::Event;
 use crate::frame::Frame;
 use crate::funding::{Funding, Parts};
+use crate::gate::Held;
 use crate::link::Links;
-use crate::node::{Held, Node};
+use crate::node::Node;
 use crate::prices::{self, Port, PriceEvent};
 use crate::routes::{Conversions, Offer, Profile, Routes, Want};
 use crate::settings::{Limits, Settings};
@@ -26,13 +28,13 @@ struct PricesPort<'a, 'b> {
     funding: &'a Funding,
     books: &'a Books,
     accounts: &'a Accounts,
-    gate: &'a mut Gate<Held>,
+    gate: &'a mut Gate,
     settings: &'a Settings,
     events: Vec<PriceEvent>,
 }
 
 impl Node {
-    pub(crate) fn with_funding<T>(
+    pub(super) fn with_funding<T>(
         &mut self,
         cx: &mut Context<'_>,
         act: impl FnOnce(&mut Funding, &mut Context<'_>, &mut Parts<'_>) -> T,
@@ -59,7 +61,7 @@ impl Node {
 
     /// No path begins on a silent link, and no price is awaited from one. One that is only behind is left
     /// to refuse bundles as busy, which slows their senders.
-    pub(crate) fn note_silences(&mut self) {
+    pub(super) fn note_silences(&mut self) {
         for link in std::mem::take(&mut self.links.turned) {
             let link = &self.links[link];
             let (peer, is_silent) = (link.node, !link.is_alive() && !link.is_behind());
@@ -68,7 +70,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn poll_routes(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn poll_routes(&mut self, cx: &mut Context<'_>) {
         if let Some((sequence, profile)) =
             self.announcer.poll(cx.now, || profile(&self.books, &self.settings))
         {
@@ -78,7 +80,7 @@ impl Node {
         self.routes.poll(cx.now, &mut |peer, bytes| self.links.send_to(cx, peer, &Frame::Gossip(bytes)));
     }
 
-    pub(crate) fn poll_prices(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn poll_prices(&mut self, cx: &mut Context<'_>) {
         for (method, change, at) in self.funding.take_own_money() {
             self.prices.note_own_money(method, change, at);
         }
@@ -88,8 +90,12 @@ impl Node {
         prices.poll(port.cx.now, &mut port);
         for event in port.events {
             match event {
-                PriceEvent::Arrived { maker } => self.on_fetched(cx, maker, true),
-                PriceEvent::Failed { maker } => self.on_fetched(cx, maker, false),
+                PriceEvent::Arrived { maker } => {
+                    self.with_payments(|payments, host| payments.on_fetched(cx, host, maker, true))
+                }
+                PriceEvent::Failed { maker } => {
+                    self.with_payments(|payments, host| payments.on_fetched(cx, host, maker, false))
+                }
                 PriceEvent::Stale => self.events.push(Event::StalePrice),
                 PriceEvent::Halted { asset, reason } => {
                     self.events.push(Event::AssetHalted { asset, reason })

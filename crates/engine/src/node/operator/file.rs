@@ -14,7 +14,7 @@ const MAX_LOGGED: usize = 20;
 
 impl Node {
     /// Applies all that was edited in the file, or none of it.
-    pub(crate) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
+    pub(in crate::node) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
         let edits = file.changes_since(&self.filed);
         if edits.is_empty() {
             return Ok(());
@@ -37,7 +37,12 @@ impl Node {
     /// A file that is fresh, or comes from a backup, does not descend from the version that the journal last read.
     /// What it lacks was never deleted, and its older limits and tokens are no edits. So the journal's copy becomes
     /// `baseline`, from which the file does descend, and the settings in force stay as they are.
-    pub(crate) fn rebase_file(&mut self, cx: &mut Context<'_>, file: &Settings, mut baseline: Settings) {
+    pub(in crate::node) fn rebase_file(
+        &mut self,
+        cx: &mut Context<'_>,
+        file: &Settings,
+        mut baseline: Settings,
+    ) {
         let is_new_node = self.filed == Settings::default() && self.settings == self.filed;
         if is_new_node || *file == self.filed || baseline == self.filed {
             return;

@@ -8,8 +8,9 @@ use tallow_money::Method;
 use tallow_wire::{PublicKey, encode};
 
 use crate::frame::Frame;
+use crate::gate::Held;
 use crate::link::LinkId;
-use crate::node::{Held, Node};
+use crate::node::Node;
 use crate::settings::Change;
 
 /// Far more than a node may open with one peer. The rest of a longer list is ignored.
@@ -17,18 +18,18 @@ const MAX_HEARD: usize = 256;
 
 impl Node {
     /// The peer funds on this word, so it waits for the disk.
-    pub(crate) fn state_lanes(&mut self, cx: &mut Context<'_>, link: LinkId) {
+    pub(super) fn state_lanes(&mut self, cx: &mut Context<'_>, link: LinkId) {
         let open = self.links[link].lanes.iter().filter(|(_, id)| self.books[*id].limits.is_some());
         let lanes = open.filter_map(|(method, _)| Some((*method, self.hub_key(*method)?))).collect();
         self.gate.hold(cx.journal.flush(), Held::Frame(link, encode(&Frame::Lanes(lanes)).into()));
     }
 
-    pub(crate) fn hear_lanes(&mut self, link: LinkId, lanes: Vec<(Method, PublicKey)>) {
+    pub(super) fn hear_lanes(&mut self, link: LinkId, lanes: Vec<(Method, PublicKey)>) {
         self.links[link].peers_lanes = lanes[..lanes.len().min(MAX_HEARD)].to_vec();
         self.compare_lanes(link);
     }
 
-    pub(crate) fn peers_affected_by(&self, change: &Change) -> Vec<PublicKey> {
+    pub(super) fn peers_affected_by(&self, change: &Change) -> Vec<PublicKey> {
         let peers = &self.settings.peers;
         match change {
             Change::Peer(_, Some(peer)) => vec![peer.key],
@@ -39,7 +40,7 @@ impl Node {
     }
 
     /// After a change to the lanes with this peer, or to their hubs.
-    pub(crate) fn restate_lanes(&mut self, cx: &mut Context<'_>, peer: PublicKey) {
+    pub(super) fn restate_lanes(&mut self, cx: &mut Context<'_>, peer: PublicKey) {
         let link = self.links.find_or_add(peer);
         self.compare_lanes(link);
         if self.links[link].conn().is_some() {

@@ -14,11 +14,11 @@ use crate::store::KeptFulfill;
 /// A peer that does not say `Forget` has its answers kept this long, or up to twice as long.
 pub(crate) const KEEP: Duration = Duration::from_secs(20);
 /// Over this, the peer's Prepares get T05.
-const MOST_BYTES: usize = 8 << 20;
+const MAX_BYTES: usize = 8 << 20;
 const BYTES_PER_ENTRY: usize = 96;
 
 #[derive(Debug, Default)]
-pub(crate) struct Kept {
+pub(crate) struct ReplyCache {
     fulfills: HashMap<BundleId, Entry>,
     bytes: usize,
     /// Dropped since the last was kept, and so still kept as far as the journal knows.
@@ -34,7 +34,7 @@ struct Entry {
     charge: usize,
 }
 
-impl Kept {
+impl ReplyCache {
     /// `journal` records the Fulfill, with the ids of those dropped since the last. So a replay keeps little more
     /// than the node did, and a `Forget` costs no commit.
     pub fn insert(
@@ -90,7 +90,7 @@ impl Kept {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= MOST_BYTES
+        self.bytes >= MAX_BYTES
     }
 
     /// In the order of their ids.

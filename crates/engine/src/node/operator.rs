@@ -18,13 +18,13 @@ use crate::settings::{Account, Change, Peer, Settings};
 use crate::store::Record;
 
 impl Node {
-    pub(crate) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
+    pub(super) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
         self.check_not_closed(&self.settings, &change)?;
         self.check_and_make(cx, change)
     }
 
     /// The account gets back the balances, the history and the keys that it had when it was closed.
-    pub(crate) fn reopen(
+    pub(super) fn reopen(
         &mut self,
         cx: &mut Context<'_>,
         name: Name,
@@ -85,7 +85,7 @@ impl Node {
                     self.links[link].close(cx);
                 }
             }
-            Change::Account(name, account) => self.output(cx, Output::Account(*name, account.clone())),
+            Change::Account(name, account) => self.gate.output(cx, Output::Account(*name, account.clone())),
             _ => {}
         }
         let peers = self.peers_affected_by(&change);
@@ -95,7 +95,7 @@ impl Node {
     }
 
     /// Brings the links, the books and the prices into line with a change. Replay comes here too.
-    pub(crate) fn apply(&mut self, change: Change) {
+    pub(super) fn apply(&mut self, change: Change) {
         let name = match &change {
             Change::Peer(name, _) | Change::Lane(name, ..) => Some(*name),
             Change::Maker(maker) => {
@@ -127,7 +127,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn lane(&mut self, peer: PublicKey, method: Method) -> LaneId {
+    pub(super) fn lane(&mut self, peer: PublicKey, method: Method) -> LaneId {
         let (lane, link) = (self.books.find_or_add(peer, method), self.links.find_or_add(peer));
         if self.links[link].lane(method).is_none() {
             self.links[link].lanes.push((method, lane));
@@ -136,7 +136,7 @@ impl Node {
     }
 
     /// Does at start what [`Node::make`] did when each setting was new.
-    pub(crate) fn connect_all(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn connect_all(&mut self, cx: &mut Context<'_>) {
         self.settings.hubs.iter().for_each(|(name, hub)| self.funding.set_hub(cx, *name, Some(hub)));
         self.settings.peers.values().for_each(|peer| dial(cx, peer));
         self.links
@@ -148,10 +148,10 @@ impl Node {
             .accounts
             .iter()
             .map(|(name, account)| Output::Account(*name, Some(account.clone())));
-        self.outputs.extend(accounts);
+        accounts.for_each(|account| self.gate.pass(account));
     }
 
-    pub(crate) fn freeze(&mut self, cx: &mut Context<'_>, name: Name, frozen: bool) -> Result<(), Refusal> {
+    pub(super) fn freeze(&mut self, cx: &mut Context<'_>, name: Name, frozen: bool) -> Result<(), Refusal> {
         let key = self.peer(name)?.key;
         Record::Frozen(key, frozen).append(cx, Urgency::Now);
         self.set_frozen(key, frozen);
@@ -159,7 +159,7 @@ impl Node {
         Ok(())
     }
 
-    pub(crate) fn set_frozen(&mut self, peer: PublicKey, frozen: bool) {
+    pub(super) fn set_frozen(&mut self, peer: PublicKey, frozen: bool) {
         let link = self.links.find_or_add(peer);
         self.links[link].frozen = frozen;
         for &(_, lane) in &self.links[link].lanes {
@@ -168,7 +168,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn write_off(
+    pub(super) fn write_off(
         &mut self,
         cx: &mut Context<'_>,
         name: Name,
@@ -186,11 +186,8 @@ impl Node {
         Ok(())
     }
 
-    pub(crate) fn account(&self, name: Name) -> Result<&Account, Refusal> {
-        self.settings
-            .accounts
-            .get(&name)
-            .ok_or_else(|| Refusal::NotFound(format!("there is no account named {name}")))
+    pub(super) fn account(&self, name: Name) -> Result<&Account, Refusal> {
+        self.settings.accounts.get(&name).ok_or_else(|| Refusal::no_account(name))
     }
 
     fn peer(&self, name: Name) -> Result<&Peer, Refusal> {

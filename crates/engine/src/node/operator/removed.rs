@@ -34,7 +34,7 @@ impl RemovedPeers {
 
 impl Node {
     /// Runs after the gate and funding have had their turns in the round.
-    pub(crate) fn forget_removed_peers(&mut self, cx: &mut Context<'_>) {
+    pub(in crate::node) fn forget_removed_peers(&mut self, cx: &mut Context<'_>) {
         if self.removed.sweep_at.is_some_and(|at| at <= cx.now.time) {
             let mut peers = std::mem::take(&mut self.removed.peers);
             peers.retain(|peer, unused_since| !self.try_to_forget(cx, *peer, unused_since));
@@ -83,7 +83,7 @@ impl Node {
     }
 
     /// Replay comes here too.
-    pub(crate) fn forget_lane(&mut self, id: LaneId) {
+    pub(in crate::node) fn forget_lane(&mut self, id: LaneId) {
         let link = self.links.find_or_add(self.books.forget(id).peer);
         self.links[link].lanes.retain(|(_, lane)| *lane != id);
     }

@@ -1,0 +1,69 @@
+//! The one place where things wait for the disk.
+
+use std::rc::Rc;
+
+use tallow_journal::{Context, Position};
+
+use crate::frame::{BundleId, Rejection};
+use crate::link::LinkId;
+use crate::prices;
+use crate::request::{Output, Refusal, Reply, Ticket};
+use crate::routes::Profile;
+use crate::upstream::Upstream;
+
+/// What must not leave before a record is durable.
+#[derive(Debug)]
+pub(crate) enum Held {
+    Fulfill(LinkId, Rc<[u8]>),
+    Forget(LinkId, BundleId),
+    Frame(LinkId, Box<[u8]>),
+    Launch(BundleId),
+    Announcement(Box<(u64, Profile)>),
+    Prices(Box<prices::Record>),
+    Reject(Box<(Upstream, Rejection)>),
+    Output(Box<Output>),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Gate {
+    held: tallow_journal::Gate<Held>,
+    /// What was durable when the gate last opened.
+    opened_at: Position,
+    outputs: Vec<Output>,
+}
+
+impl Gate {
+    pub fn hold(&mut self, until: Position, item: Held) {
+        self.held.hold(until, item);
+    }
+
+    /// A reply may show any of the node's state, so it waits until all of that is durable.
+    pub fn reply(&mut self, cx: &mut Context<'_>, ticket: Ticket, reply: Result<Reply, Refusal>) {
+        self.output(cx, Output::Reply(ticket, reply));
+    }
+
+    pub fn output(&mut self, cx: &mut Context<'_>, output: Output) {
+        self.hold(cx.journal.flush(), Held::Output(Box::new(output)));
+    }
+
+    /// For an output that depends on no record.
+    pub fn pass(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    /// The next item that may leave.
+    pub fn release(&mut self, cx: &Context<'_>) -> Option<Held> {
+        assert!(cx.journal.committed() >= self.opened_at, "what is durable stays durable");
+        self.opened_at = cx.journal.committed();
+        self.held.release(self.opened_at)
+    }
+
+    /// Whether what was held until `position` may leave again.
+    pub fn has_passed(&self, position: Position) -> bool {
+        position <= self.opened_at
+    }
+
+    pub fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.outputs);
+    }
+}

@@ -1,0 +1,76 @@
+//! Gathers what the node shows of itself from its parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use tallow_journal::Context;
+use tallow_money::{Name, Total};
+
+use super::Node;
+use crate::address::Address;
+use crate::request::Refusal;
+use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
+
+const ACCOUNTS_PAGE: usize = 1_000;
+
+impl Node {
+    /// It may show what is not yet durable.
+    pub fn status(&self, cx: &Context<'_>) -> Status {
+        let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());
+        Status {
+            id: self.id,
+            key: self.key,
+            peers: self.settings.peers.len(),
+            peers_up: self.links.iter().filter(|link| link.is_alive()).count(),
+            lanes: open().count(),
+            lanes_funded: open().filter(|(_, lane)| lane.sendable() > Total::ZERO).count(),
+            known_nodes: self.routes.known_nodes(),
+            pending_payments: self.payments.pending(),
+            pending_payouts: self.funding.pending_payouts(),
+            bundles_in_flight: self.switch.in_flight(),
+            commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
+            traffic: Traffic {
+                payments_complete: self.payments.complete,
+                payments_incomplete: self.payments.incomplete,
+                ..self.switch.traffic().clone()
+            },
+            hub_accounts: self.funding.view(),
+        }
+    }
+
+    pub(super) fn peer_views(&self) -> Vec<PeerView> {
+        let names: BTreeMap<_, _> =
+            self.settings.peers.iter().map(|(name, peer)| (peer.key, *name)).collect();
+        let links = self.links.iter().filter(|link| link.wanted || !link.lanes.is_empty());
+        let views = links.map(|link| PeerView {
+            name: names.get(&link.key).copied(),
+            key: link.key,
+            id: link.node,
+            up: link.conn().is_some(),
+            frozen: link.frozen,
+            lanes: link.lanes.iter().map(|(_, lane)| LaneView::of(&self.books[*lane])).collect(),
+        });
+        views.collect()
+    }
+
+    pub(super) fn account_view(&self, name: Name) -> Result<AccountView, Refusal> {
+        let (account, balances) = (self.account(name), self.accounts.view(name));
+        let closed = account.is_err();
+        let method = match account {
+            Ok(account) => account.method,
+            Err(_) if self.accounts.has_books(name) => balances[0].method,
+            Err(missing) => return Err(missing),
+        };
+        Ok(AccountView { name, address: Address { node: self.id, method, account: name }, closed, balances })
+    }
+
+    pub(super) fn account_views(&self, after: Option<Name>) -> Vec<AccountView> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let open = self.settings.accounts.range(range).map(|(name, _)| *name);
+        let mut names: BTreeSet<_> = open.take(ACCOUNTS_PAGE).collect();
+        let last = names.last().filter(|_| names.len() == ACCOUNTS_PAGE).copied();
+        let range = (range.0, last.map_or(Bound::Unbounded, Bound::Included));
+        names.extend(self.accounts.unsettled(range).take(ACCOUNTS_PAGE));
+        names.into_iter().take(ACCOUNTS_PAGE).filter_map(|name| self.account_view(name).ok()).collect()
+    }
+}

@@ -1,0 +1,35 @@
+//! What the switch acts on.
+
+use tallow_money::Name;
+use tallow_wire::NodeId;
+
+use crate::accounts::Accounts;
+use crate::announcer::Announcer;
+use crate::books::Books;
+use crate::gate::Gate;
+use crate::link::Links;
+use crate::prices::Prices;
+use crate::request::Refusal;
+use crate::routes::Routes;
+use crate::settings::{Account, Settings};
+
+/// The parts of a node that lie below the switch, lent for one call.
+pub(crate) struct Parts<'a> {
+    pub id: NodeId,
+    /// The node takes no new work.
+    pub is_draining: bool,
+    pub settings: &'a Settings,
+    pub announcer: &'a Announcer,
+    pub books: &'a mut Books,
+    pub accounts: &'a mut Accounts,
+    pub links: &'a mut Links,
+    pub prices: &'a mut Prices,
+    pub routes: &'a mut Routes,
+    pub gate: &'a mut Gate,
+}
+
+impl<'a> Parts<'a> {
+    pub fn account(&self, name: Name) -> Result<&'a Account, Refusal> {
+        self.settings.accounts.get(&name).ok_or_else(|| Refusal::no_account(name))
+    }
+}

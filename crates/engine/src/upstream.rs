@@ -1,0 +1,43 @@
+//! The three kinds of party that give the switch a bundle.
+
+use tallow_journal::EntryKey;
+use tallow_money::{Method, Name};
+use tallow_wire::Conn;
+
+use crate::frame::BundleId;
+use crate::link::LinkId;
+use crate::request::Ticket;
+use crate::store::{LaneId, Party};
+
+/// Where a bundle came from, and so where its answer goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Upstream {
+    /// `conn` is the connection on which the peer last sent it.
+    Peer {
+        link: LinkId,
+        lane: LaneId,
+        conn: Conn,
+        id: BundleId,
+    },
+    Client {
+        account: Name,
+        method: Method,
+        ticket: Ticket,
+    },
+    Payment {
+        account: Name,
+        method: Method,
+        key: EntryKey,
+    },
+}
+
+impl Upstream {
+    pub fn party(&self) -> Party {
+        match *self {
+            Self::Peer { lane, .. } => Party::Lane(lane),
+            Self::Client { account, method, .. } | Self::Payment { account, method, .. } => {
+                Party::Account(account, method)
+            }
+        }
+    }
+}
