@@ -19,16 +19,21 @@ enum Step {
 
 fn order(kind: u8, other: u8, euros: bool, total: Total, name: u8) -> Order {
     let (other, asset, amount) = (key(other.into()).public(), method(euros).asset(), total);
-    let movement = match kind % 7 {
+    let movement = match kind % 9 {
         0 => return Order::Fund { payee: other, asset, total },
         1 => return Order::Capture { payer: other, asset, total },
         2 => return Order::Release { payer: other, asset, total },
         3 => Movement::Deposit { account: other, asset, amount },
         4 => Movement::Withdraw { account: other, asset, amount },
         5 => Movement::Sweep { account: other, asset, most: amount, leave: Total(name.into()) },
+        6 => Movement::TracedTransfer { to: other, asset, amount, memo: asset },
+        7 => Movement::Refund { to: other, asset, amount, line: (name % 8).into() },
         _ => Movement::Transfer { to: other, asset, amount, memo: None },
     };
-    Order::Move { key: [name; 16], movement }
+    match kind / 128 {
+        0 => Order::Move { key: [name; 16], movement },
+        _ => Order::MoveAfter { earlier: [name / 2; 16], key: [name; 16], movement },
+    }
 }
 
 fn read(kind: u8, other: u8, after: Number) -> Request {

@@ -242,3 +242,16 @@ fn a_mistyped_hub_key_can_be_put_right_until_money_has_moved() {
     rig.ask(0, hub(method.hub(), 2)).unwrap();
     assert!(matches!(rig.ask(0, hub(Rig::method().hub(), 3)), Err(Refusal::Invalid(_))));
 }
+
+#[test]
+fn a_credit_over_the_ceiling_is_refused() {
+    let mut layout = Rig::line(2);
+    layout.settings[0].accounts.get_mut(&customer()).unwrap().ceiling = Some(Rig::FUNDS + Total::whole(300));
+    let mut rig = layout.start(1);
+    let mut credit = |whole: u64| {
+        let (account, key, amount) = (customer(), whole.to_string(), Total::whole(whole));
+        rig.ask(0, Request::Credit { account, key, method: Rig::method(), amount })
+    };
+    assert!(matches!(credit(400), Err(Refusal::Invalid(cause)) if cause.contains("ceiling")));
+    assert!(credit(300).is_ok() && credit(300).is_ok(), "a repeat needs no room");
+}

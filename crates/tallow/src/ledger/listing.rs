@@ -53,3 +53,30 @@ fn table<T, const N: usize>(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use tallow_ledger::Refusal;
+
+    use super::*;
+
+    fn pages(last: Result<Vec<u32>, HubError>) -> impl Iterator<Item = Result<Vec<u32>, HubError>> {
+        [Ok(vec![1, 22]), last].into_iter()
+    }
+
+    #[test]
+    fn a_page_is_written_before_the_next_is_read() {
+        let (mut text, mut array) = (Vec::new(), Vec::new());
+        let cells = |number: &u32| [number.to_string(), "x".into()];
+        assert!(table(&mut text, ["n", "m"], pages(Err(Refusal::Busy.into())), cells).is_err());
+        assert!(json(&mut array, pages(Err(Refusal::Busy.into()))).is_err());
+        assert_eq!([&text[..], &array[..]], [&b"N   M\n1   x\n22  x\n"[..], b"[\n  1,\n  22"]);
+    }
+
+    #[test]
+    fn pages_make_one_array() {
+        let mut array = Vec::new();
+        json(&mut array, pages(Ok(vec![3]))).unwrap();
+        assert_eq!(serde_json::from_slice::<Vec<u32>>(&array).unwrap(), [1, 22, 3]);
+    }
+}
