@@ -92,3 +92,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over 5% of payments do not complete"
+      - alert: TallowWebhookFailing
+        expr: tallow_webhook_up == 0 or tallow_webhook_refused_events > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The webhook {{ $labels.webhook }} has undelivered events: see GET /v1/webhooks"

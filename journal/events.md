@@ -24,6 +24,14 @@ will and the history is never trimmed. The price is that they are capped at 1,02
 **A webhook with no cursor starts at the beginning**, not at the present. The cursor is not mirrored, so a lost disk looks the same as a new
 webhook, and repeating events is safer than skipping them in silence. `after` is there for a webhook that really is new.
 
+**One refused event** must not hold up a webhook. Dropping it after some tries would break "at least once". Halving the batch
+finds it in 14 requests, but each half that hangs costs 15 s. So a refused batch goes one by one from a backlog with a queue for each
+subject, and a request that hangs is passed after 1 s. The rest pass at once after a 404, and in about 16 s after a hang, which is the
+slowest case. A 5xx is first retried whole, because most are outages, and splitting reorders subjects.
+
+**A customer's cursor** was the end of everyone's history, so it counted the others' payments. It is now the end of the customer's own
+last row. The price is that one who falls over 256 events behind scans from there.
+
 **Metrics** are made from the same views as the API when Prometheus asks, rather than counted on the way. A packet pays nothing and a
 removed peer leaves no stale series. There is no latency histogram as a result, only the journal's lag at the moment of the scrape.
 

@@ -18,7 +18,7 @@ use serde::Serialize;
 use tallow_engine::prices::PricesView;
 use tallow_engine::{LaneView, PeerView, Request, Status};
 use tallow_journal::JournalStatus;
-use tallow_money::Total;
+use tallow_money::{Name, Total};
 use utoipa_axum::routes;
 
 use super::auth::Operator;
@@ -42,8 +42,9 @@ async fn metrics(_: Operator, State(api): Shared) -> Result<impl IntoResponse, A
         views => views.ok(),
     };
     let journal = api.journal.ask(()).await?;
+    let webhooks = api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.health())).collect();
     let (mut registry, mut body) = (Registry::with_prefix("tallow"), String::new());
-    registry.register_collector(Box::new(Scrape { journal, node }));
+    registry.register_collector(Box::new(Scrape { journal, webhooks, node }));
     text::encode(&mut body, &registry).expect("a string takes all that is written");
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], body))
 }
@@ -51,6 +52,8 @@ async fn metrics(_: Operator, State(api): Shared) -> Result<impl IntoResponse, A
 #[derive(Debug)]
 struct Scrape {
     journal: JournalStatus,
+    /// Whether each gets new events through, and how many it has had refused.
+    webhooks: Vec<(Name, (bool, usize))>,
     node: Option<Views>,
 }
 
@@ -78,6 +81,7 @@ impl Collector for Scrape {
         let out = &mut Out(encoder);
         out.one(Gauge, "ready", "Whether the node takes requests", flag(self.node.is_some()))?;
         journal(out, &self.journal)?;
+        webhooks(out, &self.webhooks)?;
         let Some(Views { status, peers, prices: view }) = &self.node else { return Ok(()) };
         traffic(out, status)?;
         hub_accounts(out, status)?;
@@ -99,6 +103,14 @@ fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
     let mirrors = (journal.mirrors.iter())
         .map(|mirror| ([("mirror", mirror.key.to_string())], flag(mirror.connected && mirror.caught_up)));
     out.each(Gauge, "mirror_up", "Whether the mirror is connected and has caught up", mirrors)
+}
+
+fn webhooks(out: &mut Out, hooks: &[(Name, (bool, usize))]) -> fmt::Result {
+    let label = |name: &Name| [("webhook", name.to_string())];
+    let up = hooks.iter().map(|(name, (is_up, _))| (label(name), flag(*is_up)));
+    out.each(Gauge, "webhook_up", "Whether new events are getting through", up)?;
+    let refused = hooks.iter().map(|(name, (_, refused))| (label(name), *refused as f64));
+    out.each(Gauge, "webhook_refused_events", "Events that were set aside, and are tried again", refused)
 }
 
 fn traffic(out: &mut Out, status: &Status) -> fmt::Result {

@@ -91,6 +91,12 @@ impl Hook {
         WebhookView { error: error.clone(), refused: backlog.len(), events: backlog.view(MAX_SHOWN) }
     }
 
+    /// Whether new events are getting through, and how many are refused.
+    pub fn health(&self) -> (bool, usize) {
+        let state = self.state();
+        (state.error.is_none(), state.backlog.len())
+    }
+
     /// Gives up on a refused event. Says whether that is on disk.
     pub async fn discard(&self, id: &str) -> bool {
         self.change(|state| state.backlog.discard(id));
