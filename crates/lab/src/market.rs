@@ -16,7 +16,7 @@ use crate::traffic::Payment;
 const TAIL: Duration = Duration::from_secs(600);
 /// No route that a plan offers converts more often.
 pub const MAX_CONVERSIONS: usize = 4;
-const MOST_STEPS: usize = 100_000;
+const MAX_STEPS: usize = 100_000;
 
 #[derive(Clone, Debug)]
 pub struct Market {
@@ -34,7 +34,7 @@ impl Market {
     pub fn new(plan: &Plan) -> Self {
         let prices = &plan.scenario.prices;
         let step = Duration::from_millis(prices.reprice_ms.into());
-        let steps = ((plan.end() + TAIL).div_duration_f64(step) as usize).clamp(2, MOST_STEPS);
+        let steps = ((plan.end() + TAIL).div_duration_f64(step) as usize).clamp(2, MAX_STEPS);
         let walk = |method: usize| {
             let volatility = if method == DOLLAR { 0.0 } else { prices.volatility_ppm / 1e6 };
             let mut rng = plan.rng("market", method);

@@ -8,7 +8,7 @@ const COLOURS = ["blue", "good", "violet", "pink", "teal", "warn"];
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 /** The drawing is this much wider than it is high. */
 const STRETCH = 1.4;
-const MOST_LABELS = 40;
+const MAX_LABELS = 40;
 const ROWS = 14;
 /** A link stays lit this long, so that a single payment can be seen. */
 const LIT_MS = 3000;
@@ -92,7 +92,7 @@ function dots(nodes, places, chosen) {
       svg("title", {}, name),
       maker && svg("circle", { cx, cy, r: 1.6 * size, class: "ring" }),
       svg("circle", { cx, cy, r: size }),
-      nodes.length <= MOST_LABELS && svg("text", { x: cx, y: cy + 1.6 * size + 16 }, name),
+      nodes.length <= MAX_LABELS && svg("text", { x: cx, y: cy + 1.6 * size + 16 }, name),
     );
   });
 }

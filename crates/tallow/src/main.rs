@@ -2,12 +2,14 @@
 
 mod exit;
 mod key;
+#[cfg(feature = "lab")]
 mod lab;
 mod ledger;
 mod node;
 mod output;
 mod serve;
 mod setup;
+#[cfg(feature = "lab")]
 mod sim;
 mod sum;
 
@@ -34,6 +36,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(lab::LabCommand),
     /// Write a new node's key, config and mirrors
@@ -55,6 +58,7 @@ enum Command {
     /// Operate a hub: status, deposits, withdrawals, balances, holds and statements
     Ledger(ledger::Ledger),
     /// Run a scenario, or many random ones, in the deterministic simulator
+    #[cfg(feature = "lab")]
     Sim(sim::Sim),
     /// Print a shell's completion script
     Completions { shell: Shell },
@@ -62,8 +66,10 @@ enum Command {
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
+        #[cfg(feature = "lab")]
         tallow_lab::mesh::tether()?;
         match self {
+            #[cfg(feature = "lab")]
             Self::Lab(command) => command.run(),
             Self::Init(init) => init.run(),
             Self::InitHub(init) => init.run(),
@@ -74,6 +80,7 @@ impl Command {
             Self::Mirror(serve) => serve.run(|config| run_mirror(config, &Direct)),
             Self::Operate(command) => command.run(),
             Self::Ledger(ledger) => ledger.run(),
+            #[cfg(feature = "lab")]
             Self::Sim(sim) => sim.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

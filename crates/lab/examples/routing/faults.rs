@@ -12,7 +12,7 @@ use tallow_lab::plan::{Plan, Process, Target, WARM_UP};
 use tallow_lab::traffic::Traffic;
 use tallow_money::Ppm;
 
-use crate::tally::{MOST_TRIES, Tally, Timeline, merge, sum};
+use crate::tally::{MAX_TRIES, Tally, Timeline, merge, sum};
 use crate::world::{World, at};
 
 /// One way over one link.
@@ -168,7 +168,7 @@ impl Sender<'_> {
         self.routes.report(at(now), path, outcome);
         if matches!(outcome, Outcome::Delivered { .. }) {
             self.tally(payment.due).deliver(tries, now - payment.due, path.steps.len());
-        } else if tries < MOST_TRIES {
+        } else if tries < MAX_TRIES {
             self.attempt(now, payment);
         }
     }

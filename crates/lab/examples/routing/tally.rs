@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub const MOST_TRIES: usize = 10;
+pub const MAX_TRIES: usize = 10;
 
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
@@ -36,7 +36,7 @@ impl Tally {
     }
 
     pub fn deliver(&mut self, tries: usize, took: Duration, hops: usize) {
-        for (count, most) in self.within_tries.iter_mut().zip([1, 3, 5, MOST_TRIES]) {
+        for (count, most) in self.within_tries.iter_mut().zip([1, 3, 5, MAX_TRIES]) {
             *count += u64::from(tries <= most);
         }
         self.within_a_second += u64::from(took <= Duration::from_secs(1));
@@ -57,7 +57,7 @@ impl std::fmt::Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let percent = |count: u64| 100.0 * count as f64 / self.payments as f64;
         let [first, three, five, all] = self.within_tries.map(percent);
-        write!(f, "tries 1/3/5/{MOST_TRIES}: {first:6.2} {three:6.2} {five:6.2} {all:6.2}%")?;
+        write!(f, "tries 1/3/5/{MAX_TRIES}: {first:6.2} {three:6.2} {five:6.2} {all:6.2}%")?;
         write!(f, "  in 1 s: {:6.2}%", percent(self.within_a_second))?;
         write!(f, "  hops: {:.2}", self.hops as f64 / self.within_tries[3] as f64)?;
         write!(f, "  find: {:.1?}", self.finding / self.finds.max(1) as u32)

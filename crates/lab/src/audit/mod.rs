@@ -23,7 +23,7 @@ use crate::plan::Plan;
 use crate::report::{Audit, Capital, Hostile, Report};
 
 /// One broken rule tends to show on every lane.
-const MOST_LISTED: usize = 50;
+const MAX_LISTED: usize = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
@@ -60,8 +60,8 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
         customers::check(plan, &market, evidence, &mut found);
         flows::check(plan, &market, evidence, &mut found);
     }
-    if found.violations.len() > MOST_LISTED {
-        let unlisted = found.violations.drain(MOST_LISTED..).count();
+    if found.violations.len() > MAX_LISTED {
+        let unlisted = found.violations.drain(MAX_LISTED..).count();
         found.violations.push(format!("and {unlisted} more"));
     }
     // Evidence with gaps can show that something is wrong, but not that nothing is.

@@ -23,7 +23,7 @@ const WATCH: Duration = Duration::from_millis(500);
 const DAMAGE_AT: u64 = 50;
 /// The exit code of a Rust program that panics and unwinds.
 const PANIC: i32 = 101;
-const MOST_NOTED: usize = 20;
+const MAX_NOTED: usize = 20;
 
 pub struct Faults<'a> {
     mesh: &'a Mesh,
@@ -89,7 +89,7 @@ impl<'a> Faults<'a> {
                 episode.fault == Fault::DiskFull && episode.from <= now && started < episode.until
             });
             let is_crash = status.signal().is_some() || status.code() == Some(PANIC);
-            if (is_crash || !had_full_disk) && self.violations.len() < MOST_NOTED {
+            if (is_crash || !had_full_disk) && self.violations.len() < MAX_NOTED {
                 let words = self.mesh.folder.of(process).last_words();
                 self.violations.push(format!("P7: {process} stopped ({status}): {words}"));
             }

@@ -25,7 +25,7 @@ use crate::traffic::{Payment, Traffic, payments_per_s};
 
 /// One thread is given about this many payments a second.
 const THREAD_RATE: f64 = 12_000.0;
-const MOST_THREADS: usize = 16;
+const MAX_THREADS: usize = 16;
 /// Between tries at a node that is down or busy.
 const RETRY: Duration = Duration::from_millis(50);
 /// After the traffic: a payment's 30 s of trying, and time to learn how its last try went.
@@ -45,7 +45,7 @@ pub fn offer(
     let rates: Vec<_> =
         nodes.iter().map(|&node| plan.demand.sends[node] * payments_per_s(&plan.scenario.traffic)).collect();
     let threads = ((rates.iter().sum::<f64>() * plan.highest_surge() / THREAD_RATE).ceil() as usize)
-        .clamp(1, MOST_THREADS);
+        .clamp(1, MAX_THREADS);
     let dealt = deal(&rates, threads);
     let spawn = |thread: usize| {
         let senders =

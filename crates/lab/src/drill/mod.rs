@@ -38,7 +38,7 @@ use treasurer::Treasurer;
 const LISTEN: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 const LONGEST_REFILL: Duration = Duration::from_secs(30);
-const MOST_LISTED: usize = 20;
+const MAX_LISTED: usize = 20;
 
 /// Takes the time since the drill began, and what it does next.
 pub type Say = fn(Duration, &str);
@@ -194,7 +194,7 @@ impl Drill {
         mesh.roll.meet(Stage::Drained).await;
         self.say("paying out and settling");
         let unsettled = closing::settle(&mesh, &mut self.record.evidence).await;
-        self.record.violations.extend(unsettled.into_iter().take(MOST_LISTED));
+        self.record.violations.extend(unsettled.into_iter().take(MAX_LISTED));
         Ok(())
     }
 

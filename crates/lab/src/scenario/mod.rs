@@ -10,8 +10,8 @@ pub use event::{Act, Disk, Event, Fault, Pick, Role};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-const MOST_NODES: f64 = 1e6;
-const MOST_METHODS: f64 = 1e3;
+const MAX_NODES: f64 = 1e6;
+const MAX_METHODS: f64 = 1e3;
 /// A week. It keeps every time far from overflow.
 const LONGEST_S: f64 = 604_800.0;
 
@@ -230,11 +230,11 @@ pub fn edit(text: &str, edits: &[String]) -> Result<String, ScenarioError> {
 
 impl Network {
     fn check(&self) -> Result<(), ScenarioError> {
-        within("nodes", self.nodes as f64, 2.0..=MOST_NODES)?;
-        within("hubs", self.hubs as f64, 1.0..=MOST_METHODS)?;
-        within("methods", self.methods as f64, 1.0..=MOST_METHODS)?;
-        within("countries", self.countries as f64, 1.0..=MOST_METHODS)?;
-        ordered("peers", self.peers.map(|peers| peers as f64), 1.0..=MOST_NODES)?;
+        within("nodes", self.nodes as f64, 2.0..=MAX_NODES)?;
+        within("hubs", self.hubs as f64, 1.0..=MAX_METHODS)?;
+        within("methods", self.methods as f64, 1.0..=MAX_METHODS)?;
+        within("countries", self.countries as f64, 1.0..=MAX_METHODS)?;
+        ordered("peers", self.peers.map(|peers| peers as f64), 1.0..=MAX_NODES)?;
         within("maker_share", self.maker_share, 0.0..=1.0)?;
         within("follower_share", self.follower_share, 0.0..=1.0)?;
         within("funding", self.funding, 0.0..=1e6)?;
