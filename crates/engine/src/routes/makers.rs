@@ -1,6 +1,6 @@
 //! Finds makers whose prices are worth a second opinion.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use tallow_wire::NodeId;
 
@@ -10,7 +10,8 @@ use super::graph::{Graph, NodeIndex};
 const MAX_TRUSTED: usize = 3;
 
 /// Ways from a peer to each of up to `count` makers, over any lanes. Keys are free, so the nearest maker behind
-/// each peer comes before a second one behind any. The nearest `trusted` makers are added to those.
+/// each peer comes before a second one behind any, and ways from different peers share no node. The nearest
+/// `trusted` makers are added to those.
 pub(super) fn nearest(
     graph: &Graph,
     home: NodeIndex,
@@ -18,38 +19,62 @@ pub(super) fn nearest(
     count: usize,
     trusted: &BTreeSet<NodeId>,
 ) -> Vec<Vec<NodeId>> {
-    // For each node reached: the peer that leads to it, and the node before it.
-    let mut reached: Vec<Option<(NodeIndex, NodeIndex)>> = vec![None; graph.nodes().len()];
-    let (mut queue, mut found_behind) = (VecDeque::from([home]), BTreeMap::<NodeIndex, usize>::new());
-    let (mut ranked, mut chosen) = (Vec::new(), Vec::new());
-    let max_chosen = trusted.len().min(MAX_TRUSTED);
-    while let Some(node) =
-        queue.pop_front().filter(|_| found_behind.len() < count || chosen.len() < max_chosen)
-    {
-        let through = reached[node as usize].map(|(peer, _)| peer);
-        if let Some(peer) = through.filter(|_| graph.is_desk(graph.node(node).vertices.end - 1)) {
-            if chosen.len() < max_chosen && trusted.contains(&graph.node(node).id) {
-                chosen.push(node);
-            } else {
-                let rank = found_behind.entry(peer).or_default();
-                ranked.push((*rank, node));
-                *rank += 1;
-            }
-        }
-        for next in graph.peers(node).filter(|next| *next != home) {
-            if reached[next as usize].is_none() && (node != home || is_linked(graph.node(next).id)) {
-                reached[next as usize] = Some((through.unwrap_or(next), node));
-                queue.push_back(next);
-            }
+    let id = |node: &NodeIndex| graph.node(*node).id;
+    let mut peers = Vec::from_iter(BTreeSet::from_iter(graph.peers(home)));
+    peers.retain(|peer| is_linked(id(peer)));
+    peers.sort_by_key(|peer| !graph.is_maker(*peer));
+
+    let mut ways: Vec<Vec<NodeIndex>> = Vec::new();
+    let is_seated = |ways: &[Vec<NodeIndex>], node| ways.iter().any(|way| way.last() == Some(&node));
+    while ways.len() < trusted.len().min(MAX_TRUSTED) {
+        let is_goal = |node| graph.is_maker(node) && trusted.contains(&id(&node)) && !is_seated(&ways, node);
+        let Ok(way) = shortest(graph, &peers, |node| node != home, is_goal) else { break };
+        ways.push(way);
+    }
+
+    // For each node, the only peer whose ways may pass it.
+    let mut owners = vec![None; graph.nodes().len()];
+    peers.iter().chain([&home]).for_each(|node| owners[*node as usize] = Some(*node));
+    let (mut turns, wanted) = (VecDeque::from(peers), ways.len() + count);
+    while let Some(peer) = turns.pop_front().filter(|_| ways.len() < wanted) {
+        let is_open = |node: NodeIndex| owners[node as usize].is_none_or(|owner| owner == peer);
+        let found = shortest(graph, &[peer], is_open, |node| graph.is_maker(node) && !is_seated(&ways, node));
+        // Where one peer has found nothing, no other need look.
+        let (Ok(nodes) | Err(nodes)) = &found;
+        nodes.iter().for_each(|node| owners[*node as usize] = Some(peer));
+        if let Ok(way) = found {
+            ways.push(way);
+            turns.push_back(peer);
         }
     }
-    let way = |maker: NodeIndex| {
-        let back =
-            std::iter::successors(Some(maker), |node| reached[*node as usize].map(|(_, before)| before));
-        let mut way: Vec<_> = back.filter(|node| *node != home).map(|node| graph.node(node).id).collect();
-        way.reverse();
-        way
-    };
-    ranked.sort_by_key(|(rank, _)| *rank);
-    chosen.into_iter().chain(ranked.into_iter().map(|(_, node)| node).take(count)).map(way).collect()
+    ways.iter().map(|way| way.iter().map(id).collect()).collect()
+}
+
+/// The fewest nodes from one of `starts` to a goal, or else all the nodes that were reached.
+fn shortest(
+    graph: &Graph,
+    starts: &[NodeIndex],
+    is_open: impl Fn(NodeIndex) -> bool,
+    is_goal: impl Fn(NodeIndex) -> bool,
+) -> Result<Vec<NodeIndex>, Vec<NodeIndex>> {
+    // Each node, and the place here of the one before it.
+    let mut reached: Vec<(NodeIndex, Option<usize>)> = starts.iter().map(|start| (*start, None)).collect();
+    let mut is_reached = vec![false; graph.nodes().len()];
+    starts.iter().for_each(|start| is_reached[*start as usize] = true);
+    let mut place = 0;
+    while let Some(&(node, _)) = reached.get(place) {
+        if is_goal(node) {
+            let back = std::iter::successors(Some(place), |place| reached[*place].1);
+            let mut way: Vec<_> = back.map(|place| reached[place].0).collect();
+            way.reverse();
+            return Ok(way);
+        }
+        for next in graph.peers(node).filter(|next| is_open(*next)) {
+            if !std::mem::replace(&mut is_reached[next as usize], true) {
+                reached.push((next, Some(place)));
+            }
+        }
+        place += 1;
+    }
+    Err(reached.into_iter().map(|(node, _)| node).collect())
 }

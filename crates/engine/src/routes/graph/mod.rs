@@ -115,6 +115,10 @@ impl Graph {
         self.vertices[vertex as usize].method == DESK
     }
 
+    pub fn is_maker(&self, node: NodeIndex) -> bool {
+        self.node(node).vertices.clone().next_back().is_some_and(|last| self.is_desk(last))
+    }
+
     /// Whether the edge joins two nodes, and not a port and a desk.
     pub fn is_lane(&self, edge: Hop) -> bool {
         self.owner(edge.from) != self.owner(edge.to)

@@ -264,3 +264,16 @@ fn a_lane_is_as_wide_as_what_its_payer_sends_and_its_payee_takes() {
     };
     assert_eq!((width(0, 1), width(1, 0)), (Amount::whole(2_000), Amount::whole(400)));
 }
+
+#[test]
+fn each_peer_gets_a_maker_of_its_own_though_one_peer_is_nearer_to_them_all() {
+    let mut map = Map::of_chains(&[&[0, 1, 4], &[1, 5], &[1, 6], &[0, 2, 7, 4], &[0, 3, 8, 5], &[2, 1, 3]]);
+    [1, 4, 5, 6].into_iter().for_each(|maker| map.maker(maker, &[USD, KES], 900));
+    let ways = |trusted: &[usize]| {
+        let trusted = trusted.iter().map(|node| map.ids[*node]).collect();
+        let ways = map.informed(0).nearest_makers(after(0), 3, &trusted).into_iter();
+        BTreeSet::from_iter(ways.map(|way| Vec::from_iter(way.into_iter().map(|id| map.number(id)))))
+    };
+    assert_eq!(ways(&[]), [vec![1], vec![2, 7, 4], vec![3, 8, 5]].into());
+    assert_eq!(ways(&[6]), [vec![1], vec![1, 6], vec![2, 7, 4], vec![3, 8, 5]].into());
+}
