@@ -78,8 +78,8 @@ PATCHES = [
     ),
     (
         "books.rs",
-        "self.counters.owed + hold_limit + self.counters.hold_out.released",
-        """let mut base = self.counters.owed;
+        "self.counters.owed + self.hold_limit() + self.counters.hold_out.released",
+        """let (mut base, hold_limit) = (self.counters.owed, self.hold_limit());
         if crate::broken("fund-over-the-limit") { base += Total(hold_limit.0 / 10); }
         if crate::broken("top-up-by-captured") { base = self.counters.hold_out.captured; }
         base + hold_limit + self.counters.hold_out.released""",
@@ -157,7 +157,7 @@ PATCHES = [
         BundleId(self.ids.hash(&text) ^ run)""",
     ),
     (
-        "funding/purse.rs",
+        "funding/hub_account/mod.rs",
         "let earned = counters.earned.round_to(self.decimals, Round::Down);",
         """$0
         let earned = if crate::broken("capture-unearned") { counters.hold_in.credit() } else { earned };

@@ -1,6 +1,7 @@
 //! The books: a node's own count of each lane, and the five rules that bound its loss.
 //!
-//! 1. Fund only up to `credit <= owed + H` ([`Lane::fund_limit`]).
+//! 1. Fund only up to `credit <= owed + H` ([`Lane::fund_limit`]), and keep the sum of [`Lane::committed`] over a
+//!    method's lanes within its capital.
 //! 2. Send only within the peer's credit and the cap ([`Lane::can_send`]).
 //! 3. Admit only within the credit that the hub has reported, and the cap ([`Lane::can_admit`]).
 //! 4. Count a Fulfill once, and let nothing that depends on it out before it is durable (`switch`).
@@ -21,8 +22,8 @@ use utoipa::ToSchema;
 
 use crate::settings::Limits;
 use crate::slots::Slots;
-use crate::store::Record;
 pub use crate::store::{Counters, LaneId};
+use crate::store::{Party, Record};
 
 /// Packets in flight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -42,8 +43,6 @@ pub struct Lane {
     pub frozen: bool,
     /// The peer has said, since this node started, that it has the lane open at the same hub.
     pub agreed: bool,
-    /// A packet was refused for want of credit since funding last looked. Funding clears it.
-    pub starved: bool,
     /// Credit that relayed packets must leave. Funding sets it while the hub account is short.
     pub reserved: Total,
     /// Fulfilled packets that this node has sent on it since the process started.
@@ -52,6 +51,15 @@ pub struct Lane {
     pub flying_in: Load,
     counters: Counters,
     changed: bool,
+}
+
+/// A bundle was refused for want of credit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Shortfall {
+    pub lane: LaneId,
+    /// The credit at which it would have passed, or zero if it was not this node that lacked any.
+    pub needed: Total,
+    pub for_customer: bool,
 }
 
 /// Why a lane takes no more just now.
@@ -68,6 +76,7 @@ pub struct Books {
     lanes: Slots<Lane>,
     by_peer: BTreeMap<(PublicKey, Method), LaneId>,
     changed: Vec<LaneId>,
+    shortfalls: Vec<Shortfall>,
 }
 
 impl Load {
@@ -112,8 +121,23 @@ impl Lane {
 
     /// Rule 1: the highest total to which `hold_out` may be funded. Nothing that the peer captures raises it.
     pub fn fund_limit(&self) -> Total {
-        let hold_limit = self.open_limits().filter(|_| self.agreed).map_or(Total::ZERO, |limits| limits.hold);
-        self.counters.owed + hold_limit + self.counters.hold_out.released
+        self.counters.owed + self.hold_limit() + self.counters.hold_out.released
+    }
+
+    /// `H`, or zero while the lane may not be funded.
+    pub fn hold_limit(&self) -> Total {
+        self.open_limits().filter(|_| self.agreed).map_or(Total::ZERO, |limits| limits.hold)
+    }
+
+    /// What rule 1 leaves for a top-up.
+    pub fn room(&self) -> Total {
+        self.fund_limit().saturating_sub(self.counters.hold_out.funded)
+    }
+
+    /// What the peer could take beyond what it is owed, if the hub carried out every order that was ever sent.
+    pub fn committed(&self) -> Total {
+        let Counters { ordered, owed, hold_out, .. } = self.counters;
+        ordered.max(hold_out.funded).saturating_sub(hold_out.released + owed)
     }
 
     /// Credit that this node can still spend.
@@ -192,7 +216,6 @@ impl Books {
                 weight: 1,
                 frozen: false,
                 agreed: false,
-                starved: false,
                 reserved: Total::ZERO,
                 packets_sent: 0,
                 flying_out: Load::default(),
@@ -208,6 +231,7 @@ impl Books {
         let lane = self.lanes.remove(id.0 as usize);
         assert!(lane.is_blank(), "a lane with counters is kept for good");
         self.by_peer.remove(&(lane.peer, lane.method));
+        self.shortfalls.retain(|shortfall| shortfall.lane != id);
         // A replay has left all its changes in the list, and the lane's is near the end.
         if let Some(place) = lane.changed.then(|| self.changed.iter().rposition(|it| *it == id)).flatten() {
             self.changed.remove(place);
@@ -222,16 +246,33 @@ impl Books {
         }
     }
 
-    /// The next lane whose counters, limits or `starved` flag have changed since it was last returned.
+    /// The next lane whose counters or limits have changed since it was last returned.
     pub(crate) fn pop_changed(&mut self) -> Option<LaneId> {
         let id = self.changed.pop()?;
         self[id].changed = false;
         Some(id)
     }
 
-    pub(crate) fn starve(&mut self, id: LaneId) {
-        self[id].starved = true;
-        self.touch(id);
+    pub(crate) fn pop_shortfall(&mut self) -> Option<Shortfall> {
+        self.shortfalls.pop()
+    }
+
+    /// One end of the lane has found too little credit, though this node's own hold may look ample.
+    pub(crate) fn starve(&mut self, lane: LaneId) {
+        self.shortfalls.push(Shortfall { lane, needed: Total::ZERO, for_customer: false });
+        self.touch(lane);
+    }
+
+    /// Rule 2. Funding hears of a bundle that only lacked credit.
+    pub(crate) fn check_send(&mut self, lane: LaneId, from: Party, load: Load) -> Result<(), Full> {
+        let sendable = self[lane].can_send(load);
+        if sendable == Err(Full::Credit) {
+            let (needed, for_customer) =
+                (self[lane].flying_out.value + load.value, !matches!(from, Party::Lane(_)));
+            self.shortfalls.push(Shortfall { lane, needed, for_customer });
+            self.touch(lane);
+        }
+        sendable
     }
 
     /// Has funding look at a lane that was full for want of credit.
@@ -252,6 +293,12 @@ impl Books {
         *earned += amount;
         assert!(*earned + *released <= hold_in.funded, "earned more than the peer's hold covers");
         self.touch(id);
+    }
+
+    /// Rule 1. No order for `total` may leave before this is durable, since the hub may carry it out at any later time.
+    pub(crate) fn order(&mut self, cx: &mut Context<'_>, id: LaneId, total: Total) {
+        assert!(total <= self[id].fund_limit(), "a top-up breaks rule 1");
+        self.amend(cx, id, |counters| counters.ordered = counters.ordered.max(total));
     }
 
     /// Takes the hub's word, and never the peer's, for the hold that this node pays into.

@@ -31,7 +31,7 @@ pub enum Frame<'a> {
     Reject(BundleId, Rejection),
     /// These Fulfills are on the sender's disk, so it will not ask for them again.
     Forget(Vec<BundleId>),
-    /// Asks the peer to release what it does not need of its hold in this method, up to this much.
+    /// Asks the peer to release what it does not need of its hold in this method, until `released` reaches this total.
     Release(Method, Total),
     Gossip(#[serde(with = "serde_bytes")] &'a [u8]),
     Prices(#[serde(with = "serde_bytes")] &'a [u8]),

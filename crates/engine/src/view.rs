@@ -42,6 +42,12 @@ pub struct HubAccountView {
     pub owed_in_payouts: Total,
     /// It cannot give every lane its top-up.
     pub short: bool,
+    /// The operator's limit on `committed`.
+    pub capital: Option<Total>,
+    /// What is in holds or on its way there, beyond what the peers are owed.
+    pub committed: Total,
+    /// The part of that which peers have taken beyond their due, or do not release.
+    pub stranded: Total,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -13,6 +13,8 @@ use tallow_wire::Time;
 const CRAMPED: Duration = Duration::from_secs(1);
 /// How long it lacks even an ordinary packet's before it goes first, whatever its share.
 const DRY: Duration = Duration::from_millis(2400);
+/// How long it lacks a large packet's credit before other lanes' peers are asked to release some.
+const STALLED: Duration = Duration::from_millis(1800);
 /// After this many samples, the room left for packets larger than any seen is half of the lane's limit.
 const SAMPLES_TO_HALVE: u128 = 16;
 
@@ -59,8 +61,6 @@ pub struct Need {
     dry_since: Option<Time>,
     /// Since the account last had money enough.
     granted: Total,
-    /// What was released by its peer or as a loan to it, and the lane has not been given.
-    lent: Total,
 }
 
 impl Need {
@@ -69,8 +69,13 @@ impl Need {
         self.dry_since = (credit < packets.ordinary).then(|| self.dry_since.unwrap_or(now));
     }
 
-    pub fn released(&mut self, amount: Total) {
-        self.lent += amount;
+    /// A lane that a release has left without a large packet's credit does not wait to have that back.
+    pub fn released(&mut self) {
+        self.cramped_since = self.cramped_since.map(|since| since - STALLED);
+    }
+
+    pub fn stalls_at(&self) -> Option<Time> {
+        self.cramped_since.map(|since| since + STALLED)
     }
 
     /// The least grant, and for how long it is overdue. `lead_after` says how far ahead of its share a grant
@@ -88,11 +93,7 @@ impl Need {
             // Any grant is of use to it. Small ones keep it to its share, and larger ones spare the hub.
             return (packets.ordinary.min(Total(self.granted.0 / 8)), Duration::ZERO);
         }
-        if lack <= self.lent {
-            // It is the lane's own money, and a thin account could not soon find it again.
-            return (lack.max(packets.ordinary), overdue(self.cramped_since, Duration::ZERO) + CRAMPED);
-        }
-        let leeway = packets.ordinary + Total(self.granted.0 / 4) + self.lent;
+        let leeway = packets.ordinary + Total(self.granted.0 / 4);
         if lead_after(lack) <= leeway {
             return (lack.max(packets.ordinary), overdue(self.cramped_since, CRAMPED));
         }
@@ -107,7 +108,6 @@ impl Need {
         self.dry_since = None;
         self.cramped_since = self.cramped_since.filter(|_| credit + grant < packets.large);
         self.granted = if short { self.granted + grant } else { Total::ZERO };
-        self.lent = self.lent.saturating_sub(grant);
     }
 }
 

@@ -20,9 +20,9 @@ use crate::view::PayoutWait;
 /// For one method. A customer may hold no more of these places than it leaves free.
 pub const MAX_PENDING: usize = 20_000;
 /// With the next, it keeps a batch within the hub's budget for one account.
-const MOST_PER_BATCH: usize = 128;
+const MAX_PER_BATCH: usize = 128;
 /// Customers whose oldest payout may go in a batch, however long the queue before it.
-const MOST_CUSTOMERS: usize = 128;
+const MAX_CUSTOMERS: usize = 128;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -122,13 +122,26 @@ impl Outbox {
     fn next(&self) -> impl Iterator<Item = &(MovementKey, Payout)> {
         let mut customers = BTreeSet::new();
         let is_next = move |(place, (_, payout)): &(usize, &(MovementKey, Payout))| {
-            (customers.len() < MOST_CUSTOMERS && customers.insert(payout.account)) || *place < MOST_PER_BATCH
+            (customers.len() < MAX_CUSTOMERS && customers.insert(payout.account)) || *place < MAX_PER_BATCH
         };
         self.pending.iter().enumerate().filter(is_next).map(|(_, entry)| entry)
     }
 
     pub fn want(&self) -> Total {
         self.next().map(|(_, payout)| payout.amount).sum::<Total>().saturating_sub(self.set_aside)
+    }
+
+    /// What the payouts still want that `money` could pay, oldest first.
+    pub fn want_within(&self, money: Total) -> Total {
+        let (mut payable, mut held_up) = (Total::ZERO, BTreeSet::new());
+        for (_, payout) in self.next() {
+            if payable + payout.amount <= money + self.set_aside && !held_up.contains(&payout.account) {
+                payable += payout.amount;
+            } else {
+                held_up.insert(payout.account);
+            }
+        }
+        payable.saturating_sub(self.set_aside)
     }
 
     pub fn set_aside(&mut self, grant: Total) {

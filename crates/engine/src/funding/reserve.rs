@@ -12,22 +12,9 @@ use tallow_wire::Time;
 /// How long a lane lacks a large packet's credit before it draws on its reserve.
 const DRAW_AFTER: Duration = Duration::from_millis(2400);
 /// A reserve is at most this many large packets, and half of the hold limit.
-const MOST_PACKETS: u128 = 8;
+const MAX_PACKETS: u128 = 8;
 /// This many large packets are drawn only when the lane lacks one, and not for larger bundles.
 const LAST_PACKETS: u128 = 2;
-/// How far back an account's grants tell what it can give next.
-const HORIZON: Duration = Duration::from_secs(5);
-/// A lane whose share buys this many large packets in that time needs no reserve.
-const AMPLE_PACKETS: u128 = 4;
-
-/// What an account has granted its lanes of late, while it was short.
-#[derive(Default)]
-pub struct Supply {
-    granted: Total,
-    /// Of all the lanes that last wanted money.
-    weight: u64,
-    at: Time,
-}
 
 pub struct Reserve {
     pub kept: Total,
@@ -38,26 +25,10 @@ pub struct Reserve {
     drawn_at: Time,
 }
 
-impl Supply {
-    pub fn note(&mut self, now: Time, granted: Total, weight: u64) {
-        *self = Self { granted: self.recent(now) + granted, weight, at: now };
-    }
-
-    /// Whether a lane of this weight can live on its share.
-    pub fn is_ample(&self, now: Time, weight: u64, large: Total) -> bool {
-        let needed = (large.0 * AMPLE_PACKETS).saturating_mul(self.weight.max(weight).into());
-        self.recent(now).0.saturating_mul(weight.into()) >= needed
-    }
-
-    fn recent(&self, now: Time) -> Total {
-        Total(self.granted.0 / HORIZON.as_millis() * HORIZON.saturating_sub(now.since(self.at)).as_millis())
-    }
-}
-
 impl Reserve {
     /// It leaves the lane a large packet to go on with.
     pub fn new(now: Time, hold_limit: Total, credit: Total, large: Total) -> Self {
-        let most = Total((hold_limit.0 / 2).min(large.0 * MOST_PACKETS));
+        let most = Total((hold_limit.0 / 2).min(large.0 * MAX_PACKETS));
         Self {
             kept: most.min(credit.saturating_sub(large)),
             most,

@@ -122,8 +122,8 @@ impl Node {
     }
 
     /// A lane's claim on a short hub account, against the other lanes in its method.
-    pub fn funding_weight(&self, now: Time, lane: crate::books::LaneId) -> u64 {
-        self.funding.weight(now, lane, &self.books[lane])
+    pub fn funding_weight(&self, lane: crate::books::LaneId) -> u64 {
+        self.funding.weight(lane, &self.books[lane])
     }
 
     pub fn prices(&self) -> &Prices {

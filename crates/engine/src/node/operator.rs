@@ -102,6 +102,10 @@ impl Node {
                 self.prices.configure(maker.clone());
                 None
             }
+            Change::Capital(method, capital) => {
+                self.funding.set_capital(*method, *capital);
+                None
+            }
             Change::Subscribe(makers) => {
                 self.prices.subscribe(makers.iter().copied());
                 None

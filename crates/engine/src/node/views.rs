@@ -34,7 +34,7 @@ impl Node {
                 payments_incomplete: self.payments.incomplete,
                 ..self.switch.traffic().clone()
             },
-            hub_accounts: self.funding.view(),
+            hub_accounts: self.funding.view(&self.books),
         }
     }
 

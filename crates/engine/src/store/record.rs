@@ -69,6 +69,8 @@ pub struct Counters {
     pub hold_out: Hold,
     /// The same for the hold that the peer pays into.
     pub hold_in: Hold,
+    /// The highest total to which this node has ordered `hold_out` funded.
+    pub ordered: Total,
 }
 
 /// Money that one fulfilled bundle moved through this node.

@@ -128,10 +128,10 @@ impl Switch {
                 parts.links[link].check(cx)?;
                 let (from, load) = (passage.upstream.party(), passage.load_out());
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
+                self.check_room(now, parts.books, from, lane, load)?;
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
                     parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
                 }
-                self.check_room(now, parts.books, from, lane, load)?;
                 bundle.deadline = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
                 let frame = encode(&Frame::Prepare(bundle));
                 if !held {
@@ -290,7 +290,7 @@ impl Switch {
         id: LaneId,
         load: Load,
     ) -> Result<(), Rejection> {
-        books[id].can_send(load).map_err(|full| books.refuse(id, full))?;
+        books.check_send(id, from, load)?;
         let limits = books[id].open_limits().ok_or(Full::Closed)?;
         let flights =
             self.flights.iter().filter_map(|(_, Flight { passage, downstream, .. })| match downstream {

@@ -120,6 +120,10 @@ impl Plan {
             settings.dust = self.dust(node);
         }
         settings.trusted_makers = self.trusted_makers(node).map(|maker| self.nodes[maker].id).collect();
+        if self.scenario.limits.sizing == Sizing::Operator {
+            let capital = |method: usize| (self.methods[method].name, self.capital(node, method));
+            settings.capital = self.methods_of(node).into_iter().map(capital).collect();
+        }
         settings.accounts.insert(customer(), account);
         settings
     }

@@ -129,7 +129,7 @@ impl Meter {
         for (id, lane) in node.books().iter() {
             let seen =
                 self.lanes.entry(lane.method).or_default().entry(id).or_insert_with(|| Samples::new(lane));
-            seen.look(now, lane, self.packets[&lane.method], node.funding_weight(now, id) as f64);
+            seen.look(now, lane, self.packets[&lane.method], node.funding_weight(id) as f64);
         }
         self.lanes.values_mut().for_each(share_new_grants);
     }

@@ -17,10 +17,15 @@ fn outcome(funding: f64) -> Outcome {
 }
 
 fn outcome_on(seed: u64, funding: f64) -> Outcome {
+    outcome_for(12, seed, funding)
+}
+
+fn outcome_for(seconds: u32, seed: u64, funding: f64) -> Outcome {
     let event = format!(
-        r#"event = [{{ at_s = 2, kind = "short", pick = "widest", funding = {funding:?}, for_s = 12 }}]"#
+        r#"event = [{{ at_s = 2, kind = "short", pick = "widest", funding = {funding:?}, for_s = {seconds} }}]"#
     );
-    let scenario = format!("seed = {seed}\n{event}{NETWORK}").parse().unwrap();
+    let network = NETWORK.replace("seconds = 16", &format!("seconds = {}", seconds + 4));
+    let scenario = format!("seed = {seed}\n{event}{network}").parse().unwrap();
     let outcome = run(&Plan::new(scenario, 1), Options::default()).unwrap();
     assert_eq!(outcome.report.audit.violations, [""; 0]);
     outcome
@@ -55,9 +60,10 @@ fn f1_a_lane_whose_share_can_buy_the_largest_packet_is_not_long_without_it() {
     assert!((1.0..=3000.0).contains(&funding.longest_starved_ms.unwrap()), "{funding:?}");
 }
 
+/// It lasts until the credit in the quiet lanes has been moved and spent too.
 #[test]
 fn lanes_that_get_no_money_at_all_are_reported_as_starved() {
-    let Outcome { report, evidence, .. } = outcome(0.0);
+    let Outcome { report, evidence, .. } = outcome_for(24, 1, 0.0);
     assert!(report.funding.longest_starved_ms.unwrap() > 3000.0, "{:?}", report.funding);
     assert!(evidence.split.longest_dry > Duration::from_secs(3));
 }

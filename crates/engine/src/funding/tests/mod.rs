@@ -1,6 +1,7 @@
+mod capital;
 mod deposits;
-mod loans;
 mod payouts;
+mod reclaiming;
 mod refunds;
 mod rollback;
 mod shortage;
@@ -15,21 +16,16 @@ use crate::books::Load;
 use crate::event::Event;
 use crate::request::Refusal;
 
-fn captures_all(world: &mut World, peer: u8) {
-    let total = world.hold(NODE, peer).credit();
-    world.order(peer, Order::Capture { payer: key(NODE), asset: method().asset(), total }).unwrap();
-}
-
 #[test]
 fn p1_a_peer_that_captures_every_top_up_takes_no_more_than_the_hold_limit() {
     let mut world = World::new(1, "10000");
     for _ in 0..30 {
-        captures_all(&mut world, 0);
+        world.captures_all(0);
         world.send(0, "7");
         world.change(0, |books, id| books.starve(id)); // It also cries T04.
         world.run(1.0);
     }
-    captures_all(&mut world, 0);
+    world.captures_all(0);
     world.run(6.0);
     assert_eq!(world.hold(NODE, 0).captured, usd("210") + usd("100"));
     assert_eq!(world.lane(0).loss(), usd("100"));
@@ -219,7 +215,7 @@ fn a_lane_that_is_added_later_finds_the_hold_that_its_peer_has_funded() {
 }
 
 #[test]
-fn closing_a_lane_captures_what_was_earned_and_releases_the_rest_once() {
+fn closing_a_lane_captures_what_was_earned_and_releases_the_rest_and_any_top_up_that_crossed() {
     let mut world = World::new(1, "1000");
     world.peer_funds(0, "100");
     world.run(20.0);
@@ -227,13 +223,13 @@ fn closing_a_lane_captures_what_was_earned_and_releases_the_rest_once() {
     world.change(0, |books, id| books[id].limits = None);
     world.run(3.0);
     assert_eq!((world.hold(0, NODE).captured, world.hold(0, NODE).released), (usd("30"), usd("70")));
-    assert_eq!(world.node.machine.ask_release, [(world.id(0), Total::MAX)]);
+    assert_eq!(world.node.machine.ask_release, [(world.id(0), usd("100"))]);
 
     world.order(0, Order::Release { payer: key(NODE), asset: method().asset(), total: usd("100") }).unwrap();
     world.peer_funds(0, "200");
     world.run(30.0);
     assert_eq!(world.available(NODE), usd("1030"), "a closed lane is not funded again");
-    assert_eq!((world.hold(0, NODE).released, world.node.machine.ask_release.len()), (usd("70"), 1));
+    assert_eq!((world.hold(0, NODE).released, world.node.machine.ask_release.len()), (usd("170"), 1));
 }
 
 #[test]
@@ -256,7 +252,7 @@ fn p7_a_node_on_old_books_halts_and_settles_nothing() {
 fn p7_nothing_that_a_peer_does_and_no_crash_makes_a_node_halt() {
     let mut world = World::new(1, "1000");
     for step in 1..40 {
-        captures_all(&mut world, 0);
+        world.captures_all(0);
         world.peer_funds(0, &(step * 100).to_string());
         let memo = Some(customer());
         world.make(0, Movement::Transfer { to: key(NODE), asset: method().asset(), amount: usd("1"), memo });

@@ -78,7 +78,7 @@ fn refunds_that_wait_for_money_take_little_room_and_hold_up_no_customer() {
     world.connect();
     world.run(2.0);
     assert_eq!(world.node.machine.funding.pending_payouts(), 16);
-    assert_eq!(world.node.machine.funding.view()[0].owed_in_payouts, usd("1200"));
+    assert_eq!(world.views()[0].owed_in_payouts, usd("1200"));
 
     world.credit_customer("10");
     world.payout("rent", "10", None).unwrap();
@@ -105,7 +105,7 @@ fn a_hub_that_invents_assets_opens_no_more_than_the_limit_and_lanes_are_still_fu
         let mut world = World::new(1, "1000");
         world.forge = |line| line.posting.asset = format!("A{}", line.number).parse().unwrap();
         transfer_many(&mut world, 2 * MOST_ASSETS, memo);
-        assert_eq!(world.node.machine.funding.view().len(), MOST_ASSETS);
+        assert_eq!(world.views().len(), MOST_ASSETS);
         assert!(world.node.machine.accounts.checkpoint().count() <= MOST_ASSETS);
 
         assert!(world.send(0, "50"));
@@ -126,7 +126,7 @@ fn a_deposit_behind_too_many_refunds_waits_and_is_not_lost() {
     transfer_many(&mut world, MAX_SENDERS + 100, "nobody");
     transfer(&mut world, WALLET, "7", Some("customer"));
     world.run(5.0);
-    assert_eq!(world.node.machine.funding.view()[0].owed_in_payouts, Total::whole(1_000_000 * (4_096 + 16)));
+    assert_eq!(world.views()[0].owed_in_payouts, Total::whole(1_000_000 * (4_096 + 16)));
     assert_eq!(world.customer_balance(), Total::ZERO);
 
     world.forge = |_| {};

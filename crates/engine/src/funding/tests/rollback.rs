@@ -16,7 +16,7 @@ fn alerts(world: &World) -> usize {
 }
 
 fn hub_is_up(world: &World) -> bool {
-    world.node.machine.funding.view()[0].hub_up
+    world.views()[0].hub_up
 }
 
 #[test]

@@ -45,13 +45,17 @@ fn f1_payouts_and_lanes_do_not_starve_each_other() {
 }
 
 #[test]
-fn f1_an_idle_peer_is_asked_to_release_and_keeps_one_packets_worth() {
+fn f1_an_idle_peer_is_asked_to_release_and_keeps_one_packets_worth_unless_a_customer_needs_it() {
     let mut world = World::new(2, "200");
-    press(&mut world, 1, "0", 2);
-    assert_eq!(world.node.machine.ask_release, [(world.id(1), Total::MAX)]);
-    world.order(1, Order::Release { payer: key(NODE), asset: method().asset(), total: usd("100") }).unwrap();
-    press(&mut world, 1, "0", 2);
-    assert_eq!((world.hold(NODE, 0).credit(), world.hold(NODE, 1).credit()), (usd("190"), usd("10")));
+    let carriers: [fn(&mut World, u8, &str) -> bool; 2] = [World::relay, World::send];
+    for (carry, credits) in carriers.into_iter().zip([["190", "10"], ["200", "0"]]) {
+        for _ in 0..600 {
+            world.answer_asks(&[1]);
+            carry(&mut world, 0, "10");
+            world.run(0.1);
+        }
+        assert_eq!([0, 1].map(|peer| world.hold(NODE, peer).credit()), credits.map(usd));
+    }
 }
 
 #[test]

@@ -8,17 +8,17 @@ use tallow_journal::{Checkpoint, Context, Machine, Urgency};
 use tallow_ledger::{
     Frame, FromHub, Hold, HoldId, Hub, Line, Movement, Order, Outcome, Reply, Request, ToHub,
 };
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime};
 
 use crate::accounts::Accounts;
-use crate::books::{Books, Full, Lane, LaneId, Load};
+use crate::books::{Books, Lane, LaneId, Load};
 use crate::event::Event;
 use crate::funding::{Funding, Parts};
 use crate::history::{Payout, PayoutState};
 use crate::request::Refusal;
 use crate::settings::{Account, Limits};
-use crate::store::Record;
+use crate::store::{Party, Record};
 
 pub const NODE: u8 = 250;
 pub const OPERATOR: u8 = 251;
@@ -293,19 +293,44 @@ impl World {
 
     /// A packet to the peer is fulfilled at once, if the lane has the credit.
     pub fn send(&mut self, peer: u8, amount: &str) -> bool {
-        self.carry(peer, amount, Lane::can_send)
+        self.carry(peer, amount, Party::Account(customer(), method()))
     }
 
     /// The same for one that came from another peer.
     pub fn relay(&mut self, peer: u8, amount: &str) -> bool {
-        self.carry(peer, amount, Lane::can_relay)
+        self.carry(peer, amount, Party::Lane(self.id(peer)))
     }
 
-    fn carry(&mut self, peer: u8, amount: &str, rule: fn(&Lane, Load) -> Result<(), Full>) -> bool {
-        let amount: Amount = amount.parse().unwrap();
-        let fits = rule(self.lane(peer), Load::of(amount, 1)).is_ok();
-        self.change(peer, |books, id| if fits { books.count_owed(id, amount) } else { books.starve(id) });
+    fn carry(&mut self, peer: u8, amount: &str, from: Party) -> bool {
+        let (amount, mut fits) = (amount.parse().unwrap(), false);
+        self.change(peer, |books, id| {
+            let load = Load::of(amount, 1);
+            let spares_reserve =
+                |books: &mut Books| books[id].can_relay(load).map_err(|full| books.refuse(id, full));
+            fits = books.check_send(id, from, load).is_ok()
+                && (!matches!(from, Party::Lane(_)) || spares_reserve(books).is_ok());
+            if fits {
+                books.count_owed(id, amount);
+            }
+        });
         fits
+    }
+
+    /// The peers that are `willing` release what the node has asked them for.
+    pub fn answer_asks(&mut self, willing: &[u8]) {
+        for (id, total) in std::mem::take(&mut self.node.machine.ask_release) {
+            if let Some(&peer) = willing.iter().find(|peer| self.id(**peer) == id) {
+                let total = total.min(self.hold(NODE, peer).released + self.lane(peer).sendable());
+                let total = total.round_to(2, tallow_money::Round::Down);
+                self.order(peer, Order::Release { payer: key(NODE), asset: method().asset(), total })
+                    .unwrap();
+            }
+        }
+    }
+
+    pub fn captures_all(&mut self, peer: u8) {
+        let total = self.hold(NODE, peer).credit();
+        self.order(peer, Order::Capture { payer: key(NODE), asset: method().asset(), total }).unwrap();
     }
 
     pub fn receive(&mut self, peer: u8, amount: &str) {
@@ -363,6 +388,10 @@ impl World {
         });
         self.node.end_round();
         result
+    }
+
+    pub fn views(&self) -> Vec<crate::view::HubAccountView> {
+        self.node.machine.funding.view(&self.node.machine.books)
     }
 
     pub fn customer_balance(&self) -> Total {

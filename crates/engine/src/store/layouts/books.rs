@@ -21,6 +21,8 @@ layout!(
         released: Total,
         hold_out: Hold,
         hold_in: Hold,
+        #[since(2, hold_out.funded)]
+        ordered: Total,
     }
 );
 layout!(

@@ -11,17 +11,19 @@ use tallow_ledger::{
 use tallow_money::{Method, Name, SCALE};
 use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
 
+use super::connection::{Channel, HubConnection};
 use super::deposits::{Deposits, NoRoom, Owner};
-use super::purse::Purse;
-use super::session::{Channel, Session};
+use super::hub_account::HubAccount;
 use super::{Parts, Record, rollback};
-use crate::books::LaneId;
+use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
 use crate::history::Activity;
 use crate::store::HubProgress;
 
-/// The least time between two batches.
+/// The usual time between two batches. Each costs a commit here and at the hub, and wakes the peers that it funds.
 const PACE: Duration = Duration::from_millis(200);
+/// The same while a lane is running dry.
+const URGENT_PACE: Duration = Duration::from_millis(5);
 /// The wait after the hub refuses a whole request.
 const BACK_OFF: Duration = Duration::from_millis(500);
 
@@ -41,17 +43,17 @@ enum Trust {
     WentBack,
 }
 
-pub struct Teller {
+pub struct HubClient {
     hub: Name,
     pub key: Option<PublicKey>,
     pub progress: HubProgress,
     /// By asset.
-    pub purses: BTreeMap<Name, Purse>,
+    pub accounts: BTreeMap<Name, HubAccount>,
     /// What the hub keeps, once it has said.
     pub decimals: Option<BTreeMap<Name, u8>>,
     pub halted: Option<String>,
     pub own_money: Vec<(Method, i128, WallTime)>,
-    session: Option<Session>,
+    connection: Option<HubConnection>,
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,
     trust: Trust,
@@ -59,36 +61,38 @@ pub struct Teller {
     deposits: Deposits,
     /// Orders that did not fit the last batch.
     planned: VecDeque<Order>,
-    /// When a purse next has something to do.
+    /// When an account next has something to do.
     due: Option<Time>,
+    last_batch: Time,
     next_batch: Time,
     next_request: Time,
 }
 
-impl Teller {
+impl HubClient {
     pub fn new(hub: Name) -> Self {
         Self {
             hub,
             key: None,
             progress: HubProgress::default(),
-            purses: BTreeMap::new(),
+            accounts: BTreeMap::new(),
             decimals: None,
             halted: None,
             own_money: Vec::new(),
-            session: None,
+            connection: None,
             subscribed: false,
             trust: Trust::Unchecked(BTreeMap::new()),
             told_went_back: false,
             deposits: Deposits::default(),
             planned: VecDeque::new(),
             due: None,
+            last_batch: Time(0),
             next_batch: Time(0),
             next_request: Time(0),
         }
     }
 
     pub fn conn(&self) -> Option<Conn> {
-        self.session.as_ref().map(|session| session.conn)
+        self.connection.as_ref().map(|connection| connection.conn)
     }
 
     pub fn is_up(&self) -> bool {
@@ -96,19 +100,22 @@ impl Teller {
     }
 
     pub fn knows_all_holds(&self) -> bool {
-        let is_current =
-            self.subscribed && self.session.as_ref().is_some_and(|session| session.is_idle(Channel::Orders));
+        let is_current = self.subscribed
+            && self.connection.as_ref().is_some_and(|connection| connection.is_idle(Channel::Orders));
         self.planned.is_empty() && (is_current || self.progress.sequence == 0)
     }
 
-    /// Works on a purse, and notes when it next has something to do.
-    pub fn with_purse(&mut self, method: Method, work: impl FnOnce(&mut Purse)) {
-        let purse = self.purses.entry(method.asset()).or_insert_with(|| {
+    /// Works on an account, and notes when it next has something to do.
+    pub fn with_account(&mut self, method: Method, work: impl FnOnce(&mut HubAccount)) {
+        let account = self.accounts.entry(method.asset()).or_insert_with(|| {
             let decimals = self.decimals.as_ref().and_then(|decimals| decimals.get(&method.asset()));
-            Purse::new(method, decimals.copied().unwrap_or(SCALE))
+            HubAccount::new(method, decimals.copied().unwrap_or(SCALE))
         });
-        work(purse);
-        self.due = earliest([self.due, purse.due()]);
+        work(account);
+        self.due = earliest([self.due, account.due()]);
+        if account.take_urgency() {
+            self.next_batch = self.last_batch + URGENT_PACE;
+        }
     }
 
     /// `None` if the two names together are too long.
@@ -117,33 +124,35 @@ impl Teller {
     }
 
     /// For a method that the hub has named. The operator's lanes need no room.
-    fn open_purse(&mut self, method: Method) -> Result<(), NoRoom> {
-        if self.purses.len() >= MOST_ASSETS && !self.purses.contains_key(&method.asset()) {
+    fn open_account(&mut self, method: Method) -> Result<(), NoRoom> {
+        if self.accounts.len() >= MOST_ASSETS && !self.accounts.contains_key(&method.asset()) {
             return Err(NoRoom);
         }
-        self.with_purse(method, |_| {});
+        self.with_account(method, |_| {});
         Ok(())
     }
 
+    pub fn on_shortfall(&mut self, now: Time, lane: &Lane, shortfall: Shortfall) {
+        self.connection.iter_mut().for_each(HubConnection::suspect);
+        self.with_account(lane.method, |account| account.on_shortfall(now, lane, shortfall));
+    }
+
     pub fn review(&mut self, now: Time, id: LaneId, parts: &mut Parts<'_>) {
-        if let Some(session) = self.session.as_mut().filter(|_| parts.books[id].starved) {
-            session.suspect();
-        }
         let mut known = true;
-        self.with_purse(parts.books[id].method, |purse| {
-            known = purse.watch(id).is_some();
-            purse.review(now, id, parts);
+        self.with_account(parts.books[id].method, |account| {
+            known = account.usage(id).is_some();
+            account.review(now, id, parts);
         });
         self.subscribed &= known; // The peer may have funded its hold before the lane was added here.
     }
 
     pub fn up(&mut self, now: Time, conn: Conn) {
-        (self.session, self.subscribed) = (Some(Session::new(now, conn)), false);
+        (self.connection, self.subscribed) = (Some(HubConnection::new(now, conn)), false);
     }
 
     pub fn down(&mut self, now: Time, parts: &mut Parts<'_>) {
         let was_up = self.is_up();
-        (self.session, self.trust, self.deposits) =
+        (self.connection, self.trust, self.deposits) =
             (None, Trust::Unchecked(BTreeMap::new()), Deposits::default());
         self.forget_plans(now, parts);
         if was_up {
@@ -152,17 +161,17 @@ impl Teller {
     }
 
     pub fn close(&mut self, cx: &mut Context<'_>) {
-        if let Some(session) = &mut self.session {
-            session.close(cx);
+        if let Some(connection) = &mut self.connection {
+            connection.close(cx);
         }
     }
 
     pub fn on_frame(&mut self, cx: &mut Context<'_>, own: PublicKey, bytes: &[u8], parts: &mut Parts<'_>) {
-        let Some(session) = &mut self.session else { return };
-        session.heard(cx.now.time);
+        let Some(connection) = &mut self.connection else { return };
+        connection.heard(cx.now.time);
         let understood = match FromHub::from_bytes(bytes) {
             Ok(FromHub::Update(update)) => return self.on_update(cx, own, update, parts),
-            Ok(FromHub::Answer { id, reply }) => (session.answered(cx.now.time, id))
+            Ok(FromHub::Answer { id, reply }) => (connection.answered(cx.now.time, id))
                 .ok_or_else(|| "it answered a request that was not made".into())
                 .and_then(|request| self.on_answer(cx, own, request, reply, parts)),
             Ok(FromHub::Unreadable(cause)) => Err(format!("it could not read our frame: {cause}")),
@@ -179,9 +188,9 @@ impl Teller {
         self.deposits.last_line = self.deposits.last_line.max(update.last_line);
         for (asset, balance) in update.balances {
             if let Some(method) = self.method_of(asset)
-                && self.open_purse(method).is_ok()
+                && self.open_account(method).is_ok()
             {
-                self.with_purse(method, |purse| purse.on_balance(cx.now.time, balance));
+                self.with_account(method, |account| account.on_balance(cx.now.time, balance));
             }
         }
         update.holds.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
@@ -271,9 +280,9 @@ impl Teller {
             ));
             return;
         }
-        for (asset, purse) in &mut self.purses {
+        for (asset, account) in &mut self.accounts {
             match subscription.decimals.get(asset) {
-                Some(decimals) => purse.decimals = *decimals,
+                Some(decimals) => account.decimals = *decimals,
                 None => {
                     tracing::warn!(%hub, %asset, "the hub does not keep this asset, so its lanes stay empty")
                 }
@@ -303,7 +312,7 @@ impl Teller {
 
     fn plan_unanswered(&mut self, own: PublicKey) {
         let mut unanswered = Vec::new();
-        self.purses.values().for_each(|purse| purse.outbox.send_unanswered(own, &mut unanswered));
+        self.accounts.values().for_each(|account| account.outbox.send_unanswered(own, &mut unanswered));
         self.planned.extend(unanswered);
     }
 
@@ -327,11 +336,11 @@ impl Teller {
             return;
         };
         let lane = peer.and_then(|peer| parts.books.find(peer, method));
-        self.with_purse(method, |purse| match (order, order.movement(), lane) {
-            (Order::Fund { .. }, _, Some(lane)) => purse.topped_up(now, lane, lasting.is_some()),
+        self.with_account(method, |account| match (order, order.movement(), lane) {
+            (Order::Fund { .. }, _, Some(lane)) => account.topped_up(now, lane, lasting.is_some()),
             (_, Some((key, _)), _) => {
-                purse.outbox.answered(cx, parts, key, outcome);
-                purse.reconsider(now);
+                account.outbox.answered(cx, parts, key, outcome);
+                account.reconsider(now);
             }
             _ => {}
         });
@@ -380,10 +389,10 @@ impl Teller {
             return if is_settled { Ok(()) } else { Err(NoRoom) };
         };
         let is_own_money = if is_receipt {
-            self.open_purse(method)?;
-            let outbox = &mut self.purses.get_mut(&method.asset()).expect("it is open").outbox;
+            self.open_account(method)?;
+            let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
             let owner = self.deposits.book(cx, parts, outbox, method, line)?;
-            self.with_purse(method, |purse| purse.reconsider(cx.now.time));
+            self.with_account(method, |account| account.reconsider(cx.now.time));
             owner == Owner::Node
         } else {
             line.posting.to == Some(own)
@@ -399,10 +408,10 @@ impl Teller {
     /// Orders were lost or refused. Whatever is still to do is found again from the books.
     pub fn forget_plans(&mut self, now: Time, parts: &mut Parts<'_>) {
         self.planned.clear();
-        for purse in self.purses.values_mut() {
-            purse.lanes().for_each(|id| parts.books.touch(id));
-            purse.reconsider(now);
-            self.due = earliest([self.due, purse.due()]);
+        for account in self.accounts.values_mut() {
+            account.lanes().for_each(|id| parts.books.touch(id));
+            account.reconsider(now);
+            self.due = earliest([self.due, account.due()]);
         }
     }
 
@@ -413,8 +422,8 @@ impl Teller {
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
             self.read_on(cx, identity.key);
         }
-        if let Some(session) = &mut self.session {
-            session.end_round(cx);
+        if let Some(connection) = &mut self.connection {
+            connection.end_round(cx);
         }
     }
 
@@ -422,12 +431,12 @@ impl Teller {
         earliest([
             self.next_request_at(),
             self.next_reading_at(),
-            self.session.as_ref().and_then(Session::deadline),
+            self.connection.as_ref().and_then(HubConnection::deadline),
         ])
     }
 
     fn may_ask(&self, channel: Channel) -> bool {
-        let is_idle = self.session.as_ref().is_some_and(|session| session.is_idle(channel));
+        let is_idle = self.connection.as_ref().is_some_and(|connection| connection.is_idle(channel));
         is_idle && self.halted.is_none() && !matches!(self.trust, Trust::WentBack)
     }
 
@@ -448,18 +457,18 @@ impl Teller {
         if self.subscribed && self.planned.is_empty() && batch_is_due {
             self.plan(cx, identity, parts);
         }
-        let Some(session) = &mut self.session else { return };
+        let Some(connection) = &mut self.connection else { return };
         if !self.subscribed {
             self.subscribed = true;
             let lanes = parts.books.iter().filter(|(_, lane)| lane.method.hub() == self.hub);
             let peers: BTreeSet<_> = lanes.map(|(_, lane)| lane.peer).collect();
             let peers = (peers.len() <= MAX_WATCHED_PEERS).then(|| peers.into_iter().collect());
-            session.ask(Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
+            connection.ask(Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
         } else if !self.planned.is_empty() {
             let orders = self.planned.drain(..self.planned.len().min(LARGEST_BATCH)).collect();
             self.progress.sequence += 1;
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
-            session.ask_when_durable(
+            connection.ask_when_durable(
                 cx,
                 Channel::Orders,
                 Request::Batch { sequence: self.progress.sequence, orders },
@@ -468,22 +477,23 @@ impl Teller {
     }
 
     fn read_on(&mut self, cx: &mut Context<'_>, account: PublicKey) {
-        let (Some(session), after) = (&mut self.session, self.progress.line) else { return };
-        match self.deposits.take_report(after, self.purses.values().map(|purse| &purse.outbox)) {
-            Some(report) => session.ask_when_durable(cx, Channel::Statement, Request::Report(report)),
-            None => session.ask(Channel::Statement, Request::Statement { account, after }),
+        let (Some(connection), after) = (&mut self.connection, self.progress.line) else { return };
+        match self.deposits.take_report(after, self.accounts.values().map(|account| &account.outbox)) {
+            Some(report) => connection.ask_when_durable(cx, Channel::Statement, Request::Report(report)),
+            None => connection.ask(Channel::Statement, Request::Statement { account, after }),
         }
     }
 
     fn plan(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        let (mut orders, may_release) = (Vec::new(), cx.now.time >= identity.settled_in_at);
-        for purse in self.purses.values_mut() {
-            purse.collect(cx, parts.books, may_release, &mut orders);
-            purse.spend(cx.now.time, parts, &mut orders);
-            purse.outbox.send_funded(identity.key, &mut orders);
+        let mut orders = Vec::new();
+        for account in self.accounts.values_mut() {
+            if account.due().is_some_and(|due| due <= cx.now.time + PACE) {
+                account.plan(cx, parts, identity.settled_in_at, &mut orders);
+            }
+            account.outbox.send_funded(identity.key, &mut orders);
         }
         self.planned = orders.into();
-        self.due = earliest(self.purses.values().map(Purse::due));
-        self.next_batch = cx.now.time + PACE;
+        self.due = earliest(self.accounts.values().map(HubAccount::due));
+        (self.last_batch, self.next_batch) = (cx.now.time, cx.now.time + PACE);
     }
 }

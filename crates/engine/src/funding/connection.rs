@@ -32,7 +32,7 @@ struct Outstanding {
     stage: Stage,
 }
 
-pub struct Session {
+pub struct HubConnection {
     pub conn: Conn,
     /// By channel.
     outstanding: [Option<Outstanding>; 2],
@@ -42,7 +42,7 @@ pub struct Session {
     ping_at: Time,
 }
 
-impl Session {
+impl HubConnection {
     pub fn new(now: Time, conn: Conn) -> Self {
         let ping_at = now + PING_EVERY;
         Self { conn, outstanding: [None, None], is_closing: false, last_id: 0, heard_at: now, ping_at }

@@ -1,8 +1,5 @@
 //! An account with no income, whose money is all in its holds.
 
-use std::mem;
-
-use tallow_ledger::Order;
 use tallow_money::Total;
 
 use super::world::*;
@@ -20,14 +17,7 @@ fn spent(peers: u8) -> World {
 fn run(world: &mut World, seconds: usize, willing: &[u8]) -> usize {
     let mut sent = 0;
     for _ in 0..seconds * 10 {
-        for (id, most) in mem::take(&mut world.node.machine.ask_release) {
-            if let Some(&peer) = willing.iter().find(|peer| world.id(**peer) == id) {
-                let total = world.hold(NODE, peer).released + most.min(world.lane(peer).sendable());
-                world
-                    .order(peer, Order::Release { payer: key(NODE), asset: method().asset(), total })
-                    .unwrap();
-            }
-        }
+        world.answer_asks(willing);
         world.run(0.1);
         sent += usize::from(world.relay(0, "10"));
     }
@@ -42,14 +32,10 @@ fn f1_a_lane_that_has_run_out_borrows_a_large_packet_every_3_s_however_light_it_
 }
 
 #[test]
-fn f1_a_lender_keeps_four_large_packets() {
+fn f1_a_lender_keeps_a_large_packet() {
     let mut world = spent(2);
-    let mut sent = 0;
-    for _ in 0..6 {
-        assert!(world.send(1, "0.01")); // Or it would be asked for everything, as idle.
-        sent += run(&mut world, 5, &[1]);
-    }
-    assert_eq!((sent, world.lane(1).sendable()), (5, usd("48.94")));
+    let sent = run(&mut world, 40, &[1]);
+    assert_eq!((sent, world.lane(1).sendable()), (8, usd("10")));
 }
 
 #[test]
@@ -58,13 +44,13 @@ fn f1_a_peer_that_does_not_release_is_passed_over() {
 }
 
 #[test]
-fn a_peer_releases_no_more_than_it_is_asked_for() {
+fn a_peer_releases_no_more_than_it_is_asked_for_however_often_it_is_asked() {
     let mut world = World::new(1, "1000");
     world.peer_funds(0, "100");
     world.run(20.0);
-    for (most, released) in [(usd("30"), "30"), (Total::MAX, "100")] {
+    for (total, released) in [(usd("30"), "30"), (usd("30"), "30"), (Total::MAX, "100")] {
         let id = world.id(0);
-        world.node.machine.funding.asked_to_release(id, most);
+        world.node.machine.funding.asked_to_release(id, total);
         world.node.end_round();
         world.run(5.0);
         assert_eq!(world.hold(0, NODE).released, usd(released));
@@ -72,18 +58,7 @@ fn a_peer_releases_no_more_than_it_is_asked_for() {
 }
 
 #[test]
-fn f1_a_lane_that_is_itself_refusing_packets_keeps_eight() {
-    let mut world = spent(2);
-    let mut sent = 0;
-    for _ in 0..9 {
-        world.change(1, |books, id| books.starve(id));
-        sent += run(&mut world, 1, &[1]);
-    }
-    assert_eq!((sent, world.lane(1).sendable()), (1, usd("89")));
-}
-
-#[test]
-fn f1_a_lane_that_cannot_be_funded_takes_no_loans() {
+fn f1_a_lane_that_cannot_be_funded_has_nothing_asked_back_for_it() {
     const WITHOUT_ACCOUNT: u8 = 9;
     for (peer, hold) in [(WITHOUT_ACCOUNT, "100"), (WALLET, "0")] {
         let mut world = World::new(1, "200");

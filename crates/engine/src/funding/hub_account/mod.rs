@@ -1,0 +1,298 @@
+//! One account at one hub, in one asset, and the orders that move its holds towards their targets.
+//!
+//! Orders are computed from the books each time, so none can be lost: whatever a crash or a refusal leaves
+//! undone is found again. Between batches, a lane that changes only brings the next batch forward.
+
+mod capital;
+mod money;
+mod reclaim;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use tallow_journal::Context;
+use tallow_ledger::{Balance, Order};
+use tallow_money::{Method, Round, Total};
+use tallow_wire::{Time, earliest};
+
+use self::money::Claimant;
+use self::reclaim::excess;
+use super::Parts;
+use super::allocator::Allocator;
+use super::need::PacketSizes;
+use super::outbox::Outbox;
+use super::supply::Supply;
+use super::usage::{Decay, Usage, largest_packet};
+use crate::books::{Books, Lane, LaneId, Shortfall};
+use crate::history::Payout;
+use crate::view::{HubAccountView, PayoutWait};
+
+/// How long earnings stay in a hold while the account has money enough.
+const CAPTURE_AFTER: Duration = Duration::from_secs(2);
+/// How long a top-up of under a quarter of the target waits. Each one wakes the peer.
+const TOP_UP_AFTER: Duration = Duration::from_secs(10);
+/// The first wait after the hub refuses a top-up. It doubles up to [`TOP_UP_AFTER`].
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+
+pub struct HubAccount {
+    pub method: Method,
+    /// As the hub last reported them.
+    pub balance: Balance,
+    pub decimals: u8,
+    has_heard: bool,
+    pub outbox: Outbox,
+    capital: Option<Total>,
+    lanes: BTreeMap<LaneId, Usage>,
+    aged_at: Time,
+    sizes: PacketSizes,
+    supply: Supply,
+    allocator: Allocator<Claimant>,
+    /// What peers have released since the last batch.
+    returned: Total,
+    due: Option<Time>,
+    /// When even small top-ups go, and refused ones are tried again.
+    top_up_all_at: Option<Time>,
+    /// A lane is running dry, and there is money for it.
+    is_urgent: bool,
+    retry_after: Duration,
+    short: bool,
+    next_reminder: Time,
+}
+
+/// One lane's part in a batch.
+struct Row {
+    id: LaneId,
+    is_due: bool,
+    /// The top-up that its target, the capital and rule 1 allow.
+    want: Total,
+    grant: Total,
+    /// What its traffic needs of the capital, and other lanes hold.
+    lack: Total,
+}
+
+impl HubAccount {
+    pub fn new(method: Method, decimals: u8) -> Self {
+        Self {
+            method,
+            balance: Balance::default(),
+            decimals,
+            has_heard: false,
+            outbox: Outbox::default(),
+            capital: None,
+            lanes: BTreeMap::new(),
+            aged_at: Time(0),
+            sizes: PacketSizes::default(),
+            supply: Supply::default(),
+            allocator: Allocator::default(),
+            returned: Total::ZERO,
+            due: None,
+            top_up_all_at: None,
+            is_urgent: false,
+            retry_after: FIRST_RETRY,
+            short: false,
+            next_reminder: Time(0),
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        earliest([self.due, self.top_up_all_at])
+    }
+
+    /// Whether the next batch should not wait for its usual turn. Asking resets it.
+    pub fn take_urgency(&mut self) -> bool {
+        mem::take(&mut self.is_urgent)
+    }
+
+    fn wake(&mut self, at: Time) {
+        self.due = earliest([self.due, Some(at)]);
+    }
+
+    pub fn usage(&self, id: LaneId) -> Option<&Usage> {
+        self.lanes.get(&id)
+    }
+
+    pub fn lanes(&self) -> impl Iterator<Item = LaneId> {
+        self.lanes.keys().copied()
+    }
+
+    pub fn set_capital(&mut self, capital: Option<Total>) {
+        self.capital = capital;
+        self.wake(Time(0));
+    }
+
+    pub fn view(&self, books: &Books, hub_up: bool) -> HubAccountView {
+        HubAccountView {
+            method: self.method,
+            hub_up,
+            available: self.balance.available,
+            owed_in_payouts: self.outbox.total(),
+            short: self.short,
+            capital: self.capital,
+            committed: self.committed(books),
+            stranded: self.lanes.iter().map(|(id, usage)| usage.stranded(&books[*id])).sum(),
+        }
+    }
+
+    fn committed(&self, books: &Books) -> Total {
+        self.lanes().map(|id| books[id].committed()).sum()
+    }
+
+    pub fn wait_of(&self, payout: &Payout) -> PayoutWait {
+        self.outbox.wait_of(payout, self.balance.available, self.short)
+    }
+
+    pub fn forget(&mut self, id: LaneId) {
+        self.lanes.remove(&id);
+    }
+
+    pub fn on_balance(&mut self, now: Time, balance: Balance) {
+        (self.balance, self.has_heard) = (balance, true);
+        self.reconsider(now);
+    }
+
+    /// Money has arrived or a payout was queued, so those who wait may now be served.
+    pub fn reconsider(&mut self, now: Time) {
+        if self.short || !self.outbox.is_empty() {
+            self.wake(now);
+        }
+    }
+
+    /// Notes when a lane next needs a batch. It runs for every busy lane in every round.
+    pub fn review(&mut self, now: Time, id: LaneId, parts: &mut Parts<'_>) {
+        let (lane, unit) = (&parts.books[id], Total::unit(self.decimals));
+        let usage = self.lanes.entry(id).or_insert_with(|| Usage::new(lane));
+        let released = usage.observe(now, lane, &mut self.sizes);
+        usage.warn(lane, parts.events);
+        self.returned += released;
+
+        let counters = lane.counters();
+        let uncaptured = counters.earned.saturating_sub(counters.hold_in.captured) >= unit;
+        let releases = usage.to_release(lane) >= unit || counters.released > counters.hold_in.released;
+        let collect_at = if (self.short && uncaptured) || (lane.limits.is_none() && !usage.postponed) {
+            now
+        } else {
+            now + CAPTURE_AFTER
+        };
+        let is_low = !usage.refused && is_low(usage, lane) && lane.room() >= unit;
+        let has_news = is_low || released > Total::ZERO;
+        let is_overfunded = excess(lane) >= unit;
+        self.due = earliest([
+            self.due,
+            (uncaptured || releases).then_some(collect_at),
+            has_news.then_some(now),
+            is_overfunded.then(|| usage.next_ask()),
+        ]);
+        self.is_urgent |= is_low && !self.short && usage.credit.0 <= usage.filled_to.0 / 2;
+        if !is_low && usage.full(lane) >= usage.credit + unit {
+            self.top_up_all_at.get_or_insert(now + TOP_UP_AFTER);
+        }
+        self.ration(now, id, &mut parts.books[id]);
+    }
+
+    pub fn on_shortfall(&mut self, now: Time, lane: &Lane, shortfall: Shortfall) {
+        let usage = self.lanes.entry(shortfall.lane).or_insert_with(|| Usage::new(lane));
+        usage.note_refusal(now, shortfall);
+        self.is_urgent |= shortfall.needed > Total::ZERO && !self.short && !usage.refused;
+    }
+
+    /// While the account is short, a lane that cannot live on its share keeps a reserve.
+    fn ration(&mut self, now: Time, id: LaneId, lane: &mut Lane) {
+        let usage = self.lanes.get_mut(&id).expect("it has been reviewed");
+        // A burst would be over before the next batch finds the account short.
+        let deficit = usage.full(lane).saturating_sub(usage.credit);
+        if !self.short && (!self.has_heard || deficit <= self.balance.available) {
+            return usage.stop_rationing(lane);
+        }
+        let large = self.sizes.within(largest_packet(lane)).large;
+        if self.supply.is_ample(now, usage.weight(lane), large) {
+            usage.stop_rationing(lane);
+        } else {
+            self.due = earliest([self.due, usage.ration(now, lane, large)]);
+        }
+    }
+
+    pub fn asked_to_release(&mut self, now: Time, id: LaneId, total: Total) {
+        if let Some(usage) = self.lanes.get_mut(&id) {
+            (usage.release_to, usage.postponed) = (usage.release_to.max(total), false);
+            self.wake(now);
+        }
+    }
+
+    /// The hub's answer to a top-up. One that is refused for a lasting reason is tried ever less often.
+    pub fn topped_up(&mut self, now: Time, id: LaneId, lasting_refusal: bool) {
+        let Some(usage) = self.lanes.get_mut(&id) else { return };
+        usage.refused = lasting_refusal;
+        if lasting_refusal {
+            self.top_up_all_at = earliest([self.top_up_all_at, Some(now + self.retry_after)]);
+        }
+    }
+
+    /// Captures and releases, then top-ups. Payouts are given their money, and the outbox sends them.
+    pub fn plan(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        release_from: Time,
+        orders: &mut Vec<Order>,
+    ) {
+        let now = cx.now.time;
+        let decay = Decay::after(now.since(mem::replace(&mut self.aged_at, now)));
+        self.lanes.values_mut().for_each(|usage| usage.age(decay));
+        self.due = None;
+        self.collect(cx, parts.books, release_from, orders);
+
+        let mut rows = self.wants(now, parts.books);
+        let shortage = self.grant(now, &mut rows, parts);
+        self.ask_back(now, &rows, shortage, parts);
+        let committed = self.committed(parts.books);
+        for &Row { id, grant, .. } in &rows {
+            if grant > Total::ZERO {
+                let (lane, asset) = (&parts.books[id], self.method.asset());
+                let total = lane.counters().hold_out.funded + grant;
+                orders.push(Order::Fund { payee: lane.peer, asset, total });
+                self.lanes.entry(id).and_modify(|usage| usage.granted(grant, lane, &self.sizes, self.short));
+                parts.books.order(cx, id, total);
+            }
+            self.ration(now, id, &mut parts.books[id]);
+        }
+        self.lanes.values_mut().for_each(|usage| usage.starved = false);
+        let most = self.capital.map(|capital| capital.max(committed));
+        assert!(most.is_none_or(|most| self.committed(parts.books) <= most), "top-ups pass the capital");
+    }
+
+    /// Rule 5. What is under the hub's unit stays in the counters until it adds up.
+    fn collect(
+        &mut self,
+        cx: &mut Context<'_>,
+        books: &mut Books,
+        release_from: Time,
+        orders: &mut Vec<Order>,
+    ) {
+        let (now, asset) = (cx.now.time, self.method.asset());
+        for (&id, usage) in &mut self.lanes {
+            let amount = usage.to_release(&books[id]).round_to(self.decimals, Round::Down);
+            usage.postponed = amount > Total::ZERO && now < release_from;
+            if usage.postponed {
+                self.due = Some(release_from);
+            } else {
+                books.release(cx, id, amount);
+                usage.release_to = Total::ZERO;
+            }
+            let (payer, counters) = (books[id].peer, books[id].counters());
+            let earned = counters.earned.round_to(self.decimals, Round::Down);
+            if earned > counters.hold_in.captured {
+                orders.push(Order::Capture { payer, asset, total: earned });
+            }
+            if counters.released > counters.hold_in.released {
+                orders.push(Order::Release { payer, asset, total: counters.released });
+            }
+        }
+    }
+}
+
+/// Whether a lane has used a quarter of its target, or has refused a bundle.
+fn is_low(usage: &Usage, lane: &Lane) -> bool {
+    let full = usage.full(lane);
+    usage.starved || (full > Total::ZERO && usage.credit.0 <= full.0 - full.0 / 4)
+}

@@ -1,0 +1,135 @@
+//! Divides the hub balance between payouts and top-ups, so that the hub can carry out all that is ordered.
+
+use std::mem;
+use std::time::Duration;
+
+use tallow_money::{Round, Total};
+use tallow_wire::{Time, earliest};
+
+use super::{HubAccount, Row};
+use crate::books::{Lane, LaneId};
+use crate::event::Event;
+use crate::funding::Parts;
+use crate::funding::allocator::{Allocator, Claim};
+use crate::funding::targets::{self, Tier};
+use crate::funding::usage::{RELEASE_WITHIN, Usage, largest_packet};
+
+/// How often the operator is told of a shortage.
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claimant {
+    Payouts,
+    Lane(LaneId),
+}
+
+/// What the holds must give up while the account is short.
+pub(super) struct Shortage {
+    pub lacking: Total,
+    /// Each lane's share of all the money that there is.
+    pub levels: Vec<Total>,
+}
+
+impl HubAccount {
+    pub(super) fn grant(&mut self, now: Time, rows: &mut [Row], parts: &mut Parts<'_>) -> Option<Shortage> {
+        let (decimals, returned) = (self.decimals, mem::take(&mut self.returned));
+        let mut money = self.outbox.spare(self.balance.available);
+        let payouts = self.outbox.want().round_to(decimals, Round::Up);
+        let wanted = payouts + rows.iter().map(|row| row.want).sum::<Total>();
+        let was_short = mem::replace(&mut self.short, wanted > money);
+        if !self.short {
+            self.allocator = Allocator::default();
+            self.outbox.set_aside(payouts);
+            rows.iter_mut().for_each(|row| row.grant = row.want);
+            return None;
+        }
+        if now >= self.next_reminder {
+            self.next_reminder = now + REMIND_EVERY;
+            parts.events.push(Event::AccountShort {
+                method: self.method,
+                balance: self.balance.available,
+                wanted,
+            });
+        }
+
+        // Payouts come first, then the node's own customers. Holds give up only what income will not soon bring.
+        let books = &*parts.books;
+        let in_holds: Total = self.lanes().map(|id| books[id].exposure()).sum();
+        let stranded: Total = self.lanes.iter().map(|(id, usage)| usage.stranded(&books[*id])).sum();
+        let payable = self.outbox.want_within((money + in_holds).saturating_sub(stranded));
+        let expected = self.supply.income(now);
+        let for_payouts = payable.saturating_sub(expected).round_to(decimals, Round::Up);
+        let sum = (money + in_holds).saturating_sub(for_payouts);
+        let large = |lane: &Lane| self.sizes.within(largest_packet(lane)).large;
+        let mut demands = self.demands(now, books, sum, large);
+        for (demand, usage) in demands.iter_mut().zip(self.lanes.values()) {
+            if demand.through(Tier::Customers) <= usage.credit + expected {
+                demand.levels[Tier::Customers as usize] = Total::ZERO;
+            }
+        }
+        // No lane is left without a large packet's credit only so that another has it.
+        if for_payouts == Total::ZERO
+            && demands.iter().all(|demand| demand.through(Tier::Customers) == Total::ZERO)
+        {
+            for (demand, id) in demands.iter_mut().zip(self.lanes()) {
+                demand.held = demand.held.max(books[id].exposure().min(large(&books[id])));
+            }
+        }
+        let fair = targets::divide(sum, &demands);
+
+        // What peers gave back goes to those for whom it was asked.
+        let mut returned = returned.min(money).round_to(decimals, Round::Down);
+        let (mut lacking, paid) = (for_payouts, for_payouts.min(returned));
+        self.outbox.set_aside(paid);
+        (returned, money, lacking) = (returned - paid, money - paid, lacking - paid);
+        for (((row, usage), demand), fair) in rows.iter_mut().zip(self.lanes.values()).zip(demands).zip(&fair)
+        {
+            let stalls_at = usage.stalls_at();
+            let alive =
+                if stalls_at.is_some_and(|at| at <= now) { large(&books[row.id]) } else { Total::ZERO };
+            let lack = alive.max(demand.through(Tier::Customers)).min(*fair).saturating_sub(usage.credit);
+            let lack = lack.round_to(decimals, Round::Up).min(row.want);
+            row.grant = lack.min(returned);
+            (returned, money, lacking) =
+                (returned - row.grant, money - row.grant, lacking + lack - row.grant);
+            self.due = earliest([self.due, stalls_at.filter(|at| *at > now)]);
+        }
+        if expected > Total::ZERO {
+            self.due = earliest([self.due, Some(now + RELEASE_WITHIN)]);
+        }
+
+        // The rest is shared by weight. Payouts weigh as much as all the lanes together, so neither can starve the other.
+        let claim = |(row, usage): (&Row, &Usage)| {
+            let (turn, want) = ((Claimant::Lane(row.id), &self.allocator), row.want);
+            usage.claim(now, turn, &books[row.id], (want, decimals), &self.sizes)
+        };
+        let waiting = rows
+            .iter()
+            .zip(self.lanes.values())
+            .filter(|(row, _)| row.want > Total::ZERO && row.grant == Total::ZERO);
+        let mut claims: Vec<_> = waiting.map(claim).collect();
+        let weight = claims.iter().fold(0, |sum: u64, claim| sum.saturating_add(claim.weight));
+        let want = payouts.saturating_sub(paid);
+        claims.push(Claim {
+            key: Claimant::Payouts,
+            want,
+            least: Total::ZERO,
+            weight,
+            overdue: Duration::MAX,
+        });
+        let grants = self.allocator.allocate(money, decimals, &claims);
+        let income = grants.iter().map(|(_, grant)| *grant).sum::<Total>().saturating_sub(returned);
+        // The balance that a shortage begins with will not come again.
+        let income = if was_short { income } else { Total::ZERO };
+        for (claimant, grant) in grants {
+            match claimant {
+                Claimant::Payouts => self.outbox.set_aside(grant),
+                Claimant::Lane(id) => {
+                    rows[rows.binary_search_by_key(&id, |row| row.id).expect("it claimed")].grant += grant;
+                }
+            }
+        }
+        self.supply.note(now, income, rows.iter().map(|row| row.grant).sum(), weight);
+        Some(Shortage { lacking, levels: fair })
+    }
+}

@@ -1,0 +1,66 @@
+//! What a short account has had to give out in the last few seconds, which is the best guess at the next few.
+
+use std::time::Duration;
+
+use tallow_money::Total;
+use tallow_wire::Time;
+
+const WINDOW: Duration = Duration::from_secs(5);
+/// A lane whose share buys this many large packets in that time can live on it.
+const AMPLE_PACKETS: u128 = 4;
+
+#[derive(Default)]
+pub struct Supply {
+    income: SlidingSum,
+    granted: SlidingSum,
+    /// Of all the lanes that last wanted money.
+    weight: u64,
+}
+
+/// Sums for two fixed windows. The earlier counts for as much of it as a sliding one would cover.
+#[derive(Default)]
+struct SlidingSum {
+    window: u128,
+    current: Total,
+    earlier: Total,
+}
+
+impl Supply {
+    /// `granted` is what went to lanes, whether it was income or came back from other lanes.
+    pub fn note(&mut self, now: Time, income: Total, granted: Total, weight: u64) {
+        self.income.add(now, income);
+        self.granted.add(now, granted);
+        self.weight = weight;
+    }
+
+    pub fn income(&self, now: Time) -> Total {
+        self.income.at(now)
+    }
+
+    /// Whether a lane of this weight can live on its share.
+    pub fn is_ample(&self, now: Time, weight: u64, large: Total) -> bool {
+        let needed = (large.0 * AMPLE_PACKETS).saturating_mul(self.weight.max(weight).into());
+        self.granted.at(now).0.saturating_mul(weight.into()) >= needed
+    }
+}
+
+impl SlidingSum {
+    fn add(&mut self, now: Time, amount: Total) {
+        *self = self.moved_to(now);
+        self.current += amount;
+    }
+
+    fn at(&self, now: Time) -> Total {
+        let (Self { current, earlier, .. }, whole) = (self.moved_to(now), WINDOW.as_millis());
+        current + Total(earlier.0 / whole * (whole - now.since(Time(0)).as_millis() % whole))
+    }
+
+    fn moved_to(&self, now: Time) -> Self {
+        let window = now.since(Time(0)).as_millis() / WINDOW.as_millis();
+        match window - self.window {
+            0 => Self { ..*self },
+            1 => Self { window, current: Total::ZERO, earlier: self.current },
+            _ => Self { window, ..Self::default() },
+        }
+    }
+}

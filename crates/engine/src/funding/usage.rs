@@ -1,0 +1,282 @@
+//! What funding remembers of one lane: how it is used, what its peer has been asked, and what the operator was told.
+//!
+//! None of it is journalled. It decides which lanes are funded first, never how far rule 1 lets them be.
+
+use std::mem;
+use std::time::Duration;
+
+use tallow_money::{Round, Total};
+use tallow_wire::Time;
+
+use super::allocator::{self, Allocator, Claim};
+use super::need::{Need, PacketSizes};
+use super::reserve::Reserve;
+use super::targets::Demand;
+use crate::books::{Lane, Shortfall};
+use crate::event::Event;
+
+/// With this half-life, a steady outflow adds up to a second's worth: several top-ups, even across the world.
+const OUTFLOW_HALF_LIFE: Duration = Duration::from_millis(700);
+/// Traffic counts half as much towards a lane's weight after this long.
+const TRAFFIC_HALF_LIFE: Duration = Duration::from_secs(30);
+/// A lane that this node has not tried to send on for this long is idle.
+const IDLE: Duration = Duration::from_secs(10);
+/// A peer that has not released by then is counted out, and others are asked.
+pub const RELEASE_WITHIN: Duration = Duration::from_millis(600);
+/// How long a refused bundle counts, and how long a peer that has not released is left alone.
+pub const REMEMBER: Duration = Duration::from_secs(5);
+
+/// What is left of the past after some time.
+#[derive(Clone, Copy)]
+pub struct Decay {
+    outflow: f64,
+    traffic: f64,
+}
+
+/// The most credit that a refused bundle has lately needed.
+#[derive(Clone, Copy, Default)]
+struct Wanted {
+    level: Total,
+    until: Time,
+}
+
+#[derive(Default)]
+pub struct Usage {
+    packets_sent: u64,
+    /// The lane's counters, as last seen.
+    owed: Total,
+    earned: Total,
+    released: Total,
+    /// Fulfilled since the last [`Usage::age`]: sent, and both ways.
+    fresh: (Total, Total),
+    outflow: f64,
+    traffic: f64,
+    used_at: Option<Time>,
+    by_customers: Wanted,
+    by_anyone: Wanted,
+    /// When the peer was last asked to release, and for how much, if it has not done so.
+    asked: Option<(Time, Total)>,
+    ignores_asks: bool,
+    need: Need,
+    reserve: Option<Reserve>,
+    told_low: bool,
+    told_loss: Total,
+    /// Funded and not yet spent, as last seen.
+    pub credit: Total,
+    /// The lane's share of the capital, or its hold limit.
+    pub target: Total,
+    /// The credit that its last top-up gave it.
+    pub filled_to: Total,
+    /// A bundle was refused since the last batch.
+    pub starved: bool,
+    /// The peer's hold is to be released up to this total.
+    pub release_to: Total,
+    /// That release had to wait, because the node had only just started.
+    pub postponed: bool,
+    /// The hub refused its last top-up, so the next waits for the timer.
+    pub refused: bool,
+}
+
+impl Decay {
+    pub fn after(span: Duration) -> Self {
+        let left = |half_life| (-span.div_duration_f64(half_life)).exp2();
+        Self { outflow: left(OUTFLOW_HALF_LIFE), traffic: left(TRAFFIC_HALF_LIFE) }
+    }
+}
+
+impl Wanted {
+    fn at(self, now: Time) -> Total {
+        if now < self.until { self.level } else { Total::ZERO }
+    }
+
+    fn raise(&mut self, now: Time, level: Total) {
+        if level >= self.at(now) {
+            *self = Self { level, until: now + REMEMBER };
+        }
+    }
+}
+
+impl Usage {
+    pub fn new(lane: &Lane) -> Self {
+        let counters = lane.counters();
+        let (owed, earned, released) = (counters.owed, counters.earned, counters.hold_out.released);
+        Self {
+            packets_sent: lane.packets_sent,
+            owed,
+            earned,
+            released,
+            target: Total::MAX,
+            ..Self::default()
+        }
+    }
+
+    /// Returns what the peer has released since the last look.
+    pub fn observe(&mut self, now: Time, lane: &Lane, sizes: &mut PacketSizes) -> Total {
+        let counters = lane.counters();
+        let sent = counters.owed - mem::replace(&mut self.owed, counters.owed);
+        let received = counters.earned - mem::replace(&mut self.earned, counters.earned);
+        let released =
+            counters.hold_out.released - mem::replace(&mut self.released, counters.hold_out.released);
+        if sent > Total::ZERO {
+            self.used_at = Some(now);
+            sizes.add(sent, lane.packets_sent - mem::replace(&mut self.packets_sent, lane.packets_sent));
+        }
+        self.fresh = (self.fresh.0 + sent, self.fresh.1 + sent + received);
+        self.credit = lane.exposure();
+        self.need.observe(now, self.credit, sizes.within(largest_packet(lane)));
+        if released > Total::ZERO {
+            self.drop_ask();
+            self.need.released();
+        }
+        // The peer asked because the lane was idle. It asks again if it still wants its money.
+        if self.postponed && received > Total::ZERO {
+            self.release_to = Total::ZERO;
+        }
+        released
+    }
+
+    /// What the peer has asked for, or all that is unused once the lane is closed: a top-up may cross the closing.
+    pub fn to_release(&self, lane: &Lane) -> Total {
+        let total = if lane.limits.is_some() { self.release_to } else { Total::MAX };
+        total.saturating_sub(lane.counters().released).min(lane.unused())
+    }
+
+    pub fn note_refusal(&mut self, now: Time, Shortfall { needed, for_customer, .. }: Shortfall) {
+        (self.used_at, self.starved) = (Some(now), true);
+        self.by_anyone.raise(now, needed);
+        if for_customer {
+            self.by_customers.raise(now, needed);
+        }
+    }
+
+    pub fn age(&mut self, decay: Decay) {
+        let (sent, both_ways) = mem::take(&mut self.fresh);
+        self.outflow = self.outflow * decay.outflow + sent.0 as f64;
+        self.traffic = self.traffic * decay.traffic + both_ways.0 as f64;
+    }
+
+    /// What the lane asks of a sum whose even share for a floor is `floor`.
+    ///
+    /// Only fulfilled traffic raises it for long. What the peer has captured beyond its due counts against it, but for
+    /// as much drift as that traffic explains, so capturing earns no top-up.
+    pub fn demand(&self, now: Time, lane: &Lane, floor: Total) -> Demand {
+        let held = if self.is_stuck(now, lane) { lane.committed() } else { lane.loss() };
+        let Some(limits) = lane.open_limits() else { return Demand { held, ..Demand::default() } };
+        let drift = lane.loss().min(floor + Total(self.traffic as u128));
+        let traffic = self.by_anyone.at(now).max(lane.flying_out.value + Total(self.outflow as u128));
+        let levels = [self.by_customers.at(now), floor, traffic, limits.hold];
+        let levels = levels.map(|level| if level > Total::ZERO { level + drift } else { level });
+        Demand { held, levels, weight: self.weight(lane) }.at_most(limits.hold)
+    }
+
+    /// Whether the lane's credit cannot be had back just now.
+    fn is_stuck(&self, now: Time, lane: &Lane) -> bool {
+        let is_overdue = |(at, _)| (RELEASE_WITHIN..REMEMBER).contains(&now.since(at));
+        lane.limits.is_none() || self.asked.is_some_and(is_overdue)
+    }
+
+    /// What the peer has taken beyond its due, or keeps though it was asked to release it.
+    pub fn stranded(&self, lane: &Lane) -> Total {
+        let kept = self.asked.filter(|_| self.ignores_asks).map_or(Total::ZERO, |(_, amount)| amount);
+        if lane.limits.is_none() { lane.committed() } else { (lane.loss() + kept).min(lane.committed()) }
+    }
+
+    /// What the peer was asked for so lately that it may be on its way.
+    pub fn coming_back(&self, now: Time) -> Total {
+        self.asked.filter(|(at, _)| now.since(*at) < RELEASE_WITHIN).map_or(Total::ZERO, |(_, amount)| amount)
+    }
+
+    pub fn next_ask(&self) -> Time {
+        self.asked.map_or(Time(0), |(at, _)| at + REMEMBER)
+    }
+
+    /// Returns the total up to which the peer is asked to release.
+    pub fn ask_back(&mut self, now: Time, amount: Total) -> Total {
+        self.ignores_asks = self.asked.replace((now, amount)).is_some();
+        self.released + amount
+    }
+
+    /// The peer has released, or the lane has spent what it was asked for.
+    pub fn drop_ask(&mut self) {
+        (self.asked, self.ignores_asks) = (None, false);
+    }
+
+    /// When the lane will have been too long without a large packet's credit, if it lacks that now.
+    pub fn stalls_at(&self) -> Option<Time> {
+        self.need.stalls_at().filter(|_| !self.refused)
+    }
+
+    /// Keeps some of the lane's credit from relayed packets, and says when it will next let some out.
+    pub fn ration(&mut self, now: Time, lane: &mut Lane, large: Total) -> Option<Time> {
+        let hold_limit = lane.open_limits()?.hold;
+        let reserve = self.reserve.get_or_insert_with(|| Reserve::new(now, hold_limit, self.credit, large));
+        reserve.observe(now, self.credit, large, self.starved);
+        lane.reserved = reserve.kept;
+        reserve.next_draw()
+    }
+
+    pub fn stop_rationing(&mut self, lane: &mut Lane) {
+        (self.reserve, lane.reserved) = (None, Total::ZERO);
+    }
+
+    /// Each is given once, and again only after the lane recovers or its loss doubles.
+    pub fn warn(&mut self, lane: &Lane, events: &mut Vec<Event>) {
+        let (peer, method, loss) = (lane.peer, lane.method, lane.loss());
+        let full = self.full(lane).0;
+        if self.credit.0 >= full / 2 {
+            self.told_low = false;
+        } else if self.credit.0 < full / 4 && self.used_at.is_some() && !self.told_low {
+            self.told_low = true;
+            events.push(Event::HoldLow { peer, method, sendable: lane.sendable() });
+        }
+        if loss > self.told_loss + self.told_loss {
+            self.told_loss = loss;
+            events.push(Event::Drift { peer, method, loss });
+        }
+    }
+
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.used_at.is_none_or(|at| now.since(at) >= IDLE)
+    }
+
+    /// The credit that the lane has when it is at its target.
+    pub fn full(&self, lane: &Lane) -> Total {
+        self.target.min(lane.hold_limit())
+    }
+
+    /// The lane's claim for `want` when money is short. An idle lane claims only enough to carry its next packet.
+    pub fn claim<K: Copy + Ord>(
+        &self,
+        now: Time,
+        (key, allocator): (K, &Allocator<K>),
+        lane: &Lane,
+        (want, decimals): (Total, u8),
+        sizes: &PacketSizes,
+    ) -> Claim<K> {
+        let largest = largest_packet(lane).round_to(decimals, Round::Up);
+        let want = match self.is_idle(now) {
+            true if self.credit >= largest => Total::ZERO,
+            true => want.min(largest),
+            false => want,
+        };
+        let lead_after = |grant| allocator.lead_after(key, grant);
+        let packets = sizes.within(largest_packet(lane));
+        let (least, overdue) = self.need.least_grant(now, self.credit, packets, lead_after);
+        Claim { key, want, least: least.round_to(decimals, Round::Up), weight: self.weight(lane), overdue }
+    }
+
+    pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes, short: bool) {
+        self.filled_to = self.credit + grant;
+        self.need.granted(grant, self.credit, sizes.within(largest_packet(lane)), short);
+    }
+
+    /// The hold limit stands in for traffic not yet seen.
+    pub fn weight(&self, lane: &Lane) -> u64 {
+        let hold_limit = lane.limits.map_or(Total::ZERO, |limits| limits.hold);
+        allocator::weight(lane.weight, hold_limit + Total(self.traffic as u128) + self.fresh.1)
+    }
+}
+
+pub fn largest_packet(lane: &Lane) -> Total {
+    lane.open_limits().map_or(Total::ZERO, |limits| limits.largest_packet.total())
+}
