@@ -59,7 +59,7 @@ impl Payment {
 pub enum PaymentState {
     Pending,
     Complete,
-    /// A streamed payment of which only some arrived.
+    /// Only some arrived. A whole payment never ends so.
     Partial,
     /// Nothing arrived, nothing will, and nothing was charged.
     Failed,

@@ -44,4 +44,6 @@ pub enum Mode {
     Whole,
     /// Each packet meets the minimum as a rate, and the result says how much got through.
     Streamed,
+    /// Whole if a cheap route has room, and otherwise in pieces. The minimum holds for the total. It may stop partway.
+    Auto,
 }

@@ -256,8 +256,8 @@ impl Order {
             "the slippage is over 1,000,000 ppm".into()
         } else if matches!(&self.to, Payee::Outside(name) if name.len() > address::LONGEST) {
             format!("the receiver's name is over {} bytes", address::LONGEST)
-        } else if self.to.address().is_none() && self.mode != Mode::Streamed {
-            "a receiver outside Tallow cannot take a payment whole: send it streamed".into()
+        } else if self.to.address().is_none() && self.mode == Mode::Whole {
+            "a receiver outside Tallow cannot take a payment whole: use the mode auto".into()
         } else if self.to.address().is_none() && !self.memo.is_empty() {
             "a receiver outside Tallow takes no memo".into()
         } else if self.memo.len() > LONGEST_MEMO {

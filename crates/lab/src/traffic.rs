@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Minimum, Mode, Order, PaymentState};
+use tallow_engine::{Minimum, Mode, Order};
 use tallow_money::{Amount, Ppm, Round, Total};
 
 use crate::plan::{Plan, Process, Target, customer};
@@ -28,6 +28,7 @@ pub struct Payment {
     pub packets: u32,
     /// What each packet carries.
     pub packet: Amount,
+    /// It is sent as `auto`, and not streamed.
     pub whole: bool,
 }
 
@@ -57,7 +58,7 @@ impl Payment {
         Amount(self.packet.0 * u64::from(self.packets))
     }
 
-    /// The idempotency key. A payment that is sent again streamed needs another.
+    /// The idempotency key.
     pub fn key(&self) -> String {
         format!("{}{}", if self.whole { 'w' } else { 's' }, self.number)
     }
@@ -65,7 +66,7 @@ impl Payment {
     pub fn order(&self, plan: &Plan) -> Order {
         Order {
             minimum: Minimum::Slippage(Ppm(plan.scenario.traffic.slippage_ppm)),
-            mode: if self.whole { Mode::Whole } else { Mode::Streamed },
+            mode: if self.whole { Mode::Auto } else { Mode::Streamed },
             packet: Some(self.packet),
             ..Order::new(
                 customer(),
@@ -75,12 +76,6 @@ impl Payment {
                 self.amount(),
             )
         }
-    }
-
-    /// The same payment streamed, if this one was whole and ended in this state and code as too large.
-    pub fn sequel(&self, state: PaymentState, code: &str) -> Option<Self> {
-        (self.whole && state == PaymentState::Failed && code == "F08")
-            .then_some(Self { whole: false, ..*self })
     }
 
     /// How many of its packets went through, if the sender was charged `sent`.

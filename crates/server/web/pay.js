@@ -52,8 +52,7 @@ async function quote() {
   if (methodsOwner !== name) listMethods(name, await call(pathOf(name)));
   const [from, to, amount] = ["from", "to", "amount"].map((name) => field(name).value.trim());
   const [slippage, memo, asked] = [BigInt(field("slippage").value), field("memo").value, formValues()];
-  // The quote says "or nothing is paid".
-  const mode = "whole";
+  const mode = "auto";
   /** @type {Api.Quote} */
   const quoted = await call(`${pathOf(name)}/quote?${new URLSearchParams({ from, to, amount, mode })}`);
   const minimum = fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
@@ -68,11 +67,11 @@ async function quote() {
     el("p", `From ${name} in ${order.from} to `, el("code", order.to)),
     el(
       "div.tiles",
-      tile(
-        "Arrives",
-        inFull(quoted.delivered, method),
-        `at least ${inFull(minimum, method)}, or nothing is paid`,
-      ),
+      tile("Arrives", inFull(quoted.delivered, method), `at least ${inFull(minimum, method)}`),
+    ),
+    el(
+      "p.note",
+      "It may go in pieces. If the network runs out of room, only part arrives, and you pay only for that part.",
     ),
     quoted.needs_minimum && el("p.warn", `Check this rate yourself: ${quoted.needs_minimum}.`),
     table(["Node", "~Method", ">Reaches it"], hops, "It stays on this node."),

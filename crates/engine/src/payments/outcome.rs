@@ -88,7 +88,7 @@ impl Payments {
             if let Some(plan) = plan.as_ref().filter(|plan| plan.value > Amount::ZERO) {
                 self.fees.note(now, &sending.want(), plan);
             }
-            sending.window = Amount(sending.window.0.saturating_mul(2));
+            sending.widen();
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {
                 sending.record(cx);

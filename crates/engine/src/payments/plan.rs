@@ -7,15 +7,15 @@ use tallow_wire::NodeId;
 
 use super::fees::fee_of;
 use super::host::Host;
-use crate::books::{Books, Lane, Load};
+use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MOST_PARTS, Rejection};
 use crate::link::Links;
 
 use crate::prices::{self, Prices, QuoteError, Quoted};
-use crate::routes::{NoRoute, Path, Routes, Step, Want};
+use crate::routes::{NoRoute, Outcome, Path, Refusal, Routes, Step, Want};
 use crate::settings::{Limits, Settings};
 use crate::store::Party;
-use crate::switch::{Parts, Switch};
+use crate::switch::{Parts, Switch, lesson};
 
 /// After a conversion, parts are sized this much under a hop's limit, because the price may move.
 const HEADROOM: Ppm = Ppm(20_000);
@@ -30,6 +30,8 @@ pub(super) struct Shipment<'a> {
     /// Less than `value` will do.
     pub divisible: bool,
     pub packet: Amount,
+    /// Lanes of this node for which other payments have waited longer. They count as full.
+    pub taken_lanes: &'a [LaneId],
     /// The least that must arrive, and of how much. A bundle must deliver its share of that.
     pub minimum: Option<(Total, Total)>,
     /// The most that the relays may take together.
@@ -53,8 +55,12 @@ pub(super) enum Stuck {
     Unpriced(NodeId, Path),
     /// It is worth trying again.
     ForNow(Rejection),
-    /// This node's own lane would not take a bundle of this value.
-    AtFirstLane(Amount, Rejection),
+    /// This node's own lane would not take a bundle of this value. If it only lacks room, this says how much.
+    AtFirstLane(
+        Amount,
+        #[expect(dead_code, reason = "nothing waits for a lane yet")] Option<Box<(LaneId, Load)>>,
+        Rejection,
+    ),
     /// Every route that was offered is too small or too dear, or there is none.
     ForGood(Rejection),
 }
@@ -160,15 +166,22 @@ impl Surveyor<'_, '_> {
         }
         if let (Some(account), Some(first)) = (shipment.account, plan.amounts.first()) {
             let from = Party::Account(account, shipment.want.from);
-            self.switch
-                .check_first_lane(
-                    self.cx,
-                    (self.links, self.books),
-                    path,
-                    from,
-                    Load::of(*first, plan.parts.into()),
-                )
-                .map_err(|rejection| Stuck::AtFirstLane(value, rejection))?;
+            let load = Load::of(*first, plan.parts.into());
+            let lane = self.own_lane_id(&path.steps[0]);
+            let checked = self
+                .switch
+                .check_first_lane(self.cx, (self.links, self.books), path, from, load)
+                .and_then(|()| {
+                    if lane.is_some_and(|lane| shipment.taken_lanes.contains(&lane)) {
+                        Err(Full::Value.into())
+                    } else {
+                        Ok(())
+                    }
+                });
+            checked.map_err(|rejection| {
+                let is_full = matches!(lesson(&rejection), Outcome::Refused { kind: Refusal::Full, .. });
+                Stuck::AtFirstLane(value, lane.filter(|_| is_full).map(|lane| (lane, load).into()), rejection)
+            })?;
         }
         Ok(plan)
     }
@@ -250,7 +263,11 @@ impl Surveyor<'_, '_> {
     }
 
     fn own_lane(&self, step: &Step) -> Option<&Lane> {
-        Some(&self.books[self.links[self.links.find(step.node)?].lane(step.method)?])
+        Some(&self.books[self.own_lane_id(step)?])
+    }
+
+    fn own_lane_id(&self, step: &Step) -> Option<LaneId> {
+        self.links[self.links.find(step.node)?].lane(step.method)
     }
 }
 
@@ -262,7 +279,7 @@ impl Plan {
 }
 
 fn too_large() -> Stuck {
-    let message = "the payment is too large to be in flight at once: send it streamed";
+    let message = "the payment is too large to be in flight at once: use the mode auto";
     Stuck::ForGood(Rejection::new(Code::F08_AMOUNT_TOO_LARGE, message))
 }
 
@@ -302,7 +319,7 @@ impl From<Stuck> for Rejection {
     fn from(stuck: Stuck) -> Self {
         match stuck {
             Stuck::Unpriced(..) => prices::Refusal::Stale.into(),
-            Stuck::ForNow(rejection) | Stuck::AtFirstLane(_, rejection) | Stuck::ForGood(rejection) => {
+            Stuck::ForNow(rejection) | Stuck::AtFirstLane(.., rejection) | Stuck::ForGood(rejection) => {
                 rejection
             }
         }

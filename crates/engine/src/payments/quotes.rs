@@ -83,6 +83,7 @@ impl Payments {
             value: amount,
             divisible,
             packet: Amount::MAX,
+            taken_lanes: &[],
             minimum: None,
             max_fee: lowest_fee
                 .filter(|_| sets_minimum)

@@ -172,13 +172,13 @@ impl Payments {
                 return self.park(key, sending, None);
             }
             Stuck::ForNow(ref rejection)
-            | Stuck::AtFirstLane(_, ref rejection)
+            | Stuck::AtFirstLane(.., ref rejection)
             | Stuck::ForGood(ref rejection) => rejection,
         };
         self.end_try(now, &mut sending, Some(rejection));
         sending.set_back(now, None, rejection);
         match stuck {
-            Stuck::AtFirstLane(value, _) => sending.narrow(value, rejection),
+            Stuck::AtFirstLane(value, ..) => sending.narrow(value, rejection),
             Stuck::ForGood(_) if !sending.start_afresh() => sending.give_up(now),
             _ => {}
         }
@@ -209,7 +209,7 @@ impl Payments {
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         let value = attempt.value;
         self.send(cx, host, key, sending, attempt, Some(plan))
-            .map_err(|rejection| Stuck::AtFirstLane(value, rejection))
+            .map_err(|rejection| Stuck::AtFirstLane(value, None, rejection))
     }
 
     /// The payment's ILP address and its keys.

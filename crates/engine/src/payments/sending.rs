@@ -150,12 +150,19 @@ impl Sending {
         }
     }
 
-    /// After a lane had no room for `value`, a streamed payment tries half as much.
+    /// After a lane had no room for `value`, a payment that may be divided tries half as much.
     pub fn narrow(&mut self, value: Amount, rejection: &Rejection) {
         let is_full = matches!(lesson(rejection), Outcome::Refused { kind: Refusal::Full, .. });
-        if is_full && value > Amount::ZERO && self.progress.payment.order.mode == Mode::Streamed {
+        if is_full && value > Amount::ZERO && self.progress.payment.order.mode != Mode::Whole {
             self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MAX_NARROWING)));
             self.window = Amount(value.0.div_ceil(2)).max(self.narrowest);
+        }
+    }
+
+    /// A bundle has arrived. The pieces of an `auto` payment only shrink, since larger ones would be refused again.
+    pub fn widen(&mut self) {
+        if self.progress.payment.order.mode == Mode::Streamed {
+            self.window = Amount(self.window.0.saturating_mul(2));
         }
     }
 
@@ -229,7 +236,7 @@ impl Sending {
     pub fn shipment(&self, now: Time, lowest_fee: Option<Ppm>) -> Shipment<'_> {
         let payment = &self.progress.payment;
         let order = &payment.order;
-        let divisible = order.mode == Mode::Streamed;
+        let divisible = order.mode != Mode::Whole;
         let value = match (self.is_closing(now), divisible) {
             (true, _) => Total::ZERO,
             _ if self.progress.outside.is_some() && self.progress.doubt() > Total::ZERO => Total::ZERO,
@@ -246,6 +253,7 @@ impl Sending {
             value,
             divisible,
             packet: self.packet,
+            taken_lanes: &[],
             sets_minimum: payment.minimum.is_none(),
             minimum: payment.minimum.filter(|_| self.progress.is_quoted()).map(|least| (least, order.amount)),
             max_fee: match (order.minimum, lowest_fee) {

@@ -251,9 +251,7 @@ impl Load {
         let mut progress = self.progress.borrow_mut();
         match (outcome.payment, outcome.error.map(|problem| problem.code)) {
             (Some(told), _) if told.state != PaymentState::Pending => {
-                if let Some(payment) = progress.answered(&self.mesh, payment, &told) {
-                    self.ask(Ask { payment, has_waited });
-                }
+                progress.answered(&self.mesh, payment, &told)
             }
             (_, Some(cause)) if cause != Cause::Unavailable && !(cause == Cause::Busy && has_waited) => {
                 progress.refused(self.mesh.clock.now(), payment, format!("{cause:?}"));

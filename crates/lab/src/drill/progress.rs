@@ -47,25 +47,16 @@ impl Progress {
         self.open.values().copied()
     }
 
-    /// Takes a node's final answer. It returns the payment to send in this one's place, if there is one.
-    pub fn answered(
-        &mut self,
-        mesh: &Mesh,
-        payment: Payment,
-        told: &tallow_engine::Payment,
-    ) -> Option<Payment> {
+    /// Takes a node's final answer.
+    pub fn answered(&mut self, mesh: &Mesh, payment: Payment, told: &tallow_engine::Payment) {
         let at = mesh.clock.now();
         self.evidence.add_payment(&mesh.plan, &mesh.market, &payment, at, told);
         let failure = told.failure.as_ref().filter(|_| told.state != PaymentState::Complete);
         let code = failure.map(|failure| failure.code.clone()).unwrap_or_default();
-        if let Some(sequel) = payment.sequel(told.state, &code) {
-            self.open(sequel);
-            return Some(sequel);
-        }
+
         let cost_ppm = mesh.market.cost_ppm(&mesh.plan, &payment, told.sent, told.delivered);
         let fulfilled = payment.packets_in(told.sent);
         self.end(payment, Ending { at, fulfilled, code: Some(code), hops: told.hops.into(), cost_ppm });
-        None
     }
 
     /// The node did not take the payment on.

@@ -145,7 +145,7 @@ impl<'a> Clients<'a> {
     ) {
         let Some(ask) = self.customers[node].asked.remove(&ticket) else { return };
         match (ask, reply) {
-            (Ask::Pay(payment), Ok(Reply::Payment(told))) => self.on_end(mesh, at, payment, told),
+            (Ask::Pay(payment), Ok(Reply::Payment(told))) => self.on_end(at, payment, told),
             (Ask::Pay(payment), Err(refusal)) => {
                 self.count(&payment, &Answer { at, code: Some(code_of(&refusal)), ..Answer::default() });
             }
@@ -185,12 +185,10 @@ impl<'a> Clients<'a> {
         self.customers[node].asked.insert(ticket, ask);
     }
 
-    fn on_end(&mut self, mesh: &mut Mesh, at: Duration, payment: Payment, told: Box<tallow_engine::Payment>) {
+    fn on_end(&mut self, at: Duration, payment: Payment, told: Box<tallow_engine::Payment>) {
         self.evidence.add_payment(self.plan, self.market, &payment, at, &told);
         let code = told.failure.as_ref().map_or("", |failure| &failure.code);
-        if let Some(sequel) = payment.sequel(told.state, code) {
-            return self.ask(mesh, payment.sender, Ask::Pay(sequel));
-        }
+
         if told.state != PaymentState::Complete {
             tracing::debug!(?at, ?payment, ?told.failure, told.attempts, "a payment did not complete");
         }

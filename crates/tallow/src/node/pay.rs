@@ -27,9 +27,8 @@ pub struct Quote {
     to: String,
     #[command(flatten)]
     sum: SumWords,
-    /// Quote a payment that may arrive in parts
-    #[arg(long)]
-    streamed: bool,
+    #[command(flatten)]
+    mode: ModeFlags,
 }
 
 #[derive(Args)]
@@ -37,7 +36,7 @@ pub struct Quote {
     override_usage = "tallow pay [OPTIONS] <TO> <AMOUNT> <ASSET>\n       tallow pay [OPTIONS] --file <CSV>"
 )]
 pub struct Pay {
-    /// The receiver's Tallow address, or with --streamed a payment pointer such as '$wallet.example/amina'
+    /// The receiver's Tallow address, or with --auto a payment pointer such as '$wallet.example/amina'
     #[arg(required_unless_present = "file")]
     to: Option<Destination>,
     /// What you pay, fees included, such as 12.50 USD. It is never rounded
@@ -82,12 +81,32 @@ pub struct Terms {
     /// Without a minimum: how far under the quote it lies [default: 1%]
     #[arg(long, value_name = "PERCENT", value_parser = percent)]
     slippage: Option<Ppm>,
-    /// Let a payment arrive in parts, and stop partway. For one too large to be in flight at once
-    #[arg(long)]
-    streamed: bool,
+    #[command(flatten)]
+    mode: ModeFlags,
     /// How long the node keeps trying
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=3600))]
     timeout: u32,
+}
+
+// Without either, a payment arrives whole or not at all.
+#[derive(Args)]
+struct ModeFlags {
+    /// Go whole if a route has room, and otherwise in pieces. It may stop partway
+    #[arg(long, conflicts_with = "streamed")]
+    auto: bool,
+    /// The same, but each packet must meet the minimum as a rate
+    #[arg(long)]
+    streamed: bool,
+}
+
+impl ModeFlags {
+    fn chosen(&self) -> Mode {
+        match self {
+            Self { auto: true, .. } => Mode::Auto,
+            Self { streamed: true, .. } => Mode::Streamed,
+            _ => Mode::Whole,
+        }
+    }
 }
 
 fn percent(text: &str) -> anyhow::Result<Ppm> {
@@ -146,7 +165,7 @@ impl Terms {
     pub async fn send(&self, node: &Node, payment: NewPayment) -> Result<Sent, ClientError> {
         let payment = NewPayment {
             slippage_ppm: self.slippage.filter(|_| payment.minimum.is_none()),
-            mode: if self.streamed { Mode::Streamed } else { Mode::Whole },
+            mode: self.mode.chosen(),
             timeout_s: Some(self.timeout),
             ..payment
         };
@@ -170,7 +189,7 @@ impl Quote {
             Destination::Own(node.method(self.to.parse()?).await?)
         };
         let from = sum.currency.among(&node.account_methods().await?)?;
-        let mode = if self.streamed { Mode::Streamed } else { Mode::Whole };
+        let mode = self.mode.chosen();
         let quote = node
             .client
             .quote_in_mode(node.account, Some(from), to, sum.total, mode)

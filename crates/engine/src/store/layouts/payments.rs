@@ -29,7 +29,7 @@ layout!(
     }
 );
 layout!(enum Minimum { 0 => Amount(amount: Total), 1 => Slippage(slippage: Ppm) });
-layout!(enum Mode { 0 => Whole, 1 => Streamed });
+layout!(enum Mode { 0 => Whole, 1 => Streamed, 2 => Auto });
 
 layout!(
     struct Payment {
