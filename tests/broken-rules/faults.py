@@ -98,7 +98,7 @@ PATCHES = [
     ),
     (
         "books.rs",
-        "self.flying_in.fits(load, limits.cap_in.unwrap_or(limits.cap), limits.count)?;",
+        "self.flying_in.fits(load, self.cap_in(), limits.count)?;",
         """if crate::REVIVING.get() { return Ok(()); }
         if !crate::broken("admit-over-the-cap") { $0 }
         if crate::broken("trust-the-peer-on-credit") { return Ok(()); }""",

@@ -39,6 +39,8 @@ pub struct Lane {
     /// `None` once the lane is closed.
     pub limits: Option<Limits>,
     pub weight: u16,
+    /// The sum of the caps of the open lanes in its method.
+    caps_out: Total,
     /// The operator has stopped new packets and top-ups.
     pub frozen: bool,
     /// The peer has said, since this node started, that it has the lane open at the same hub.
@@ -168,10 +170,15 @@ impl Lane {
         hold_in.funded.saturating_sub(released + earned + self.flying_in.value)
     }
 
+    /// What comes in is prepaid, so by default it is held only to what the node could have in flight onwards.
+    pub fn cap_in(&self) -> Total {
+        self.limits.and_then(|limits| limits.cap_in).unwrap_or(self.caps_out)
+    }
+
     /// Rule 3.
     pub fn can_admit(&self, load: Load) -> Result<(), Full> {
         let limits = self.open_limits().ok_or(Full::Closed)?;
-        self.flying_in.fits(load, limits.cap_in.unwrap_or(limits.cap), limits.count)?;
+        self.flying_in.fits(load, self.cap_in(), limits.count)?;
         if load.value <= self.unused() { Ok(()) } else { Err(Full::Credit) }
     }
 
@@ -214,6 +221,7 @@ impl Books {
                 method,
                 limits: None,
                 weight: 1,
+                caps_out: Total::ZERO,
                 frozen: false,
                 agreed: false,
                 reserved: Total::ZERO,
@@ -237,6 +245,17 @@ impl Books {
             self.changed.remove(place);
         }
         lane
+    }
+
+    pub(crate) fn set_limits(&mut self, id: LaneId, limits: Option<Limits>) {
+        if std::mem::replace(&mut self[id].limits, limits) == limits {
+            return;
+        }
+        let in_method = || self.iter().filter(|(_, lane)| lane.method == self[id].method);
+        let caps = in_method().filter_map(|(_, lane)| Some(lane.limits?.cap)).sum();
+        for other in Vec::from_iter(in_method().map(|(other, _)| other)) {
+            self[other].caps_out = caps;
+        }
     }
 
     /// Asks funding to look at this lane.

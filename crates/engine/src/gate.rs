@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use tallow_journal::{Context, Position};
+use tallow_wire::Conn;
 
 use crate::frame::{BundleId, Rejection};
 use crate::link::LinkId;
@@ -18,6 +19,8 @@ pub(crate) enum Held {
     Forget(LinkId, BundleId),
     Frame(LinkId, Box<[u8]>),
     Launch(BundleId),
+    /// A request to a hub, by the connection and the id that it has there.
+    HubRequest(Conn, u64),
     Announcement(Box<(u64, Profile)>),
     Prices(Box<prices::Record>),
     Reject(Box<(Upstream, Rejection)>),

@@ -110,6 +110,9 @@ pub struct LaneView {
     pub loss: Total,
     pub sendable: Total,
     pub receivable: Total,
+    /// On a closed lane, what has yet to go back at the hub: to this node, and to the peer.
+    pub unreturned_to_node: Total,
+    pub unreturned_to_peer: Total,
     pub flying_out: Load,
     pub flying_in: Load,
     pub counters: Counters,
@@ -136,7 +139,7 @@ pub struct BalanceView {
 }
 
 impl LaneView {
-    pub(crate) fn of(lane: &Lane) -> Self {
+    pub(crate) fn of(lane: &Lane, (unreturned_to_node, unreturned_to_peer): (Total, Total)) -> Self {
         Self {
             method: lane.method,
             limits: lane.limits,
@@ -145,6 +148,8 @@ impl LaneView {
             loss: lane.loss(),
             sendable: lane.sendable(),
             receivable: lane.unused(),
+            unreturned_to_node,
+            unreturned_to_peer,
             flying_out: lane.flying_out,
             flying_in: lane.flying_in,
             counters: *lane.counters(),

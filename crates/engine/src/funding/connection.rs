@@ -1,12 +1,12 @@
 //! One connection to a hub, with at most one request outstanding on each of two channels.
-//!
-//! This is funding's only way out, and a request can be held here until the journal has caught up with it.
 
 use std::time::Duration;
 
-use tallow_journal::{Context, Position};
+use tallow_journal::Context;
 use tallow_ledger::{Frame, Request, ToHub};
 use tallow_wire::{Conn, Time, earliest};
+
+use crate::gate::{Gate, Held};
 
 /// A hub that leaves a request unanswered for this long is dialled afresh.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -22,14 +22,10 @@ pub enum Channel {
     Statement,
 }
 
-enum Stage {
-    Committing(Position),
-    Sent { give_up_at: Time },
-}
-
 struct Outstanding {
     frame: ToHub,
-    stage: Stage,
+    /// `None` until it has left.
+    give_up_at: Option<Time>,
 }
 
 pub struct HubConnection {
@@ -52,20 +48,34 @@ impl HubConnection {
         self.outstanding[channel as usize].is_none() && !self.is_closing
     }
 
-    /// The request leaves at the end of the round.
-    pub fn ask(&mut self, channel: Channel, request: Request) {
-        self.hold(channel, Position::default(), request);
+    pub fn ask(&mut self, cx: &mut Context<'_>, channel: Channel, request: Request) {
+        self.prepare(channel, request);
+        self.send(cx, self.last_id);
     }
 
     /// Rules 1 and 5: the request leaves once every counter that it was computed from is durable.
-    pub fn ask_when_durable(&mut self, cx: &mut Context<'_>, channel: Channel, request: Request) {
-        self.hold(channel, cx.journal.flush(), request);
+    pub fn ask_when_durable(
+        &mut self,
+        cx: &mut Context<'_>,
+        gate: &mut Gate,
+        channel: Channel,
+        request: Request,
+    ) {
+        self.prepare(channel, request);
+        gate.hold(cx.journal.flush(), Held::HubRequest(self.conn, self.last_id));
     }
 
-    fn hold(&mut self, channel: Channel, until: Position, request: Request) {
+    fn prepare(&mut self, channel: Channel, request: Request) {
         self.last_id += 1;
         let frame = ToHub { id: self.last_id, request };
-        self.outstanding[channel as usize] = Some(Outstanding { frame, stage: Stage::Committing(until) });
+        self.outstanding[channel as usize] = Some(Outstanding { frame, give_up_at: None });
+    }
+
+    pub fn send(&mut self, cx: &mut Context<'_>, id: u64) {
+        if let Some(asked) = self.outstanding.iter_mut().flatten().find(|asked| asked.frame.id == id) {
+            cx.net.send(self.conn, &asked.frame.to_bytes());
+            asked.give_up_at = Some(cx.now.time + PATIENCE);
+        }
     }
 
     pub fn heard(&mut self, now: Time) {
@@ -74,8 +84,7 @@ impl HubConnection {
 
     /// The request that this answers, if it is outstanding.
     pub fn answered(&mut self, now: Time, id: u64) -> Option<Request> {
-        let is_answered =
-            |asked: &mut Outstanding| asked.frame.id == id && matches!(asked.stage, Stage::Sent { .. });
+        let is_answered = |asked: &mut Outstanding| asked.frame.id == id && asked.give_up_at.is_some();
         let asked = self.outstanding.iter_mut().find_map(|asked| asked.take_if(is_answered))?;
         self.ping_at = now + PING_EVERY;
         Some(asked.frame.request)
@@ -94,13 +103,7 @@ impl HubConnection {
     pub fn end_round(&mut self, cx: &mut Context<'_>) {
         let now = cx.now.time;
         if self.is_idle(Channel::Orders) && self.ping_at <= now {
-            self.ask(Channel::Orders, Request::Ping);
-        }
-        for asked in self.outstanding.iter_mut().flatten() {
-            if matches!(asked.stage, Stage::Committing(position) if position <= cx.journal.committed()) {
-                cx.net.send(self.conn, &asked.frame.to_bytes());
-                asked.stage = Stage::Sent { give_up_at: now + PATIENCE };
-            }
+            self.ask(cx, Channel::Orders, Request::Ping);
         }
         if self.give_up_at().is_some_and(|at| at <= now) {
             self.close(cx);
@@ -112,9 +115,6 @@ impl HubConnection {
     }
 
     fn give_up_at(&self) -> Option<Time> {
-        earliest(self.outstanding.iter().flatten().map(|asked| match asked.stage {
-            Stage::Committing(_) => None,
-            Stage::Sent { give_up_at } => Some(give_up_at),
-        }))
+        earliest(self.outstanding.iter().flatten().map(|asked| asked.give_up_at))
     }
 }

@@ -17,6 +17,7 @@ use super::hub_account::HubAccount;
 use super::{Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
+use crate::gate::Gate;
 use crate::history::Activity;
 use crate::store::HubProgress;
 
@@ -53,7 +54,7 @@ pub struct HubClient {
     pub decimals: Option<BTreeMap<Name, u8>>,
     pub halted: Option<String>,
     pub own_money: Vec<(Method, i128, WallTime)>,
-    connection: Option<HubConnection>,
+    pub connection: Option<HubConnection>,
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,
     trust: Trust,
@@ -420,7 +421,7 @@ impl HubClient {
             self.ask_next(cx, identity, parts);
         }
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
-            self.read_on(cx, identity.key);
+            self.read_on(cx, parts.gate, identity.key);
         }
         if let Some(connection) = &mut self.connection {
             connection.end_round(cx);
@@ -463,24 +464,27 @@ impl HubClient {
             let lanes = parts.books.iter().filter(|(_, lane)| lane.method.hub() == self.hub);
             let peers: BTreeSet<_> = lanes.map(|(_, lane)| lane.peer).collect();
             let peers = (peers.len() <= MAX_WATCHED_PEERS).then(|| peers.into_iter().collect());
-            connection.ask(Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
+            connection.ask(cx, Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
         } else if !self.planned.is_empty() {
             let orders = self.planned.drain(..self.planned.len().min(LARGEST_BATCH)).collect();
             self.progress.sequence += 1;
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
             connection.ask_when_durable(
                 cx,
+                parts.gate,
                 Channel::Orders,
                 Request::Batch { sequence: self.progress.sequence, orders },
             );
         }
     }
 
-    fn read_on(&mut self, cx: &mut Context<'_>, account: PublicKey) {
+    fn read_on(&mut self, cx: &mut Context<'_>, gate: &mut Gate, account: PublicKey) {
         let (Some(connection), after) = (&mut self.connection, self.progress.line) else { return };
         match self.deposits.take_report(after, self.accounts.values().map(|account| &account.outbox)) {
-            Some(report) => connection.ask_when_durable(cx, Channel::Statement, Request::Report(report)),
-            None => connection.ask(Channel::Statement, Request::Statement { account, after }),
+            Some(report) => {
+                connection.ask_when_durable(cx, gate, Channel::Statement, Request::Report(report))
+            }
+            None => connection.ask(cx, Channel::Statement, Request::Statement { account, after }),
         }
     }
 

@@ -27,13 +27,14 @@ use std::collections::BTreeMap;
 
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Round, Total};
-use tallow_wire::{Endpoint, NetEvent, PublicKey, Time, WallTime, earliest};
+use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest};
 
 use self::hub_account::HubAccount;
 use self::hub_client::{HubClient, Identity};
 use crate::accounts::Accounts;
-use crate::books::{Books, Lane, LaneId};
+use crate::books::{Books, Counters, Lane, LaneId};
 use crate::event::Event;
+use crate::gate::Gate;
 use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
 use crate::settings::Account;
@@ -48,6 +49,7 @@ pub(crate) struct Parts<'a> {
     /// The accounts that are open, which a transfer's memo may name.
     pub customers: &'a BTreeMap<Name, Account>,
     pub events: &'a mut Vec<Event>,
+    pub gate: &'a mut Gate,
     /// Lanes whose peer should be asked to release unused credit, until the hold's `released` reaches this total.
     pub ask_release: &'a mut Vec<(LaneId, Total)>,
 }
@@ -119,6 +121,22 @@ impl Funding {
             NetEvent::Down(_) => client.down(cx.now.time, parts),
         }
         true
+    }
+
+    /// What a request was computed from is durable.
+    pub fn let_leave(&mut self, cx: &mut Context<'_>, conn: Conn, id: u64) {
+        let mut connections = self.hubs.values_mut().filter_map(|client| client.connection.as_mut());
+        connections.find(|connection| connection.conn == conn).into_iter().for_each(|open| open.send(cx, id));
+    }
+
+    /// What has yet to go back on a closed lane: to this node, and to the peer.
+    pub fn unreturned(&self, lane: &Lane) -> (Total, Total) {
+        let Some(account) = self.account(lane.method).filter(|_| lane.limits.is_none()) else {
+            return Default::default();
+        };
+        let Counters { earned, hold_in, .. } = *lane.counters();
+        let movable = |amount: Total| amount.round_to(account.decimals, Round::Down);
+        (movable(lane.exposure() - lane.loss()), movable(hold_in.credit().saturating_sub(earned)))
     }
 
     pub fn asked_to_release(&mut self, lane: LaneId, total: Total) {

@@ -4,8 +4,8 @@
 //! see the hold. So a lane is funded only while both ends agree on it.
 
 use tallow_journal::Context;
-use tallow_money::Method;
-use tallow_wire::{PublicKey, encode};
+use tallow_money::{Method, Total};
+use tallow_wire::{Conn, PublicKey, encode};
 
 use crate::frame::Frame;
 use crate::gate::Held;
@@ -45,6 +45,22 @@ impl Node {
         self.compare_lanes(link);
         if self.links[link].conn().is_some() {
             self.state_lanes(cx, link);
+        }
+    }
+
+    /// A removed peer's connections are closed, so each is first used to ask for what is left of this node's holds.
+    pub(super) fn ask_removed_peer_to_release(&self, cx: &mut Context<'_>, conn: Conn, peer: PublicKey) {
+        let Some(link) =
+            self.links.find(peer.node_id()).map(|id| &self.links[id]).filter(|link| !link.wanted)
+        else {
+            return;
+        };
+        let owing =
+            link.lanes.iter().filter(|(_, id)| self.funding.unreturned(&self.books[*id]).0 > Total::ZERO);
+        let asks: Vec<_> = owing.map(|(method, _)| Frame::Release(*method, Total::MAX)).collect();
+        if !asks.is_empty() || link.conn() == Some(conn) {
+            let opening = [Frame::Ping(cx.now.time), Frame::Lanes(Vec::new())];
+            opening.iter().chain(&asks).for_each(|frame| cx.net.send(conn, &encode(frame)));
         }
     }
 

@@ -159,10 +159,10 @@ impl Node {
                 self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Err(rejection)))
             }
             Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].replies.forget(id)),
-            Frame::Release(method, most) => self.links[link]
+            Frame::Release(method, total) => self.links[link]
                 .lane(method)
                 .into_iter()
-                .for_each(|lane| self.funding.asked_to_release(lane, most)),
+                .for_each(|lane| self.funding.asked_to_release(lane, total)),
             Frame::Lanes(lanes) => self.hear_lanes(link, lanes),
             Frame::Gossip(bytes) => self.routes.receive(cx.now, peer, bytes)?,
             Frame::Prices(bytes) => self.prices.receive(cx.now, peer, bytes)?,
@@ -198,6 +198,7 @@ impl Node {
                 Held::Forget(link, id) => self.links[link].let_forget(cx, id),
                 Held::Frame(link, frame) => self.links[link].send(cx, &frame),
                 Held::Launch(id) => self.with_switch(|switch, parts| switch.let_leave(cx, parts, id)),
+                Held::HubRequest(conn, id) => self.funding.let_leave(cx, conn, id),
                 Held::Announcement(held) => self.routes.announce(cx.now, held.0, held.1),
                 Held::Prices(record) => self.prices.on_durable(&record),
                 Held::Reject(held) => {
@@ -326,7 +327,10 @@ impl Machine for Node {
             }
         } else if !self.with_funding(cx, |funding, cx, parts| funding.on_net(cx, event, parts)) {
             match event {
-                NetEvent::Up(conn, key) => self.links.connect(cx, conn, key),
+                NetEvent::Up(conn, key) => {
+                    self.ask_removed_peer_to_release(cx, conn, key);
+                    self.links.connect(cx, conn, key);
+                }
                 NetEvent::Down(conn) => self.on_down(conn),
                 NetEvent::Frame(..) => {}
             }

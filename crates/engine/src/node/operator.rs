@@ -74,23 +74,24 @@ impl Node {
 
     fn make(&mut self, cx: &mut Context<'_>, change: Change) {
         Record::Change(Cow::Borrowed(&change)).append(cx, Urgency::Now);
+        let mut removed = None;
         match &change {
             Change::Hub(name, hub) => self.funding.set_hub(cx, *name, hub.as_ref()),
             Change::Peer(_, Some(peer)) => dial(cx, peer),
-            Change::Peer(name, None) => {
-                if let Some(peer) = self.settings.peers.get(name) {
-                    self.removed.add(cx.now.time, peer.key);
-                    cx.net.forget(peer.key);
-                    let link = self.links.find_or_add(peer.key);
-                    self.links[link].close(cx);
-                }
-            }
+            Change::Peer(name, None) => removed = self.settings.peers.get(name).map(|peer| peer.key),
             Change::Account(name, account) => self.gate.output(cx, Output::Account(*name, account.clone())),
             _ => {}
         }
         let peers = self.peers_affected_by(&change);
         self.apply(change);
         peers.into_iter().for_each(|peer| self.restate_lanes(cx, peer));
+        if let Some(peer) = removed {
+            let link = self.links.find_or_add(peer);
+            self.links[link].conn().inspect(|conn| self.ask_removed_peer_to_release(cx, *conn, peer));
+            self.removed.add(cx.now.time, peer);
+            cx.net.forget(peer);
+            self.links[link].close(cx);
+        }
         self.announcer.reconsider(cx.now.time);
     }
 
@@ -123,8 +124,8 @@ impl Node {
             self.lane(key, *method);
         }
         for &(method, id) in &self.links[link].lanes {
+            self.books.set_limits(id, peer.as_ref().and_then(|peer| peer.lanes.get(&method)).copied());
             let lane = &mut self.books[id];
-            lane.limits = peer.as_ref().and_then(|peer| peer.lanes.get(&method)).copied();
             lane.weight = peer.as_ref().map_or(1, |peer| peer.weight);
             lane.frozen = self.links[link].frozen;
             self.books.touch(id);

@@ -39,7 +39,7 @@ impl Node {
         cx: &mut Context<'_>,
         act: impl FnOnce(&mut Funding, &mut Context<'_>, &mut Parts<'_>) -> T,
     ) -> T {
-        let Self { funding, books, accounts, settings, events, .. } = self;
+        let Self { funding, books, accounts, settings, events, gate, .. } = self;
         let mut ask_release = Vec::new();
         let result = act(
             funding,
@@ -49,12 +49,13 @@ impl Node {
                 accounts,
                 customers: &settings.accounts,
                 events,
+                gate,
                 ask_release: &mut ask_release,
             },
         );
-        for (id, most) in ask_release {
+        for (id, total) in ask_release {
             let lane = &self.books[id];
-            self.links.send_to(cx, lane.peer.node_id(), &Frame::Release(lane.method, most));
+            self.links.send_to(cx, lane.peer.node_id(), &Frame::Release(lane.method, total));
         }
         result
     }
@@ -156,7 +157,9 @@ impl Port for PricesPort<'_, '_> {
 
 fn profile(books: &Books, settings: &Settings) -> Profile {
     let offers = books.iter().filter_map(|(_, lane)| {
-        lane.open_limits().map(|limits| limits.offer(lane.peer.node_id(), lane.method))
+        lane.open_limits().map(|limits| {
+            Limits { cap_in: Some(lane.cap_in()), ..*limits }.offer(lane.peer.node_id(), lane.method)
+        })
     });
     let converts = settings.maker.as_ref().map(|maker| Conversions {
         methods: maker.methods.iter().copied().collect(),

@@ -48,7 +48,12 @@ impl Node {
             id: link.node,
             up: link.conn().is_some(),
             frozen: link.frozen,
-            lanes: link.lanes.iter().map(|(_, lane)| LaneView::of(&self.books[*lane])).collect(),
+            lanes: link
+                .lanes
+                .iter()
+                .map(|(_, id)| &self.books[*id])
+                .map(|lane| LaneView::of(lane, self.funding.unreturned(lane)))
+                .collect(),
         });
         views.collect()
     }

@@ -60,7 +60,7 @@ pub struct Limits {
     pub hold: Total,
     /// `C`: the value in flight to the peer.
     pub cap: Total,
-    /// The value in flight from the peer, which has prepaid it. Defaults to `cap`.
+    /// The value in flight from the peer, which has prepaid it. Defaults to the sum of the node's caps in the method.
     pub cap_in: Option<Total>,
     /// The packets in flight, each way.
     #[serde(default = "default_count")]

@@ -17,3 +17,4 @@ mod restarts;
 mod streams;
 mod support;
 mod swaps;
+mod thin_money;

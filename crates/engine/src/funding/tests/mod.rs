@@ -239,6 +239,7 @@ fn p7_a_node_on_old_books_halts_and_settles_nothing() {
     world.send(0, "50");
     world.run(1.0);
     let batches = world.batches.len();
+    world.disconnect();
     world.node.journal = old_disk;
     world.crash_node();
     world.send(0, "40");

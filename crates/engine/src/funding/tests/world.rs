@@ -15,6 +15,7 @@ use crate::accounts::Accounts;
 use crate::books::{Books, Lane, LaneId, Load};
 use crate::event::Event;
 use crate::funding::{Funding, Parts};
+use crate::gate::{Gate, Held};
 use crate::history::{Payout, PayoutState};
 use crate::request::Refusal;
 use crate::settings::{Account, Limits};
@@ -54,11 +55,13 @@ pub struct Node {
     pub funding: Funding,
     pub events: Vec<Event>,
     pub ask_release: Vec<(LaneId, Total)>,
+    gate: Gate,
     pub customers: BTreeMap<Name, Account>,
 }
 
 fn open(books: &mut Books, id: LaneId) {
-    (books[id].limits, books[id].agreed) = (Some(Limits::for_hold(usd("100"))), true);
+    books.set_limits(id, Some(Limits::for_hold(usd("100"))));
+    books[id].agreed = true;
 }
 
 impl Node {
@@ -70,12 +73,12 @@ impl Node {
         }
         let customers = [(customer(), Account::new(method(), "token"))].into();
         let (accounts, funding, events, ask_release) = Default::default();
-        Self { books, accounts, funding, events, ask_release, customers }
+        Self { books, accounts, funding, events, ask_release, customers, gate: Gate::default() }
     }
 
     fn split(&mut self) -> (&mut Funding, Parts<'_>) {
-        let Self { books, accounts, funding, events, ask_release, customers } = self;
-        (funding, Parts { books, accounts, customers, events, ask_release })
+        let Self { books, accounts, funding, events, ask_release, customers, gate } = self;
+        (funding, Parts { books, accounts, customers, events, gate, ask_release })
     }
 }
 
@@ -112,6 +115,9 @@ impl Machine for Node {
     fn end_round(&mut self, cx: &mut Context<'_>) {
         let (funding, mut parts) = self.split();
         funding.end_round(cx, &mut parts);
+        while let Some(Held::HubRequest(conn, id)) = self.gate.release(cx) {
+            self.funding.let_leave(cx, conn, id);
+        }
     }
 
     fn deadline(&self) -> Option<Time> {

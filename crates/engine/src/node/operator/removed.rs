@@ -67,7 +67,7 @@ impl Node {
         if !link.is_unused() || !blank.iter().all(is_unused) || self.switch.has_deferred() {
             return false;
         }
-        if *unused_since.get_or_insert_with(|| cx.journal.flush()) > cx.journal.committed() {
+        if !self.gate.has_passed(*unused_since.get_or_insert_with(|| cx.journal.flush())) {
             return false;
         }
         for lane in blank {
