@@ -36,6 +36,40 @@ Against `ilp-protocol-stream` with a `receiveMax`, the sender kept shrinking its
 until one rounded to nothing. It then retried that R01 for the whole 30 s. Room for under a millionth of the payment now
 counts as none, and R01 is treated as final.
 
+## A packet whose answer is lost
+
+Killing a node while a connector held a packet of 50 left the receiver with 100, since the restart delivered it again. And three
+payments under one secret had the same conditions, so one replayed Fulfill paid for all. Both were seen with real processes.
+
+| Option | Receiver's 50 becomes | Cost |
+|---|---|---|
+| Send again | 100 | |
+| Never send again, and report doubt | 50 | An operator settles every crash by hand |
+| Ask for STREAM's total, and report doubt only if that fails | 50 | One round trip if it arrived, and up to 15 s if it did not |
+
+The third was built. The total turned out to be weak evidence, and each of these rules has a test:
+
+- **Zero may mean nothing.** Some receivers keep no state and answer zero for any stream, and so does one that has restarted. So the
+  question names no stream: only a receiver that remembers ours can give its total. A small first packet would prove the same,
+  but would add a packet to every payment.
+- **Unchanged is not lost** until the packet has expired. A repeat after a restart keeps the first deadline for the same reason.
+- **Other payments move it.** Those that overlap on one address do without it. Giving each its own stream fails at the tenth.
+- **A reply can be replayed.** With fresh conditions but the same sequence numbers, a stale total in the greeting makes an earlier
+  payment look like the lost packet. Each payment's sequence therefore starts at a number of its own.
+
+A wrong turn: the last node first refused to deliver any packet twice. That broke a client whose Fulfill the node had failed to
+write, and who is paid only by being asked again. A bundle now says which it wants. Without a second delivery the connector would
+go unpaid while the customer was charged, so the sender pays it with a bundle that carries its own preimage. It does that only when
+a peer has rejected the packet, since otherwise the first hop may have counted it. A relay can keep that bundle's money, which
+leaves the connector as unpaid as it was. Where there is no such bundle, the sender's node keeps the difference as drift.
+
+## What an F08 names
+
+`@interledger/pay` probes with 1,000 units and repeats the probe until it passes or gets F08, and then does the same with the amount
+named. Naming the balance fixes an account of 50 with the default limit of 100, but not one with a limit of 5,000, whose probe only
+ever met T04. Answering F08 to all that is over the balance would shrink other people's packets for good whenever a connector ran
+low. So only packets of a probe's size get it.
+
 ## Route broadcast
 
 Learned routes could live in memory and expire with their hold-down. They are ordinary journalled routes instead: an
