@@ -47,12 +47,25 @@ pub struct Bundle<'a> {
     pub deadline: Time,
     /// It was sent before, on an earlier connection, so the next hop may have it already.
     pub resent: bool,
+    pub handover: Handover,
     pub method: Method,
     /// The hops after the node that receives this frame.
     pub route: Vec<Hop>,
     pub destination: &'a str,
     #[serde(borrow)]
     pub parts: Vec<Part<'a>>,
+}
+
+/// What the last node does with a bundle that is for one of its ILP clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handover {
+    /// Gives it to the client, and again if it is re-sent after a restart, so that a Fulfill is not lost.
+    #[default]
+    Repeatable,
+    /// Never gives it twice. The sender will ask the receiver whether it arrived.
+    Once,
+    /// Credits the client without asking it: it has carried a packet for which it was not paid.
+    Owed { preimage: [u8; 32] },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

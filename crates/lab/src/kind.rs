@@ -31,7 +31,16 @@ mod tests {
     fn each_kind_matches_its_frame() {
         let (id, deadline, method) = (BundleId(1), Time(0), "USD@hub".parse().unwrap());
         let (route, parts) = Default::default();
-        let bundle = Bundle { id, deadline, resent: false, method, route, destination: "", parts };
+        let bundle = Bundle {
+            id,
+            deadline,
+            resent: false,
+            handover: Default::default(),
+            method,
+            route,
+            destination: "",
+            parts,
+        };
         for (kind, frame) in [
             (Kind::Ping, Frame::Ping(deadline)),
             (Kind::Pong, Frame::Pong(deadline)),

@@ -252,6 +252,7 @@ impl Payments {
             id,
             deadline,
             resent: plan.is_none(),
+            handover: progress.handover(&envelope, &sealed[0].1),
             method: order.from,
             route: attempt.route.clone(),
             destination: &destination,

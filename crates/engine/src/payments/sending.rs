@@ -238,8 +238,8 @@ impl Sending {
         let order = &payment.order;
         let divisible = order.mode != Mode::Whole;
         let value = match (self.is_closing(now), divisible) {
+            _ if let Some(value) = self.progress.value_while_in_doubt() => value,
             (true, _) => Total::ZERO,
-            _ if self.progress.outside.is_some() && self.progress.doubt() > Total::ZERO => Total::ZERO,
             // An outside receiver is first asked for its scale, and then gets one packet at a time.
             _ if let Some(outside) = &self.progress.outside => {
                 outside.scale.map_or(Total::ZERO, |_| self.next_step(self.packet))

@@ -21,6 +21,8 @@ pub(crate) struct Outside {
     pub total: Option<u64>,
     /// Another payment has used the connection while this one did.
     pub is_shared: bool,
+    /// The packet in doubt was rejected by a peer, so neither this node nor the mesh has paid for it.
+    pub is_unpaid: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +36,8 @@ pub(crate) enum Stage {
     AskingByName,
     /// Its total does not show whether the packet arrived.
     Unanswerable,
+    /// It brought this much, in the receiver's units. Its value now goes to the account that carried it.
+    Reimbursing(u64),
     Closing,
     Closed,
 }

@@ -142,7 +142,7 @@ impl Switch {
     }
 
     /// Rule 4. Counts both sides in one record, and answers upstream once that is durable.
-    fn fulfill(
+    pub(super) fn fulfill(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,

@@ -3,12 +3,13 @@
 use tallow_ilp::{Answer, Code, Prepare, Reject, address};
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{NodeId, Time, WallTime};
+use tallow_wire::{NodeId, Time, WallTime, sha256};
 
+use super::Passage;
 use super::{Delivery, Downstream, Flight, MARGIN, Parts, Switch};
 use crate::address::Address;
 use crate::books::{Full, Load};
-use crate::frame::{Bundle, BundleId, Hop, Part, Proof, Rejection};
+use crate::frame::{Bundle, BundleId, Handover, Hop, Part, Proof, Rejection};
 use crate::request::{Output, Refusal, Ticket};
 use crate::routes::{NoRoute, Path, Want};
 use crate::settings::Gateway;
@@ -75,6 +76,7 @@ impl Switch {
             id: self.outgoing_id(self.run.to_le_bytes(), self.client_packets),
             deadline,
             resent: false,
+            handover: Handover::Repeatable,
             method,
             route: path
                 .steps
@@ -190,10 +192,33 @@ pub(super) fn passable(largest_packet: Amount, room: Total) -> Amount {
 }
 
 impl Switch {
-    /// A client is given only what is one ILP packet, and only once. Between Tallow nodes, nothing reads the end of a
-    /// destination.
+    /// For [`Handover::Owed`].
+    pub(super) fn credit_client(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        passage: Passage,
+        (account, method): (Name, Method),
+        bundle: &Bundle<'_>,
+        preimage: [u8; 32],
+    ) -> Result<(), Rejection> {
+        if !matches!(bundle.parts[..], [Part { condition, .. }] if condition == sha256(&preimage)) {
+            return Err(Rejection::new(Code::F05_WRONG_CONDITION, "the preimage does not fit"));
+        }
+        self.check_client_room(parts, account, passage.load_out())?;
+        self.fulfill(
+            cx,
+            parts,
+            passage,
+            Party::Account(account, method),
+            vec![Proof { preimage, data: &[] }],
+        );
+        Ok(())
+    }
+
+    /// A client is given only what is one ILP packet. Between Tallow nodes, nothing reads the end of a destination.
     pub(super) fn check_deliverable(&self, bundle: &Bundle<'_>) -> Result<(), Rejection> {
-        if bundle.resent && self.had_clients {
+        if bundle.resent && bundle.handover == Handover::Once && self.had_clients {
             return Err(Rejection::new(
                 Code::R00_TRANSFER_TIMED_OUT,
                 "the packet may have been delivered before a restart",

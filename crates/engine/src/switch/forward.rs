@@ -14,7 +14,7 @@ use super::{
 };
 use crate::address::{Address, INVITATION_MARK, PAYMENT_MARK};
 use crate::books::{Books, Full, LaneId, Load};
-use crate::frame::{Bundle, BundleId, Frame, Rejection};
+use crate::frame::{Bundle, BundleId, Frame, Handover, Rejection};
 use crate::link::{LinkId, Links};
 use crate::routes::Path;
 use crate::upstream::Upstream;
@@ -55,6 +55,12 @@ impl Switch {
             bundle.convert(method, taken, given);
             match next {
                 Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
+                Next::Away(Downstream::Client { account, method })
+                    if let Handover::Owed { preimage } = bundle.handover =>
+                {
+                    self.credit_client(cx, parts, passage, (account, method), &bundle, preimage)
+                        .map(|()| None)
+                }
                 Next::Away(downstream) => {
                     self.launch(cx, parts, passage, downstream, bundle, largest_in).map(|()| None)
                 }

@@ -173,6 +173,7 @@ impl Layer for Ambusher {
                     id,
                     deadline: clock + expiry,
                     resent: false,
+                    handover: Default::default(),
                     method: ambush.method,
                     route: ambush.route.clone(),
                     destination: "g.accomplice",

@@ -99,6 +99,7 @@ impl Liar {
             id,
             deadline: victim.clocks.0 + now.since(victim.clocks.1) + EXPIRY,
             resent: false,
+            handover: Default::default(),
             method: *dear.0,
             route: vec![Hop { node: self.id, method: *cheap.0, least: Amount(fair.0 + fair.0 / 50) }],
             destination: "g.liar",

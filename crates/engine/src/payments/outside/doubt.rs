@@ -11,7 +11,7 @@ use tallow_ilp::Code;
 use tallow_ilp::stream::Packet;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Name, Total};
-use tallow_wire::{Now, Time, sha256};
+use tallow_wire::{NodeId, Now, Time, sha256};
 
 use super::packets;
 use crate::address::{Address, INVITATION_MARK};
@@ -28,6 +28,9 @@ use crate::switch::LONGEST_EXPIRY;
 
 /// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
 const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
+
+/// After these, the account that carried a packet bears its cost, as it would in any other network.
+const MAX_REIMBURSEMENT_TRIES: u32 = 12;
 
 /// The payments that have not ended, by the hash of their receiver's address.
 #[derive(Debug, Default)]
@@ -53,6 +56,14 @@ impl Connections {
 impl Outside {
     fn connection(&self) -> [u8; 32] {
         sha256(self.details.destination.as_bytes())
+    }
+
+    /// Whether another node's client has carried the packet in doubt for nothing.
+    fn owes_carrier(&self, own_id: NodeId) -> bool {
+        let is_invited = |(_, rest): (Address, &str)| rest.starts_with(INVITATION_MARK);
+        self.is_unpaid
+            && self.exit.0 != own_id
+            && !Address::split(&self.details.destination).is_some_and(is_invited)
     }
 
     fn share(&mut self) {
@@ -94,8 +105,8 @@ impl Sending {
             // Version 1 did not lower it after a Reject.
             *reached = attempt.as_ref().map_or(payment.sent, Attempt::end);
         }
-        if attempt.is_some() {
-            outside.stage = Stage::Asking;
+        if attempt.is_some() && !matches!(outside.stage, Stage::Reimbursing(_)) {
+            (outside.stage, outside.is_unpaid) = (Stage::Asking, false);
         }
     }
 
@@ -172,7 +183,11 @@ impl Payments {
             Stage::Checking if is_unanswerable || sending.is_closing(now) => {
                 self.dismiss_doubt(cx, host, sending)
             }
-            Stage::Checking => {}
+            &Stage::Reimbursing(arrived) if sending.setbacks > MAX_REIMBURSEMENT_TRIES => {
+                self.settle_arrival(cx, host, sending, arrived);
+                return self.review_outside(cx, host, key, sending);
+            }
+            Stage::Checking | Stage::Reimbursing(_) => {}
             Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
                 if !sending.progress.is_abandoned() && (is_unanswerable || is_overdue) {
@@ -200,11 +215,11 @@ impl Payments {
     ) {
         let asked_at = Now { time: since, wall: cx.now.wall - cx.now.time.since(since) };
         match sending.read_total(asked_at, reply) {
-            Finding::Arrived(amount) => {
-                self.charge_doubt(cx, host, sending);
-                sending.count_packet(cx.now.time, Some(amount), packets::total(reply));
+            Finding::Arrived(arrived) if sending.outside().owes_carrier(host.parts.id) => {
+                (sending.outside().stage, sending.setbacks) = (Stage::Reimbursing(arrived), 0);
                 sending.record(cx);
             }
+            Finding::Arrived(arrived) => self.settle_arrival(cx, host, sending, arrived),
             Finding::Lost => {
                 if sending.outside().stage != Stage::Checking {
                     sending.setbacks = 0;
@@ -217,6 +232,42 @@ impl Payments {
                 sending.record(cx);
             }
         }
+    }
+
+    /// A reimbursement is never repeated once it may have got through.
+    pub(super) fn absorb_reimbursement(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+        (attempt, is_repeat): (&Attempt, bool),
+        rejection: Option<&Rejection>,
+        arrived: u64,
+    ) {
+        match rejection {
+            None => _ = self.spend(host, sending, attempt.end()),
+            Some(rejection) if rejection.reject.code.is_temporary() && !is_repeat => sending.setbacks += 1,
+            Some(_) => return self.settle_arrival(cx, host, sending, arrived),
+        }
+        if sending.progress.doubt() == Total::ZERO {
+            self.settle_arrival(cx, host, sending, arrived);
+        } else {
+            sending.record(cx);
+        }
+    }
+
+    /// The packet in doubt brought this much, in the receiver's units.
+    fn settle_arrival(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+        arrived: u64,
+    ) {
+        self.charge_doubt(cx, host, sending);
+        let total = sending.outside().total.map(|known| known + arrived);
+        sending.count_packet(cx.now.time, Some(arrived), total);
+        sending.record(cx);
     }
 
     /// The last packet did not arrive. That is journalled, or a restart would doubt it again.
@@ -271,6 +322,12 @@ impl Progress {
             !outside.is_shared && self.payment.order.to.to_string() != outside.details.destination
         };
         self.payment.sent > Total::ZERO && self.outside.as_deref().is_some_and(is_own)
+    }
+
+    /// What the next bundle may carry, while a packet to an outside receiver is not accounted for.
+    pub(in crate::payments) fn value_while_in_doubt(&self) -> Option<Total> {
+        let outside = self.outside.as_ref().filter(|_| self.doubt() > Total::ZERO)?;
+        Some(if let Stage::Reimbursing(_) = outside.stage { self.doubt() } else { Total::ZERO })
     }
 
     /// Whether an outside receiver is still to be asked or told something before the payment ends.

@@ -6,6 +6,7 @@ use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
 use tallow_money::{Amount, Round, SCALE, Total};
 use tallow_wire::{Now, Time};
 
+use crate::frame::Handover;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::progress::Attempt;
@@ -43,7 +44,7 @@ impl Outside {
                 money,
             ],
             Stage::Checking | Stage::AskingByName => vec![money],
-            Stage::Asking | Stage::Unanswerable => Vec::new(),
+            Stage::Asking | Stage::Unanswerable | Stage::Reimbursing(_) => Vec::new(),
             Stage::Closing | Stage::Closed => {
                 vec![Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() }]
             }
@@ -81,6 +82,15 @@ impl Progress {
     /// for rounding alone.
     pub(super) fn least_to_reach(&self, sent: Total) -> Total {
         self.least(sent, Round::Up).saturating_sub(self.payment.delivered)
+    }
+
+    /// For the bundle whose first part is `sealed`.
+    pub(in crate::payments) fn handover(&self, envelope: &Envelope, sealed: &[u8]) -> Handover {
+        match self.outside.as_ref().map(|outside| outside.stage) {
+            None => Handover::Repeatable,
+            Some(Stage::Reimbursing(_)) => Handover::Owed { preimage: envelope.preimage(sealed) },
+            Some(_) => Handover::Once,
+        }
     }
 
     /// Readies an outside payment for a new attempt or a repeated one, and gives the packet's deadline.

@@ -51,6 +51,7 @@ impl Payments {
             expires: WallTime(0),
             total: None,
             is_shared: false,
+            is_unpaid: false,
         })))
     }
 
@@ -68,6 +69,16 @@ impl Payments {
         let rejection = outcome.rejection().filter(|_| reply.is_none());
         match (outcome, &reply) {
             _ if stage == Stage::Closing => {}
+            _ if let Stage::Reimbursing(arrived) = stage => {
+                self.absorb_reimbursement(
+                    cx,
+                    host,
+                    sending,
+                    (attempt, plan.is_none()),
+                    outcome.rejection(),
+                    arrived,
+                );
+            }
             (Outcome::Fulfilled(_), _) if has_money => {
                 self.spend(host, sending, attempt.end());
                 sending.paid(now, attempt, reply.as_ref());
@@ -83,7 +94,12 @@ impl Payments {
                 match sending.outside().stage_after(attempt, plan.is_none(), rejection) {
                     _ if !has_money => {}
                     Stage::Paying => self.dismiss_doubt(cx, host, sending),
-                    stage => sending.outside().stage = stage,
+                    stage => {
+                        let outside = sending.outside();
+                        // A peer keeps its Fulfill until well after the expiry, but a later repeat proves nothing.
+                        let was_in_time = cx.now.wall - now.since(since) < outside.expires;
+                        (outside.stage, outside.is_unpaid) = (stage, was_in_time && rejection.distance > 0);
+                    }
                 }
             }
             _ if stage == Stage::Paying => sending.greeted(now, reply.as_ref()),

@@ -100,10 +100,13 @@ layout!(
         total: Option<u64>,
         #[since(2, false)]
         is_shared: bool,
+        #[since(2, false)]
+        is_unpaid: bool,
     }
 );
 layout!(enum Stage {
     0 => Paying, 1 => Checking, 2 => Asking, 3 => AskingByName, 4 => Unanswerable, 5 => Closing, 6 => Closed,
+    7 => Reimbursing(arrived: u64),
 });
 layout!(
     struct StreamDetails {

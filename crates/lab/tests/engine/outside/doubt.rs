@@ -202,7 +202,8 @@ fn a_packet_that_arrived_during_a_crash_is_not_sent_again() {
             world.restart(Process::Node(victim));
             world.assert_paid_once("key");
             // With the connector on the sender's own node, one account is both.
-            assert_eq!(gain(&mut world.rig, 0), if exit == 0 { 0 } else { -i128::from(units(50).0) });
+            let moved = if exit == 0 { 0 } else { i128::from(units(50).0) };
+            assert_eq!([0, 2].map(|node| gain(&mut world.rig, node)), [-moved, moved], "victim {victim}");
         }
     }
 }
@@ -261,6 +262,30 @@ fn a_connector_that_delivers_and_then_rejects_does_not_get_the_receiver_paid_twi
         world.receive(&prepare).unwrap();
         world.answer(id, Err(Reject::new(code, "", "")));
         world.assert_paid_once("key");
+        assert_eq!((gain(&mut world.rig, 2), drift(&mut world.rig, 0, 1)), (units(50).0.into(), Total::ZERO));
+    }
+}
+
+#[test]
+fn a_crash_while_the_connector_is_reimbursed_pays_nobody_twice() {
+    for (step, victim) in (0..40).flat_map(|step| [0, 1, 2].map(|victim| (step, victim))) {
+        let mut world = World::new(2, Counting::Remembers);
+        world.pay("key");
+        let (id, prepare) = world.hold_money();
+        world.receive(&prepare).unwrap();
+        world.answer(id, Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")));
+        let (id, question) = world.carry(|_, delivery| delivery.cloned());
+        let answer = world.receive(&question);
+        world.answer(id, answer);
+        world.rig.run(Duration::from_micros(step * 500));
+        world.restart(Process::Node(victim));
+        world.assert_paid_once("key");
+        let moved = i128::from(units(50).0);
+        assert_eq!(
+            [0, 2].map(|node| gain(&mut world.rig, node)),
+            [-moved, moved],
+            "step {step}, victim {victim}"
+        );
     }
 }
 
