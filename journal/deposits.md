@@ -55,6 +55,7 @@ of about 31. Times are for the whole `tallow ledger` command, which waits for th
 | A customer's deposit, on an idle hub | | 0.04 s |
 | The same, while 20 accounts send cents with no memo, a customer's name or an unknown one | 44 s | 0.08 to 0.14 s |
 | The same, while 200 strangers stream Pings | 5 s | 0.04 s |
+| The same, while 16,416 made-up keys greet from the command's own address, and then idle | No connection | 0.04 to 0.3 s, but 3.9 s for one of eight |
 | 200 deposits, 16 at a time | One in nine failed | All succeed, in 1.7 s |
 | A statement of 700,000 lines | Aborted under a limit of 1 GiB | 18 MiB, 7 s |
 

@@ -101,6 +101,8 @@ pub struct LaneView {
     pub method: Method,
     /// `None` once the lane is closed.
     pub limits: Option<Limits>,
+    /// The peer has said that it has the lane open at the same hub. Until then it is not funded.
+    pub agreed: bool,
     /// The most that the peer can cost: the hold limit plus the cap. What was funded under a higher limit
     /// stays exposed until it is spent or released, and the bound shows that too.
     pub bound: Total,
@@ -143,6 +145,7 @@ impl LaneView {
         Self {
             method: lane.method,
             limits: lane.limits,
+            agreed: lane.agreed,
             bound: lane.limits.map_or(Total::ZERO, |limits| limits.bound()).max(lane.exposure()),
             exposure: lane.exposure(),
             loss: lane.loss(),
