@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
 import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { kill } from "../interop/support/processes.js";
 import { launch, open, screenshot, shown, TALLOW } from "./support.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -179,4 +180,17 @@ test("a pending payment stays on screen through a reload, and while its node is 
   await shown(page, "#outbox", "Paid 7.00 USD");
   const { delivered } = await amina.call("GET", `/payments/${key}`);
   assert.equal((await bruno.balance()) - before, units(delivered));
+});
+
+test("when both mirrors are down it says so, and does not blame the node", async (t) => {
+  const page = await open(t, browser, `${west.url}/console/#token=${west.token}`);
+  await shown(page, ".tile", "2 of 2 mirrors");
+  await Promise.all(west.children.slice(0, 2).map(kill));
+  void west.call("POST", "/v1/accounts/amina/credits", { key: randomUUID(), amount: "1" }).catch(() => {});
+  await shown(page, "[role=alert]", /mirror/);
+  await page.reload();
+  await shown(page, ".tile", "0 of 2 mirrors");
+  await shown(page, "[role=alert]", /mirror/);
+  assert.doesNotMatch(await page.locator("#app").innerText(), /no answer from the server/);
+  await screenshot(page, "mirrors-down");
 });

@@ -13,8 +13,17 @@ use crate::{Hub, Line, Movement, MovementKey, Posting};
 const IMPORTED_PER_ROUND: usize = 4096;
 
 impl Hub {
-    pub(crate) fn start_operator(&mut self, cx: &mut Context<'_>) {
+    /// The old key is refused from its next request. A hub that has started must then [`Hub::record_operator`].
+    pub fn set_operator(&mut self, key: PublicKey) {
+        self.settings.operator = key;
+    }
+
+    pub fn record_operator(&mut self, cx: &mut Context<'_>) {
         self.note_operator(cx, self.settings.operator);
+    }
+
+    pub(crate) fn start_operator(&mut self, cx: &mut Context<'_>) {
+        self.record_operator(cx);
         if !self.ledger.has_imported_keys() {
             self.to_import = self.ledger.accounts().map(|(key, account)| (*key, account.lines)).collect();
             self.import_keys(cx);

@@ -18,14 +18,22 @@ use super::places::Holder;
 use super::{Api, ApiError, Cause, ask};
 
 /// The node's operator.
-pub struct Operator;
+pub struct Operator {
+    token: String,
+    /// The request needs no more than the read token.
+    only_reads: bool,
+}
 
 /// The owner of the account in the path, or the operator on its behalf.
 pub struct Customer {
     pub name: Name,
     pub account: Arc<Account>,
-    /// The account's token, unless the operator's was used.
-    token: Option<TokenHash>,
+    caller: Caller,
+}
+
+enum Caller {
+    Owner(TokenHash),
+    Operator(Operator),
 }
 
 /// The same, except that the operator may also name an account that is closed.
@@ -46,13 +54,22 @@ fn unauthorized() -> ApiError {
 
 impl Operator {
     fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
-        let token = bearer(&request.headers);
-        let may_read = || api.config.read_token.as_ref().is_some_and(|read| read.matches(token));
-        match request.method {
-            _ if api.config.admin_token.matches(token) => Ok(Self),
-            _ if !may_read() => Err(unauthorized()),
-            Method::GET | Method::HEAD => Ok(Self),
-            _ => Err(ApiError::new(Cause::Forbidden, "the read token changes nothing: use the admin token")),
+        let only_reads = matches!(request.method, Method::GET | Method::HEAD);
+        let operator = Self { token: bearer(&request.headers).into(), only_reads };
+        operator.renew(api).map(|()| operator)
+    }
+
+    /// For a connection that lasts: it ends when its token is replaced.
+    pub fn renew(&self, api: &Api) -> Result<(), ApiError> {
+        let config = &api.settings.borrow().config;
+        let is_reader = || config.read_token.as_ref().is_some_and(|read| read.matches(&self.token));
+        match self.only_reads {
+            _ if config.admin_token.matches(&self.token) => Ok(()),
+            _ if !is_reader() => Err(unauthorized()),
+            true => Ok(()),
+            false => {
+                Err(ApiError::new(Cause::Forbidden, "the read token changes nothing: use the admin token"))
+            }
         }
     }
 }
@@ -62,13 +79,15 @@ impl Customer {
     fn admit(api: &Api, name: Name, token: &str) -> Result<Self, ApiError> {
         let offered = TokenHash::of(token);
         let account = api.directory.unlock(name, &offered).filter(|_| !token.is_empty());
-        account.map(|account| Self { name, account, token: Some(offered) }).ok_or_else(unauthorized)
+        account.map(|account| Self { name, account, caller: Caller::Owner(offered) }).ok_or_else(unauthorized)
     }
 
     /// For a connection that lasts: it ends when its token is replaced or its account is removed.
     pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
-        let still_opens =
-            |account: &Arc<Account>| self.token.is_none_or(|token| token == account.token_sha256);
+        let still_opens = |account: &Arc<Account>| match &self.caller {
+            Caller::Owner(token) => *token == account.token_sha256,
+            Caller::Operator(operator) => operator.renew(api).is_ok(),
+        };
         self.account = api.directory.get(self.name).filter(still_opens).ok_or_else(unauthorized)?;
         Ok(())
     }
@@ -112,8 +131,8 @@ async fn admit_to_account(api: &Arc<Api>, request: &mut Parts) -> Result<(Name, 
     // Until the node is ready the directory is empty, and a good token would look bad.
     api.node.ready()?;
     let customer = Customer::admit(api, name, bearer(&request.headers)).map(Some).or_else(|_| {
-        Operator::admit(api, request)?;
-        Ok::<_, ApiError>(api.directory.get(name).map(|account| Customer { name, account, token: None }))
+        let caller = Caller::Operator(Operator::admit(api, request)?);
+        Ok::<_, ApiError>(api.directory.get(name).map(|account| Customer { name, account, caller }))
     })?;
     Holder::Account(name).claim(request);
     Ok((name, customer))

@@ -24,7 +24,7 @@ use super::{Api, ApiError, Cause, Routes, Shared};
 use crate::events::{Cursor, Event, Follower, WebhookView};
 
 /// For each account, and for the operator.
-const MOST_STREAMS: usize = 8;
+const MAX_STREAMS: usize = 8;
 /// A quiet stream repeats its cursor this often, so that proxies keep it open and a client that has gone is noticed.
 const HEARTBEAT: Duration = Duration::from_secs(15);
 const LATEST_NOTICES: usize = 100;
@@ -54,8 +54,19 @@ pub struct Streams(Mutex<HashMap<Option<Name>, usize>>);
 
 struct Listener {
     api: Arc<Api>,
-    customer: Option<Customer>,
+    reader: Reader,
     follower: Follower,
+}
+
+enum Reader {
+    Operator(Operator),
+    Customer(Customer),
+}
+
+impl Reader {
+    fn account(&self) -> Option<Name> {
+        if let Self::Customer(customer) = self { Some(customer.name) } else { None }
+    }
 }
 
 /// Every account's events, and the node's notices
@@ -66,13 +77,13 @@ struct Listener {
     responses((status = OK, body = String, content_type = "text/event-stream")),
 )]
 async fn all_events(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
     Query(resume): Query<Resume>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     api.node.ready()?;
-    Listener::new(api, None, resume.cursor(&headers)?)?.respond().await
+    Listener::new(api, Reader::Operator(operator), resume.cursor(&headers)?)?.respond().await
 }
 
 /// The account's finished and received payments, credits and payouts, as they happen
@@ -88,7 +99,7 @@ async fn account_events(
     Query(resume): Query<Resume>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    Listener::new(api, Some(customer), resume.cursor(&headers)?)?.respond().await
+    Listener::new(api, Reader::Customer(customer), resume.cursor(&headers)?)?.respond().await
 }
 
 /// The latest 100 events that moved no money, newest first
@@ -133,10 +144,10 @@ impl Streams {
     fn open(&self, account: Option<Name>) -> Result<(), ApiError> {
         let mut counts = self.counts();
         let count = counts.entry(account).or_default();
-        if *count == MOST_STREAMS {
+        if *count == MAX_STREAMS {
             return Err(ApiError::new(
                 Cause::Busy,
-                format!("{MOST_STREAMS} such streams are open: close one"),
+                format!("{MAX_STREAMS} such streams are open: close one"),
             ));
         }
         *count += 1;
@@ -152,10 +163,10 @@ impl Streams {
 }
 
 impl Listener {
-    fn new(api: Arc<Api>, customer: Option<Customer>, after: Option<Cursor>) -> Result<Self, ApiError> {
-        let account = customer.as_ref().map(|customer| customer.name);
+    fn new(api: Arc<Api>, reader: Reader, after: Option<Cursor>) -> Result<Self, ApiError> {
+        let account = reader.account();
         api.streams.open(account)?;
-        Ok(Self { follower: api.events.follow(account, after), api, customer })
+        Ok(Self { follower: api.events.follow(account, after), api, reader })
     }
 
     /// The first read comes before the status, so that a bad cursor is refused like any other bad request.
@@ -167,13 +178,16 @@ impl Listener {
         Ok((headers, Body::from_stream(first.chain(rest))).into_response())
     }
 
-    /// The stream ends once the customer's token no longer opens it.
+    /// The stream ends once its token no longer opens it.
     async fn next(&mut self) -> Option<io::Result<Vec<u8>>> {
         let (heartbeat, mut events) = (Instant::now() + HEARTBEAT, Vec::new());
         while events.is_empty() && timeout_at(heartbeat, self.follower.wait()).await.is_ok() {
             events = self.follower.read().await.map_err(unreadable).ok()?;
         }
-        self.customer.as_mut().map_or(Ok(()), |customer| customer.renew(&self.api)).ok()?;
+        match &mut self.reader {
+            Reader::Operator(operator) => operator.renew(&self.api).ok()?,
+            Reader::Customer(customer) => customer.renew(&self.api).ok()?,
+        }
         Some(self.write(&events))
     }
 
@@ -194,6 +208,6 @@ impl Listener {
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        self.api.streams.close(self.customer.as_ref().map(|customer| customer.name));
+        self.api.streams.close(self.reader.account());
     }
 }

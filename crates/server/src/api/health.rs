@@ -1,20 +1,33 @@
 //! What is wrong with the node, and how a request ends that would wait on a journal which cannot commit.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tallow_engine::{Reply, Request};
+use serde::{Deserialize, Serialize};
+use tallow_engine::{Reply, Request, Status};
 use tallow_journal::JournalStatus;
 use tokio::time::sleep;
+use utoipa::ToSchema;
 
-use super::{Api, ApiError, Cause};
+use super::{Api, ApiError, Cause, ask};
 use crate::handle::{FromParty, Party};
 
 /// A journal that has committed nothing for this long has stalled.
 const STALL: Duration = Duration::from_secs(2);
 /// A request that changes something rides out a shorter stall, since giving up leaves its outcome unknown.
 const LONG_STALL: Duration = Duration::from_secs(30);
-const CHECK_EVERY: Duration = Duration::from_millis(500);
+
+/// What `/v1/status` answers.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    #[serde(flatten)]
+    pub status: Status,
+    #[schema(value_type = Object)]
+    pub journal: JournalStatus,
+    /// What is wrong, in sentences. It is empty when all is well.
+    pub problems: Vec<String>,
+}
 
 impl Api {
     pub(super) async fn ask(&self, request: Request) -> Result<Reply, ApiError> {
@@ -28,10 +41,11 @@ impl Api {
         if only_reads && self.was_stalled.load(Relaxed) {
             self.check_commits(STALL).await?;
         }
+        let patience = if only_reads { STALL } else { LONG_STALL };
         let stall = async {
             loop {
-                sleep(CHECK_EVERY).await;
-                if let Err(stalled) = self.check_commits(if only_reads { STALL } else { LONG_STALL }).await {
+                sleep(patience / 4).await;
+                if let Err(stalled) = self.check_commits(patience).await {
                     return stalled;
                 }
             }
@@ -45,9 +59,35 @@ impl Api {
 
     /// Whether the node has caught up with its mirrors, and can commit.
     pub(super) async fn check_ready(&self) -> Result<(), ApiError> {
-        self.node.ready()?;
-        let Ok(journal) = self.journal.ask(()).await else { return Ok(()) };
-        obstacle(&journal).map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+        let journal = self.journal.ask(()).await.unwrap_or_default();
+        let cause = match (self.node.ready(), &journal.waiting_for) {
+            (Err(_), Some(what)) => Some(format!("the node is starting, and waiting for {what}")),
+            (ready, _) => ready.map(|()| obstacle(&journal))?,
+        };
+        cause.map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+    }
+
+    /// While nothing commits, its counts may include work that is not durable.
+    pub(super) async fn health(&self) -> Result<Health, ApiError> {
+        let durable = async {
+            self.check_ready().await?;
+            Ok::<_, ApiError>(*ask!(self, Request::Status => Status))
+        };
+        let status = match durable.await {
+            Ok(status) => status,
+            Err(error) if self.node.ready().is_err() => return Err(error),
+            Err(error) => self.status.ask(()).await?.ok_or(error)?,
+        };
+        let journal = self.journal.ask(()).await?;
+        let mirrors = journal.mirrors.iter().filter(|mirror| !mirror.connected || !mirror.caught_up);
+        let mirrors = mirrors.map(|mirror| {
+            format!("mirror {} is {}", mirror.key, if mirror.connected { "behind" } else { "down" })
+        });
+        let hubs =
+            status.hub_accounts.iter().filter(|account| !account.hub_up).map(|account| account.method.hub());
+        let hubs = BTreeSet::from_iter(hubs).into_iter().map(|hub| format!("hub {hub} is down"));
+        let problems = obstacle(&journal).into_iter().chain(mirrors).chain(hubs).collect();
+        Ok(Health { status, journal, problems })
     }
 
     async fn check_commits(&self, patience: Duration) -> Result<(), ApiError> {
@@ -65,7 +105,7 @@ fn only_reads(request: &Request) -> bool {
 }
 
 /// Why the journal cannot commit, if it cannot. It can do without one copy.
-pub fn obstacle(journal: &JournalStatus) -> Option<String> {
+fn obstacle(journal: &JournalStatus) -> Option<String> {
     let (down, all) =
         (journal.mirrors.iter().filter(|mirror| !mirror.connected).count(), journal.mirrors.len());
     if down > 1 {

@@ -132,7 +132,7 @@ async fn public_spsp(State(api): Shared, Path(name): Path<String>) -> impl IntoR
     responses((status = OK, body = SpspResponse, content_type = "application/spsp4+json")),
 )]
 async fn bare_spsp(State(api): Shared) -> impl IntoResponse {
-    (CORS_HEADERS, invite_anyone(&api, api.config.pointer_account))
+    (CORS_HEADERS, invite_anyone(&api, api.settings.borrow().config.pointer_account))
 }
 
 /// Lets a web page ask the pointer

@@ -20,9 +20,11 @@ use tallow_net::FileLimit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::ApiSettings;
 use super::places::{Place, Places};
 use crate::config::TlsConfig;
 
@@ -40,24 +42,23 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    settings: watch::Receiver<ApiSettings>,
     workers: Option<Handle>,
 }
 
 impl Listener {
-    pub fn new(socket: std::net::TcpListener, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
+    pub fn new(
+        socket: std::net::TcpListener,
+        settings: watch::Receiver<ApiSettings>,
+    ) -> anyhow::Result<Self> {
         socket.set_nonblocking(true)?;
         // The standard library leaves room for 128 to wait. Any more that come at once would lose a second each.
         rustix::net::listen(&socket, MAX_CONNECTIONS as i32)?;
         let address = socket.local_addr()?;
-        if tls.is_none() && !address.ip().is_loopback() {
+        if settings.borrow().tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
         }
-        Ok(Self {
-            socket: TcpListener::from_std(socket)?,
-            tls: tls.map(acceptor).transpose()?,
-            workers: None,
-        })
+        Ok(Self { socket: TcpListener::from_std(socket)?, settings, workers: None })
     }
 
     pub async fn serve(mut self, router: Router) -> Infallible {
@@ -70,7 +71,8 @@ impl Listener {
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from))) {
                 Ok((stream, from)) if files.allows_caller(&stream) => {
                     let place = Arc::new(places.take(from.ip().into()).await);
-                    let connection = connect(stream, self.tls.clone(), router.clone(), place.clone());
+                    let connection =
+                        connect(stream, self.settings.borrow().tls.clone(), router.clone(), place.clone());
                     self.runtime_for(places.taken()).spawn(async move {
                         let ended = tokio::select! {
                             ended = connection => ended,
@@ -120,7 +122,7 @@ fn start_workers() -> Handle {
     }
 }
 
-fn acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+pub(super) fn acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     let chain = CertificateDer::pem_file_iter(certificate)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read the API's certificate from {}", certificate.display()))?;
@@ -171,11 +173,14 @@ async fn speak_http(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::config::{ApiConfig, Token};
 
     #[tokio::test]
     async fn a_burst_of_connections_waits_to_be_accepted() {
-        let listener = Listener::new(std::net::TcpListener::bind("127.0.0.1:0").unwrap(), None).unwrap();
-        let address = listener.socket.local_addr().unwrap();
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap();
+        let settings = ApiSettings::load(ApiConfig::new(address, Token::random())).unwrap();
+        let _listener = Listener::new(socket, watch::channel(settings).1).unwrap();
         // Nothing accepts, so one that finds no room never connects.
         for _ in 0..512 {
             std::net::TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT).unwrap();

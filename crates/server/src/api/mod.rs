@@ -18,6 +18,7 @@ mod openapi;
 mod operator;
 mod payments;
 mod places;
+mod settings;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -28,10 +29,11 @@ use std::sync::atomic::AtomicBool;
 
 use axum::Router;
 use axum::http::StatusCode;
-use tallow_engine::{Invitations, Output, Request};
+use tallow_engine::{Invitations, Output, Request, Status};
 use tallow_journal::JournalStatus;
 use tallow_wire::{NodeId, SecretKey};
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::watch;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
@@ -40,11 +42,12 @@ pub use batch::Outcome;
 pub use client::{Client, ClientError};
 pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
+pub use health::Health;
 pub use history::HistoryPage;
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Fee, Freeze, WriteOff};
+pub(crate) use settings::ApiSettings;
 
-use crate::config::ApiConfig;
 use crate::directory::Directory;
 use crate::events::Events;
 use crate::interledger::Links;
@@ -54,10 +57,11 @@ use crate::{Handle, NodeAccess, NodeHandle, Round};
 
 /// What every route shares.
 pub(crate) struct Api {
-    pub config: ApiConfig,
+    settings: watch::Receiver<ApiSettings>,
     pub id: NodeId,
     pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
+    status: Handle<(), Option<Status>>,
     was_stalled: AtomicBool,
     history: HistoryReader,
     events: Events,
@@ -126,21 +130,22 @@ fn routes() -> Routes {
 /// Returns only if it cannot start.
 pub(crate) async fn serve(
     listener: TcpListener,
-    config: ApiConfig,
+    settings: watch::Receiver<ApiSettings>,
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, events, history, rounds } = access;
-    let listener = listener::Listener::new(listener, config.tls.as_ref())?;
+    let NodeAccess { node, journal, status, events, history, rounds } = access;
+    let listener = listener::Listener::new(listener, settings.clone())?;
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
     let (streams, directory): (_, Arc<Directory>) = Default::default();
     let links = Arc::new(Links::new(id, node.clone(), directory.clone()));
-    let resolver = Resolver::new(config.private_pointers);
+    let resolver = Resolver::new(settings.borrow().config.private_pointers);
     let api = Arc::new(Api {
-        config,
+        settings,
         id,
         node,
         journal,
+        status,
         was_stalled: AtomicBool::new(false),
         history,
         events,

@@ -1,6 +1,7 @@
 //! The OpenAPI document. It comes from the same declarations as the router, so the two cannot differ.
 
 use axum::http::StatusCode;
+use tallow_engine::Doubt;
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, Required, ResponseBuilder};
@@ -28,7 +29,9 @@ fn document() -> OpenApi {
     document.info = Info::new("Tallow node", env!("CARGO_PKG_VERSION"));
     document.security = Some(vec![SecurityRequirement::new(SCHEME, [""; 0])]);
 
-    let mut schemas = vec![(ApiError::name().into(), ApiError::schema())];
+    // Types that only a query or an error uses are not collected from the routes.
+    let mut schemas =
+        vec![(ApiError::name().into(), ApiError::schema()), (Doubt::name().into(), Doubt::schema())];
     ApiError::schemas(&mut schemas);
     let components = document.components.get_or_insert_default();
     components.schemas.extend(schemas);

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
-use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings, Status};
+use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings};
 use tallow_journal::JournalStatus;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId};
@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 use super::accounts::HIDDEN;
 use super::auth::Operator;
 use super::extract::{Json, Path, read_body};
-use super::{ApiError, Routes, Shared, ask};
+use super::{ApiError, Health, Routes, Shared, ask};
 use crate::feed::Skipped;
 
 type Done = Result<StatusCode, ApiError>;
@@ -100,10 +100,10 @@ async fn ready(State(api): Shared) -> Done {
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// The node's identity, links and traffic
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
-async fn status(_: Operator, State(api): Shared) -> Result<Json<Status>, ApiError> {
-    Ok(Json(*ask!(api, Request::Status => Status)))
+/// The node's identity, links and traffic, and what is wrong. It answers while nothing can commit, too
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Health)))]
+async fn status(_: Operator, State(api): Shared) -> Result<Json<Health>, ApiError> {
+    api.health().await.map(Json)
 }
 
 /// The journal and its mirrors. It answers while the node is catching up, too

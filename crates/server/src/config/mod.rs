@@ -3,6 +3,7 @@
 //! A relative path in a config counts from the folder that holds the config.
 
 mod fault;
+mod fixed;
 mod key_file;
 mod token;
 
@@ -20,6 +21,7 @@ use tallow_money::Name;
 use tallow_wire::{Endpoint, PublicKey};
 
 pub use fault::Fault;
+pub use fixed::Fixed;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
 pub use token::Token;
 
@@ -94,6 +96,14 @@ impl ProcessConfig {
         }
     }
 
+    fn fixed(&self) -> Fixed {
+        (Fixed::default().and("process.key_file", &self.key_file))
+            .and("process.data", &self.data)
+            .and("process.listen", self.listen)
+            .and("process.eager", self.eager)
+            .and("process.longest_round_ms", self.longest_round_ms)
+    }
+
     pub fn longest_round(&self) -> Duration {
         Duration::from_millis(self.longest_round_ms.into())
     }
@@ -140,7 +150,7 @@ pub struct TlsConfig {
 }
 
 /// Where a maker reads prices, unless they are posted to the API.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FeedConfig {
     /// A file's path, or an `http://` or `https://` URL.
@@ -172,6 +182,9 @@ pub trait Config: Serialize + DeserializeOwned {
     /// Makes relative paths count from `folder`.
     fn anchor(&mut self, folder: &Path);
 
+    /// The values that only a restart changes.
+    fn fixed(&self) -> Fixed;
+
     /// What is wrong beyond the form of single values.
     fn fault(&self) -> Option<Fault> {
         None
@@ -197,6 +210,16 @@ pub trait Config: Serialize + DeserializeOwned {
 }
 
 impl Config for NodeConfig {
+    fn fixed(&self) -> Fixed {
+        let Self { process, api, feed: _, webhooks: _, node: _ } = self;
+        let ApiConfig { listen, tls, private_pointers, admin_token: _, read_token: _, pointer_account: _ } =
+            api;
+        (process.fixed())
+            .and("api.listen", listen)
+            .and("whether api.tls is set", tls.is_some())
+            .and("api.private_pointers", private_pointers)
+    }
+
     fn fault(&self) -> Option<Fault> {
         if let Some((name, _)) = self.webhooks.iter().find(|(_, webhook)| !webhook.has_http_url()) {
             let place = ["webhooks", name.as_str(), "url"];
@@ -217,6 +240,10 @@ impl Config for NodeConfig {
 }
 
 impl Config for HubConfig {
+    fn fixed(&self) -> Fixed {
+        self.process.fixed().and("process.name", self.process.name).and("hub.assets", &self.hub.assets)
+    }
+
     fn fault(&self) -> Option<Fault> {
         self.hub.check().err().map(|error| Fault::new(&["hub", "assets"], error))
     }
@@ -227,6 +254,10 @@ impl Config for HubConfig {
 }
 
 impl Config for MirrorConfig {
+    fn fixed(&self) -> Fixed {
+        Fixed::default().and("key_file", &self.key_file).and("data", &self.data).and("listen", self.listen)
+    }
+
     fn anchor(&mut self, folder: &Path) {
         anchor(folder, [&mut self.key_file, &mut self.data]);
     }

@@ -4,10 +4,11 @@
 //! side thread takes signals and serves HTTP.
 
 mod cpus;
-mod desk;
+mod dispatcher;
 mod driver;
 mod node;
 pub mod pacing;
+mod reload;
 mod side;
 
 use std::path::Path;
@@ -20,7 +21,7 @@ use tallow_wire::{Now, SecretKey};
 
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
-pub use desk::{NodeAccess, NodeHandle, Round};
+pub use dispatcher::{NodeAccess, NodeHandle, Round};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
 pub use node::run_node;
@@ -47,19 +48,25 @@ pub struct Direct;
 
 impl Harness for Direct {}
 
-/// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors from the file again.
+/// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors and the operator's key from the file again.
 pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
-    let HubConfig { process: config, hub } = HubConfig::read(path)?;
+    let config = HubConfig::read(path)?;
+    let (fixed, HubConfig { process: config, hub }) = (config.fixed(), config);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
-    let side = Side::<HubConfig>::spawn(path, driver.waker(), std::future::pending)?;
+    let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), std::future::pending)?;
     let mut process = journalled(Hub::new(hub)?.named(config.name), key, &config, data.history()?);
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
         match side.signal()? {
             Some(Signal::Stop) => return Ok(()),
-            Some(Signal::Reload(config)) => set_mirrors(&mut process, &mut driver, config.process),
+            Some(Signal::Reload(config)) => {
+                set_mirrors(&mut process, &mut driver, config.process);
+                process.machine_mut().set_operator(config.hub.operator);
+                process.call(&mut driver.io(), Hub::record_operator);
+                tracing::info!("the operator's key is in force");
+            }
             None => {}
         }
         driver.finish(&mut process)?;
@@ -73,7 +80,7 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = MirrorConfig::read(path)?;
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
-    let side = Side::<MirrorConfig>::spawn(path, driver.waker(), std::future::pending)?;
+    let side = Side::<MirrorConfig>::spawn(path, config.fixed(), driver.waker(), std::future::pending)?;
     let mut mirror = Mirror::new(config.clients, Sizes::REAL).with_memory(memory_bytes());
     driver.start(&mut mirror)?;
     loop {

@@ -1,5 +1,6 @@
 //! A node's loop: the common rounds, with requests going in and outputs coming out.
 
+use std::collections::VecDeque;
 use std::net::TcpListener;
 use std::path::Path;
 use std::thread;
@@ -9,72 +10,87 @@ use anyhow::Context;
 use tallow_engine::{Engine, Node};
 use tallow_journal::Service;
 use tallow_wire::Time;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
-use super::desk::{Answer, Desk, NodeHandle};
+use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::Driver;
+use super::reload::{Reloader, note_baseline, poll_feeds};
 use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
+use crate::api::ApiSettings;
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
-use crate::storage::DataFolder;
+use crate::storage::{Baseline, DataFolder};
 
 /// A node that is told to stop waits no longer than this for its packets. It resumes the rest when it is back.
-const LONGEST_DRAIN: Duration = Duration::from_secs(10);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the side thread to write the last replies.
 const LAST_REPLIES: Duration = Duration::from_millis(50);
 
 /// Returns once the node has drained after SIGTERM or SIGINT, or at a second one. SIGHUP applies what was edited
-/// in the file's settings and mirrors. `wrap` may put something around the node's logic; `Ok` does not.
+/// in the file. `wrap` may put something around the node's logic; `Ok` does not.
 pub fn run_node<E: Engine>(
     path: &Path,
     harness: &dyn Harness,
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
 ) -> anyhow::Result<()> {
-    let NodeConfig { process: config, api, feed, webhooks, node } = NodeConfig::read(path)?;
+    let config = NodeConfig::read(path)?;
+    let (fixed, NodeConfig { process: config, api, feed, webhooks, node }) = (config.fixed(), config);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
-    let engine = wrap(Node::new(key.clone(), node).map_err(anyhow::Error::msg)?)?;
+    let baseline = Baseline::at(&config.data)?;
+    let engine = Node::new(key.clone(), node.clone()).map_err(anyhow::Error::msg)?;
+    let engine = wrap(engine.with_baseline(baseline.read(&data, &node)?))?;
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let listener =
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
     let history = data.history()?;
-    let (mut desk, access) = Desk::new(&driver, history.reader(), &key);
+    let (mut dispatcher, access) = Dispatcher::new(&driver, history.reader(), &key);
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
-    let first_answer = desk.started();
-    let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
-        let feed = crate::feed::poll(feed, access.node.clone());
-        let open = open_after(first_answer, access.node.clone(), webhooks);
+    let first_answer = dispatcher.started();
+    let mut reloader = Reloader {
+        api: watch::Sender::new(ApiSettings::load(api)?),
+        feed: watch::Sender::new(feed),
+        webhooks: webhooks.clone(),
+        baseline: baseline.clone(),
+        offered: VecDeque::new(),
+    };
+    let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
+    let side = Side::<NodeConfig>::spawn(path, fixed, driver.waker(), move || async move {
+        let feed = poll_feeds(feed, access.node.clone());
+        let open =
+            open_after(first_answer, access.node.clone(), webhooks, move || note_baseline(&baseline, &node));
         tokio::try_join!(open, feed, crate::api::serve(listener, api, key, access)).map(drop)
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
     driver.start(&mut process)?;
     loop {
-        desk.hand_out(&mut process);
+        dispatcher.hand_out(&mut process);
+        reloader.note_answers();
         if let Some((deadline, drained)) = &mut drain
             && (drained.try_recv().is_ok() || driver.now().time >= *deadline)
         {
             break;
         }
-        let at_once = desk.wants_round(&process).then_some(Time(0));
+        let at_once = dispatcher.wants_round(&process).then_some(Time(0));
         driver.receive(&mut process, at_once.or(drain.as_ref().map(|(deadline, _)| *deadline)))?;
         match side.signal()? {
             Some(Signal::Stop) if drain.is_some() || !process.is_ready() => break,
             Some(Signal::Stop) => {
                 tracing::info!("draining");
-                drain = Some((driver.now().time + LONGEST_DRAIN, desk.drain()));
+                drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
             }
             Some(Signal::Reload(config)) => {
-                set_mirrors(&mut process, &mut driver, config.process);
-                desk.reload(config.node);
+                set_mirrors(&mut process, &mut driver, config.process.clone());
+                reloader.reload(&mut dispatcher, config);
             }
             None => {}
         }
-        desk.take_in(&mut process, &mut driver);
+        dispatcher.take_in(&mut process, &mut driver);
         driver.finish(&mut process)?;
     }
-    drop(desk);
+    drop(dispatcher);
     thread::sleep(LAST_REPLIES);
     tracing::info!("stopped");
     Ok(())
@@ -86,8 +102,10 @@ async fn open_after(
     first_answer: oneshot::Receiver<Answer>,
     node: NodeHandle,
     webhooks: Webhooks,
+    on_applied: impl FnOnce(),
 ) -> anyhow::Result<()> {
     if first_answer.await.is_ok() {
+        on_applied();
         node.open();
         webhooks.start();
     }

@@ -8,7 +8,7 @@ use std::thread;
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::config::Config;
+use crate::config::{Config, Fixed};
 
 pub enum Signal<C> {
     Stop,
@@ -21,6 +21,7 @@ impl<C: Config + Send + 'static> Side<C> {
     /// If `work` ends, the process must too.
     pub fn spawn<F: Future<Output = anyhow::Result<()>>>(
         path: &Path,
+        fixed: Fixed,
         waker: Waker,
         work: impl FnOnce() -> F + Send + 'static,
     ) -> anyhow::Result<Self> {
@@ -39,7 +40,7 @@ impl<C: Config + Send + 'static> Side<C> {
                     let signal = tokio::select! {
                         _ = terminate.recv() => Signal::Stop,
                         _ = interrupt.recv() => Signal::Stop,
-                        _ = hang_up.recv() => match reread(&path) {
+                        _ = hang_up.recv() => match reread(&path, &fixed) {
                             Some(config) => Signal::Reload(config),
                             None => continue,
                         },
@@ -65,7 +66,13 @@ impl<C: Config + Send + 'static> Side<C> {
     }
 }
 
-fn reread<C: Config>(path: &Path) -> Option<C> {
+fn reread<C: Config>(path: &Path, fixed: &Fixed) -> Option<C> {
     tracing::info!("reading the config again");
-    C::read(path).inspect_err(|error| tracing::error!("the config stays as it was: {error:#}")).ok()
+    let config =
+        C::read(path).inspect_err(|error| tracing::error!("the config stays as it was: {error:#}")).ok()?;
+    let edited = fixed.edited_in(&config.fixed());
+    if !edited.is_empty() {
+        tracing::warn!("these edits need a restart: {}", edited.join(", "));
+    }
+    Some(config)
 }

@@ -1,5 +1,6 @@
 //! A process's data folder: the files under its journal, and the index of its history.
 
+mod baseline;
 mod disk;
 mod files;
 mod history;
@@ -9,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 
+pub use baseline::Baseline;
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
 pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch};

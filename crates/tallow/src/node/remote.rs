@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_engine::{AccountView, Settings};
 use tallow_money::{Method, Name};
-use tallow_server::api::{Cause, Client, ClientError};
+use tallow_server::api::{Cause, Client, ClientError, Health};
 use tallow_server::config::{Config, NodeConfig};
 
 use crate::exit::Exit;
@@ -93,16 +93,17 @@ impl Node {
         loop {
             match tokio::time::timeout(LONGEST_START, self.client.get("/ready")).await? {
                 Ok(()) => return Ok(()),
+                Err(ClientError::Refused(_)) if self.has_started().await => return Ok(()),
                 Err(_) if Instant::now() < give_up => tokio::time::sleep(Duration::from_millis(50)).await,
-                Err(ClientError::Refused(problem)) => {
-                    let journal =
-                        self.client.get::<serde_json::Value>("/v1/journal").await.unwrap_or_default();
-                    let cause = journal["waiting_for"].as_str().map(|what| format!("waiting for {what}"));
-                    return Err(anyhow!(cause.unwrap_or(problem.message)));
-                }
+                Err(ClientError::Refused(problem)) => return Err(anyhow!(problem.message)),
                 Err(error) => return Err(anyhow!(anyhow!(error).root_cause().to_string())),
             }
         }
+    }
+
+    /// One that has started but cannot commit says so in its own answers, and its status is wanted most then.
+    async fn has_started(&self) -> bool {
+        self.client.get::<Health>("/v1/status").await.is_ok()
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {

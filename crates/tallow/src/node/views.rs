@@ -1,19 +1,17 @@
 //! What a node shows of itself.
 
-use serde_json::{Value, json};
 use tallow_engine::prices::{PricesView, RiskView, Rung};
-use tallow_engine::{AccountView, LaneView, PeerView, Status};
+use tallow_engine::{AccountView, LaneView, PeerView};
+use tallow_server::api::Health;
 
 use super::accounts;
 use super::remote::Node;
 use crate::output::{columns, or_dash, row, table};
 
 pub async fn status(node: &Node) -> anyhow::Result<()> {
-    let status: Status = node.get("/v1/status").await?;
-    let journal: Value = node.get("/v1/journal").await?;
-    let mirrors = journal["mirrors"].as_array().map_or(&[][..], Vec::as_slice);
-    let caught_up =
-        mirrors.iter().filter(|mirror| mirror["connected"] == true && mirror["caught_up"] == true);
+    let health: Health = node.get("/v1/status").await?;
+    let (status, mirrors) = (&health.status, &health.journal.mirrors);
+    let caught_up = mirrors.iter().filter(|mirror| mirror.connected && mirror.caught_up);
     let traffic = &status.traffic;
     let rejected: Vec<_> = traffic.rejected.iter().map(|(code, count)| format!("{count} {code}")).collect();
     let text = columns([
@@ -31,9 +29,8 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
         row!["Packets", format!("{} sent, {} received", traffic.packets_sent, traffic.packets_received)],
         row!["Rejected", or_dash((!rejected.is_empty()).then(|| rejected.join(", ")))],
     ]);
-    let mut both = json!(status);
-    both["journal"] = journal;
-    node.format.show(&both, |_| text)
+    let problems = health.problems.iter().map(|problem| format!("\nProblem: {problem}"));
+    node.format.show(&health, |_| text + &problems.collect::<String>())
 }
 
 pub async fn balance(node: &Node) -> anyhow::Result<()> {

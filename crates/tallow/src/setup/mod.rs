@@ -14,6 +14,7 @@ use tallow_money::{Method, Name};
 use tallow_server::config::{
     Config, HubConfig, NodeConfig, Token, random_bytes, read_key, write_key, write_private,
 };
+use tallow_server::storage::Baseline;
 use tallow_wire::{PublicKey, SecretKey, TokenHash};
 
 use crate::output::{Format, columns, print, row};
@@ -102,6 +103,7 @@ impl InitNode {
             .with_context(|| format!("the hub keeps {:?}: choose one with --asset", hub.assets))?;
         let method = Method::new(asset.as_str(), hub.name.as_str())?;
         let api = place.local(1)?;
+        let is_recovery = place.dir.join(KEY_FILE).exists();
         let config = place.write(|process| {
             format!(
                 include_str!("node.toml.in"),
@@ -117,6 +119,10 @@ impl InitNode {
                 token_sha256 = TokenHash::of(Token::random().as_str()),
             )
         })?;
+        if is_recovery {
+            let NodeConfig { process, node, .. } = NodeConfig::read(&config)?;
+            Baseline::at(&process.data)?.write(&node)?;
+        }
         let invite = invite_in(&config)?;
         let address = Address { node: invite.endpoint.key.node_id(), method, account: OWN_ACCOUNT.parse()? };
         place.report("node", &invite, Some(address))

@@ -5,6 +5,7 @@ mod hubs;
 mod monitoring;
 mod payroll;
 mod restoring;
+mod settings;
 mod upgrading;
 mod world;
 
@@ -113,7 +114,7 @@ fn limits_change_without_a_restart_and_outlive_one() {
     eventually("the bad file is refused", || world.log("alice").contains("the config stays as it was"));
     fs::write(world.path("alice/tallow.toml"), config.replace("accounts.main", "accounts.shop")).unwrap();
     world.signal_node("alice", Signal::HUP);
-    eventually("the edit applies", || world.json("alice", "tallow accounts")[0]["name"] == "shop");
+    eventually("the edit applies", || world.json("alice", "tallow accounts")[1]["name"] == "shop");
 
     assert!(world.stop_node("alice", Signal::TERM).success());
     world.start("alice", "tallow node");

@@ -102,9 +102,12 @@ impl World {
             .insert((operator.into(), line.into()), shell.stdout(Stdio::null()).stderr(log).spawn().unwrap());
     }
 
+    pub fn signal(&self, operator: &str, line: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.running[&(operator.into(), line.into())]), signal).unwrap();
+    }
+
     pub fn signal_node(&self, operator: &str, signal: Signal) {
-        kill_process(Pid::from_child(&self.running[&(operator.into(), "tallow node".into())]), signal)
-            .unwrap();
+        self.signal(operator, "tallow node", signal);
     }
 
     pub fn stop_node(&mut self, operator: &str, signal: Signal) -> ExitStatus {

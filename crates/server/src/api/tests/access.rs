@@ -55,7 +55,15 @@ async fn a_stranger_cannot_tell_which_accounts_exist() {
     let ask =
         |account: &str, token| refusal(rig.request(Verb::GET, &format!("/v1/accounts/{account}"), token));
     assert_eq!(ask("nobody", BRUNO).await, ask("amina", BRUNO).await);
-    assert_eq!(ask("nobody", READER).await.1, Cause::NotFound);
+    assert!(rig.requests.take().is_empty());
+
+    // For the operator it might be a closed account, which only the engine knows.
+    let engine = async {
+        rig.bell.0.notified().await;
+        let (_, caller) = rig.requests.take().remove(0);
+        caller.unwrap().send(Err(Refusal::NotFound("no such account".into()))).unwrap();
+    };
+    assert_eq!(tokio::join!(ask("nobody", READER), engine).0.1, Cause::NotFound);
 }
 
 #[tokio::test]
@@ -92,4 +100,11 @@ async fn with_a_certificate_the_api_speaks_only_tls() {
     let trusting = Client::trusting(&url, "", made.cert.pem().as_bytes()).unwrap();
     trusting.get::<()>("/health").await.unwrap();
     assert!(rig.client("").get::<()>("/health").await.is_err());
+
+    let renewed = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    std::fs::write(folder.path().join("cert.pem"), renewed.cert.pem()).unwrap();
+    std::fs::write(folder.path().join("key.pem"), renewed.signing_key.serialize_pem()).unwrap();
+    rig.settings.send_modify(|settings| settings.reload(settings.config.clone()));
+    let trusting = Client::trusting(&url, "", renewed.cert.pem().as_bytes()).unwrap();
+    trusting.get::<()>("/health").await.unwrap();
 }

@@ -9,10 +9,11 @@ const BATCHES: &str = "/v1/accounts/amina/batches";
 /// A request that stays open for as long as the sender does.
 async fn open(
     rig: &Rig,
+    token: &str,
 ) -> (mpsc::UnboundedSender<NewPayment>, impl Stream<Item = Result<Outcome, ClientError>> + Unpin) {
     let (sender, mut payments) = mpsc::unbounded_channel();
     let payments = stream::poll_fn(move |cx| payments.poll_recv(cx));
-    (sender, rig.client(AMINA).pay_all(name("amina"), payments).await.unwrap())
+    (sender, rig.client(token).pay_all(name("amina"), payments).await.unwrap())
 }
 
 async fn outcomes_of(request: reqwest::RequestBuilder) -> Vec<(u64, Option<Cause>)> {
@@ -28,7 +29,7 @@ fn line(key: &str) -> String {
 #[tokio::test]
 async fn each_outcome_comes_as_its_payment_ends_while_the_request_is_still_open() {
     let rig = Rig::start().await;
-    let (sender, mut outcomes) = open(&rig).await;
+    let (sender, mut outcomes) = open(&rig, AMINA).await;
     ["slow", "quick"].iter().for_each(|key| sender.send(swap(key)).unwrap());
     let mut orders = rig.orders(2).await;
 
@@ -76,11 +77,13 @@ async fn a_large_batch_gets_one_outcome_for_each_line() {
 #[tokio::test]
 async fn an_open_request_stops_paying_once_its_token_is_replaced() {
     let rig = Rig::start().await;
-    let (sender, mut outcomes) = open(&rig).await;
+    let batches = [open(&rig, AMINA).await, open(&rig, ADMIN).await];
     rig.set_account("amina", "a-new-token").await;
-    sender.send(swap("stolen")).unwrap();
-
-    assert_eq!(outcomes.next().await.unwrap().unwrap().error.unwrap().code, Cause::Unauthorized);
+    rig.settings.send_modify(|settings| settings.config.admin_token = crate::config::Token::random());
+    for (sender, mut outcomes) in batches {
+        sender.send(swap("stolen")).unwrap();
+        assert_eq!(outcomes.next().await.unwrap().unwrap().error.unwrap().code, Cause::Unauthorized);
+    }
     assert!(rig.requests.take().is_empty());
 }
 

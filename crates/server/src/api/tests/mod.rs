@@ -12,9 +12,9 @@ use reqwest::{Method as Verb, StatusCode};
 use tallow_engine::{Account, Order, Output, Payment, PaymentState, Refusal, Reply, Request};
 use tallow_money::{Amount, Name};
 use tallow_wire::{SecretKey, WallTime};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use super::{ApiError, Cause, Client, NewPayment, serve};
+use super::{ApiError, ApiSettings, Cause, Client, NewPayment, serve};
 use crate::config::{ApiConfig, TlsConfig};
 use crate::events::Events;
 use crate::handle::Inbox;
@@ -43,6 +43,7 @@ struct Rig {
     bell: Arc<Bell>,
     requests: Inbox<Request, Answer>,
     rounds: mpsc::UnboundedSender<Round>,
+    settings: watch::Sender<ApiSettings>,
     _folder: tempfile::TempDir,
 }
 
@@ -68,13 +69,15 @@ impl Rig {
         let access = NodeAccess {
             node: requests.handle(),
             journal: Inbox::new(Waker::noop().clone()).handle(),
+            status: Inbox::new(Waker::noop().clone()).handle(),
             events: Events::new(history.clone(), &key),
             history,
             rounds: received,
         };
-        tokio::spawn(serve(listener, config, key, access));
+        let settings = watch::Sender::new(ApiSettings::load(config).unwrap());
+        tokio::spawn(serve(listener, settings.subscribe(), key, access));
         let http = crate::fetch::client_builder().tls_certs_only([]).build().unwrap();
-        Self { url: format!("http://{listen}"), http, bell, requests, rounds, _folder: folder }
+        Self { url: format!("http://{listen}"), http, bell, requests, rounds, settings, _folder: folder }
     }
 
     async fn set_account(&self, account: &str, token: &str) {

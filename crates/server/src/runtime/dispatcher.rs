@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::vec;
 
-use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Ticket};
+use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Status, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
 use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
@@ -16,6 +16,9 @@ use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};
 use crate::storage::HistoryReader;
 
+/// Taken from the queue together. One that comes later waits for these, however long the queue is.
+const REQUESTS_AT_ONCE: usize = 64;
+
 pub type Answer = Result<Reply, Refusal>;
 
 pub type NodeHandle = Handle<Request, Answer>;
@@ -25,6 +28,8 @@ pub struct NodeAccess {
     pub node: NodeHandle,
     /// Answers while the node is still catching up, too.
     pub journal: Handle<(), JournalStatus>,
+    /// Answers at once, even while nothing commits, so it may show what is not durable.
+    pub status: Handle<(), Option<Status>>,
     pub events: Events,
     pub history: HistoryReader,
     pub rounds: mpsc::UnboundedReceiver<Round>,
@@ -41,18 +46,17 @@ pub struct Round {
 
 enum Waiter {
     Caller(oneshot::Sender<Answer>),
-    /// The operator, who reads how a reload went in the log.
-    Log,
     /// The loop itself, which nothing would wake if its reply went by way of the API.
     Loop(oneshot::Sender<Answer>),
 }
 
-pub struct Desk {
+pub struct Dispatcher {
     requests: Inbox<Request, Answer>,
     /// Taken from `requests`, and left for the next round.
     backlog: vec::IntoIter<Letter<Request, Answer>>,
     intake: Intake,
     journal: Inbox<(), JournalStatus>,
+    status: Inbox<(), Option<Status>>,
     rounds: mpsc::UnboundedSender<Round>,
     notices: Arc<Notices>,
     /// Empty between rounds, and kept for its room.
@@ -63,15 +67,23 @@ pub struct Desk {
     last_ticket: Ticket,
 }
 
-impl Desk {
+impl Dispatcher {
     pub fn new(driver: &Driver<'_>, history: HistoryReader, key: &SecretKey) -> (Self, NodeAccess) {
         let (requests, journal) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
+        let status = Inbox::new(driver.waker());
         journal.handle().open();
+        status.handle().open();
         let (sender, rounds) = mpsc::unbounded_channel();
         let events = Events::new(history.clone(), key);
         let notices = events.notices.clone();
-        let access =
-            NodeAccess { node: requests.handle(), journal: journal.handle(), events, history, rounds };
+        let access = NodeAccess {
+            node: requests.handle(),
+            journal: journal.handle(),
+            status: status.handle(),
+            events,
+            history,
+            rounds,
+        };
         let (backlog, intake, outputs, own, waiting) = Default::default();
         let last_ticket = Ticket(0);
         (
@@ -80,6 +92,7 @@ impl Desk {
                 backlog,
                 intake,
                 journal,
+                status,
                 rounds: sender,
                 notices,
                 outputs,
@@ -99,13 +112,17 @@ impl Desk {
     }
 
     pub fn drain(&mut self) -> oneshot::Receiver<Answer> {
-        let (caller, answer) = oneshot::channel();
-        self.own.push((Request::Drain, Waiter::Loop(caller)));
-        answer
+        self.ask_for_loop(Request::Drain)
     }
 
-    pub fn reload(&mut self, settings: Settings) {
-        self.own.push((Request::Reload(Box::new(settings)), Waiter::Log));
+    pub fn reload(&mut self, settings: Settings) -> oneshot::Receiver<Answer> {
+        self.ask_for_loop(Request::Reload(Box::new(settings)))
+    }
+
+    fn ask_for_loop(&mut self, request: Request) -> oneshot::Receiver<Answer> {
+        let (caller, answer) = oneshot::channel();
+        self.own.push((request, Waiter::Loop(caller)));
+        answer
     }
 
     pub fn wants_round(&self, process: &Process<impl Engine>) -> bool {
@@ -116,13 +133,16 @@ impl Desk {
         for caller in self.journal.take().into_iter().filter_map(|((), caller)| caller) {
             caller.send(process.status(driver.now().time)).ok();
         }
+        for caller in self.status.take().into_iter().filter_map(|((), caller)| caller) {
+            caller.send(process.call(&mut driver.io(), |engine, cx| engine.node().status(cx))).ok();
+        }
         process.call(&mut driver.io(), |engine, cx| {
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
             let (began, intake) = (Instant::now(), self.intake.allowance(cx.now.time));
             let asked = std::iter::from_fn(|| {
                 // Filling up before the time is checked leaves no request in the inbox without a round to come.
                 if self.backlog.len() == 0 {
-                    self.backlog = self.requests.take().into_iter();
+                    self.backlog = self.requests.take_about(REQUESTS_AT_ONCE).into_iter();
                 }
                 (began.elapsed() < intake).then(|| self.backlog.next())?
             });
@@ -154,10 +174,6 @@ impl Desk {
             match (self.waiting.remove(&ticket), answer) {
                 (Some(Waiter::Caller(caller)), answer) => round.replies.push((caller, answer)),
                 (Some(Waiter::Loop(caller)), answer) => drop(caller.send(answer)),
-                (Some(Waiter::Log), Ok(_)) => tracing::info!("the edited settings are in force"),
-                (Some(Waiter::Log), Err(refusal)) => {
-                    tracing::error!(%refusal, "the edited settings were refused")
-                }
                 (None, _) => {}
             }
         }

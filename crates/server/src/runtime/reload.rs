@@ -1,0 +1,83 @@
+//! Puts a node's config in force again, after SIGHUP.
+
+use std::collections::VecDeque;
+
+use tallow_engine::Settings;
+use tokio::sync::{oneshot, watch};
+
+use super::NodeHandle;
+use super::dispatcher::{Answer, Dispatcher};
+use crate::api::ApiSettings;
+use crate::config::{FeedConfig, NodeConfig};
+use crate::events::Webhooks;
+use crate::feed::poll;
+use crate::storage::Baseline;
+
+pub struct Reloader {
+    pub api: watch::Sender<ApiSettings>,
+    pub feed: watch::Sender<Option<FeedConfig>>,
+    pub webhooks: Webhooks,
+    pub baseline: Baseline,
+    /// Versions of `[node]` that the engine has yet to answer, oldest first.
+    pub offered: VecDeque<(Settings, oneshot::Receiver<Answer>)>,
+}
+
+impl Reloader {
+    /// Credentials do not wait for the journal, nor share the fate of other edits: one may have leaked.
+    pub fn reload(&mut self, dispatcher: &mut Dispatcher, config: NodeConfig) {
+        let NodeConfig { api, feed, webhooks, node, process: _ } = config;
+        self.api.send_modify(|settings| settings.reload(api));
+        self.feed.send_if_modified(|old| std::mem::replace(old, feed) != *old);
+        tracing::info!("the API's tokens are in force");
+        match self.webhooks.reload(webhooks) {
+            Ok(()) => tracing::info!("the webhooks are in force"),
+            Err(error) => tracing::error!("the webhooks stay as they were: {error:#}"),
+        }
+        self.offered.push_back((node.clone(), dispatcher.reload(node)));
+    }
+
+    /// Takes the engine's answers, which come once the edits are durable.
+    pub fn note_answers(&mut self) {
+        while let Some((settings, answer)) = self.offered.front_mut()
+            && let Ok(answer) = answer.try_recv()
+        {
+            match answer {
+                Ok(_) => {
+                    note_baseline(&self.baseline, settings);
+                    tracing::info!("the edited settings under [node] are in force");
+                }
+                Err(refusal) => tracing::error!(%refusal, "the edited settings under [node] were refused"),
+            }
+            self.offered.pop_front();
+        }
+    }
+}
+
+/// A baseline that stays behind matters only if the file is edited again before a start, so the node goes on.
+pub fn note_baseline(baseline: &Baseline, settings: &Settings) {
+    if let Err(error) = baseline.write(settings) {
+        tracing::error!("{error:#}");
+    }
+}
+
+/// Polls whichever feed is configured. It returns only if the one at the start cannot work.
+pub async fn poll_feeds(
+    mut feed: watch::Receiver<Option<FeedConfig>>,
+    node: NodeHandle,
+) -> anyhow::Result<()> {
+    let mut is_first = true;
+    loop {
+        let config = feed.borrow_and_update().clone();
+        let polling = async {
+            match poll(config, node.clone()).await {
+                Err(error) if !is_first => tracing::error!("the edited feed cannot be polled: {error:#}"),
+                ended => return ended,
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            ended = polling => return ended,
+            Ok(()) = feed.changed() => is_first = false,
+        }
+    }
+}
