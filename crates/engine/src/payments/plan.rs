@@ -10,15 +10,17 @@ use super::host::Host;
 use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MOST_PARTS, Rejection};
 use crate::link::Links;
-
 use crate::prices::{self, Prices, QuoteError, Quoted};
-use crate::routes::{NoRoute, Outcome, Path, Refusal, Routes, Step, Want};
+use crate::routes::{Demand, NoRoute, Outcome, Path, Refusal, Routes, Step, Want};
 use crate::settings::{Limits, Settings};
 use crate::store::Party;
-use crate::switch::{Parts, Switch, lesson};
+use crate::switch::{Parts, Switch, largest_bundle, lesson};
 
 /// After a conversion, parts are sized this much under a hop's limit, because the price may move.
 const HEADROOM: Ppm = Ppm(20_000);
+
+/// A bundle is cut to the room in this node's own lane, but to no less than one such part.
+const MAX_CUT: u128 = 4;
 
 /// What a sender would like to send next.
 #[derive(Clone, Copy)]
@@ -56,11 +58,7 @@ pub(super) enum Stuck {
     /// It is worth trying again.
     ForNow(Rejection),
     /// This node's own lane would not take a bundle of this value. If it only lacks room, this says how much.
-    AtFirstLane(
-        Amount,
-        #[expect(dead_code, reason = "nothing waits for a lane yet")] Option<Box<(LaneId, Load)>>,
-        Rejection,
-    ),
+    AtFirstLane(Amount, Option<Box<(LaneId, Load)>>, Rejection),
     /// Every route that was offered is too small or too dear, or there is none.
     ForGood(Rejection),
 }
@@ -68,8 +66,8 @@ pub(super) enum Stuck {
 /// Why one path will not do.
 enum Unfit {
     Unpriced(NodeId),
-    /// A smaller bundle might fit.
-    Size(Stuck),
+    /// It might fit if it were cut into this many bundles, which is at least two.
+    Size(u64, Stuck),
     Other(Stuck),
 }
 
@@ -82,26 +80,36 @@ struct Surveyor<'a, 'b> {
     links: &'a Links,
     books: &'a mut Books,
     switch: &'a mut Switch,
+    /// The paths whose quotes were outvoted, each with its maker's place.
+    off_market: Vec<(Path, usize)>,
 }
 
 impl Host<'_> {
     pub(super) fn plan(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
         let (mut surveyor, routes) = self.surveyor(cx);
-        let mut best: Option<Result<Plan, Stuck>> = None;
-        let found = routes.find(cx.now, &shipment.want, &mut |path| {
+        let (version, boards) = surveyor.prices.recent_boards(cx.now);
+        routes.rank_makers(cx.now, version, boards);
+        let demand = Demand { amount: shipment.value.saturating_amount(), divisible: shipment.divisible };
+        let (mut best, mut best_path): (Option<Result<Plan, Stuck>>, _) = (None, Path::default());
+        let found = routes.find_for(cx.now, &shipment.want, demand, &mut |path| {
             let fitted = surveyor.fit(path, shipment);
             let settles = matches!(fitted, Ok(_) | Err(Stuck::Unpriced(..)));
             // The cheapest path's reason is the one to give, unless another path is only busy.
             let busy =
                 matches!(best, Some(Err(Stuck::ForGood(_)))) && !matches!(fitted, Err(Stuck::ForGood(_)));
             if settles || busy || best.is_none() {
-                best = Some(fitted);
+                (best, best_path) = (Some(fitted), path.clone());
             }
             settles
         });
+        if let Some(Err(Stuck::AtFirstLane(value, Some(full), _))) = &best
+            && let Some(plan) = surveyor.cut_to_room(&best_path, shipment, *value, **full)
+        {
+            best = Some(Ok(plan));
+        }
         // A lane's reserve is for a bundle that has no other way.
         if best.as_ref().is_some_and(|best| surveyor.needs_reserve(best)) {
-            _ = routes.find(cx.now, &shipment.want, &mut |path| {
+            _ = routes.find_for(cx.now, &shipment.want, demand, &mut |path| {
                 let fitted = surveyor.fit(path, shipment);
                 let spares = fitted.is_ok() && !surveyor.needs_reserve(&fitted);
                 if spares {
@@ -109,6 +117,10 @@ impl Host<'_> {
                 }
                 spares
             });
+        }
+        // Or a price that is too good to be true would draw every payment to itself first.
+        for (path, by) in surveyor.off_market {
+            routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
         }
         best.unwrap_or_else(|| Err(self.no_route(cx, found.err().unwrap_or(NoRoute::Refused))))
     }
@@ -123,7 +135,7 @@ impl Host<'_> {
 
     fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
         let Self { switch, parts: Parts { id, prices, links, books, routes, settings, .. } } = self;
-        (Surveyor { cx, home: *id, prices, settings, links, books, switch }, routes)
+        (Surveyor { cx, home: *id, prices, settings, links, books, switch, off_market: Vec::new() }, routes)
     }
 }
 
@@ -136,11 +148,11 @@ impl Surveyor<'_, '_> {
         let plan = loop {
             match self.size(path, shipment, value) {
                 Ok(plan) => break plan,
-                Err(Unfit::Size(stuck)) if shipment.divisible && value.0 > 1 => {
-                    (value.0, too_large) = (value.0 / 2, Some(stuck));
+                Err(Unfit::Size(pieces, stuck)) if shipment.divisible && value.0 > 1 => {
+                    (value.0, too_large) = (value.0.div_ceil(pieces), Some(stuck));
                 }
-                // If it was halved to dust, then what made it too large is the real reason.
-                Err(Unfit::Size(stuck) | Unfit::Other(stuck)) => return Err(too_large.unwrap_or(stuck)),
+                // If it was cut to dust, then what made it too large is the real reason.
+                Err(Unfit::Size(_, stuck) | Unfit::Other(stuck)) => return Err(too_large.unwrap_or(stuck)),
                 Err(Unfit::Unpriced(maker)) => {
                     self.fetch_prices(path, &shipment.want);
                     return Err(Stuck::Unpriced(maker, path.clone()));
@@ -186,22 +198,41 @@ impl Surveyor<'_, '_> {
         Ok(plan)
     }
 
+    /// When no route takes a bundle of `value`, the best one may take a part of it now.
+    fn cut_to_room(
+        &mut self,
+        path: &Path,
+        shipment: &Shipment<'_>,
+        value: Amount,
+        (lane, load): (LaneId, Load),
+    ) -> Option<Plan> {
+        let lane = &self.books[lane];
+        let room =
+            lane.sendable().min(largest_bundle(lane.open_limits()?).saturating_sub(lane.flying_out.value));
+        if !shipment.divisible || !(Total(load.value.0.div_ceil(MAX_CUT))..load.value).contains(&room) {
+            return None;
+        }
+        let value = value.total().share(room, load.value, Round::Down);
+        self.fit(path, &Shipment { value, ..*shipment }).ok().filter(|plan| plan.value > Amount::ZERO)
+    }
+
     fn size(&mut self, path: &Path, shipment: &Shipment<'_>, value: Amount) -> Result<Plan, Unfit> {
-        let too_large = || Unfit::Size(too_large());
         let (amounts, delivered) = self.price(path, shipment, value)?;
         let mut parts = value.0.div_ceil(shipment.packet.0).max(1);
         for (step, amount) in path.steps.iter().zip(&amounts) {
-            if *amount > step.largest_bundle {
-                return Err(too_large());
-            }
             let converted = step.method != shipment.want.from;
+            if *amount > step.largest_bundle {
+                let limit =
+                    if converted { HEADROOM.take_from(step.largest_bundle) } else { step.largest_bundle };
+                return Err(Unfit::Size(amount.0.div_ceil(limit.0.max(1)).max(2), too_large()));
+            }
             let limit = if converted { HEADROOM.take_from(step.largest_packet) } else { step.largest_packet };
             parts = parts.max(amount.0.div_ceil(limit.0.max(1)));
         }
         let own_lane = path.steps.first().and_then(|step| self.own_lane(step)).zip(amounts.first());
         if parts > MOST_PARTS as u64 || own_lane.is_some_and(|(lane, amount)| is_beyond(lane, *amount, parts))
         {
-            return Err(too_large());
+            return Err(Unfit::Size(2, too_large()));
         }
         Ok(Plan { path: path.clone(), value, parts: parts as u16, amounts, delivered })
     }
@@ -221,6 +252,9 @@ impl Surveyor<'_, '_> {
             }
             if from != to {
                 let (now, taken, unfit) = (self.cx.now, amount, |error| unfit(maker, error));
+                if taken > Amount::ZERO {
+                    self.prices.shop_around(now, maker).map_err(unfit)?;
+                }
                 amount = self.prices.quote(now, maker, from, to, taken).map_err(unfit)?;
                 if shipment.minimum.is_none() {
                     let via: Vec<_> = path.steps[..index].iter().map(|step| step.node).collect();
@@ -230,7 +264,11 @@ impl Surveyor<'_, '_> {
                     let conversions =
                         stops(self.home, path, &shipment.want).filter(|(_, from, to)| from != to);
                     let band = Ppm(self.settings.quote_band_ppm.0 / conversions.count() as u32);
-                    self.prices.vet(now, &quoted, band, &self.settings.trusted_makers).map_err(unfit)?;
+                    let verdict = self.prices.vet(now, &quoted, band, &self.settings.trusted_makers);
+                    if verdict == Err(prices::Refusal::OffMarket.into()) {
+                        self.off_market.push((path.clone(), index));
+                    }
+                    verdict.map_err(unfit)?;
                 }
             }
             amounts.push(amount);
@@ -307,9 +345,11 @@ fn unfit(maker: NodeId, error: QuoteError) -> Unfit {
     match error {
         QuoteError::Missing => Unfit::Unpriced(maker),
         QuoteError::Refused(refusal @ (NoDepth | PositionLimit)) => {
-            Unfit::Size(Stuck::ForNow(refusal.into()))
+            Unfit::Size(2, Stuck::ForNow(refusal.into()))
         }
-        QuoteError::Refused(refusal @ (Overflow | OverDepth)) => Unfit::Size(Stuck::ForGood(refusal.into())),
+        QuoteError::Refused(refusal @ (Overflow | OverDepth)) => {
+            Unfit::Size(2, Stuck::ForGood(refusal.into()))
+        }
         QuoteError::Refused(refusal @ Nothing) => Unfit::Other(Stuck::ForGood(refusal.into())),
         QuoteError::Refused(refusal) => Unfit::Other(Stuck::ForNow(refusal.into())),
     }

@@ -59,6 +59,8 @@ pub(super) struct Cache {
     pub started: Option<Time>,
     /// When the last snapshot of a forgotten maker had arrived.
     forgotten: Time,
+    /// Rises with each change to [`Cache::wanted`].
+    pub version: u64,
 }
 
 /// A snapshot that a peer has handed over.
@@ -80,6 +82,20 @@ impl Offer<'_> {
 impl Cache {
     pub fn live(&self, now: Time, maker: NodeId) -> Option<&Held> {
         self.makers.get(&maker)?.held.as_ref().filter(|held| held.is_live(now))
+    }
+
+    /// As [`Cache::live`], for a maker that this node wants for itself from now on.
+    pub fn take_up(&mut self, now: Time, maker: NodeId) -> Option<&Held> {
+        let known = self.makers.get_mut(&maker)?;
+        self.version += u64::from(!std::mem::replace(&mut known.is_wanted, true));
+        known.held.as_ref().filter(|held| held.is_live(now))
+    }
+
+    /// Live or not.
+    pub fn wanted(&self) -> impl Iterator<Item = (NodeId, &Held)> {
+        self.makers
+            .iter()
+            .filter_map(|(maker, known)| Some((*maker, known.held.as_ref().filter(|_| known.is_wanted)?)))
     }
 
     pub fn replay(&mut self, maker: NodeId, sequence: u64) {
@@ -151,6 +167,7 @@ impl Cache {
             return Ok(None);
         }
         known.held = Some(held);
+        self.version += u64::from(known.is_wanted);
         Ok(Some(head))
     }
 
@@ -161,6 +178,7 @@ impl Cache {
             && known.held.as_ref().map(sequence) < Some(sequence(&held))
         {
             known.held = Some(held);
+            self.version += u64::from(known.is_wanted);
         }
     }
 

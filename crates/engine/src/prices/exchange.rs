@@ -178,10 +178,16 @@ impl Exchange {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let at_once = (!self.effects.is_empty() || !self.lost.is_empty() || self.panel.due().is_some())
-            .then_some(Time(0));
+        let at_once = (!self.effects.is_empty() || !self.lost.is_empty()).then_some(Time(0));
         let unsynced = self.cache.unsynced.deadline();
-        earliest([at_once, self.asks.deadline(), self.refresh.deadline(), self.repeat_at, unsynced])
+        earliest([
+            at_once,
+            self.panel.deadline(),
+            self.asks.deadline(),
+            self.refresh.deadline(),
+            self.repeat_at,
+            unsynced,
+        ])
     }
 
     /// Returns the makers whose snapshots have come into use, now that their numbers are on disk.
@@ -215,6 +221,8 @@ impl Exchange {
         if let Some(seats) = self.panel.due() {
             self.consult(now, port.nearest_makers(seats));
         }
+        let waited = self.panel.stop_shopping(now);
+        self.effects.extend(waited.into_iter().map(|maker| Effect::Event(PriceEvent::Arrived { maker })));
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Send(peer, bytes) => port.send(peer, &bytes),
@@ -343,6 +351,7 @@ impl Exchange {
         let maker = ask.maker();
         if ask.waiters.contains(&Waiter::Panel) {
             self.panel.note_answer();
+            self.cache.take_up(now, maker);
             self.hear_panel(now);
         }
         let held = self.cache.live(now, maker);

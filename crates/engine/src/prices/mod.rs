@@ -25,11 +25,12 @@ mod unsynced;
 mod view;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, WallTime, earliest};
 
-pub use board::{Board, Ladder, MOST_PRICES, QuoteError, Refusal, Shape, Sides};
+pub use board::{Board, Ladder, MOST_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
 pub use cache::{MOST_SUBSCRIPTIONS, Rejection};
 use exchange::Exchange;
 use maker::Maker;
@@ -43,6 +44,9 @@ pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};
 pub use snapshot::{CLOCK_TOLERANCE, Head, LONGEST_VALIDITY, Message, Parcel, Sealed, Snapshot};
 pub use source::Halt;
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
+
+/// For this long after its expiry a snapshot still ranks its maker, though it prices nothing.
+const RANKS_FOR: Duration = Duration::from_secs(3);
 
 pub struct Prices {
     id: NodeId,
@@ -166,7 +170,7 @@ impl Prices {
         if maker == self.id {
             return Ok(self.maker.price(now.time, from, to, amount)?.0.given);
         }
-        let held = self.exchange.cache.live(now.time, maker).ok_or(QuoteError::Missing)?;
+        let held = self.exchange.cache.take_up(now.time, maker).ok_or(QuoteError::Missing)?;
         self.exchange.refresh.note_use(now.time, maker, held);
         Ok(held.snapshot.board.quote(from, to, amount)?)
     }
@@ -185,6 +189,20 @@ impl Prices {
             return Ok(());
         }
         self.exchange.panel.vet(now.time, quoted, band, trusted)
+    }
+
+    /// Keeps the nearest makers' prices at hand while this node pays through `maker`, so that routes can be ranked
+    /// by them. After a lull it gives [`QuoteError::Missing`], and [`PriceEvent::Arrived`] soon follows for `maker`.
+    pub fn shop_around(&mut self, now: Now, maker: NodeId) -> Result<(), QuoteError> {
+        self.exchange.panel.shop_around(now.time, maker)
+    }
+
+    /// The boards of this node and of the makers that it has used lately, and a number that changes with them.
+    pub fn recent_boards(&self, now: Now) -> (u64, impl Iterator<Item = (NodeId, &Board)>) {
+        let (cache, own) = (&self.exchange.cache, self.maker.live(now.time).map(|held| (self.id, held)));
+        let recent = cache.wanted().filter(move |(_, held)| now.time < held.until + RANKS_FOR);
+        let boards = own.into_iter().chain(recent).map(|(maker, held)| (maker, &held.snapshot.board));
+        (cache.version + self.exchange.counters.published, boards)
     }
 
     /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about

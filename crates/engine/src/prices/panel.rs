@@ -20,9 +20,13 @@ const SEATS: usize = 5;
 const WIDE_SEATS: usize = 16;
 /// With opinions from this many peers in, nobody waits for the rest.
 const ENOUGH: usize = 3;
-/// The panel is asked again, with nobody waiting, when its opinions are this old, or sooner if they are few.
-const RENEWAL: Duration = Duration::from_secs(60);
-const RENEWAL_OF_FEW: Duration = Duration::from_secs(5);
+/// While the node is paying, the panel is asked again this often, with nobody waiting.
+const RENEWAL: Duration = Duration::from_secs(2);
+/// After a lull this long, a payment waits for the panel, but only briefly: it could go without.
+const LULL: Duration = Duration::from_secs(4);
+const SHOPPING_TIME: Duration = Duration::from_millis(100);
+/// How long the panel stays wide after a quote has needed that.
+const WIDE_FOR: Duration = Duration::from_secs(60);
 /// Opinions may clear a quote for this long, but condemn one only while they are fresh: the market may have moved.
 const CLEARS_FOR: Duration = Duration::from_secs(600);
 const CONDEMNS_FOR: Duration = Duration::from_secs(1);
@@ -64,6 +68,10 @@ pub(super) struct Panel {
     unanswered: usize,
     /// The makers whose quotes wait for the panel.
     waiting: BTreeSet<NodeId>,
+    renewed: Option<Time>,
+    /// Until when all payments wait for it.
+    shopping_until: Option<Time>,
+    wide_until: Time,
 }
 
 #[derive(Default)]
@@ -106,6 +114,34 @@ impl Panel {
         self.own = Some((Opinion::new(vec![home], own), own.until));
     }
 
+    pub fn shop_around(&mut self, now: Time, maker: NodeId) -> Result<(), QuoteError> {
+        let idle = self.renewed.map_or(Duration::MAX, |renewed| now.since(renewed));
+        if idle >= RENEWAL {
+            self.renewed = Some(now);
+            self.seats_wanted = self.seats_wanted.max(if now < self.wide_until { WIDE_SEATS } else { SEATS });
+        }
+        if idle >= LULL {
+            self.shopping_until = Some(now + SHOPPING_TIME);
+        }
+        if self.shopping_until.is_none() {
+            return Ok(());
+        }
+        self.waiting.insert(maker);
+        Err(QuoteError::Missing)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        if self.due().is_some() { Some(Time(0)) } else { self.shopping_until }
+    }
+
+    /// The makers whose quotes have waited long enough for rivals. Those that need a verdict will wait again.
+    pub fn stop_shopping(&mut self, now: Time) -> BTreeSet<NodeId> {
+        self.shopping_until
+            .take_if(|until| *until <= now)
+            .map(|_| std::mem::take(&mut self.waiting))
+            .unwrap_or_default()
+    }
+
     pub fn vet(
         &mut self,
         now: Time,
@@ -125,13 +161,12 @@ impl Panel {
         let age = self.heard.map_or(Duration::MAX, |heard| now.since(heard));
         let must_wait =
             self.seats_heard < seats || age >= if verdict.is_ok() { CLEARS_FOR } else { CONDEMNS_FOR };
-        let is_ageing =
-            age >= if by_peer(&self.opinions).count() < ENOUGH { RENEWAL_OF_FEW } else { RENEWAL };
-        if must_wait || (is_ageing && self.unanswered == 0) {
-            // Before any have been heard, the nearest may well be enough.
-            self.seats_wanted = self.seats_wanted.max(if self.heard.is_some() { seats } else { SEATS });
+        if seats == WIDE_SEATS {
+            self.wide_until = now + WIDE_FOR;
         }
         if must_wait {
+            // Before any have been heard, the nearest may well be enough.
+            self.seats_wanted = self.seats_wanted.max(if self.heard.is_some() { seats } else { SEATS });
             self.waiting.insert(quoted.maker);
             return Err(QuoteError::Missing);
         }
@@ -202,7 +237,7 @@ impl Panel {
             return BTreeSet::new();
         }
         (self.opinions, self.heard) = (opinions, Some(now));
-        (self.seats_heard, self.seats_wanted) = (self.seats_asked, 0);
+        (self.seats_heard, self.seats_wanted, self.shopping_until) = (self.seats_asked, 0, None);
         std::mem::take(&mut self.waiting)
     }
 }

@@ -46,6 +46,7 @@ impl Detour {
 
     pub fn toll(&self, graph: &Graph, home: NodeIndex, hop: Hop) -> Cost {
         let times = match graph.owner(hop.from) {
+            _ if self.first_lanes.is_empty() || !graph.is_lane(hop) => return 0,
             node if node == home => self.first_lanes.iter().filter(|port| **port == hop.to).count() as Cost,
             node => self.visits[node as usize].into(),
         };

@@ -3,18 +3,21 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tallow_money::Amount;
 use tallow_wire::{Budget, NodeId, Time};
 
 use super::detour::Detour;
 use super::effort::Effort;
-use super::forest::Forest;
+use super::forest::{Forest, SizeClass};
 use super::graph::{Hop, VertexIndex};
+use super::room::Demand;
 use super::search::Search;
 use super::survey::Survey;
 use super::table::Table;
-use super::tree::add;
+use super::tree::{Cost, HOP_PRICE, add};
 use super::view::View;
 use super::{NoRoute, Outcome, Path, Want, makers};
+use crate::prices::Board;
 
 /// The most paths that one call offers to its caller.
 const MOST_OFFERS: usize = 8;
@@ -24,6 +27,10 @@ const PROMPT_REBUILDS: u32 = 3;
 /// When an old graph has no path it is rebuilt sooner, at up to this many nodes a second.
 const REBUILT_PER_SECOND: u32 = 4_096;
 const REBUILT_AT_ONCE: u32 = 16_384;
+/// A tree's branch is taken without a search if it has become no dearer than this.
+const SLACK: Cost = HOP_PRICE;
+/// Failures reorder the makers at most this often.
+const RANKING_GAP: Duration = Duration::from_millis(20);
 
 pub(super) struct Finder {
     home: NodeId,
@@ -37,6 +44,18 @@ pub(super) struct Finder {
     search: Search,
     effort: Effort,
     detour: Detour,
+    /// Which snapshots the makers were last ranked by, when that was, and whether a try has failed since.
+    ranked: Option<(u64, Time)>,
+    has_failed: bool,
+}
+
+/// What one call looks for.
+#[derive(Clone, Copy)]
+struct Goal {
+    source: VertexIndex,
+    target: VertexIndex,
+    amount: f32,
+    divisible: bool,
 }
 
 impl Finder {
@@ -45,7 +64,20 @@ impl Finder {
         let routine_rebuilds = Budget::new(1, PROMPT_REBUILDS * REBUILD_GAP_S);
         let urgent_rebuilds = Budget::new(REBUILT_PER_SECOND, REBUILT_AT_ONCE);
         let effort = Effort::new();
-        Self { home, linked, view, survey, routine_rebuilds, urgent_rebuilds, forest, search, effort, detour }
+        Self {
+            home,
+            linked,
+            view,
+            survey,
+            routine_rebuilds,
+            urgent_rebuilds,
+            forest,
+            search,
+            effort,
+            detour,
+            ranked: None,
+            has_failed: false,
+        }
     }
 
     pub fn set_link(&mut self, peer: NodeId, up: bool) {
@@ -63,11 +95,46 @@ impl Finder {
     pub fn report(&mut self, now: Time, path: &Path, outcome: Outcome) {
         if matches!(outcome, Outcome::Delivered { .. }) {
             self.effort.earn();
+        } else {
+            self.has_failed = true;
         }
         let ids = std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
         if let Some(nodes) = ids.map(|id| self.view.graph.node_index(id)).collect::<Option<Vec<_>>>() {
             self.view.reputation.learn(now, &nodes, outcome);
         }
+    }
+
+    pub fn rank_makers<'a>(
+        &mut self,
+        now: Time,
+        table: &Table,
+        version: u64,
+        boards: impl Iterator<Item = (NodeId, &'a Board)>,
+    ) {
+        self.refresh(now, table);
+        if self
+            .ranked
+            .is_some_and(|(seen, at)| seen == version && (!self.has_failed || now < at + RANKING_GAP))
+        {
+            return;
+        }
+        (self.ranked, self.has_failed) = (Some((version, now)), false);
+        let View { market, graph, reputation, .. } = &mut self.view;
+        market.rank(now, graph, &Vec::from_iter(boards), |node| reputation.is_reliable(now, node));
+    }
+
+    /// Counts a bundle as in flight on its path, or as in flight no longer.
+    pub fn count_load(&mut self, path: &Path, amounts: &[Amount], is_added: bool) -> Option<()> {
+        let View { graph, in_flight, .. } = &mut self.view;
+        let mut payer = graph.node_index(self.home)?;
+        for (step, amount) in path.steps.iter().zip(amounts).filter(|(_, amount)| amount.0 > 0) {
+            let payee = graph.node_index(step.node)?;
+            if let Some(lane) = graph.port_of(payer, step.method).zip(graph.port_of(payee, step.method)) {
+                if is_added { in_flight.add(lane, *amount) } else { in_flight.remove(lane, *amount) }
+            }
+            payer = payee;
+        }
+        Some(())
     }
 
     /// A table that `is_filling` is not worth a graph yet, beyond the routine ones.
@@ -77,13 +144,14 @@ impl Finder {
         table: &Table,
         is_filling: bool,
         want: &Want<'_>,
+        demand: Demand,
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
         if want.to == self.home && want.from == want.to_method {
             return Some(Path::default()).filter(|path| usable(path)).ok_or(NoRoute::Refused);
         }
         self.refresh(now, table);
-        let found = self.offer(now, want, usable);
+        let found = self.offer(now, want, demand, usable);
         if found.is_ok() || self.view.head == table.head() {
             return found;
         }
@@ -91,7 +159,11 @@ impl Finder {
         if !is_filling && self.survey.is_none() && self.urgent_rebuilds.take(now, nodes) {
             self.rebuild(table);
         }
-        if self.view.head == table.head() { self.offer(now, want, usable) } else { Err(NoRoute::Refused) }
+        if self.view.head == table.head() {
+            self.offer(now, want, demand, usable)
+        } else {
+            Err(NoRoute::Refused)
+        }
     }
 
     pub fn is_rebuilding(&self) -> bool {
@@ -103,7 +175,7 @@ impl Finder {
         if let Some(graph) = self.survey.as_mut().and_then(Survey::step)
             && let Some(survey) = self.survey.take()
         {
-            self.forest = Forest::default();
+            (self.forest, self.ranked) = (Forest::default(), None);
             self.view = std::mem::take(&mut self.view).rebuild(survey, graph, &self.linked);
         }
     }
@@ -113,16 +185,23 @@ impl Finder {
         &mut self,
         now: Time,
         want: &Want<'_>,
+        demand: Demand,
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
         let source = self.view.graph.port(self.home, want.from).ok_or(NoRoute::Unknown)?;
         let target = self.view.graph.port(want.to, want.to_method).ok_or(NoRoute::Unknown)?;
         let home = self.view.graph.owner(source);
+        let goal = Goal {
+            source,
+            target,
+            amount: self.view.bundle_size(source, target, demand),
+            divisible: demand.divisible,
+        };
 
         self.detour.reset(&self.view.graph, want.avoid);
         let mut refused = Vec::new();
         for _ in 0..MOST_OFFERS {
-            let Some(hops) = self.cheapest(now, source, target, want.avoid.len() + refused.len())? else {
+            let Some(hops) = self.cheapest(now, goal, want.avoid.len() + refused.len())? else {
                 return Err(if refused.is_empty() { NoRoute::Unknown } else { NoRoute::Refused });
             };
             if hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
@@ -174,35 +253,26 @@ impl Finder {
     }
 
     /// It is an error if there was no time to look.
-    fn cheapest(
-        &mut self,
-        now: Time,
-        source: VertexIndex,
-        target: VertexIndex,
-        paths_tried: usize,
-    ) -> Result<Option<Vec<Hop>>, NoRoute> {
+    fn cheapest(&mut self, now: Time, goal: Goal, paths_tried: usize) -> Result<Option<Vec<Hop>>, NoRoute> {
         let Self { view, forest, search, detour, .. } = self;
-        let (graph, home) = (&view.graph, view.graph.owner(source));
-        let learnt = |hop| view.toll(now, home, hop);
-        let tolls = |hop| add(learnt(hop), detour.toll(graph, home, hop));
-        let kept = forest.tree(now, graph, source, &learnt);
+        let Goal { source, target, amount, divisible } = goal;
+        let (graph, home, size) = (&view.graph, view.graph.owner(source), SizeClass::of(amount, divisible));
+        let (tree, work) =
+            forest.tree(now, graph, source, size, &view.tolls(now, source, size.amount(), divisible));
+        let live = view.tolls(now, source, amount, divisible);
+        let tolls = |hop| add(live(hop), detour.toll(graph, home, hop));
 
-        let branch = kept.tree.branch(graph, target);
-        if let Some(hops) = &branch {
-            let is_clear = |hop: &Hop| !view.is_closed(home, *hop) && detour.toll(graph, home, *hop) == 0;
-            if kept.is_trusted(now, graph) && hops.iter().all(is_clear)
-                || kept.tree.holds(graph, target, &tolls)
-            {
-                return Ok(branch);
-            }
-        }
+        let branch = match tree.branch(graph, target, &tolls) {
+            Some((hops, extra)) if extra <= SLACK => return Ok(Some(hops)),
+            branch => branch.map(|(hops, _)| hops),
+        };
         let quota = self.effort.quota(paths_tried);
         if !quota.allows_search(now) {
             return branch.map(Some).ok_or(NoRoute::Refused);
         }
-        let (found, work) = search.cheapest(graph, &kept.tree, target, &tolls);
-        kept.work += work;
-        quota.spend(work);
+        let (found, edges) = search.cheapest(graph, tree, target, &tolls);
+        *work += edges;
+        quota.spend(edges);
         Ok(found)
     }
 }

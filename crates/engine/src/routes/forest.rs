@@ -1,8 +1,8 @@
-//! The trees that a node keeps, one for each method that it pays in, and when to grow them again.
+//! The trees that a node keeps, and when to grow them again.
 //!
-//! A tree is grown without tolls, so that it lasts. Once searching round the tolls has cost as much as a new
-//! tree would, it is grown again with them in it. So a quiet node only searches, and a busy one mostly reads
-//! branches off a recent tree.
+//! Each method that it pays in has a plain tree, which is grown without tolls and lasts. Once searching round the
+//! tolls has cost one size of payment as much as a new tree would, that size gets a tree with the tolls in it. So a
+//! quiet node only searches, and a busy one mostly reads branches off a recent tree.
 
 use std::time::Duration;
 
@@ -11,47 +11,81 @@ use tallow_wire::Time;
 use super::graph::{Graph, VertexIndex};
 use super::tree::{Tolls, Tree};
 
-const MOST_TREES: usize = 32;
-/// How long a tree that was grown with tolls is used. They fade, and it does not.
+const MAX_SOURCES: usize = 32;
+/// How long a tree that was grown with tolls is kept. They fade, and it does not.
 const TOLLED_LIFE: Duration = Duration::from_secs(1);
-/// How long the tolls in a tree stand for the present ones, for each edge of the graph. It is some thirty
-/// times what growing takes, and so bounds the share of time spent on it.
-const TRUSTED_PER_EDGE: Duration = Duration::from_micros(1);
+/// How long such a tree is kept at least, for each edge of the graph. It is some thirty times what growing takes,
+/// and so bounds the share of time spent on it.
+const MIN_LIFE_PER_EDGE: Duration = Duration::from_micros(1);
+
+/// Payments whose amounts are within a factor of four, and so meet much the same tolls.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct SizeClass {
+    power: u32,
+    pub divisible: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Forest {
     /// The one used last is last.
-    trees: Vec<Kept>,
+    sources: Vec<Source>,
 }
 
-pub(super) struct Kept {
-    pub tree: Tree,
-    /// When it was grown, if that was with tolls.
-    tolled: Option<Time>,
-    /// The edges that searches have looked at where the tree's own branch would not do.
-    pub work: usize,
+struct Source {
+    plain: Tree,
+    classes: Vec<Class>,
 }
 
-impl Kept {
-    /// Whether its branches may be taken without a look at the tolls of the moment.
-    pub fn is_trusted(&self, now: Time, graph: &Graph) -> bool {
-        self.tolled.is_some_and(|grown| now < grown + TRUSTED_PER_EDGE * graph.edge_count() as u32)
+struct Class {
+    size: SizeClass,
+    tolled: Option<Tree>,
+    /// When its tree was last grown or dropped.
+    since: Time,
+    /// The edges that searches have looked at since then.
+    work: usize,
+}
+
+impl SizeClass {
+    pub fn of(amount: f32, divisible: bool) -> Self {
+        Self { power: (amount as u64).checked_ilog2().unwrap_or(0) / 2, divisible }
+    }
+
+    /// The middle of the class.
+    pub fn amount(self) -> f32 {
+        (2u64 << (2 * self.power)) as f32
     }
 }
 
 impl Forest {
-    pub fn tree(&mut self, now: Time, graph: &Graph, source: VertexIndex, tolls: &impl Tolls) -> &mut Kept {
-        let place = self.trees.iter().rposition(|kept| kept.tree.source == source);
-        let kept = match place.map(|place| self.trees.remove(place)) {
-            Some(kept) if kept.work > graph.edge_count() && !kept.is_trusted(now, graph) => {
-                Kept { tree: Tree::grow(graph, source, tolls), tolled: Some(now), work: 0 }
-            }
-            Some(kept) if kept.tolled.is_none_or(|grown| now < grown + TOLLED_LIFE) => kept,
-            _ => Kept { tree: Tree::grow(graph, source, &|_| 0), tolled: None, work: 0 },
+    /// The tree to start from, and where to count the work of searching beyond it. `tolls` are those of the class.
+    pub fn tree(
+        &mut self,
+        now: Time,
+        graph: &Graph,
+        port: VertexIndex,
+        size: SizeClass,
+        tolls: &impl Tolls,
+    ) -> (&Tree, &mut usize) {
+        let source = match self.sources.iter().rposition(|source| source.plain.source == port) {
+            Some(place) => self.sources.remove(place),
+            None => Source { plain: Tree::grow(graph, port, &|_| 0), classes: Vec::new() },
         };
-        if self.trees.len() == MOST_TREES {
-            self.trees.remove(0);
+        if self.sources.len() == MAX_SOURCES {
+            self.sources.remove(0);
         }
-        self.trees.push_mut(kept)
+        let Source { plain, classes } = self.sources.push_mut(source);
+        for class in classes.iter_mut().filter(|class| class.since + TOLLED_LIFE <= now) {
+            (class.tolled, class.since, class.work) = (None, now, 0);
+        }
+        let class = match classes.iter().position(|class| class.size == size) {
+            Some(place) => &mut classes[place],
+            None => classes.push_mut(Class { size, tolled: None, since: now, work: 0 }),
+        };
+        let is_young =
+            class.tolled.is_some() && now < class.since + MIN_LIFE_PER_EDGE * graph.edge_count() as u32;
+        if class.work > graph.edge_count() && !is_young {
+            (class.tolled, class.since, class.work) = (Some(Tree::grow(graph, port, tolls)), now, 0);
+        }
+        (class.tolled.as_ref().unwrap_or(plain), &mut class.work)
     }
 }

@@ -12,6 +12,7 @@ mod forest;
 mod gossip;
 mod graph;
 mod makers;
+mod market;
 mod message;
 mod neighbour;
 mod path;
@@ -19,6 +20,7 @@ mod planner;
 mod profile;
 mod pull;
 mod reputation;
+mod room;
 mod search;
 mod serve;
 mod standing;
@@ -33,6 +35,7 @@ mod view;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tallow_money::Amount;
 use tallow_wire::{Malformed, NodeId, Now, SecretKey, Time};
 
 use announcement::Announcement;
@@ -42,10 +45,13 @@ pub use message::LARGEST_GOSSIP;
 pub use path::{LONGEST_PATH, NoRoute, Outcome, Path, Refusal, Step, Want};
 pub use planner::{Choices, Planner};
 pub use profile::{Conversions, NodeInfo, Offer, Profile};
+pub use room::Demand;
 pub use table::TABLE_BYTES;
 use table::Table;
 pub use terms::{MOST_LANES, MOST_METHODS};
 pub use tree::{HOP_PRICE, TIE_SPREAD};
+
+use crate::prices::Board;
 
 /// A table that has caught up counts as settled once it has gained no node for this long.
 const QUIET: Duration = Duration::from_secs(1);
@@ -137,14 +143,46 @@ impl Routes {
         self.table.get(node)?.info()
     }
 
-    /// The cheapest path that `usable` accepts. Each refusal steers the next offer away from that path.
+    /// [`Routes::find_for`] a bundle of nothing.
     pub fn find(
         &mut self,
         now: Now,
         want: &Want<'_>,
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
-        self.finder.find(now.time, &self.table, self.gossip.is_filling, want, usable)
+        self.find_for(now, want, Demand::default(), usable)
+    }
+
+    /// The best path for this amount that `usable` accepts. Each refusal steers the next offer away from that path.
+    pub fn find_for(
+        &mut self,
+        now: Now,
+        want: &Want<'_>,
+        demand: Demand,
+        usable: &mut dyn FnMut(&Path) -> bool,
+    ) -> Result<Path, NoRoute> {
+        self.finder.find(now.time, &self.table, self.gossip.is_filling, want, demand, usable)
+    }
+
+    /// Call it before a search, with the makers' recent boards. They are read only if `version` has changed, or a
+    /// try has failed.
+    pub fn rank_makers<'a>(
+        &mut self,
+        now: Now,
+        version: u64,
+        boards: impl Iterator<Item = (NodeId, &'a Board)>,
+    ) {
+        self.finder.rank_makers(now.time, &self.table, version, boards);
+    }
+
+    /// A bundle has left, with these amounts on the path's lanes. Later paths keep off the lanes that it fills.
+    pub fn occupy(&mut self, path: &Path, amounts: &[Amount]) {
+        self.finder.count_load(path, amounts, true);
+    }
+
+    /// That bundle has ended.
+    pub fn vacate(&mut self, path: &Path, amounts: &[Amount]) {
+        self.finder.count_load(path, amounts, false);
     }
 
     /// Ways to up to `count` makers, each from a peer to the maker, and through as many peers as possible.

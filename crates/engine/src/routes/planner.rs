@@ -42,14 +42,16 @@ impl Planner {
 }
 
 impl Choices<'_> {
-    /// What [`super::Routes::find`] gives while all links are up and nothing has failed: the first choice if
+    /// What [`super::Routes::find`] gives for a small amount, while all links are up, makers' prices are equal
+    /// and nothing has failed: the first choice if
     /// `avoid` is empty, the second if it holds the first, and so on.
     pub fn path(&mut self, to: NodeId, to_method: Method, avoid: &[Path]) -> Option<Path> {
         let graph = self.graph;
         self.detour.reset(graph, avoid);
         let tolls = |hop| self.detour.toll(graph, self.tree.home, hop);
         let target = graph.port(to, to_method)?;
-        let branch = self.tree.branch(graph, target).filter(|_| self.tree.holds(graph, target, &tolls));
+        let branch =
+            self.tree.branch(graph, target, &tolls).and_then(|(hops, extra)| (extra == 0).then_some(hops));
         Some(graph.path(&branch.or_else(|| self.search.cheapest(graph, &self.tree, target, &tolls).0)?))
     }
 }

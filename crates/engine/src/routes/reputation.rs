@@ -137,6 +137,11 @@ impl Reputation {
         if toll < LEAST_TOLL { 0 } else { toll }
     }
 
+    /// Whether nothing of weight is held against the node itself.
+    pub fn is_reliable(&self, now: Time, node: NodeIndex) -> bool {
+        self.toll(now, node, node) < REFUSAL_HARM
+    }
+
     pub fn patience(&self) -> Duration {
         SLOW.max(self.usual_delay * 8)
     }

@@ -115,9 +115,13 @@ struct Run<'a, T> {
 impl<T: Tolls> Run<'_, T> {
     fn back_from(mut self, target: VertexIndex) -> Option<Walk> {
         // The destination's ports get no labels, because in a swap they are also where the search ends.
-        let spread = self.graph.node(self.destination).spread.0;
+        let (graph, tree, tolls) = (self.graph, self.tree, self.tolls);
+        let converter = graph.node(self.destination).vertices.end - 1;
+        let price = |from, to| tree.price(graph, graph.hop(from, to), tolls);
         self.expand(target, 0, 0);
-        self.graph.conversions(target).for_each(|port| self.expand(port, spread, 0));
+        for port in graph.conversions(target) {
+            self.expand(port, add(price(port, converter), price(converter, target)), 0);
+        }
 
         while let Some((whole_cost, vertex)) = self.space.queue.pop() {
             let label = &mut self.space.labels[vertex as usize];
@@ -138,7 +142,7 @@ impl<T: Tolls> Run<'_, T> {
     fn expand(&mut self, to: VertexIndex, cost: Cost, hops: u8) {
         let (graph, search) = (self.graph, self.space.searches);
         self.space.work += graph.edges(to).len();
-        for from in graph.edges(to).iter().map(|edge| edge.to) {
+        for hop @ Hop { from, .. } in graph.hops_into(to) {
             let (owner, estimate) = (graph.owner(from), self.tree.cost(from));
             let is_lane = owner != graph.owner(to);
             let ends_a_swap = is_lane && owner == self.tree.home;
@@ -149,7 +153,7 @@ impl<T: Tolls> Run<'_, T> {
             if known.search == search && (known.closed || known.cost <= cost) {
                 continue;
             }
-            let cost = add(cost, self.tree.price(graph, Hop { from, to }, self.tolls));
+            let cost = add(cost, self.tree.price(graph, hop, self.tolls));
             let label =
                 Label { search, cost, next: to, hops: hops.saturating_add(is_lane.into()), closed: false };
             if (known.search != search || cost < known.cost) && self.allows(from, label.hops) {
@@ -167,7 +171,7 @@ impl<T: Tolls> Run<'_, T> {
 
     /// The edges from a labelled vertex to the destination.
     fn onward(&self, vertex: VertexIndex) -> impl Iterator<Item = Hop> {
-        let edge = |from: VertexIndex| Hop { from, to: self.space.labels[from as usize].next };
+        let edge = |from: VertexIndex| self.graph.hop(from, self.space.labels[from as usize].next);
         let after = move |last: &Hop| (self.graph.owner(last.to) != self.destination).then(|| edge(last.to));
         std::iter::successors(Some(edge(vertex)), after)
     }

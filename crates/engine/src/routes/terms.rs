@@ -54,6 +54,14 @@ impl Hint {
         Self(1000 * exponent as u16 + (amount.0 / 10u64.pow(exponent)) as u16)
     }
 
+    /// For a search, which cannot afford a power at each edge.
+    pub fn float(self) -> f32 {
+        const POWERS: [f32; 18] = [
+            1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17,
+        ];
+        POWERS[usize::from(self.0 / 1000).min(POWERS.len() - 1)] * f32::from(self.0 % 1000)
+    }
+
     pub fn amount(self) -> Amount {
         Amount(10u64.saturating_pow((self.0 / 1000).into()).saturating_mul((self.0 % 1000).into()))
     }

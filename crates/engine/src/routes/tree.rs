@@ -20,7 +20,7 @@ pub const TIE_SPREAD: u32 = 64;
 
 pub(super) const UNREACHED: Cost = Cost::MAX;
 
-/// What experience adds to the announced cost of a hop.
+/// What experience, prices and the amount add to the announced cost of an edge.
 pub(super) trait Tolls: Fn(Hop) -> Cost {}
 impl<T: Fn(Hop) -> Cost> Tolls for T {}
 
@@ -47,11 +47,11 @@ impl Tree {
             if cost > tree.cost(from) {
                 continue;
             }
-            for to in graph.edges(from).iter().map(|edge| edge.to) {
+            for hop @ Hop { to, .. } in graph.hops_from(from) {
                 if tree.cost(to) <= cost || (graph.owner(to) == home && graph.owner(from) != home) {
                     continue;
                 }
-                let cost = add(cost, tree.price(graph, Hop { from, to }, tolls));
+                let cost = add(cost, tree.price(graph, hop, tolls));
                 if cost < tree.cost(to) {
                     (tree.cost[to as usize], tree.parent[to as usize]) = (cost, from);
                     queue.push(cost, to);
@@ -72,8 +72,8 @@ impl Tree {
             hops[self.source as usize] = 0;
             let mut queue = VecDeque::from([self.source]);
             while let Some(from) = queue.pop_front() {
-                for to in graph.edges(from).iter().map(|edge| edge.to) {
-                    let is_lane = graph.is_lane(Hop { from, to });
+                for hop @ Hop { to, .. } in graph.hops_from(from) {
+                    let is_lane = graph.is_lane(hop);
                     let through = hops[from as usize].saturating_add(is_lane.into());
                     if through < hops[to as usize] && !(is_lane && graph.owner(to) == self.home) {
                         hops[to as usize] = through;
@@ -90,32 +90,28 @@ impl Tree {
         let owner = graph.owner(edge.from);
         let node = graph.node(owner);
         if owner == graph.owner(edge.to) {
-            return if graph.is_desk(edge.to) { node.spread.0 } else { 0 };
+            return add(if graph.is_converter(edge.to) { node.spread.0 } else { 0 }, tolls(edge));
         }
         let tie =
             (bits(node.id) ^ self.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - TIE_SPREAD.ilog2());
         add(HOP_PRICE + node.fee.0 + tie as Cost, tolls(edge))
     }
 
-    /// The tree's own way to `target`, if it is a legal path.
-    pub fn branch(&self, graph: &Graph, target: VertexIndex) -> Option<Vec<Hop>> {
+    /// The tree's own way to `target`, if it is a legal path, and how much dearer it is than when the tree was grown.
+    pub fn branch(&self, graph: &Graph, target: VertexIndex, tolls: &impl Tolls) -> Option<(Vec<Hop>, Cost)> {
         if self.cost(target) == UNREACHED {
             return None;
         }
-        let mut hops: Vec<_> = self.edges_back(target).filter(|edge| graph.is_lane(*edge)).collect();
+        let (mut hops, mut cost, mut to) = (Vec::new(), 0, target);
+        while to != self.source {
+            let edge = graph.hop(self.parent[to as usize], to);
+            hops.extend(graph.is_lane(edge).then_some(edge));
+            (cost, to) = (add(cost, self.price(graph, edge, tolls)), edge.from);
+        }
         hops.reverse();
         let ends_once = hops.iter().all(|hop| graph.owner(hop.from) != graph.owner(target));
-        (hops.len() <= LONGEST_PATH && ends_once && graph.repeat(&hops).is_none()).then_some(hops)
-    }
-
-    /// Whether the branch to `target`, which it must have, is no dearer than when the tree was grown.
-    pub fn holds(&self, graph: &Graph, target: VertexIndex, tolls: &impl Tolls) -> bool {
-        self.edges_back(target).map(|edge| self.price(graph, edge, tolls)).fold(0, add) <= self.cost(target)
-    }
-
-    fn edges_back(&self, target: VertexIndex) -> impl Iterator<Item = Hop> {
-        let into = |to| (to != self.source).then(|| Hop { from: self.parent[to as usize], to });
-        std::iter::successors(into(target), move |edge| into(edge.from))
+        let is_legal = hops.len() <= LONGEST_PATH && ends_once && graph.repeat(&hops).is_none();
+        is_legal.then_some((hops, cost.saturating_sub(self.cost(target))))
     }
 }
 

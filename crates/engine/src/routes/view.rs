@@ -1,4 +1,5 @@
-//! The graph as this node sees it: with its own links, the forgeries that it has found, and its experience.
+//! The graph as this node sees it: with its own links, the forgeries that it has found, its experience, its
+//! bundles in flight and the prices that it holds.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,11 +7,13 @@ use std::sync::Arc;
 use tallow_wire::{NodeId, Time};
 
 use super::announcement::Announcement;
-use super::graph::{Graph, Hop, NodeIndex};
+use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
+use super::market::Market;
 use super::reputation::Reputation;
+use super::room::{self, Demand, InFlight};
 use super::survey::Survey;
 use super::table::Position;
-use super::tree::Cost;
+use super::tree::{Cost, Tolls};
 
 /// The toll on a hop that cannot be used at all. It is above the announced cost of any path.
 const CLOSED: Cost = 1 << 26;
@@ -21,6 +24,8 @@ pub(super) struct View {
     pub head: Position,
     pub graph: Graph,
     pub reputation: Reputation,
+    pub market: Market,
+    pub in_flight: InFlight,
     announcements: Vec<Arc<Announcement>>,
     linked: Vec<bool>,
     forged: Vec<bool>,
@@ -33,6 +38,8 @@ impl View {
             linked: graph.nodes().iter().map(|node| linked.contains(&node.id)).collect(),
             forged: vec![false; graph.nodes().len()],
             reputation: self.reputation.carry_over(&self.graph, &graph),
+            market: Market::new(&graph),
+            in_flight: self.in_flight.carry_over(&self.graph, &graph),
             graph,
             announcements: survey.sources,
         }
@@ -44,11 +51,45 @@ impl View {
         }
     }
 
-    pub fn toll(&self, now: Time, home: NodeIndex, hop: Hop) -> Cost {
-        if self.is_closed(home, hop) {
-            return CLOSED;
+    /// The most of a demand that one bundle could carry. A bottleneck at either end is the same for all paths, and
+    /// is no reason to prefer a wider one.
+    pub fn bundle_size(&self, source: VertexIndex, target: VertexIndex, demand: Demand) -> f32 {
+        let mid = |port| self.market.mid(self.graph.method_index(port));
+        let ([leaves, _], [_, arrives]) = (self.graph.widest(source), self.graph.widest(target));
+        let is_same = self.graph.method_index(source) == self.graph.method_index(target);
+        let arrives = match (mid(source), mid(target)) {
+            _ if is_same => arrives,
+            (0.0, _) | (_, 0.0) => f32::INFINITY,
+            // A little less, so that rounding does not put it over that very lane.
+            (from, to) => arrives * to / from * 0.999,
+        };
+        (demand.amount.0 as f32).min(leaves).min(arrives)
+    }
+
+    /// The tolls of the moment for `amount` in the method of `source`.
+    pub fn tolls(&self, now: Time, source: VertexIndex, amount: f32, divisible: bool) -> impl Tolls {
+        let (graph, home, paid_in) = (&self.graph, self.graph.owner(source), self.graph.method_index(source));
+        let value = amount * self.market.mid(paid_in);
+        move |hop: Hop| {
+            if !graph.is_lane(hop) {
+                // A bundle of nothing needs no price.
+                return if amount > 0.0 { self.market.toll(graph, hop, value, divisible) } else { 0 };
+            }
+            if self.is_closed(home, hop) {
+                return CLOSED;
+            }
+            let carried = match (graph.method_index(hop.to), self.market.mid(graph.method_index(hop.to))) {
+                (method, _) if method == paid_in => amount,
+                (_, 0.0) => 0.0,
+                (_, mid) => value / mid,
+            };
+            let narrow = if carried > 0.0 {
+                room::toll(carried, self.in_flight.on(hop), hop.largest_bundle.float(), divisible)
+            } else {
+                0
+            };
+            narrow + self.reputation.toll(now, graph.owner(hop.from), graph.owner(hop.to))
         }
-        self.reputation.toll(now, self.graph.owner(hop.from), self.graph.owner(hop.to))
     }
 
     pub fn is_closed(&self, home: NodeIndex, hop: Hop) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallow_money::Method;
 use tallow_wire::NodeId;
 
-use super::{Adjacency, DESK, Edge, Graph, Node, NodeIndex, Vertex, VertexIndex};
+use super::{Adjacency, CONVERTER, Edge, Graph, Node, NodeIndex, Vertex, VertexIndex};
 use crate::routes::terms::{Lane, Terms};
 
 /// What a pass spends on a node beside its lanes, counted in lanes.
@@ -69,6 +69,7 @@ impl Builder {
         self.pass = match self.pass {
             Pass::Count => {
                 self.graph.methods.extend(std::mem::take(&mut self.methods));
+                self.graph.method_index.extend(self.graph.methods.iter().copied().zip(0..));
                 self.graph.nodes.reserve_exact(nodes);
                 self.graph.index.reserve(nodes);
                 self.graph.vertices.reserve_exact(self.vertices);
@@ -109,6 +110,8 @@ impl Builder {
                     edge.largest_packet = edge.largest_packet.min(back.largest_packet);
                     edge.largest_bundle = edge.largest_bundle.min(back.largest_bundle_in);
                     edge.largest_bundle_in = edge.largest_bundle_in.min(back.largest_bundle);
+                    let [out, inward] = &mut self.graph.vertices[vertex as usize].widest;
+                    (*out, *inward) = (edge.largest_bundle.max(*out), edge.largest_bundle_in.max(*inward));
                 }
             }
         }
@@ -121,10 +124,10 @@ impl Graph {
         let (node, first) = (self.nodes.len() as NodeIndex, self.vertices.len() as VertexIndex);
         for held in &terms.methods {
             let method = self.methods.binary_search(&held.method).expect("every method was listed") as u32;
-            self.vertices.push(Vertex { node, method });
+            self.vertices.push(Vertex { node, method, widest: Default::default() });
         }
         if terms.methods.iter().any(|held| held.converted) {
-            self.vertices.push(Vertex { node, method: DESK });
+            self.vertices.push(Vertex { node, method: CONVERTER, widest: Default::default() });
         }
         let vertices = first..self.vertices.len() as VertexIndex;
         self.nodes.push(Node { id, fee: terms.fee, spread: terms.spread, vertices });

@@ -1,7 +1,7 @@
 //! The lanes that both ends announce, laid out for searching.
 //!
-//! A vertex is a *port*, one method at one node, or a maker's *desk*. Lanes join ports of the same method,
-//! and a desk joins the ports that its maker converts. Every edge has its reverse. Nodes are in order of id,
+//! A vertex is a *port*, one method at one node, or a maker's *converter*. Lanes join ports of the same method,
+//! and a converter joins the ports that its maker converts. Every edge has its reverse. Nodes are in order of id,
 //! so the same announcements give the same graph wherever it is built.
 
 mod build;
@@ -18,15 +18,17 @@ use super::{Path, Step};
 
 pub(super) type NodeIndex = u32;
 pub(super) type VertexIndex = u32;
+pub(super) type MethodIndex = u32;
 
-/// Stands for the method of a desk.
-const DESK: u32 = u32::MAX;
+/// Stands for the method of a converter.
+const CONVERTER: u32 = u32::MAX;
 
 #[derive(Default)]
 pub(super) struct Graph {
     nodes: Vec<Node>,
     index: HashMap<NodeId, NodeIndex>,
     methods: Vec<Method>,
+    method_index: HashMap<Method, MethodIndex>,
     vertices: Vec<Vertex>,
     edges: Adjacency,
 }
@@ -35,14 +37,16 @@ pub(super) struct Node {
     pub id: NodeId,
     pub fee: Ppm,
     pub spread: Ppm,
-    /// Its ports in order of method, then its desk if it has one.
+    /// Its ports in order of method, then its converter if it has one.
     pub vertices: Range<VertexIndex>,
 }
 
 #[derive(Clone, Copy)]
 struct Vertex {
     node: NodeIndex,
-    method: u32,
+    method: MethodIndex,
+    /// The largest bundle that any of its lanes sends, and that any takes in.
+    widest: [Hint; 2],
 }
 
 /// Packed, because edges are most of a graph.
@@ -61,6 +65,7 @@ pub(super) struct Edge {
 pub(super) struct Hop {
     pub from: VertexIndex,
     pub to: VertexIndex,
+    pub largest_bundle: Hint,
 }
 
 /// The edges of each vertex in turn, in order of where they lead.
@@ -111,15 +116,15 @@ impl Graph {
         self.vertices[vertex as usize].node
     }
 
-    pub fn is_desk(&self, vertex: VertexIndex) -> bool {
-        self.vertices[vertex as usize].method == DESK
+    pub fn is_converter(&self, vertex: VertexIndex) -> bool {
+        self.vertices[vertex as usize].method == CONVERTER
     }
 
     pub fn is_maker(&self, node: NodeIndex) -> bool {
-        self.node(node).vertices.clone().next_back().is_some_and(|last| self.is_desk(last))
+        self.node(node).vertices.clone().next_back().is_some_and(|last| self.is_converter(last))
     }
 
-    /// Whether the edge joins two nodes, and not a port and a desk.
+    /// Whether the edge joins two nodes, and not a port and a converter.
     pub fn is_lane(&self, edge: Hop) -> bool {
         self.owner(edge.from) != self.owner(edge.to)
     }
@@ -128,8 +133,59 @@ impl Graph {
         self.edges.of(vertex)
     }
 
+    pub fn hops_from(&self, from: VertexIndex) -> impl Iterator<Item = Hop> {
+        self.edges(from).iter().map(move |edge| Hop {
+            from,
+            to: edge.to,
+            largest_bundle: edge.largest_bundle,
+        })
+    }
+
+    pub fn hops_into(&self, to: VertexIndex) -> impl Iterator<Item = Hop> {
+        self.edges(to).iter().map(move |edge| Hop {
+            from: edge.to,
+            to,
+            largest_bundle: edge.largest_bundle_in,
+        })
+    }
+
+    /// There must be such an edge.
+    pub fn hop(&self, from: VertexIndex, to: VertexIndex) -> Hop {
+        Hop {
+            from,
+            to,
+            largest_bundle: self.edges.between(from, to).expect("a hop is an edge").largest_bundle,
+        }
+    }
+
+    /// The largest bundle that can leave by `port`, and the largest that can arrive there. A maker has other
+    /// ports for that.
+    pub fn widest(&self, port: VertexIndex) -> [f32; 2] {
+        if self.is_maker(self.owner(port)) {
+            [f32::INFINITY; 2]
+        } else {
+            self.vertices[port as usize].widest.map(Hint::float)
+        }
+    }
+
+    pub fn method_count(&self) -> usize {
+        self.methods.len()
+    }
+
+    pub fn method_index(&self, port: VertexIndex) -> MethodIndex {
+        self.vertices[port as usize].method
+    }
+
+    pub fn method(&self, port: VertexIndex) -> Method {
+        self.methods[self.method_index(port) as usize]
+    }
+
     pub fn port(&self, id: NodeId, method: Method) -> Option<VertexIndex> {
-        self.vertex(self.node_index(id)?, self.methods.binary_search(&method).ok()? as u32)
+        self.port_of(self.node_index(id)?, method)
+    }
+
+    pub fn port_of(&self, node: NodeIndex, method: Method) -> Option<VertexIndex> {
+        self.vertex(node, *self.method_index.get(&method)?)
     }
 
     fn vertex(&self, node: NodeIndex, method: u32) -> Option<VertexIndex> {
@@ -140,9 +196,9 @@ impl Graph {
 
     /// The other ports that the owner of `port` converts it to and from.
     pub fn conversions(&self, port: VertexIndex) -> impl Iterator<Item = VertexIndex> {
-        let desk = self.node(self.owner(port)).vertices.end - 1;
-        let converted = self.is_desk(desk) && self.edges.between(desk, port).is_some();
-        let ports = if converted { self.edges(desk) } else { &[] };
+        let converter = self.node(self.owner(port)).vertices.end - 1;
+        let converted = self.is_converter(converter) && self.edges.between(converter, port).is_some();
+        let ports = if converted { self.edges(converter) } else { &[] };
         ports.iter().map(|edge| edge.to).filter(move |other| *other != port)
     }
 
@@ -158,7 +214,7 @@ impl Graph {
     pub fn path(&self, hops: &[Hop]) -> Path {
         let steps = hops.iter().map(|hop| {
             let edge = self.edges.between(hop.from, hop.to).expect("a hop is an edge");
-            let Vertex { node, method } = self.vertices[hop.to as usize];
+            let Vertex { node, method, .. } = self.vertices[hop.to as usize];
             Step {
                 node: self.node(node).id,
                 method: self.methods[method as usize],
