@@ -13,7 +13,7 @@ use crate::world::{World, eventually, four_free_ports};
 const SHOP: &str = r#"
 [node.accounts.shop]
 method = "KES@nairobi"
-token_sha256 = "1111111111111111111111111111111111111111111111111111111111111111"
+token_sha256 = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
 "#;
 const MAKER: &str = r#"
 [node.maker]
