@@ -15,6 +15,13 @@ pub fn is_fenced(cause: &str) -> bool {
     cause.starts_with(FENCED)
 }
 
+/// Whether a read failed because of the bytes themselves, so that writing them again is the cure. A missing
+/// permission or file descriptor says nothing against them.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        || error.raw_os_error().is_some_and(|errno| DAMAGE_ERRNOS.contains(&errno))
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("a journal needs no mirrors, or two or three different ones")]
@@ -47,12 +54,8 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Whether a read failed because of the bytes themselves, so that writing them again is the cure. A missing
-    /// permission or file descriptor says nothing against them.
     pub fn is_damage(&self) -> bool {
-        let Self::Read(_, error) = self else { return false };
-        matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-            || error.raw_os_error().is_some_and(|errno| DAMAGE_ERRNOS.contains(&errno))
+        matches!(self, Self::Read(_, error) if is_damage(error))
     }
 
     /// What cannot be read because of damage counts as missing.

@@ -37,7 +37,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub const LARGEST_VALUE_BYTES: usize = 1 << 20;
+    pub const MAX_VALUE_BYTES: usize = 1 << 20;
 }
 
 pub trait Journal {

@@ -21,8 +21,8 @@ pub struct Connection {
     pub log_sent: Option<Mark>,
     pub pace: Pace,
     pub backlog: Backlog,
-    /// The mirror has no room for this journal. It still serves reads.
-    pub is_refused: bool,
+    /// Why the mirror takes no more writes. It still serves reads.
+    pub refusal: Option<String>,
     /// The groups from which the mirror's archive is to be written again.
     pub damaged: BTreeSet<u64>,
     /// The pieces of the log that have come and are not yet taken, each with whether it is the last.
@@ -53,7 +53,7 @@ impl Connection {
             log_sent: None,
             pace: Pace::default(),
             backlog: Backlog::default(),
-            is_refused: false,
+            refusal: None,
             damaged: BTreeSet::new(),
             log_pieces: VecDeque::new(),
             archive_reads: BTreeMap::new(),
@@ -80,7 +80,7 @@ impl Connection {
     }
 
     pub fn takes_writes(&self) -> bool {
-        self.granted().is_some() && !self.is_refused
+        self.granted().is_some() && self.refusal.is_none()
     }
 
     pub fn is_writable(&self) -> bool {
@@ -134,7 +134,7 @@ impl Connection {
             Some(Reply::Pong(sent_at)) => self.pace.measured(now.since(sent_at)),
             Some(Reply::Refused { cause }) => {
                 tracing::error!(mirror = %self.mirror, ?cause, "a mirror refuses this journal's writes");
-                self.is_refused = true;
+                self.refusal = Some(cause);
             }
         }
         Ok(())

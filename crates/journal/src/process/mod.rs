@@ -94,6 +94,7 @@ impl<M: Machine> Process<M> {
             key: link.endpoint.key,
             connected: link.connection.is_some(),
             caught_up: link.connection.as_ref().is_some_and(|connection| connection.is_caught_up(now)),
+            refusal: link.connection.as_ref().and_then(|connection| connection.refusal.clone()),
         });
         JournalStatus {
             waiting_for: stage.waiting_for().map(String::from),

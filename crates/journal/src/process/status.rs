@@ -24,4 +24,6 @@ pub struct MirrorStatus {
     pub connected: bool,
     /// It takes writes, has no known damage, and lacks nothing that is over a few seconds old.
     pub caught_up: bool,
+    /// Why it takes no writes from this journal, if it has said so.
+    pub refusal: Option<String>,
 }

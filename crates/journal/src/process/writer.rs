@@ -153,7 +153,7 @@ impl Journal for Writer {
     }
 
     fn archive(&mut self, entry: Entry) -> Position {
-        assert!(entry.value.len() <= Entry::LARGEST_VALUE_BYTES, "an entry of history is too large");
+        assert!(entry.value.len() <= Entry::MAX_VALUE_BYTES, "an entry of history is too large");
         self.uncommitted
             .insert(entry.key, (self.commits + self.in_flight.len(), self.gathering.entries.len()));
         self.gathering.entries.push(entry);

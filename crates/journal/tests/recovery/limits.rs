@@ -31,6 +31,7 @@ fn assert_only_the_first_is_refused(world: &mut World) {
     for mirror in 0..2 {
         assert_eq!(world.mirrors[mirror].halted, None);
         assert_eq!([0, 1].map(|host| world.status(host).mirrors[mirror].caught_up), [false, true]);
+        assert!(world.status(0).mirrors[mirror].refusal.as_ref().unwrap().contains("its share"));
     }
 }
 

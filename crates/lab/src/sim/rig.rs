@@ -42,6 +42,8 @@ pub struct Layout {
     pub hardware: Hardware,
     /// What each node has at the hub in each method of its lanes.
     pub funds: Total,
+    /// What is added to every round trip to the second mirror.
+    pub far_mirror: Duration,
     wraps: BTreeMap<usize, Wrap>,
 }
 
@@ -70,7 +72,13 @@ impl Layout {
                 .peers
                 .insert(Process::Node(peer).name(), Peer { lanes, ..Peer::new(key, Some(address)) });
         }
-        Self { settings, hardware: Hardware::steady(), funds: Rig::FUNDS, wraps: BTreeMap::new() }
+        Self {
+            settings,
+            hardware: Hardware::steady(),
+            funds: Rig::FUNDS,
+            far_mirror: Duration::ZERO,
+            wraps: BTreeMap::new(),
+        }
     }
 
     /// Puts a node inside a new layer at each of its starts.
@@ -82,7 +90,9 @@ impl Layout {
     /// Returns once every lane is funded, every route is known and every customer has [`Rig::FUNDS`].
     pub fn start(self, seed: u64) -> Rig {
         let (hardware, rng) = (self.hardware, ChaCha8Rng::seed_from_u64(seed));
-        let mesh = Mesh::new(self.programs(), key("operator"), |_, _| Duration::ZERO, hardware, rng);
+        let far = self.far_mirror;
+        let round_trip = move |a, b| if [a, b].contains(&MIRRORS[1]) { far } else { Duration::ZERO };
+        let mesh = Mesh::new(self.programs(), key("operator"), round_trip, hardware, rng);
         let (mesh, outputs, halts) = (mesh.expect("the settings are valid"), Vec::new(), Vec::new());
         let mut rig = Rig { mesh, outputs, halts, replies: BTreeMap::new(), issued: 0 };
         for (node, settings) in self.settings.iter().enumerate() {

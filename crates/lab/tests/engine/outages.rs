@@ -48,3 +48,23 @@ fn a_large_backlog_goes_at_a_limited_rate_and_new_payments_pass_it() {
     assert!((5_000..10_000).contains(&complete), "{complete} in the first second");
     assert!(tickets.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Complete));
 }
+
+#[test]
+fn when_the_near_mirror_dies_payments_wait_for_the_far_one_and_none_is_refused() {
+    for round_trip_ms in [60, 200, 400] {
+        let mut layout = Rig::line(3);
+        layout.far_mirror = Duration::from_millis(round_trip_ms);
+        let mut rig = layout.start(2);
+        let begin = |index| {
+            if index == 100 {
+                rig.kill(Process::Mirror(0), Disk::Kept);
+            }
+            rig.run(Duration::from_millis(10));
+            let order = rig.order(2, Amount(units(1).0 / 10));
+            rig.begin(0, order)
+        };
+        let tickets: Vec<_> = (0..1_000).map(begin).collect();
+        assert!(tickets.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Complete));
+        assert_eq!(status(&mut rig, 1).traffic.rejected, [].into());
+    }
+}

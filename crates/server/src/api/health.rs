@@ -108,18 +108,19 @@ fn only_reads(request: &Request) -> bool {
 fn obstacle(journal: &JournalStatus) -> Option<String> {
     let (down, all) =
         (journal.mirrors.iter().filter(|mirror| !mirror.connected).count(), journal.mirrors.len());
+    let refusal = journal.mirrors.iter().find_map(|mirror| mirror.refusal.as_ref());
     if down > 1 {
         Some(format!(
             "{down} of the node's {all} mirrors are down, so it can record nothing and takes no new work"
         ))
+    } else if let Some(cause) = refusal.filter(|_| journal.stalled) {
+        Some(format!("a mirror refuses the node's writes, so it takes no new work: {cause}"))
     } else if journal.lag >= STALL {
         let copies = if all == 0 { "its disk is" } else { "its mirrors or its disk are" };
         Some(format!(
             "the node has been unable to record anything for {} s: {copies} not answering",
             journal.lag.as_secs()
         ))
-    } else if journal.stalled && journal.mirrors.iter().filter(|mirror| !mirror.caught_up).count() > 1 {
-        Some("too few of the node's mirrors take its writes, so it takes no new work: see its log".into())
     } else {
         None
     }

@@ -41,7 +41,7 @@ pub struct Row {
 }
 
 impl Row {
-    pub const LARGEST_BYTES: usize = Entry::LARGEST_VALUE_BYTES + 1024;
+    pub const LARGEST_BYTES: usize = Entry::MAX_VALUE_BYTES + 1024;
 
     pub fn encode(&self, salt: Salt) -> Vec<u8> {
         encode_checked(self, salt.0 as u32)

@@ -88,21 +88,25 @@ impl Stored {
         let fits = |length: &usize| offset.saturating_add(*length as u64) <= self.manifest.rows_bytes;
         let mut bytes = vec![0; HEADER_BYTES];
         if fits(&HEADER_BYTES) {
-            self.rows.read_exact_at(&mut bytes, offset)?;
+            self.read_rows(&mut bytes, offset)?;
         }
         let Some(length) = checked_length(&bytes).filter(fits).filter(|length| *length <= Row::LARGEST_BYTES)
         else {
             return Ok(None);
         };
         bytes.resize(length, 0);
-        self.rows.read_exact_at(&mut bytes, offset)?;
+        self.read_rows(&mut bytes, offset)?;
         Ok(Row::decode(&bytes, self.salt()))
     }
 
     /// At most `most` bytes of rows, from `offset` on.
     pub fn rows_from(&self, offset: u64, most: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.manifest.rows_bytes.saturating_sub(offset).min(most as u64) as usize];
-        self.rows.read_exact_at(&mut bytes, offset).map(|()| bytes)
+        self.read_rows(&mut bytes, offset).map(|()| bytes)
+    }
+
+    fn read_rows(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.rows.read_exact_at(bytes, offset).map_err(|error| self.note_damage(error))
     }
 
     /// Has the next start build the index again.
@@ -116,7 +120,7 @@ impl Stored {
     }
 
     fn note_damage(&self, error: io::Error) -> io::Error {
-        if error.kind() == io::ErrorKind::InvalidData { self.damaged() } else { error }
+        if tallow_journal::is_damage(&error) { self.damaged() } else { error }
     }
 
     /// Writes `recent`, and returns the index that includes it.

@@ -125,6 +125,18 @@ fn a_flipped_bit_never_gives_a_wrong_answer_and_a_restart_repairs_it() {
     }
 }
 
+#[test]
+fn a_read_that_fails_has_the_next_start_build_the_index_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut index, rows) = (filled(folder.path()), folder.path().join("rows"));
+    let sound = fs::read(&rows).unwrap();
+    fs::write(&rows, []).unwrap();
+    assert!(index.find(&entry(0).key).is_err());
+    drop(index);
+    fs::write(&rows, sound).unwrap();
+    assert_eq!(HistoryIndex::open(folder.path()).unwrap().indexed(), 0);
+}
+
 fn followed(reader: &HistoryReader, mut place: u64, owner: Option<&str>) -> Vec<(Entry, u64)> {
     let mut entries = Vec::new();
     while place < reader.end() {
