@@ -148,6 +148,12 @@ fn hub_accounts(out: &mut Out, status: &Status) -> fmt::Result {
     out.each(Gauge, "hub_up", "Whether the method's hub is connected", up)?;
     let available = all().map(|(labels, account)| (labels, account.available.to_f64()));
     out.each(Gauge, "hub_available", "The node's money at the hub that is in no hold", available)?;
+    let capital = all().filter_map(|(labels, account)| Some((labels, account.capital?.to_f64())));
+    out.each(Gauge, "capital", "The most that all peers together may hold", capital)?;
+    let committed = all().map(|(labels, account)| (labels, account.committed.to_f64()));
+    out.each(Gauge, "capital_committed", "What is in holds, beyond what the peers are owed", committed)?;
+    let stranded = all().map(|(labels, account)| (labels, account.stranded.to_f64()));
+    out.each(Gauge, "capital_stranded", "What peers have taken beyond their due, or do not release", stranded)?;
     let short = all().map(|(labels, account)| (labels, flag(account.short)));
     out.each(Gauge, "hub_account_short", "Whether some lane goes without its top-up", short)
 }

@@ -45,7 +45,7 @@ pub use error::{Cause, Problem};
 pub use health::Health;
 pub use history::HistoryPage;
 pub use new_payment::{Destination, NewPayment};
-pub use operator::{Fee, Freeze, WriteOff};
+pub use operator::{Capital, Fee, Freeze, WriteOff};
 pub(crate) use settings::ApiSettings;
 
 use crate::directory::Directory;

@@ -42,6 +42,7 @@ pub fn routes() -> Routes {
         .routes(routes!(subscribe))
         .routes(routes!(trust_makers))
         .routes(routes!(set_dust))
+        .routes(routes!(set_capital, unset_capital))
         .routes(routes!(set_maker, stop_making))
         .routes(routes!(prices))
         .routes(routes!(adjust))
@@ -66,6 +67,13 @@ pub struct WriteOff {
 #[serde(deny_unknown_fields)]
 pub struct Fee {
     pub fee_ppm: Ppm,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Capital {
+    /// The most that all peers together may hold in the method.
+    pub capital: Total,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -222,6 +230,18 @@ async fn set_route(
 #[utoipa::path(delete, path = "/v1/routes/{prefix}", responses((status = NO_CONTENT)))]
 async fn remove_route(_: Operator, State(api): Shared, Path(prefix): Path<String>) -> Done {
     api.order(Request::Change(Change::Route(prefix, None))).await
+}
+
+/// Limit what is prepaid in a method, over all its lanes
+#[utoipa::path(put, path = "/v1/capital/{method}", request_body = Capital, responses((status = NO_CONTENT)))]
+async fn set_capital(_: Operator, State(api): Shared, Path(method): Path<Method>, Json(body): Json<Capital>) -> Done {
+    api.order(Request::Change(Change::Capital(method, Some(body.capital)))).await
+}
+
+/// Fund every lane of a method to its hold limit again
+#[utoipa::path(delete, path = "/v1/capital/{method}", responses((status = NO_CONTENT)))]
+async fn unset_capital(_: Operator, State(api): Shared, Path(method): Path<Method>) -> Done {
+    api.order(Request::Change(Change::Capital(method, None))).await
 }
 
 /// Set the fee for forwarding

@@ -2,6 +2,8 @@
 
 mod accounts;
 mod batch;
+mod capital;
+mod closing;
 mod export;
 mod history;
 mod maker;
@@ -48,6 +50,8 @@ pub enum NodeCommand {
     Exposure(Remote),
     /// Show each lane's limits, credit and packets in flight
     Holds(Remote),
+    /// Show where each method's money is, or limit what all peers together are prepaid
+    Capital(At<capital::Capital>),
     /// Show the makers' prices that the node has, and its own risk as a maker
     Prices(Remote),
     /// Let a maker that has reached a limit go on
@@ -96,6 +100,7 @@ impl NodeCommand {
             Self::Deposit(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payout(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payments(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payment(At { args, remote }) => remote.run(async |node| args.run(node).await),

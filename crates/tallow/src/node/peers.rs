@@ -7,6 +7,7 @@ use tallow_money::{Amount, Name, Ppm, Total};
 use tallow_server::api::{Fee, Freeze, WriteOff};
 use tallow_wire::Endpoint;
 
+use super::closing;
 use super::remote::{Node, explain};
 use crate::setup::Invite;
 use crate::sum::{Currency, Sum, SumWords};
@@ -21,7 +22,7 @@ pub enum PeerAction {
     Freeze { peer: Name },
     /// Resume them
     Unfreeze { peer: Name },
-    /// Close a lane. The rest of each hold goes back to its payer
+    /// Close a lane, and wait until the rest of each hold is back with its payer
     Close { peer: Name, asset: Currency },
     /// Accept a loss on a lane, which restores its room and lets the peer cost that much again
     WriteOff {
@@ -29,7 +30,7 @@ pub enum PeerAction {
         #[command(flatten)]
         sum: SumWords,
     },
-    /// Remove a peer. Its counters stay in the books
+    /// Close every lane with a peer, and remove it. Its counters stay in the books
     Remove { peer: Name },
 }
 
@@ -94,7 +95,7 @@ impl PeerAction {
                 let is_open = |all: &Settings| {
                     all.peers.get(&peer).is_some_and(|peer| peer.lanes.contains_key(&method))
                 };
-                node.remove(what, &path, is_open).await
+                closing::close(node, peer, Some(method), node.try_remove(what, &path, is_open)).await
             }
             Self::WriteOff { peer, sum } => {
                 let Sum { total: amount, currency } = sum.sum()?;
@@ -105,7 +106,8 @@ impl PeerAction {
             }
             Self::Remove { peer } => {
                 let (what, path) = (format!("peer {peer}"), format!("/v1/peers/{peer}"));
-                node.remove(what, &path, |all| all.peers.contains_key(&peer)).await
+                let removal = node.try_remove(what, &path, |all| all.peers.contains_key(&peer));
+ closing::close(node, peer, None, removal).await
             }
         }
     }

@@ -124,11 +124,21 @@ impl Node {
         path: &str,
         exists: impl FnOnce(&Settings) -> bool,
     ) -> anyhow::Result<()> {
+        self.say(self.try_remove(what, path, exists).await?)
+    }
+
+    /// Returns what to tell the operator.
+    pub async fn try_remove(
+        &self,
+        what: String,
+        path: &str,
+        exists: impl FnOnce(&Settings) -> bool,
+    ) -> anyhow::Result<String> {
         if !exists(&self.settings().await?) {
             return Err(Exit::Refused.because(format!("the node has no {what}")));
         }
         self.client.delete(path).await.map_err(explain)?;
-        self.say(format!("Removed the {what}"))
+        Ok(format!("Removed the {what}"))
     }
 
     pub async fn settings(&self) -> anyhow::Result<Settings> {

@@ -2,6 +2,7 @@
 
 mod crowds;
 mod hubs;
+mod holds;
 mod monitoring;
 mod payroll;
 mod restoring;
