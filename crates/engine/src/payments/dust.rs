@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, Urgency};
-use tallow_money::Method;
+use tallow_money::{Method, Total};
 use tallow_wire::{Budget, Now, Time, WallTime};
 
 use crate::allowance::Allowance;
@@ -23,6 +23,7 @@ use crate::upstream::Upstream;
 
 const FREE: Budget = Budget::new(1, 10_000);
 const MAX_EARNED: u32 = 100_000;
+const DUST_PER_HOLD: u128 = 1_000_000;
 /// How long a payment's date stays open, so that few senders need a new one.
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -63,7 +64,7 @@ impl Payments {
         method: Method,
     ) -> Result<(), Rejection> {
         let allowance = &mut self.dust.allowance;
-        if passage.given >= host.parts.settings.dust_of(method.asset()) {
+        if !is_dust(host, passage, method) {
             allowance.earn(1);
             return Ok(());
         }
@@ -89,6 +90,18 @@ impl Payments {
         Record::ClosedUntil(date).append(cx, Urgency::Now);
         Ok(false)
     }
+}
+
+/// The default is too much for a dear asset, and the node knows no prices. Its own limits show what counts as money.
+fn is_dust(host: &Host<'_>, passage: &Passage, method: Method) -> bool {
+    let (settings, asset) = (host.parts.settings, method.asset());
+    let hold_limit = match passage.upstream {
+        Upstream::Peer { lane, .. } if !settings.dust.contains_key(&asset) => host.parts.books[lane].limits,
+        _ => None,
+    }
+    .map(|limits| limits.hold);
+    let is_money = |hold: Total| hold > Total::ZERO && passage.taken.total().0 * DUST_PER_HOLD >= hold.0;
+    passage.given < settings.dust_of(asset) && !hold_limit.is_some_and(is_money)
 }
 
 fn no_room() -> Rejection {

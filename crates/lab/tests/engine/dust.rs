@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tallow_engine::frame::{Bundle, Frame};
-use tallow_engine::{Change, Order, PaymentState, Request};
+use tallow_engine::{Change, Limits, Order, PaymentState, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
-use tallow_money::Amount;
+use tallow_money::{Amount, Total};
 use tallow_wire::{Conn, decode, encode};
 
 use crate::support::*;
@@ -41,6 +41,13 @@ fn dust_is_received_only_at_a_limited_rate_and_other_payments_are_not_held_up() 
 
     rig.ask(1, Request::Change(Change::Dust([(Rig::method().asset(), DUST)].into()))).unwrap();
     assert_eq!(rig.pay(2, 1, DUST).attempts, 1);
+}
+
+#[test]
+fn small_amounts_of_a_dear_asset_are_no_dust_by_default() {
+    let mut layout = Rig::line(2);
+    *limits(&mut layout, 1, 0) = Limits::for_hold(Total::whole(100));
+    assert_eq!(flood(&mut layout.start(1)), ALLOWANCE + 1_000);
 }
 
 /// Sits on the bundles that carry money, and sends them all in place of the first one after `release` is set.

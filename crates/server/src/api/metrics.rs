@@ -153,7 +153,12 @@ fn hub_accounts(out: &mut Out, status: &Status) -> fmt::Result {
     let committed = all().map(|(labels, account)| (labels, account.committed.to_f64()));
     out.each(Gauge, "capital_committed", "What is in holds, beyond what the peers are owed", committed)?;
     let stranded = all().map(|(labels, account)| (labels, account.stranded.to_f64()));
-    out.each(Gauge, "capital_stranded", "What peers have taken beyond their due, or do not release", stranded)?;
+    out.each(
+        Gauge,
+        "capital_stranded",
+        "What peers have taken beyond their due, or do not release",
+        stranded,
+    )?;
     let short = all().map(|(labels, account)| (labels, flag(account.short)));
     out.each(Gauge, "hub_account_short", "Whether some lane goes without its top-up", short)
 }

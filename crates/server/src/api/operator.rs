@@ -234,7 +234,12 @@ async fn remove_route(_: Operator, State(api): Shared, Path(prefix): Path<String
 
 /// Limit what is prepaid in a method, over all its lanes
 #[utoipa::path(put, path = "/v1/capital/{method}", request_body = Capital, responses((status = NO_CONTENT)))]
-async fn set_capital(_: Operator, State(api): Shared, Path(method): Path<Method>, Json(body): Json<Capital>) -> Done {
+async fn set_capital(
+    _: Operator,
+    State(api): Shared,
+    Path(method): Path<Method>,
+    Json(body): Json<Capital>,
+) -> Done {
     api.order(Request::Change(Change::Capital(method, Some(body.capital)))).await
 }
 

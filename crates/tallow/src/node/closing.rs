@@ -28,7 +28,8 @@ pub async fn close(
         lanes.retain(|lane| method.is_none_or(|method| method == lane.method));
         let hubs = node.get::<Status>("/v1/status").await?.hub_accounts;
         let can_move = |lane: &LaneView| {
-            let is_owed = lane.unreturned_to_peer > Total::ZERO || (peer_was_up && lane.unreturned_to_node > Total::ZERO);
+            let is_owed = lane.unreturned_to_peer > Total::ZERO
+                || (peer_was_up && lane.unreturned_to_node > Total::ZERO);
             is_owed && hubs.iter().any(|account| account.method == lane.method && account.hub_up)
         };
         if !lanes.iter().any(can_move) || Instant::now() >= give_up {
@@ -44,7 +45,9 @@ pub async fn close(
             ));
         }
         if theirs > Total::ZERO {
-            lines.push(format!("{theirs} {method} is left to go back to {name}. Keep this node running until the hub is up"));
+            lines.push(format!(
+                "{theirs} {method} is left to go back to {name}. Keep this node running until the hub is up"
+            ));
         }
     }
     node.say(lines.join("\n"))

@@ -107,7 +107,7 @@ impl PeerAction {
             Self::Remove { peer } => {
                 let (what, path) = (format!("peer {peer}"), format!("/v1/peers/{peer}"));
                 let removal = node.try_remove(what, &path, |all| all.peers.contains_key(&peer));
- closing::close(node, peer, None, removal).await
+                closing::close(node, peer, None, removal).await
             }
         }
     }

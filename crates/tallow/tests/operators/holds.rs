@@ -7,7 +7,8 @@ use crate::world::{World, eventually};
 /// What lies in the hub's holds, beyond what their payees have taken or given back.
 fn in_holds(world: &World) -> f64 {
     let holds = world.json("hub", "tallow ledger holds");
-    let number = |hold: &serde_json::Value, field: &str| hold[1][field].as_str().unwrap().parse::<f64>().unwrap();
+    let number =
+        |hold: &serde_json::Value, field: &str| hold[1][field].as_str().unwrap().parse::<f64>().unwrap();
     let left = |hold| number(hold, "funded") - number(hold, "captured") - number(hold, "released");
     holds.as_array().unwrap().iter().map(left).sum()
 }

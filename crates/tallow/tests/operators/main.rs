@@ -1,8 +1,8 @@
 //! The installed binary, used as its operators use it.
 
 mod crowds;
-mod hubs;
 mod holds;
+mod hubs;
 mod monitoring;
 mod payroll;
 mod restoring;
