@@ -11,15 +11,15 @@ use crate::history::own_account;
 use crate::prices::MOST_SUBSCRIPTIONS;
 
 /// Trusted makers, and assets with their own dust.
-const MOST_LISTED: usize = 1_024;
-const MOST_PEERS: usize = 1024;
-const MOST_LANES_PER_PEER: usize = 64;
-const MOST_ACCOUNTS: usize = 1_000_000;
-const MOST_ROUTES: usize = 10_000;
+const MAX_LISTED: usize = 1_024;
+const MAX_PEERS: usize = 1024;
+const MAX_LANES_PER_PEER: usize = 64;
+const MAX_ACCOUNTS: usize = 1_000_000;
+const MAX_ROUTES: usize = 10_000;
 /// So many fit in one route broadcast, whatever their length.
-const MOST_PREFIXES: usize = 24;
-const LONGEST_URL: usize = 1024;
-const HIGHEST_FEE: Ppm = Ppm(100_000);
+const MAX_PREFIXES: usize = 24;
+const MAX_URL: usize = 1024;
+const MAX_FEE: Ppm = Ppm(100_000);
 
 impl Settings {
     /// Says what is wrong with a whole file's settings.
@@ -41,7 +41,7 @@ impl Settings {
 
     pub(crate) fn check_change(&self, change: &Change) -> Result<(), String> {
         match change {
-            Change::Fee(fee) if *fee > HIGHEST_FEE => Err(format!("fee_ppm is over {}", HIGHEST_FEE.0)),
+            Change::Fee(fee) if *fee > MAX_FEE => Err(format!("fee_ppm is over {}", MAX_FEE.0)),
             Change::Hub(name, Some(hub)) if self.peers.values().any(|peer| peer.key == hub.key) => {
                 Err(format!("hub {name} has the key of a peer"))
             }
@@ -54,28 +54,28 @@ impl Settings {
             Change::Peer(name, Some(peer)) => self.check_peer(*name, peer),
             Change::Lane(name, method, Some(limits)) => {
                 let peer = self.peers.get(name).ok_or_else(|| format!("there is no peer named {name}"))?;
-                has_room(&peer.lanes, method, MOST_LANES_PER_PEER, "lanes with one peer")?;
+                has_room(&peer.lanes, method, MAX_LANES_PER_PEER, "lanes with one peer")?;
                 self.check_lane(*name, *method, limits)
             }
             Change::Account(name, Some(_)) if *name == own_account() => {
                 Err(format!("the name {name} is kept for the node's own money"))
             }
             Change::Account(name, Some(account)) => {
-                has_room(&self.accounts, name, MOST_ACCOUNTS, "accounts")?;
+                has_room(&self.accounts, name, MAX_ACCOUNTS, "accounts")?;
                 account.interledger.check().map_err(|cause| format!("account {name}: {cause}"))
             }
             Change::Route(prefix, Some(gateway)) => self.check_route(prefix, gateway),
             Change::Maker(Some(maker)) => maker.check(),
-            Change::TrustedMakers(makers) if makers.len() > MOST_LISTED => {
-                Err(format!("trust at most {MOST_LISTED} makers"))
+            Change::TrustedMakers(makers) if makers.len() > MAX_LISTED => {
+                Err(format!("trust at most {MAX_LISTED} makers"))
             }
-            Change::Dust(assets) if assets.len() > MOST_LISTED => {
-                Err(format!("set the dust of at most {MOST_LISTED} assets"))
+            Change::Dust(assets) if assets.len() > MAX_LISTED => {
+                Err(format!("set the dust of at most {MAX_LISTED} assets"))
             }
             Change::Capital(method, Some(_)) if !self.hubs.contains_key(&method.hub()) => {
                 Err(format!("the capital of {method}: there is no hub named {}", method.hub()))
             }
-            Change::Capital(method, Some(_)) => has_room(&self.capital, method, MOST_LISTED, "capitals"),
+            Change::Capital(method, Some(_)) => has_room(&self.capital, method, MAX_LISTED, "capitals"),
             Change::Subscribe(makers) if makers.len() > MOST_SUBSCRIPTIONS => {
                 Err(format!("subscribe to at most {MOST_SUBSCRIPTIONS} makers"))
             }
@@ -89,7 +89,7 @@ impl Settings {
     }
 
     fn check_peer(&self, name: Name, peer: &Peer) -> Result<(), String> {
-        has_room(&self.peers, &name, MOST_PEERS, "peers")?;
+        has_room(&self.peers, &name, MAX_PEERS, "peers")?;
         if let Some((other, _)) = self.peers.iter().find(|(n, p)| p.key == peer.key && **n != name) {
             return Err(format!("peer {name} has the same key as peer {other}"));
         }
@@ -102,8 +102,8 @@ impl Settings {
         }
         let kept =
             known.map_or(0, |known| known.lanes.keys().filter(|m| !peer.lanes.contains_key(m)).count());
-        if kept + peer.lanes.len() > MOST_LANES_PER_PEER {
-            return Err(format!("a node has at most {MOST_LANES_PER_PEER} lanes with one peer"));
+        if kept + peer.lanes.len() > MAX_LANES_PER_PEER {
+            return Err(format!("a node has at most {MAX_LANES_PER_PEER} lanes with one peer"));
         }
         if peer.weight == 0 {
             return Err(format!("peer {name} has weight 0: use 1 or more"));
@@ -122,7 +122,7 @@ impl Settings {
     }
 
     fn check_route(&self, prefix: &String, gateway: &Gateway) -> Result<(), String> {
-        has_room(&self.routes, prefix, MOST_ROUTES, "routes")?;
+        has_room(&self.routes, prefix, MAX_ROUTES, "routes")?;
         if !address::is_valid_prefix(prefix) {
             return Err(format!("route {prefix:?} is not the start of an ILP address"));
         }
@@ -150,7 +150,7 @@ impl Limits {
 impl Interledger {
     fn check(&self) -> Result<(), String> {
         let is_short_word =
-            |text: &String| text.len() <= LONGEST_URL && text.bytes().all(|b| b.is_ascii_graphic());
+            |text: &String| text.len() <= MAX_URL && text.bytes().all(|b| b.is_ascii_graphic());
         let is_url =
             |url: &String| is_short_word(url) && (url.starts_with("http://") || url.starts_with("https://"));
         if !self.url.iter().all(is_url) {
@@ -162,14 +162,12 @@ impl Interledger {
             return Err("interledger.url must not hold a user or a password: use interledger.token".into());
         }
         if !self.token.iter().all(is_short_word) {
-            return Err(format!(
-                "interledger.token is at most {LONGEST_URL} ASCII characters, without spaces"
-            ));
+            return Err(format!("interledger.token is at most {MAX_URL} ASCII characters, without spaces"));
         }
         for prefixes in [&self.accept_routes, &self.advertise_routes] {
-            if prefixes.len() > MOST_PREFIXES {
+            if prefixes.len() > MAX_PREFIXES {
                 return Err(format!(
-                    "a list of routes to accept or advertise has at most {MOST_PREFIXES} prefixes"
+                    "a list of routes to accept or advertise has at most {MAX_PREFIXES} prefixes"
                 ));
             }
             if let Some(wrong) = prefixes.iter().find(|prefix| !address::is_valid_prefix(prefix)) {

@@ -18,9 +18,9 @@ use super::payments::pending::{MAX_PAGE, PendingPage};
 use super::{ApiError, Destination, NewPayment, Outcome, Problem};
 use crate::fetch::client_builder;
 
-const SLOWEST_CONNECT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the node's own limit, so that no request races with the node closing its connection.
-const LONGEST_IDLE: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const LINES_AT_ONCE: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
@@ -60,7 +60,7 @@ impl Client {
     fn with_roots(base: &str, token: &str, roots: Option<Vec<Certificate>>) -> Result<Self, ClientError> {
         let url = Url::parse(base).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let base = url.ok_or_else(|| ClientError::Url(base.into()))?;
-        let mut http = client_builder().connect_timeout(SLOWEST_CONNECT).pool_idle_timeout(LONGEST_IDLE);
+        let mut http = client_builder().connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(IDLE_TIMEOUT);
         if let Some(roots) = roots {
             http = http.tls_certs_only(roots);
         }

@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 
 use super::{ApiError, Cause};
 
-pub const LARGEST_BODY: usize = 64 * 1024;
-const SLOWEST_BODY: Duration = Duration::from_secs(30);
+pub const MAX_BODY: usize = 64 * 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Json<T>(pub T);
 pub struct Path<T>(pub T);
@@ -27,14 +27,14 @@ pub async fn read_body(body: Body) -> Result<Bytes, ApiError> {
         let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             whole.extend_from_slice(&chunk.map_err(ApiError::invalid)?);
-            if whole.len() > LARGEST_BODY {
-                return Err(ApiError::new(Cause::TooLarge, format!("the body is over {LARGEST_BODY} bytes")));
+            if whole.len() > MAX_BODY {
+                return Err(ApiError::new(Cause::TooLarge, format!("the body is over {MAX_BODY} bytes")));
             }
         }
         Ok(whole.into())
     };
-    let late = |_| ApiError::new(Cause::TooSlow, format!("the body took over {SLOWEST_BODY:?} to arrive"));
-    tokio::time::timeout(SLOWEST_BODY, read).await.map_err(late)?
+    let late = |_| ApiError::new(Cause::TooSlow, format!("the body took over {BODY_TIMEOUT:?} to arrive"));
+    tokio::time::timeout(BODY_TIMEOUT, read).await.map_err(late)?
 }
 
 /// An error names the field at fault.

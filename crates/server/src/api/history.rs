@@ -14,8 +14,8 @@ use super::{ApiError, Cause, Routes, Shared};
 use crate::events::Veil;
 use crate::storage::{Page, PageCursor};
 
-const USUAL_PAGE: usize = 100;
-const LARGEST_PAGE: usize = 1000;
+const DEFAULT_PAGE: usize = 100;
+const MAX_PAGE: usize = 1000;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(history))
@@ -51,9 +51,9 @@ async fn history(
     State(api): Shared,
     Query(Paging { before, limit }): Query<Paging>,
 ) -> Result<Json<HistoryPage>, ApiError> {
-    let limit = limit.unwrap_or(USUAL_PAGE);
-    if !(1..=LARGEST_PAGE).contains(&limit) {
-        return Err(ApiError::invalid(format!("limit must be from 1 to {LARGEST_PAGE}")));
+    let limit = limit.unwrap_or(DEFAULT_PAGE);
+    if !(1..=MAX_PAGE).contains(&limit) {
+        return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_PAGE}")));
     }
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;

@@ -9,7 +9,7 @@ use tallow_wire::sha256;
 
 use super::random_bytes;
 
-const SHORTEST: usize = 16;
+const MIN_LENGTH: usize = 16;
 
 /// Too long to guess, and kept out of logs.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,8 +35,8 @@ impl TryFrom<String> for Token {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        if text.len() < SHORTEST || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Err(format!("a token is {SHORTEST} or more ASCII characters, without spaces"));
+        if text.len() < MIN_LENGTH || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(format!("a token is {MIN_LENGTH} or more ASCII characters, without spaces"));
         }
         Ok(Self(text))
     }

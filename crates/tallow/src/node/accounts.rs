@@ -16,7 +16,7 @@ use crate::key::Key;
 use crate::output::{columns, or_dash, row, spinner_with_key, table};
 use crate::sum::{Currency, SumWords};
 
-const LONGEST_PAYOUT: Duration = Duration::from_secs(10);
+const PAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Subcommand)]
 pub enum AccountAction {
@@ -143,7 +143,7 @@ impl Payout {
             memo: self.memo,
         };
         let waiting = spinner_with_key("Paying out", &new.key);
-        let give_up = Instant::now() + LONGEST_PAYOUT;
+        let give_up = Instant::now() + PAYOUT_TIMEOUT;
         let view = loop {
             let asked = node.client.post(&node.account_path("/payouts"), &new).await;
             let view: PayoutView = asked.map_err(|error| explain_with_key(error, &new.key))?;

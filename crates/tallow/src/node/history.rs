@@ -13,7 +13,7 @@ use crate::output::{row, table, timestamp};
 
 pub const HEADER: [&str; 10] =
     ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo"];
-const LARGEST_PAGE: usize = 1000;
+const MAX_PAGE: usize = 1000;
 
 #[derive(Args)]
 pub struct Payments {
@@ -85,7 +85,7 @@ pub async fn read(
 ) -> anyhow::Result<()> {
     let mut before = Some(String::new());
     while let Some(cursor) = before.filter(|_| wanted > 0) {
-        let path = node.account_path(&format!("/history?limit={}{cursor}", wanted.min(LARGEST_PAGE)));
+        let path = node.account_path(&format!("/history?limit={}{cursor}", wanted.min(MAX_PAGE)));
         let HistoryPage { entries, next } = node.get(&path).await?;
         wanted = wanted.saturating_sub(entries.len());
         before = next.map(|next| format!("&before={next}"));

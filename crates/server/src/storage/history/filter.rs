@@ -5,14 +5,14 @@ use super::row::Name;
 /// About one absent name in a hundred then gets past the filter.
 const NAMES_PER_WORD: u64 = 4;
 /// Larger runs go without, so the filters of an index never take more than about 11 MiB.
-const MOST_NAMES: u64 = 4 << 20;
+const MAX_NAMES: u64 = 4 << 20;
 
 /// A Bloom filter in which each name touches one word.
 pub struct Filter(Vec<u64>);
 
 impl Filter {
     pub fn new(names: u64) -> Option<Self> {
-        (names <= MOST_NAMES).then(|| Self(vec![0; (names / NAMES_PER_WORD + 1) as usize]))
+        (names <= MAX_NAMES).then(|| Self(vec![0; (names / NAMES_PER_WORD + 1) as usize]))
     }
 
     pub fn add(&mut self, name: Name) {

@@ -13,7 +13,7 @@ use super::row::{Row, checked_length};
 /// How much one read looks at, unless a single row is longer.
 const STRETCH_BYTES: usize = 256 << 10;
 /// An owner with more new rows than this is served by reading everyone's.
-const LONGEST_WALK: usize = 256;
+const MAX_WALK: usize = 256;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Stretch {
@@ -80,7 +80,7 @@ impl HistoryReader {
     fn walk(&self, owner: &str, place: u64, end: u64) -> io::Result<Option<Stretch>> {
         let (mut entries, mut previous) = (Vec::new(), self.locate(self.salt.name_owner(owner))?);
         while let Some(offset) = previous.filter(|offset| *offset >= place) {
-            if entries.len() == LONGEST_WALK {
+            if entries.len() == MAX_WALK {
                 return Ok(None);
             }
             let row = self.known_row(offset)?;

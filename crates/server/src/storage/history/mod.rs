@@ -29,7 +29,7 @@ use stored::Stored;
 /// Rows are written once this many bytes have gathered. It also bounds what a start must add again.
 const FLUSH_BYTES: usize = 2 << 20;
 /// With this much waiting behind a flush, `add` waits for it.
-const LARGEST_BACKLOG_BYTES: usize = 64 << 20;
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// A page ends early after passing over this many replaced rows.
 const MAX_SKIPPED_ROWS: usize = 2_000;
 
@@ -135,7 +135,7 @@ impl History for HistoryIndex {
             recent.rows.len()
         };
         self.reader.grown.notify_waiters();
-        if gathered >= LARGEST_BACKLOG_BYTES || self.flush.as_ref().is_some_and(JoinHandle::is_finished) {
+        if gathered >= MAX_BACKLOG_BYTES || self.flush.as_ref().is_some_and(JoinHandle::is_finished) {
             self.finish_flush()?;
         }
         if gathered >= FLUSH_BYTES && self.flush.is_none() {
