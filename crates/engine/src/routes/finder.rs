@@ -9,7 +9,7 @@ use tallow_wire::{Budget, NodeId, Time};
 use super::detour::Detour;
 use super::effort::Effort;
 use super::forest::{Forest, SizeClass};
-use super::graph::{Hop, VertexIndex};
+use super::graph::{Hop, NodeIndex, VertexIndex};
 use super::room::Demand;
 use super::search::Search;
 use super::survey::Survey;
@@ -98,10 +98,19 @@ impl Finder {
         } else {
             self.has_failed = true;
         }
-        let ids = std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
-        if let Some(nodes) = ids.map(|id| self.view.graph.node_index(id)).collect::<Option<Vec<_>>>() {
+        if let Some(nodes) = self.nodes_of(path) {
             self.view.reputation.learn(now, &nodes, outcome);
         }
+    }
+
+    pub fn is_doubtful(&self, now: Time, path: &Path) -> bool {
+        self.nodes_of(path).is_some_and(|nodes| self.view.reputation.is_doubtful(now, &nodes))
+    }
+
+    /// This node and then each step's, if the graph still has them all.
+    fn nodes_of(&self, path: &Path) -> Option<Vec<NodeIndex>> {
+        let ids = std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
+        ids.map(|id| self.view.graph.node_index(id)).collect()
     }
 
     pub fn rank_makers<'a>(

@@ -196,6 +196,12 @@ impl Routes {
         self.finder.patience()
     }
 
+    /// Whether the path must deliver a worthless probe before it carries value. Report a probe as any other try,
+    /// even when its answer comes late.
+    pub fn is_doubtful(&self, now: Now, path: &Path) -> bool {
+        self.finder.is_doubtful(now.time, path)
+    }
+
     /// Report every try, deliveries too: they are what clears a node that only passed a failure on.
     pub fn report(&mut self, now: Now, path: &Path, outcome: Outcome) {
         self.finder.report(now.time, path, outcome);

@@ -3,6 +3,9 @@
 //! A refusal costs one quick retry, so its toll is gone in seconds. A stall or a skim costs time or money,
 //! and its toll lasts longer each time. Nobody's word on who was at fault is taken as proof: the blame is
 //! shared among the nodes of the path, and those that have been delivering take little of it.
+//!
+//! A bundle that stalls cannot be sent again until it expires. So doubt does not fade: a node that may have sat on
+//! one carries no more value until it has delivered something, and a worthless probe will do.
 
 use std::time::Duration;
 
@@ -40,12 +43,20 @@ const PROVEN: u8 = 32;
 const FAIR_SHORTFALL: Ppm = Ppm(1_000);
 /// A delivery is slow if it took this long, and eight times as long as usual.
 const SLOW: Duration = Duration::from_millis(500);
+/// A try is overdue after this long, and three times as long as usual. Being wrong about that costs only a probe.
+const MIN_PATIENCE: Duration = Duration::from_millis(150);
+/// For this long after a stall, there may be other stallers about, and a relay needs a recent delivery to its name.
+const WARY_FOR: Duration = Duration::from_secs(30);
+const PROOF_LASTS: Duration = Duration::from_secs(1);
+/// Meanwhile, the toll on a node that has never delivered or is suspected.
+const UNPROVEN: Cost = 3 * HOP_PRICE;
 
 #[derive(Default)]
 pub(super) struct Reputation {
     /// One place for each node of the graph. Most stay empty.
     records: Vec<Option<Box<Record>>>,
-    usual_delay: Duration,
+    usual_delay: Option<Duration>,
+    wary_until: Time,
 }
 
 #[derive(Default)]
@@ -57,7 +68,9 @@ struct Record {
     strikes: u8,
     struck: Option<Time>,
     deliveries: u8,
-    delivered_at: Time,
+    delivered_at: Option<Time>,
+    /// Since when it may have been sitting on bundles, with no delivery to clear it.
+    suspected: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -96,11 +109,15 @@ impl Record {
     /// How likely this node is to be the cause of a failure, against others on the same path.
     fn suspicion(&self, now: Time) -> u64 {
         let unproven = 4 * HOP_PRICE / (1 + Cost::from(self.deliveries));
-        (unproven + self.harm.get(now, self.half_life())).into()
+        (unproven + self.harm.get(now, self.half_life()) + self.suspected.map_or(0, |_| UNPROVEN)).into()
+    }
+
+    fn has_delivered_after(&self, time: Time) -> bool {
+        self.delivered_at.is_some_and(|at| at > time)
     }
 
     fn deliver(&mut self, now: Time) {
-        (self.refusals, self.delivered_at) = (Fading::default(), now);
+        self.refusals = Fading::default();
         self.harm.change(now, self.half_life(), |harm| harm * 3 / 4);
         self.deliveries = (self.deliveries + 1).min(PROVEN);
         if self.deliveries == PROVEN {
@@ -129,9 +146,11 @@ impl Reputation {
 
     /// The toll for leaving `from` on its link to `to`.
     pub fn toll(&self, now: Time, from: NodeIndex, to: NodeIndex) -> Cost {
-        let Some(record) = &self.records[from as usize] else { return 0 };
+        let unproven = if now < self.wary_until { UNPROVEN } else { 0 };
+        let Some(record) = &self.records[from as usize] else { return unproven };
         let link = record.links.iter().find(|(peer, _)| *peer == to);
-        let toll = record.refusals.get(now, REFUSAL_HALF_LIFE)
+        let toll = record.delivered_at.filter(|_| record.suspected.is_none()).map_or(unproven, |_| 0)
+            + record.refusals.get(now, REFUSAL_HALF_LIFE)
             + record.harm.get(now, record.half_life())
             + link.map_or(0, |(_, refusals)| refusals.get(now, REFUSAL_HALF_LIFE));
         if toll < LEAST_TOLL { 0 } else { toll }
@@ -139,15 +158,31 @@ impl Reputation {
 
     /// Whether nothing of weight is held against the node itself.
     pub fn is_reliable(&self, now: Time, node: NodeIndex) -> bool {
-        self.toll(now, node, node) < REFUSAL_HARM
+        let toll = |record: &Record| {
+            record.refusals.get(now, REFUSAL_HALF_LIFE) + record.harm.get(now, record.half_life())
+        };
+        self.records[node as usize].as_deref().map_or(0, toll) < REFUSAL_HARM
     }
 
     pub fn patience(&self) -> Duration {
-        SLOW.max(self.usual_delay * 8)
+        self.usual_delay.map_or(SLOW, |usual| MIN_PATIENCE.max(usual * 3))
+    }
+
+    /// Whether a path should be probed before it carries value. `nodes` is as for [`Reputation::learn`].
+    pub fn is_doubtful(&self, now: Time, nodes: &[NodeIndex]) -> bool {
+        let record = |node: &NodeIndex| self.records[*node as usize].as_deref();
+        let is_proven =
+            |node| record(node).is_some_and(|record| record.has_delivered_after(now - PROOF_LASTS));
+        let relays = nodes.get(1..nodes.len() - 1).unwrap_or_default();
+        nodes.iter().filter_map(record).any(|record| record.suspected.is_some())
+            || (now < self.wary_until && !relays.iter().all(is_proven))
     }
 
     /// `nodes` is this node and then each step's, so that an outcome's `by` is a place in it.
     pub fn learn(&mut self, now: Time, nodes: &[NodeIndex], outcome: Outcome) {
+        if let Outcome::TimedOut { .. } = outcome {
+            self.wary_until = now + WARY_FOR;
+        }
         match outcome {
             Outcome::Delivered { shortfall, took } => self.delivered(now, nodes, shortfall, took),
             Outcome::Refused { by, kind } => self.refused(now, nodes, by, kind),
@@ -166,8 +201,14 @@ impl Reputation {
     }
 
     fn delivered(&mut self, now: Time, nodes: &[NodeIndex], shortfall: Ppm, took: Duration) {
-        let slow = took > self.patience();
-        self.usual_delay = (self.usual_delay * 15 + took.min(SLOW * 4)) / 16;
+        let slow = took > SLOW.max(self.usual_delay.unwrap_or_default() * 8);
+        let sample = took.min(self.patience() * 2);
+        self.usual_delay = Some((self.usual_delay.unwrap_or(sample) * 15 + sample) / 16);
+        // However slow, or a path that is merely long would never carry value.
+        for node in nodes {
+            let record = self.record(*node);
+            (record.delivered_at, record.suspected) = (Some(now), None);
+        }
         if shortfall > FAIR_SHORTFALL {
             self.share_blame(now, nodes, shortfall.0.saturating_mul(8).min(HARM), |_| 1);
         } else if slow {
@@ -181,11 +222,19 @@ impl Reputation {
     /// record lapses too, or a trusted node that turns bad would leave the blame for its stalls to strangers.
     fn overdue(&mut self, now: Time, nodes: &[NodeIndex]) {
         let since = now - self.patience();
-        for node in nodes.iter().filter(|node| **node != nodes[0]) {
-            let record = self.record(*node);
-            if record.delivered_at <= since {
+        let others = || nodes.iter().copied().filter(|node| *node != nodes[0]);
+        let suspected = |record: &Record| record.suspected.filter(|at| *at <= since);
+        // Those that were suspected already explain it, or a silent receiver would discredit every way to itself.
+        let longest = others().filter_map(|node| suspected(self.record(node))).min();
+        if longest.is_some_and(|longest| now.since(longest) >= SLOW) {
+            self.wary_until = now + WARY_FOR;
+        }
+        for node in others() {
+            let record = self.record(node);
+            if !record.has_delivered_after(since) && (longest.is_none() || suspected(record).is_some()) {
                 record.refusals.refuse(now, NODE_REFUSAL);
                 record.deliveries /= 2;
+                record.suspected.get_or_insert(now);
             }
         }
     }

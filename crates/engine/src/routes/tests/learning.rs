@@ -153,3 +153,43 @@ fn nineteen_in_twenty_payments_arrive_within_three_tries_when_a_tenth_of_the_nod
     }
     assert!(delivered >= 950, "{delivered} of 1000");
 }
+
+impl Sender {
+    fn doubts(&self, millis: u64, path: &Path) -> bool {
+        self.routes.is_doubtful(after(millis), path)
+    }
+}
+
+#[test]
+fn a_staller_is_in_doubt_until_it_delivers_however_long_that_takes() {
+    let mut sender = fork();
+    let (stalled, beside) = (sender.path(0, 3), sender.path(0, 5));
+    assert!(!sender.doubts(0, &stalled));
+    sender.routes.report(after(500), &stalled, Outcome::Overdue);
+    assert!(sender.doubts(500, &beside), "it shares a relay");
+    sender.routes.report(after(600), &beside, DELIVERED);
+    assert!(!sender.doubts(600, &beside) && sender.doubts(3_600_000, &stalled));
+    let late = Outcome::Delivered { shortfall: Ppm(0), took: Duration::from_secs(2) };
+    sender.routes.report(after(3_600_000), &stalled, late);
+    assert!(!sender.doubts(3_600_000, &stalled));
+}
+
+#[test]
+fn a_silent_receiver_does_not_keep_its_relays_in_doubt() {
+    let mut sender = fork();
+    let (silent, beside) = (sender.path(0, 3), sender.path(0, 4));
+    sender.routes.report(after(500), &silent, Outcome::Overdue);
+    sender.routes.report(after(600), &beside, DELIVERED);
+    sender.routes.report(after(900), &silent, Outcome::Overdue);
+    assert!(sender.doubts(900, &silent) && !sender.doubts(900, &beside));
+}
+
+#[test]
+fn after_a_stall_other_relays_need_a_recent_delivery_for_a_while() {
+    let mut sender = Sender::new(Map::of_chains(&[&[0, 1, 2], &[0, 3, 4]]));
+    let other = sender.path(0, 4);
+    sender.pay(0, 2, Outcome::TimedOut { by: Some(0) });
+    assert!(sender.doubts(0, &other));
+    sender.routes.report(after(100), &other, DELIVERED);
+    assert_eq!([600, 5_000, 40_000].map(|millis| sender.doubts(millis, &other)), [false, true, false]);
+}
