@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from runs import Run, drill, drill_less_one_record, sim
 
-SEEDS = sim("--seeds", "400")
+SEEDS, THIEVES = sim("--seeds", "400"), sim("thieves.toml")
 CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
 
 
@@ -42,6 +42,8 @@ FAULTS = {
     "hub-sweeps-more-than-it-says": Fault("account", CALM),
     "mirror-exits": Fault("mirror0 stopped", drill),
     "credit-customers-twice": Fault("too much", drill_less_one_record),
+    "fund-past-the-capital": Fault("capital:", THIEVES),
+    "replace-stolen-capital": Fault("capital:", THIEVES),
     # Not a broken rule, but the simpler design that resumption is measured against.
     "reject-on-disconnect": Fault("MISSED", RESTARTS),
 }
@@ -248,6 +250,23 @@ PATCHES = [
         "Ok(posting.amount)",
         """if posting.to.is_none() && tallow_wire::broken("hub-sweeps-more-than-it-says") { posting.amount.0 /= 2; }
         $0""",
+    ),
+    ("funding/hub_account/mod.rs", "assert!(most.is_none_or(", "assert!(true || most.is_none_or("),
+    (
+        "funding/hub_account/capital.rs",
+        "row.want = want.round_to(self.decimals, Round::Down);",
+        """let unlimited = crate::broken("fund-over-the-limit") || crate::broken("top-up-by-captured");
+        let want = if unlimited { lane.room() } else { want };
+        $0""",
+    ),
+    (
+        "funding/hub_account/capital.rs",
+        "let capital = self.capital.unwrap_or(Total::MAX);",
+        """$0
+        let mut spare = Total::ZERO;
+        if crate::broken("fund-past-the-capital") { spare = Total(capital.0 / 100); }
+        if crate::broken("replace-stolen-capital") { spare = self.lanes().map(|id| books[id].loss()).sum(); }
+        let capital = Total(capital.0 + spare.0).min(Total::MAX);""",
     ),
     # Once, and only when the drill is under way.
     (

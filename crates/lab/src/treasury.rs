@@ -12,6 +12,7 @@ use tallow_ledger::{Balance, Hold, HoldId, Movement, Order};
 use tallow_money::{Name, Round, Total};
 use tallow_wire::{PublicKey, encode, sha256};
 
+use crate::hostile::war_chest;
 use crate::plan::{Plan, Process, WARM_UP, customer};
 use crate::traffic::Traffic;
 
@@ -48,7 +49,7 @@ struct Account {
 impl Account {
     fn new(plan: &Plan, node: usize, method: usize) -> Self {
         let float = if method == plan.nodes[node].home { plan.float(node) } else { Total::ZERO };
-        let opening = plan.opening_balance(node, method);
+        let opening = plan.opening_balance(node, method) + war_chest(plan, node, method);
         let enough = opening.max(plan.capital(node, method)) + float;
         // A node that is meant to be short does not get to fund holds from its customer's float.
         let worth = if plan.scenario.network.funding < 1.0 { opening } else { enough };
@@ -84,7 +85,7 @@ impl Treasury {
     pub fn opening(&self, plan: &Plan) -> Vec<Order> {
         let mut orders = Vec::new();
         for (&(account, asset), &Account { node, method, .. }) in &self.accounts {
-            let amount = plan.opening_balance(node, method);
+            let amount = plan.opening_balance(node, method) + war_chest(plan, node, method);
             orders.push(order("opening", (node, method), Movement::Deposit { account, asset, amount }));
         }
         for &node in self.credited.keys() {

@@ -8,11 +8,14 @@ use tallow_money::Total;
 
 use super::{Claim, Evidence, Findings, Moment};
 use crate::plan::{Plan, PlannedMethod, Process};
+use crate::scenario::Sizing;
 use crate::witness::LaneTally;
 
 /// One direction of a lane.
 struct Flow<'a> {
     method: &'a PlannedMethod,
+    /// The method's place in the plan.
+    place: usize,
     payer: End,
     payee: End,
     hold: Hold,
@@ -27,17 +30,45 @@ struct End {
     claim: Option<Claim>,
 }
 
+/// Over all of one payer's lanes in one method.
+#[derive(Default)]
+struct AtStake {
+    prepaid: Total,
+    lost: Total,
+}
+
+impl AtStake {
+    /// All peers together may cost no more than the capital and what is in flight. Since they can capture all that
+    /// is prepaid at any moment, it is that sum which must stay within the capital, whether they do or not.
+    fn check(&self, plan: &Plan, node: usize, method: usize, found: &mut Findings) {
+        let (&Self { prepaid, lost }, capital) = (self, plan.capital(node, method));
+        if lost > Total::ZERO {
+            found.worst_loss_over_capital =
+                found.worst_loss_over_capital.max(lost.to_f64() / capital.to_f64());
+        }
+        if prepaid > capital {
+            let (node, method) = (Process::Node(node), plan.methods[method].name);
+            found.violations.push(format!(
+                "capital: {node} has prepaid {prepaid} {method}, over its capital of {capital}, and lost {lost} of that"
+            ));
+        }
+    }
+}
+
 pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findings) {
     // The loss and the bound of each payer, with each peer, on each hub.
     let mut stakes = BTreeMap::<_, (f64, f64)>::new();
     // Just after a restart, a hostile node's replay can be counted by the payer alone on an honest lane.
     let has_replays = plan.schedule.has_hostile_nodes();
+    let mut at_stake = BTreeMap::<_, AtStake>::new();
     for flow in flows(plan, evidence) {
         if !has_replays && moment == Moment::Settled {
             flow.check_agreement(found);
         }
         if flow.payer.honest {
             flow.check_payer(found);
+            let sum = at_stake.entry((flow.payer.node, flow.place)).or_default();
+            (sum.prepaid, sum.lost) = (sum.prepaid + flow.prepaid(), sum.lost + flow.loss());
             flow.add_stake(stakes.entry((flow.payer.node, flow.payee.node, flow.method.hub)).or_default());
         }
         if flow.payee.honest {
@@ -46,6 +77,9 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
         if flow.payer.honest && flow.payee.honest && moment == Moment::Settled {
             flow.measure_drift(flow.method.worth(plan.scenario.traffic.packet_usd[1]), found);
         }
+    }
+    if plan.scenario.limits.sizing == Sizing::Operator {
+        at_stake.into_iter().for_each(|((node, method), sum)| sum.check(plan, node, method, found));
     }
     for ((payer, payee, hub), (loss, bound)) in stakes.into_iter().filter(|(_, (loss, _))| *loss > 0.0) {
         found.worst_loss_over_bound = found.worst_loss_over_bound.max(loss / bound);
@@ -83,6 +117,7 @@ fn flows<'a>(plan: &'a Plan, evidence: &'a Evidence) -> impl Iterator<Item = Flo
         };
         (0..2).map(move |side| Flow {
             method: &plan.methods[lane.method],
+            place: lane.method,
             payer: end(side),
             payee: end(1 - side),
             hold: evidence.holds.get(&(place, side)).copied().unwrap_or_default(),
@@ -102,6 +137,11 @@ impl Flow<'_> {
 
     fn loss(&self) -> Total {
         self.served().map_or(Total::ZERO, |served| self.hold.captured.saturating_sub(served))
+    }
+
+    /// What the payee has taken or could take beyond what it is owed.
+    fn prepaid(&self) -> Total {
+        self.served().map_or(Total::ZERO, |served| self.hold.credit().saturating_sub(served))
     }
 
     fn add_stake(&self, (loss_usd, bound_usd): &mut (f64, f64)) {

@@ -21,6 +21,7 @@ pub use payouts::Payouts;
 use crate::market::Market;
 use crate::plan::Plan;
 use crate::report::{Audit, Capital, Hostile, Report};
+use crate::scenario::Sizing;
 
 /// One broken rule tends to show on every lane.
 const MAX_LISTED: usize = 50;
@@ -37,6 +38,7 @@ pub enum Moment {
 struct Findings {
     violations: Vec<String>,
     worst_loss_over_bound: f64,
+    worst_loss_over_capital: f64,
     lanes_with_drift: u64,
     drift_usd: f64,
     lanes_dead: u64,
@@ -73,6 +75,8 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
     Audit {
         violations: found.violations,
         worst_loss_over_bound: ratio(found.worst_loss_over_bound, checked.lanes),
+        worst_loss_over_capital: ratio(found.worst_loss_over_capital, checked.lanes)
+            .filter(|_| plan.scenario.limits.sizing == Sizing::Operator),
         lanes_with_drift: (checked.lanes == 1.0).then_some(found.lanes_with_drift),
         drift_usd: (checked.lanes == 1.0).then_some(found.drift_usd),
         lanes_dead: count(found.lanes_dead, checked.lanes),

@@ -1,4 +1,5 @@
 //! `jam`, `squeeze` and `dust`: bundles sent across an honest lane to an accomplice on its far side.
+//! `pump-and-capture` sends its own the same way, to a peer and straight back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,12 +10,13 @@ use tallow_money::{Amount, Method};
 use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode, sha256};
 
 use super::peers::Peers;
+use super::pump::{Victim, victims};
 use super::{Cue, Part};
 use crate::layer::{Layer, Verdict, Wire};
-use crate::plan::{Plan, Process, Target};
-use crate::scenario::{Act, Fault};
+use crate::plan::Plan;
+use crate::scenario::Act;
 
-const MOST_TARGETS: usize = 8;
+const MAX_TARGETS: usize = 8;
 const VOLLEY_GAP: Duration = Duration::from_millis(100);
 /// A squeezing accomplice answers up to this long before its deadline.
 const LAST_INSTANT: Duration = Duration::from_millis(4);
@@ -47,10 +49,15 @@ pub struct Ambusher {
 
 /// The busiest honest lanes that `node` can surround, if need be as its own accomplice.
 pub fn ambushes(plan: &Plan, node: usize, act: Act) -> Vec<Ambush> {
-    let performs = |node| {
-        let episodes = plan.schedule.episodes(Target::Process(Process::Node(node)));
-        episodes.iter().any(|episode| matches!(&episode.fault, Fault::Hostile(acts) if acts.contains(&act)))
-    };
+    if act == Act::PumpAndCapture {
+        let ambush = |Victim { key, method, largest_packet, .. }| {
+            let method = plan.methods[method].name;
+            let route = vec![Hop { node: plan.nodes[node].id, method, least: Amount::ZERO }];
+            Ambush { act, victim: key, method, route, largest_packet }
+        };
+        return victims(plan, node).into_iter().map(ambush).collect();
+    }
+    let performs = |node| plan.schedule.ever_performs(node, act);
     let lanes = |node: usize| {
         plan.nodes[node].lanes.iter().map(move |&lane| (&plan.lanes[lane], plan.lanes[lane].peer_of(node)))
     };
@@ -84,7 +91,7 @@ pub fn ambushes(plan: &Plan, node: usize, act: Act) -> Vec<Ambush> {
         }
     }
     found.sort_by(|a, b| b.0.total_cmp(&a.0));
-    found.into_iter().take(MOST_TARGETS).map(|(_, ambush)| ambush).collect()
+    found.into_iter().take(MAX_TARGETS).map(|(_, ambush)| ambush).collect()
 }
 
 impl Ambusher {
@@ -124,6 +131,10 @@ impl Ambusher {
                     (frame::MOST_PARTS, Amount::ZERO),
                 ];
                 (values.into(), Duration::from_secs(60))
+            }
+            // Ten of the largest packets are a hold. The smaller ones pass while the lane is still thin.
+            Act::PumpAndCapture => {
+                ([1, 4, 16].map(|part| (1, Amount(largest.0 / part))).into(), Duration::from_secs(3))
             }
             Act::Squeeze => (vec![(1, Amount(largest.0 / 4))], Duration::from_secs(3)),
             _ => (vec![(1, Amount(1)), (1, Amount(3)), (100, Amount(1))], Duration::from_secs(3)),

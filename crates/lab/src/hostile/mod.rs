@@ -8,6 +8,7 @@ mod noise;
 mod packets;
 mod peers;
 mod prices;
+mod pump;
 mod routes;
 mod tries;
 mod voice;
@@ -27,6 +28,8 @@ use self::holds::{CaptureAll, NeverFund};
 use self::many_makers::ManyMakers;
 use self::noise::Noise;
 use self::packets::Meddler;
+use self::pump::Victim;
+pub use self::pump::war_chest;
 use self::routes::FalseRoutes;
 use self::tries::Counted;
 pub use self::tries::Tries;
@@ -42,6 +45,7 @@ pub struct Brief {
     /// Every node that is ever hostile.
     pub hostile: BTreeSet<PublicKey>,
     pub ambushes: Vec<Ambush>,
+    pub victims: Vec<Victim>,
     /// Every method of the network.
     pub methods: Vec<Method>,
 }
@@ -68,10 +72,18 @@ impl Brief {
         });
         let hostile = (0..plan.nodes.len()).filter(|&node| plan.schedule.is_hostile(node));
         let acts: BTreeSet<_> = acts.copied().collect();
-        let colluding = acts.iter().filter(|act| matches!(act, Act::Jam | Act::Squeeze | Act::Dust));
+        let colluding = acts
+            .iter()
+            .filter(|act| matches!(act, Act::Jam | Act::Squeeze | Act::Dust | Act::PumpAndCapture));
         let ambushes = colluding.flat_map(|&act| ambushes(plan, node, act)).collect();
         let methods = plan.methods.iter().map(|method| method.name).collect();
-        Self { acts, ambushes, methods, hostile: hostile.map(|node| plan.nodes[node].key).collect() }
+        Self {
+            acts,
+            ambushes,
+            victims: pump::victims(plan, node),
+            methods,
+            hostile: hostile.map(|node| plan.nodes[node].key).collect(),
+        }
     }
 
     pub fn is_honest(&self, node: PublicKey) -> bool {
@@ -88,6 +100,7 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
             part.perform(act, Meddler::new(act, part), node)
         }
         Act::Jam | Act::Squeeze | Act::Dust => part.perform(act, Ambusher::new(act, part), node),
+        Act::PumpAndCapture => pump::wrap(node, part),
         Act::Replay | Act::Garbage | Act::ReconnectStorm => part.perform(act, Noise::new(act, part), node),
         Act::StalePrices | Act::ForgedPrices => part.perform(act, PriceFlood::new(act, part), node),
         Act::LyingPrices => part.perform(act, Liar::new(part), node),

@@ -143,6 +143,11 @@ impl Schedule {
         changes
     }
 
+    pub fn ever_performs(&self, node: usize, act: Act) -> bool {
+        let episodes = self.episodes(Target::Process(Process::Node(node)));
+        episodes.iter().any(|episode| matches!(&episode.fault, Fault::Hostile(acts) if acts.contains(&act)))
+    }
+
     pub fn has_hostile_nodes(&self) -> bool {
         self.episodes.values().flatten().any(|episode| matches!(episode.fault, Fault::Hostile(_)))
     }

@@ -133,6 +133,8 @@ pub struct Second {
 pub struct Audit {
     pub violations: Vec<String>,
     pub worst_loss_over_bound: Option<f64>,
+    /// To all peers together, in one method. `None` if nodes set no capital.
+    pub worst_loss_over_capital: Option<f64>,
     pub lanes_with_drift: Option<u64>,
     pub drift_usd: Option<f64>,
     pub lanes_dead: Option<u64>,

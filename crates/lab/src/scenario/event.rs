@@ -88,6 +88,7 @@ pub enum Act {
     LyingPrices,
     FalseRoutes,
     ManyMakers,
+    PumpAndCapture,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -69,6 +69,12 @@ impl Draw {
             write!(scenario, "\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\n{event}\n")
                 .expect("a string grows");
         }
+        // A quarter of the runs have no foresight, and so a capital for thieves to go after.
+        if seed % 4 == 1 {
+            scenario = scenario
+                .replace("[limits]", "[limits]\nsizing = \"operator\"")
+                .replace("\"dust\"", "\"dust\", \"pump-and-capture\"");
+        }
         let mut hardware = Hardware {
             delay: dice.micros(&[50, 200, 2_000, 10_000]),
             sync: dice.micros(&[100, 500, 5_000, 20_000]),

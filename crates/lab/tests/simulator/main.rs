@@ -6,3 +6,4 @@ mod overload;
 mod prices;
 mod seeds;
 mod shortage;
+mod thieves;

@@ -1,0 +1,36 @@
+//! Peers that pay themselves to raise their targets, and then capture everything.
+
+use tallow_lab::audit::{Moment, audit};
+use tallow_lab::plan::Plan;
+use tallow_lab::sim::{Options, Outcome, run};
+
+#[test]
+fn thieves_take_no_more_than_the_capital_and_stop_no_other_lane() {
+    let plan = Plan::new(include_str!("../../../../tests/broken-rules/thieves.toml").parse().unwrap(), 1);
+    let Outcome { report, mut evidence, .. } = run(&plan, Options::default()).unwrap();
+    assert_eq!(report.audit.violations, [""; 0]);
+    assert!(report.fulfilled_share >= Some(0.999), "{report}");
+    let worst = report.audit.worst_loss_over_capital.unwrap();
+    assert!(0.3 < worst && worst <= 1.0, "{worst}");
+
+    // The thieves' own bundles went through: far more came back to them than honest traffic would bring.
+    let thief = |end: usize| plan.schedule.is_hostile(end);
+    let pumped = evidence.tallies.iter().filter(|&(&(lane, side), tally)| {
+        let lane = &plan.lanes[lane];
+        let honest = plan.methods[lane.method].worth(lane.flows[side].at_most().usd * 26.0);
+        !thief(lane.ends[side])
+            && thief(lane.ends[1 - side])
+            && tally.heard > honest + lane.hold[side] + lane.hold[side]
+    });
+    assert!(pumped.count() >= 6);
+
+    // Each lane by itself may be funded to its limit, but not all of them at once.
+    for (&(lane, side), hold) in
+        evidence.holds.iter_mut().filter(|((lane, side), _)| !thief(plan.lanes[*lane].ends[*side]))
+    {
+        let owed = evidence.claims.get(&(lane, side)).map(|claim| claim.owed).unwrap_or_default();
+        hold.funded = hold.released + owed + plan.lanes[lane].hold[side];
+    }
+    let violations = audit(&plan, &evidence, Moment::Settled).violations;
+    assert!(violations[0].starts_with("capital:"), "{violations:?}");
+}
