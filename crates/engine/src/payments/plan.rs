@@ -21,6 +21,8 @@ const HEADROOM: Ppm = Ppm(20_000);
 
 /// A bundle is cut to the room in this node's own lane, but to no less than one such part.
 const MAX_CUT: u128 = 4;
+/// For a ladder that is drawn down, a bundle is halved at most this often. Then it waits for the next repricing.
+const MAX_HALVINGS: u32 = 6;
 
 /// What a sender would like to send next.
 #[derive(Clone, Copy)]
@@ -145,10 +147,15 @@ impl Surveyor<'_, '_> {
             return Err(too_large());
         }
         let (mut value, mut too_large) = (shipment.value.saturating_amount(), None);
+        let mut shortages = 0;
         let plan = loop {
             match self.size(path, shipment, value) {
                 Ok(plan) => break plan,
+                Err(Unfit::Size(_, stuck @ Stuck::ForNow(_))) if shortages == MAX_HALVINGS => {
+                    return Err(stuck);
+                }
                 Err(Unfit::Size(pieces, stuck)) if shipment.divisible && value.0 > 1 => {
+                    shortages += u32::from(matches!(stuck, Stuck::ForNow(_)));
                     (value.0, too_large) = (value.0.div_ceil(pieces), Some(stuck));
                 }
                 // If it was cut to dust, then what made it too large is the real reason.

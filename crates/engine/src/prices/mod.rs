@@ -35,14 +35,13 @@ pub use cache::{MOST_SUBSCRIPTIONS, Rejection};
 use exchange::Exchange;
 use maker::Maker;
 pub use panel::Quoted;
-pub use port::{Port, PriceEvent, Record};
+pub use port::{Halt, Port, PriceEvent, Record};
 pub use price::{Price, PriceError, Reading};
 pub(crate) use risk::Holding;
 pub use risk::{Adjustment, Fill, Positions};
 pub use sequence::first_number;
 pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};
 pub use snapshot::{CLOCK_TOLERANCE, Head, LONGEST_VALIDITY, Message, Parcel, Sealed, Snapshot};
-pub use source::Halt;
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
 
 /// For this long after its expiry a snapshot still ranks its maker, though it prices nothing.

@@ -1,11 +1,11 @@
 //! What prices need from the rest of the node, and what they give it.
 
+use serde::{Deserialize, Serialize};
 use tallow_journal::Urgency;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::NodeId;
 
 use super::risk::Positions;
-use super::source::Halt;
 
 pub trait Port {
     fn send(&mut self, peer: NodeId, bytes: &[u8]);
@@ -48,4 +48,14 @@ pub enum PriceEvent {
     Halted { asset: Name, reason: Halt },
     /// This node has used up its loss budget, and has stopped converting.
     LossLimit,
+}
+
+/// Why a maker does not trade an asset, while it has live prices for others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Halt {
+    /// Its feed has no usable price for it, or too few of the makers that it follows agree on one.
+    NoPrice,
+    /// The price has moved beyond the band, and has not yet held still.
+    UnconfirmedMove,
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tallow_money::Name;
 use tallow_wire::{Now, Time, WallTime};
 
 use super::cache::Cache;
+use super::port::Halt;
 use super::price::{Price, Reading};
 use super::risk::Risk;
 use super::settings::MakerSettings;
@@ -19,16 +19,6 @@ pub(super) struct Mids {
     pub prices: BTreeMap<Name, Price>,
     pub read_at: WallTime,
     pub until: Time,
-}
-
-/// Why a maker does not trade an asset, while it has live prices for others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Halt {
-    /// Its feed has no usable price for it, or too few of the makers that it follows agree on one.
-    NoPrice,
-    /// The price has moved beyond the band, and has not yet held still.
-    UnconfirmedMove,
 }
 
 /// A price beyond the band, and when it was first seen and read.

@@ -1,5 +1,6 @@
 //! Routes in memory, with a clock that jumps to the next deadline.
 
+mod amounts;
 mod gossip;
 mod learning;
 mod parsing;
