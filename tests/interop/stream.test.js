@@ -147,7 +147,7 @@ test("a minimum that the receiver's asset puts out of reach, or that is missing,
   assert.match(unquoted.failure.message, /EUR.*give a minimum/);
   const short = await send(payer, { ...direct(receiver), amount: "5", minimum: "626" });
   assert.deepEqual([short.state, short.failure.code], ["failed", "F04"]);
-  await assert.rejects(send(payer, { ...direct(receiver), amount: "5", mode: "whole" }), /streamed/);
+  await assert.rejects(send(payer, { ...direct(receiver), amount: "5", mode: "whole" }), /cannot take a payment whole/);
   assert.deepEqual([receiver.received, await payer.balance()], [0n, units("10")]);
 });
 

@@ -10,10 +10,10 @@ use tallow_wire::{Malformed, NodeId, PublicKey, Time, take};
 pub const MOST_PARTS: usize = 256;
 pub const MOST_HOPS: usize = 12;
 /// ILP's own limit for one packet. Here it covers all the parts of a bundle together.
-pub const MOST_DATA: usize = tallow_ilp::LARGEST_DATA;
+pub const MOST_DATA: usize = tallow_ilp::MAX_DATA_BYTES;
 /// Against a cap on packets in flight, a packet counts once for each this many bytes. So the cap bounds memory.
 const BYTES_PER_PACKET: usize = 512;
-const LONGEST_MESSAGE: usize = 8_191;
+const MAX_MESSAGE_BYTES: usize = 8_191;
 
 /// Names a bundle on one link. Its sender derives it, so a bundle that is sent again has the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -121,7 +121,7 @@ impl Bundle<'_> {
         if self.route.len() >= MOST_HOPS {
             return Err("a route has at most 12 hops");
         }
-        if self.destination.len() > address::LONGEST {
+        if self.destination.len() > address::MAX_LENGTH {
             return Err("a destination has at most 1,023 bytes");
         }
         if self.parts.iter().map(|part| part.data.len()).sum::<usize>() > MOST_DATA {
@@ -167,7 +167,7 @@ impl Rejection {
         let Reject { code, triggered_by, message, data } = &self.reject;
         code.0.iter().all(u8::is_ascii_graphic)
             && (triggered_by.is_empty() || address::is_valid(triggered_by))
-            && message.len() <= LONGEST_MESSAGE
+            && message.len() <= MAX_MESSAGE_BYTES
             && data.len() <= MOST_DATA
     }
 }

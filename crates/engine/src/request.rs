@@ -254,8 +254,8 @@ impl Order {
             format!("the packet size would make more than {MOST_PACKETS_ORDERED} packets")
         } else if matches!(self.minimum, Minimum::Slippage(slippage) if slippage > Ppm::WHOLE) {
             "the slippage is over 1,000,000 ppm".into()
-        } else if matches!(&self.to, Payee::Outside(name) if name.len() > address::LONGEST) {
-            format!("the receiver's name is over {} bytes", address::LONGEST)
+        } else if matches!(&self.to, Payee::Outside(name) if name.len() > address::MAX_LENGTH) {
+            format!("the receiver's name is over {} bytes", address::MAX_LENGTH)
         } else if self.to.address().is_none() && self.mode == Mode::Whole {
             "a receiver outside Tallow cannot take a payment whole: use the mode auto".into()
         } else if self.to.address().is_none() && !self.memo.is_empty() {

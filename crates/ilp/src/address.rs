@@ -1,6 +1,6 @@
 //! ILP addresses (RFC 15).
 
-pub const LONGEST: usize = 1023;
+pub const MAX_LENGTH: usize = 1023;
 const SCHEMES: [&str; 10] =
     ["g", "private", "example", "peer", "self", "test", "test1", "test2", "test3", "local"];
 
@@ -12,7 +12,7 @@ pub fn is_valid(address: &str) -> bool {
 /// Like an address, but a scheme alone will do.
 pub fn is_valid_prefix(prefix: &str) -> bool {
     let mut segments = prefix.split('.');
-    prefix.len() <= LONGEST
+    prefix.len() <= MAX_LENGTH
         && segments.next().is_some_and(|scheme| SCHEMES.contains(&scheme))
         && segments.all(is_segment)
 }

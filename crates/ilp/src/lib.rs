@@ -15,6 +15,6 @@ pub mod timestamp;
 pub use code::Code;
 pub use oer::Malformed;
 pub use packet::{
-    Answer, Fulfill, Kind, LARGEST_DATA, LARGEST_PACKET, PEER_PREIMAGE, Prepare, Reject, condition_of,
+    Answer, Fulfill, Kind, MAX_DATA_BYTES, MAX_PACKET_BYTES, PEER_PREIMAGE, Prepare, Reject, condition_of,
     decode_answer, encode_answer,
 };

@@ -6,10 +6,10 @@ use sha2::{Digest, Sha256};
 use crate::oer::{self, Malformed, Reader, Write};
 use crate::{Code, address, timestamp};
 
-pub const LARGEST_DATA: usize = 32_767;
-const LONGEST_MESSAGE: usize = 8_191;
+pub const MAX_DATA_BYTES: usize = 32_767;
+const MAX_MESSAGE_BYTES: usize = 8_191;
 /// A Reject with every field at its limit.
-pub const LARGEST_PACKET: usize = 41_997;
+pub const MAX_PACKET_BYTES: usize = 41_997;
 
 /// Fulfills a request to a `peer.` address, which carries no money.
 pub const PEER_PREIMAGE: [u8; 32] = [0; 32];
@@ -89,7 +89,7 @@ impl Prepare {
             expires_at_ms: timestamp::decode_fixed(body.take(17)?)?,
             condition: body.array()?,
             destination: body.address()?,
-            data: body.bytes_up_to(LARGEST_DATA)?.into(),
+            data: body.bytes_up_to(MAX_DATA_BYTES)?.into(),
         })
     }
 }
@@ -104,7 +104,7 @@ impl Fulfill {
 
     pub fn decode(bytes: &[u8]) -> oer::Result<Self> {
         let mut body = open_envelope(Kind::Fulfill, bytes)?;
-        Ok(Self { preimage: body.array()?, data: body.bytes_up_to(LARGEST_DATA)?.into() })
+        Ok(Self { preimage: body.array()?, data: body.bytes_up_to(MAX_DATA_BYTES)?.into() })
     }
 }
 
@@ -127,7 +127,7 @@ impl Reject {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let message = &self.message[..self.message.floor_char_boundary(LONGEST_MESSAGE)];
+        let message = &self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)];
         envelope(Kind::Reject, self.triggered_by.len() + message.len() + self.data.len(), |out| {
             out.extend(self.code.0);
             out.put_bytes(&self.triggered_by);
@@ -145,8 +145,8 @@ impl Reject {
         if !triggered_by.is_empty() && !address::is_valid(&triggered_by) {
             return Err(Malformed::Address);
         }
-        let message = oer::utf8(body.bytes_up_to(LONGEST_MESSAGE)?)?;
-        Ok(Self { code: Code(code), triggered_by, message, data: body.bytes_up_to(LARGEST_DATA)?.into() })
+        let message = oer::utf8(body.bytes_up_to(MAX_MESSAGE_BYTES)?)?;
+        Ok(Self { code: Code(code), triggered_by, message, data: body.bytes_up_to(MAX_DATA_BYTES)?.into() })
     }
 }
 

@@ -6,7 +6,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tallow_ilp::stream::{self, ErrorCode, Frame, Keys};
 use tallow_ilp::{
-    Answer, Code, Fulfill, Kind, LARGEST_DATA, LARGEST_PACKET, Malformed, Prepare, Reject, btp, ccp,
+    Answer, Code, Fulfill, Kind, MAX_DATA_BYTES, MAX_PACKET_BYTES, Malformed, Prepare, Reject, btp, ccp,
     decode_answer, encode_answer, ildcp, timestamp,
 };
 
@@ -146,8 +146,8 @@ proptest! {
 fn the_largest_packet_reads_back_and_one_byte_more_does_not() {
     let address = format!("g.{}", "a".repeat(1021));
     let mut reject = Reject::new(Code::F99_APPLICATION_ERROR, address, "m".repeat(8191));
-    reject.data = vec![0; LARGEST_DATA];
-    assert_eq!(reject.encode().len(), LARGEST_PACKET);
+    reject.data = vec![0; MAX_DATA_BYTES];
+    assert_eq!(reject.encode().len(), MAX_PACKET_BYTES);
     assert_eq!(Reject::decode(&reject.encode()).as_ref(), Ok(&reject));
     reject.data.push(0);
     assert!(matches!(Reject::decode(&reject.encode()), Err(Malformed::TooLong { .. })));

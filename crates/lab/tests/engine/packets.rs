@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};
 use tallow_engine::{Event, LONGEST_EXPIRY, MARGIN, Output, Reply, Request, Ticket};
-use tallow_ilp::{Answer, Code, Fulfill, LARGEST_DATA, Prepare, Reject, condition_of};
+use tallow_ilp::{Answer, Code, Fulfill, MAX_DATA_BYTES, Prepare, Reject, condition_of};
 use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
@@ -182,10 +182,10 @@ fn a_dead_link_gets_t01_and_comes_back_unaided() {
 #[test]
 fn a_packet_with_the_most_data_reaches_a_client() {
     let mut rig = Rig::line(3).start(11);
-    let ticket = send_with(&mut rig, 0, 2, |prepare| prepare.data = vec![1; LARGEST_DATA]);
+    let ticket = send_with(&mut rig, 0, 2, |prepare| prepare.data = vec![1; MAX_DATA_BYTES]);
     rig.run(SECOND);
     assert!(rig.reply(ticket).is_none(), "{:?}", rig.reply(ticket));
-    assert_eq!(delivery(&mut rig).1.data.len(), LARGEST_DATA);
+    assert_eq!(delivery(&mut rig).1.data.len(), MAX_DATA_BYTES);
 }
 
 #[test]
@@ -218,14 +218,14 @@ fn answer_in_bulk(seed: u64, bulky: Answer) -> Vec<Answer> {
 
 #[test]
 fn bulky_fulfills_of_small_packets_all_count_but_cannot_swamp_a_link() {
-    let answers = answer_in_bulk(13, Ok(Fulfill { preimage: PREIMAGE, data: vec![1; LARGEST_DATA] }));
+    let answers = answer_in_bulk(13, Ok(Fulfill { preimage: PREIMAGE, data: vec![1; MAX_DATA_BYTES] }));
     let relayed: usize = answers.iter().map(|answer| answer.as_ref().unwrap().data.len()).sum();
-    assert!((LARGEST_DATA..8 << 20).contains(&relayed), "{relayed} bytes were relayed");
+    assert!((MAX_DATA_BYTES..8 << 20).contains(&relayed), "{relayed} bytes were relayed");
 }
 
 #[test]
 fn bulky_rejects_of_small_packets_keep_their_code_but_cannot_swamp_a_link() {
-    let reject = Reject { data: vec![1; LARGEST_DATA], ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
+    let reject = Reject { data: vec![1; MAX_DATA_BYTES], ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
     let answers = answer_in_bulk(14, Err(reject));
     assert!(answers.into_iter().all(|answer| answer.unwrap_err().code == Code::F99_APPLICATION_ERROR));
 }

@@ -11,7 +11,7 @@ use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue};
 use reqwest::{RequestBuilder, StatusCode, Url};
 use tallow_engine::frame::BundleId;
 use tallow_engine::{Account, Request};
-use tallow_ilp::{Answer, Code, LARGEST_PACKET, Prepare, decode_answer, encode_answer};
+use tallow_ilp::{Answer, Code, MAX_PACKET_BYTES, Prepare, decode_answer, encode_answer};
 use tallow_money::Name;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -176,7 +176,7 @@ async fn await_answer(
 async fn exchange(request: RequestBuilder) -> anyhow::Result<Option<Answer>> {
     let response = request.send().await?.error_for_status()?;
     let is_accepted = response.status() == StatusCode::ACCEPTED;
-    match decode_answer(&read_up_to(response, LARGEST_PACKET).await?) {
+    match decode_answer(&read_up_to(response, MAX_PACKET_BYTES).await?) {
         Err(_) if is_accepted => Ok(None),
         decoded => decoded.map(Some).context("the body is not a Fulfill or a Reject"),
     }
