@@ -26,6 +26,11 @@ pub trait Service {
 
     fn end_round(&mut self, io: &mut Io<'_>);
 
+    /// Whether a commit is in flight, and too few copies have answered for a round to end it.
+    fn awaits_copies(&self) -> bool {
+        false
+    }
+
     /// It may lie in the past, which asks for another round at once.
     fn deadline(&self) -> Option<Time>;
 

@@ -1,6 +1,7 @@
 //! One socket, its TLS session, and the frames that it carries: a 32-bit big-endian length, then the bytes.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -208,6 +209,12 @@ impl Connection {
             }
         }
         Ok(())
+    }
+}
+
+impl AsFd for Connection {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

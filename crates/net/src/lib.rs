@@ -9,6 +9,7 @@ mod client;
 mod connection;
 mod dialler;
 mod eviction;
+mod expedited;
 mod files;
 mod greeting;
 mod listener;
@@ -32,10 +33,22 @@ pub use sockets::Sockets;
 /// Takes a round's events, and may answer them at once.
 pub type Receiver<'a> = dyn FnMut(&mut dyn Network, NetEvent<'_>) + 'a;
 
+/// What ended a wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Woken {
+    /// Nothing but what [`Transport::wait_expedited`] waits for.
+    Expedited,
+    Other,
+}
+
 /// A network as the loop that drives it sees it.
 pub trait Transport: Network {
     /// Sleeps until something arrives, a waker is called or the time is up, and reads the first of what is ready.
-    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()>;
+    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<Woken>;
+
+    /// The same, but only for expedited connections and the expedited waker. It reads nothing else, and returns
+    /// false if the time ran out.
+    fn wait_expedited(&mut self, timeout: Duration) -> io::Result<bool>;
 
     /// Reads the next of the connections that were ready, and returns whether there is anything to deliver.
     /// Those that a round leaves unread come first in the next.

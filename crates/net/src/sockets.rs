@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
@@ -17,12 +18,13 @@ use tallow_wire::{Budget, Conn, Endpoint, NetEvent, Network, PublicKey, SecretKe
 use crate::arrivals::Arrivals;
 use crate::connection::{Connection, Fault, READ_BUDGET};
 use crate::dialler::Dialler;
+use crate::expedited::Expedited;
 use crate::files::FileLimit;
 use crate::greeting::{Capabilities, Greeting};
 use crate::listener::{Budgets, Listener};
 use crate::strangers::{FIRST_TURN_BYTES, Strangers, TURN_BYTES};
 use crate::tls::Tls;
-use crate::{Receiver, Transport};
+use crate::{Receiver, Transport, Woken};
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// All that a caller may send before it is greeted back.
@@ -41,6 +43,7 @@ const LONG_ROUND: usize = 32;
 // No slot's token is this small, but the slot map would take these for keys, so they must never reach it.
 const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
+const EXPEDITED_WAKER: Token = Token(2);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -93,7 +96,7 @@ pub struct Sockets {
     /// In turn. The first `turns_left` are read in this round.
     readable: VecDeque<Conn>,
     turns_left: usize,
-    expedited: Vec<Conn>,
+    expedited: Expedited,
     writable: Vec<Conn>,
     /// Closed by the caller, who must see no more of their frames.
     dismissed: BTreeSet<Conn>,
@@ -123,6 +126,7 @@ impl Sockets {
             key: key.public(),
             tls: Tls::new(key),
             listener: listen.map(|address| Listener::bind(address, poll.registry(), LISTENER)).transpose()?,
+            expedited: Expedited::new(poll.registry(), EXPEDITED_WAKER)?,
             poll,
             events: None,
             dialler: Dialler::new(waker.clone()),
@@ -139,7 +143,6 @@ impl Sockets {
             coming_up: BTreeSet::new(),
             readable: VecDeque::new(),
             turns_left: 0,
-            expedited: Vec::new(),
             writable: Vec::new(),
             dismissed: BTreeSet::new(),
             arrivals: Arrivals::default(),
@@ -155,6 +158,11 @@ impl Sockets {
     /// Ends a `wait` from another thread.
     pub fn waker(&self) -> Waker {
         self.waker.clone()
+    }
+
+    /// Ends either kind of wait.
+    pub fn expedited_waker(&self) -> Waker {
+        self.expedited.waker()
     }
 
     /// Why the last try at a kept endpoint failed.
@@ -217,7 +225,7 @@ impl Sockets {
         let Some(slot) = self.slots.remove(slot_of(conn)) else { return };
         tracing::debug!(key = ?slot.key, %fault, "connection ended");
         self.coming_up.remove(&(slot.deadline, conn));
-        self.expedited.retain(|other| *other != conn);
+        self.expedited.remove(conn);
         self.strangers.remove(conn);
         if let (Origin::Caller(from), Fault::WrongVersion) = (slot.origin, &fault) {
             self.warn_of_caller(from, &fault);
@@ -280,6 +288,7 @@ impl Sockets {
     fn on_event(&mut self, now: Time, event: &Event) {
         match event.token() {
             WAKER => {}
+            EXPEDITED_WAKER => self.expedited.reset_waker(),
             LISTENER => self.listener.iter_mut().for_each(|listener| listener.due = Some(now)),
             Token(conn) => self.on_ready(now, Conn(conn as u64), event),
         }
@@ -326,8 +335,8 @@ impl Sockets {
     fn deal_turns(&mut self, now: Time) {
         self.readable.extend(std::iter::from_fn(|| self.strangers.next_turn(now)));
         if self.readable.len() >= LONG_ROUND {
-            self.readable.retain(|conn| !self.expedited.contains(conn));
-            self.readable.extend(&self.expedited);
+            self.readable.retain(|conn| !self.expedited.conns().contains(conn));
+            self.readable.extend(self.expedited.conns());
         }
         self.turns_left = self.readable.len();
     }
@@ -341,11 +350,20 @@ impl Sockets {
     }
 
     fn write_expedited(&mut self) {
-        let has_queued = |slot: &Slot| slot.connection.has_queued();
-        while let Some(&conn) =
-            self.expedited.iter().find(|conn| self.slots.get(slot_of(**conn)).is_some_and(has_queued))
-        {
+        let has_queued = |slots: &SlotMap<_, Slot>, conn| slots[slot_of(conn)].connection.has_queued();
+        self.expedited.expect_answers(|conn| has_queued(&self.slots, conn));
+        while let Some(&conn) = self.expedited.conns().iter().find(|conn| has_queued(&self.slots, **conn)) {
             self.write(conn);
+        }
+    }
+
+    fn is_expedited(&self, event: &Event) -> bool {
+        event.token() == EXPEDITED_WAKER || self.expedited.conns().contains(&Conn(event.token().0 as u64))
+    }
+
+    fn read_or_remove(&mut self, conn: Conn) {
+        if let Err(fault) = self.read(conn) {
+            self.remove(conn, fault);
         }
     }
 
@@ -361,7 +379,11 @@ impl Sockets {
             _ => READ_BUDGET,
         };
         let on_frame = &mut |frame: &[u8]| into.push(NetEvent::Frame(conn, frame));
+        let received = slot.connection.received;
         let more = slot.connection.read(&mut self.scratch, budget, on_frame);
+        if slot.connection.received > received {
+            self.expedited.heard(conn);
+        }
         if slot.key.is_none() && slot.connection.received > MAX_HANDSHAKE_BYTES {
             return Err(Fault::BadGreeting);
         }
@@ -467,7 +489,7 @@ impl Network for Sockets {
 
     fn expedite(&mut self, conn: Conn) {
         if self.slots.contains_key(slot_of(conn)) {
-            self.expedited.push(conn);
+            self.expedited.add(conn);
         }
     }
 
@@ -490,18 +512,22 @@ impl Network for Sockets {
 }
 
 impl Transport for Sockets {
-    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<Woken> {
         self.evict_excess();
         while let Some(conn) = self.newly_up.pop() {
             self.note_member(conn);
         }
-        let own_timeout = self.deadline().map(|deadline| deadline.since(self.now()));
+        let deadline = self.deadline();
+        let own_timeout = deadline.map(|deadline| deadline.since(self.now()));
         let mut events = self.events.take().unwrap_or_else(|| Events::with_capacity(1024));
         match self.poll.poll(&mut events, timeout.into_iter().chain(own_timeout).min()) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
         let now = self.now();
+        let is_all_expedited = !events.is_empty()
+            && deadline.is_none_or(|deadline| now < deadline)
+            && events.iter().all(|event| self.is_expedited(event));
         events.iter().for_each(|event| self.on_event(now, event));
         self.events = Some(events);
         self.deal_turns(now);
@@ -511,7 +537,13 @@ impl Transport for Sockets {
         }
         self.accept(now);
         self.dial(now);
-        Ok(())
+        Ok(if is_all_expedited && self.writable.is_empty() { Woken::Expedited } else { Woken::Other })
+    }
+
+    fn wait_expedited(&mut self, timeout: Duration) -> io::Result<bool> {
+        let ready = self.expedited.wait(timeout, |conn| self.slots[slot_of(conn)].connection.as_fd())?;
+        self.turns_left = 0;
+        Ok(ready.map(|ready| ready.into_iter().for_each(|conn| self.read_or_remove(conn))).is_some())
     }
 
     fn read_more(&mut self) -> bool {
@@ -523,9 +555,7 @@ impl Transport for Sockets {
             && let Some(conn) = self.readable.pop_front()
         {
             self.turns_left -= 1;
-            if let Err(fault) = self.read(conn) {
-                self.remove(conn, fault);
-            }
+            self.read_or_remove(conn);
         }
         !self.arrivals.is_empty()
     }
@@ -545,6 +575,7 @@ impl Transport for Sockets {
     }
 
     fn flush(&mut self) {
+        self.write_expedited();
         while let Some(conn) = self.writable.pop() {
             self.write(conn);
         }

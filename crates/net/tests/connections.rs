@@ -129,6 +129,34 @@ fn an_expedited_connection_is_answered_within_a_long_round() {
 }
 
 #[test]
+fn a_wait_for_expedited_connections_hears_only_them_and_loses_no_other_frame() {
+    let ((mut reader, mut mirror), mut peer) = (pair(), End::new(3));
+    let expedited = reader.conn.take().unwrap();
+    reader.sockets.expedite(expedited);
+    peer.sockets.keep(&reader.endpoint);
+    run_until(&mut reader, &mut peer, both_up);
+    let long = Duration::from_secs(30);
+
+    peer.send(b"prepare");
+    peer.sockets.flush();
+    reader.sockets.waker().wake();
+    assert!(!reader.sockets.wait_expedited(Duration::from_millis(20)).unwrap());
+    reader.sockets.expedited_waker().wake();
+    assert!(reader.sockets.wait_expedited(long).unwrap());
+
+    mirror.send(b"durable");
+    mirror.sockets.flush();
+    assert!(reader.sockets.wait_expedited(long).unwrap());
+    let mut heard = 0;
+    reader.sockets.deliver(&mut |_, event| {
+        assert!(matches!(event, NetEvent::Frame(conn, b"durable") if conn == expedited));
+        heard += 1;
+    });
+    assert_eq!(heard, 1);
+    run_until(&mut reader, &mut peer, |reader, _| reader.frames == [b"prepare"]);
+}
+
+#[test]
 fn two_ends_that_dial_at_once_settle_on_one_connection() {
     for seed in 0..200 {
         fastrand::seed(seed);

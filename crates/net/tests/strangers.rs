@@ -163,8 +163,8 @@ fn a_process_that_is_short_of_files_keeps_some_and_closes_a_stranger_for_a_membe
     let (_turn, mut hub) = (limit_files(), Hub::new());
     let stranger = hub.call(MEMBERS);
     let mut taken = all_free_files();
-    // The three that are left below the callers' limit go to the member's own end.
-    taken.truncate(taken.len() - FILES / 8 - 3);
+    // The four that are left below the callers' limit go to the member's own end.
+    taken.truncate(taken.len() - FILES / 8 - 4);
     let member = hub.call(1);
     assert!(hub.conn_of(&member).is_some() && hub.conn_of(&stranger).is_none());
 

@@ -202,6 +202,11 @@ impl<M: Machine> Service for Process<M> {
         }
     }
 
+    fn awaits_copies(&self) -> bool {
+        let Some(Live { copies, stage: Stage::Ready(running) }) = &self.live else { return false };
+        self.writer.oldest_in_flight() > running.safe_tip(copies)
+    }
+
     fn deadline(&self) -> Option<Time> {
         let Live { copies, stage } = self.live.as_ref()?;
         let own = match stage {

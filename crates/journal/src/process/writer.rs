@@ -83,6 +83,10 @@ impl Writer {
         !self.in_flight.is_empty()
     }
 
+    pub fn oldest_in_flight(&self) -> Option<u64> {
+        self.in_flight.front().map(|commit| commit.number)
+    }
+
     /// Whether the log holds all that was appended.
     pub fn is_all_sealed(&self) -> bool {
         self.gathering.begun_at.is_none()

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallow_net::{Receiver, Sockets, Transport};
+use tallow_net::{Receiver, Sockets, Transport, Woken};
 use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey};
 
 use super::cast::Cues;
@@ -121,11 +121,12 @@ impl Network for Distant {
 }
 
 impl Transport for Distant {
-    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<Woken> {
         let leaves = self.leaving.first_key_value().filter(|_| !self.mute);
         let leaves = leaves.map(|((at, _), _)| at.saturating_duration_since(Instant::now()));
         let goes_down = (!self.closed.is_empty()).then_some(Duration::ZERO);
-        self.sockets
+        let mut woken = self
+            .sockets
             .wait([timeout, leaves, goes_down, self.cues.until_change()].into_iter().flatten().min())?;
 
         let (condition, now) = (self.cues.condition(), Instant::now());
@@ -133,8 +134,13 @@ impl Transport for Distant {
         while let Some(due) = self.leaving.first_entry().filter(|first| !self.mute && first.key().0 <= now) {
             let (conn, frame) = due.remove();
             write(&mut self.sockets, conn, frame.as_deref());
+            woken = Woken::Other;
         }
-        Ok(())
+        Ok(woken)
+    }
+
+    fn wait_expedited(&mut self, timeout: Duration) -> io::Result<bool> {
+        self.sockets.wait_expedited(timeout)
     }
 
     fn read_more(&mut self) -> bool {

@@ -109,7 +109,7 @@ impl ProcessConfig {
     }
 
     pub const fn default_longest_round_ms() -> u8 {
-        10
+        20
     }
 }
 

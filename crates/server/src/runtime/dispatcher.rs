@@ -136,6 +136,7 @@ impl Dispatcher {
         for caller in self.status.take().into_iter().filter_map(|((), caller)| caller) {
             caller.send(process.call(&mut driver.io(), |engine, cx| engine.node().status(cx))).ok();
         }
+        let Ticket(before) = self.last_ticket;
         process.call(&mut driver.io(), |engine, cx| {
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
             let (began, intake) = (Instant::now(), self.intake.allowance(cx.now.time));
@@ -154,6 +155,7 @@ impl Dispatcher {
             }
             self.intake.end(cx.now.time + began.elapsed(), self.backlog.len() > 0);
         });
+        driver.count_requests((self.last_ticket.0 - before) as usize);
     }
 
     pub fn hand_out(&mut self, process: &mut Process<impl Engine>) {

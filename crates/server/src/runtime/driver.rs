@@ -1,19 +1,29 @@
 //! The two halves of a round, which are the same for a node, a hub and a mirror.
 
+use std::io;
 use std::net::SocketAddr;
 use std::task::Waker;
-use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tallow_journal::{Io, Service};
-use tallow_net::{Sockets, Transport};
+use tallow_net::{Sockets, Transport, Woken};
 use tallow_wire::{Now, SecretKey, Time, WallTime, earliest};
 
 use super::pacing::Pace;
 use super::{Harness, cpus};
 use crate::storage::{DataFolder, ThreadedDisk};
+
+/// One mirror's answer gets no round of its own for this long, while the commit waits for another's.
+const OTHER_ANSWERS: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Round {
+    Full,
+    /// It lets out what has become durable. It takes in no new work, which would start a commit and so cause another.
+    Commit,
+}
 
 pub struct Driver<'a> {
     harness: &'a dyn Harness,
@@ -22,6 +32,8 @@ pub struct Driver<'a> {
     waker: Waker,
     started: Instant,
     pace: Pace,
+    /// When the next full round may begin. It is not known until the last has ended.
+    rest_until: Option<Time>,
     ready: bool,
 }
 
@@ -37,7 +49,7 @@ impl<'a> Driver<'a> {
         let sockets =
             Sockets::new(key, Some(listen)).with_context(|| format!("cannot listen on {listen}"))?;
         tracing::info!(key = %key.public(), %listen, "starting");
-        let waker = sockets.waker();
+        let waker = sockets.expedited_waker();
         Ok(Self {
             harness,
             waker: sockets.waker(),
@@ -45,6 +57,7 @@ impl<'a> Driver<'a> {
             disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
             started: Instant::now(),
             pace: Pace::new(longest_round),
+            rest_until: None,
             ready: false,
         })
     }
@@ -68,28 +81,64 @@ impl<'a> Driver<'a> {
         self.finish(service)
     }
 
-    /// Waits until a round is due, at `latest` if that is set, and steps through all that has arrived.
-    pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<()> {
+    /// Waits until a round is due, at `latest` if that is set, and steps through what has arrived for it.
+    pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<Round> {
         let now = self.now().time;
-        let pause = self.pace.rest(now, latest, cpus::read);
-        if !pause.is_zero() {
-            thread::sleep(pause);
-            self.pace.woke_late(self.now().time.since(now + pause));
+        let rest_until =
+            *self.rest_until.get_or_insert_with(|| now + self.pace.rest(now, latest, cpus::read));
+        let rest_until = latest.map_or(rest_until, |latest| latest.min(rest_until));
+        let mut latest = latest;
+        loop {
+            if !self.wait(service, rest_until, latest).context("cannot wait for the network")? {
+                self.rest_until = None;
+                self.pace.begin_round(self.now().time);
+                self.deliver(service);
+                return Ok(Round::Full);
+            }
+            let has_read = self.deliver(service);
+            if self.disk.has_completed() || (has_read && !service.awaits_copies()) {
+                return Ok(Round::Commit);
+            }
+            latest = earliest([latest, has_read.then(|| self.now().time + OTHER_ANSWERS)]);
         }
-        let timeout = earliest([service.deadline(), latest]).map(|deadline| deadline.since(self.now().time));
-        self.net.wait(timeout).context("cannot wait for the network")?;
-        self.pace.begin_round(self.now().time);
+    }
+
+    /// Returns true if only the mirrors or the disk have ended the wait. Until `rest_until` nothing else can.
+    fn wait(&mut self, service: &impl Service, rest_until: Time, latest: Option<Time>) -> io::Result<bool> {
+        let pause = rest_until.since(self.now().time);
+        if !pause.is_zero() {
+            if self.net.wait_expedited(pause)? {
+                return Ok(true);
+            }
+            self.pace.woke_late(self.now().time.since(rest_until));
+        }
+        let deadline = earliest([service.deadline(), latest]);
+        let woken = self.net.wait(deadline.map(|deadline| deadline.since(self.now().time)))?;
+        Ok(woken == Woken::Expedited && deadline.is_none_or(|deadline| self.now().time < deadline))
+    }
+
+    /// Returns whether there was anything.
+    fn deliver(&mut self, service: &mut impl Service) -> bool {
+        let (is_full_round, mut events) = (self.rest_until.is_none(), 0);
         loop {
             // A frame may carry its sender's clock, so it must never be given a time from before it was read.
             let (now, disk) = (self.now(), &mut self.disk);
-            self.net.deliver(&mut |net, event| service.on_net(&mut Io { now, net, disk }, event));
-            if self.pace.commits_early(now.time) {
+            self.net.deliver(&mut |net, event| {
+                events += 1;
+                service.on_net(&mut Io { now, net, disk }, event);
+            });
+            if is_full_round && self.pace.commits_early(now.time) {
                 service.commit_early(&mut self.io());
             }
             if !self.net.read_more() {
-                return Ok(());
+                self.pace.count_inputs(if is_full_round { events } else { 0 });
+                return events > 0;
             }
         }
+    }
+
+    pub fn count_requests(&mut self, requests: usize) {
+        self.pace.count_inputs(requests);
     }
 
     /// Commits, and writes once to each connection.

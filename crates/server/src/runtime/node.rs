@@ -13,7 +13,7 @@ use tallow_wire::Time;
 use tokio::sync::{oneshot, watch};
 
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
-use super::driver::Driver;
+use super::driver::{Driver, Round};
 use super::reload::{Reloader, note_baseline, poll_feeds};
 use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
@@ -74,7 +74,8 @@ pub fn run_node<E: Engine>(
             break;
         }
         let at_once = dispatcher.wants_round(&process).then_some(Time(0));
-        driver.receive(&mut process, at_once.or(drain.as_ref().map(|(deadline, _)| *deadline)))?;
+        let round =
+            driver.receive(&mut process, at_once.or(drain.as_ref().map(|(deadline, _)| *deadline)))?;
         match side.signal()? {
             Some(Signal::Stop) if drain.is_some() || !process.is_ready() => break,
             Some(Signal::Stop) => {
@@ -87,7 +88,9 @@ pub fn run_node<E: Engine>(
             }
             None => {}
         }
-        dispatcher.take_in(&mut process, &mut driver);
+        if round == Round::Full {
+            dispatcher.take_in(&mut process, &mut driver);
+        }
         driver.finish(&mut process)?;
     }
     drop(dispatcher);

@@ -25,6 +25,7 @@ pub struct ThreadedDisk {
     log: Option<Sender<Write>>,
     archives: Option<Sender<Write>>,
     completions: Receiver<Completion>,
+    next: Option<Completion>,
 }
 
 #[derive(Clone)]
@@ -39,7 +40,12 @@ impl ThreadedDisk {
     pub fn new(device: Arc<dyn Device>, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, completions) = channel();
         let writer = Writer { device, completions: sender, wake: Arc::new(wake) };
-        Self { writer, log: None, archives: None, completions }
+        Self { writer, log: None, archives: None, completions, next: None }
+    }
+
+    pub fn has_completed(&mut self) -> bool {
+        self.next = self.completed();
+        self.next.is_some()
     }
 }
 
@@ -74,7 +80,7 @@ impl Disk for ThreadedDisk {
     }
 
     fn completed(&mut self) -> Option<Completion> {
-        self.completions.try_recv().ok()
+        self.next.take().or_else(|| self.completions.try_recv().ok())
     }
 
     fn read(&mut self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -40,6 +40,7 @@ pub(super) struct Life {
 pub(super) enum Task {
     Start,
     Round(Step),
+    CommitRound,
     Alarm,
     EndWrite(FileId),
 }
@@ -59,6 +60,7 @@ impl Mesh {
                 self.start(id);
             }
             Task::Round(step) => self.step(id, step),
+            Task::CommitRound => self.commit_round(id),
             Task::Alarm => {
                 if let Some(life) = host.life.as_mut().filter(|life| life.alarm == Some(self.now)) {
                     life.alarm = None;
@@ -67,7 +69,7 @@ impl Mesh {
             }
             Task::EndWrite(file) => {
                 host.disk.end_write(file, host.condition.disk_full);
-                self.wake(id);
+                self.wake_for_io(id, true);
             }
         }
     }
@@ -104,7 +106,7 @@ impl Mesh {
 
     pub(super) fn wake_readers(&mut self) {
         while let Some(id) = self.net.next_woken() {
-            self.wake(id);
+            self.wake_for_io(id, false);
         }
     }
 

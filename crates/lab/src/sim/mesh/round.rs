@@ -9,6 +9,7 @@ use tallow_engine::{Engine, Request, Ticket};
 use tallow_journal::Io;
 use tallow_server::pacing::{Intake, Pace};
 use tallow_wire::{NetEvent, Now, Time};
+use tracing::span::EnteredSpan;
 
 use super::host::{Host, Life, Task};
 use super::{Hardware, Mesh};
@@ -24,6 +25,10 @@ pub(super) struct Rounds {
     intake: Intake,
     /// Whether a step is on the agenda.
     is_busy: bool,
+    /// Whether a full round has begun and not ended.
+    is_under_way: bool,
+    /// Whether a [`Task::CommitRound`] is on the agenda.
+    awaits_commit_round: bool,
     /// Something came that the round under way may not see.
     wants_another: bool,
     rested_at: Time,
@@ -48,8 +53,19 @@ pub(super) enum Step {
 impl Rounds {
     pub fn new(longest: Duration) -> Self {
         let (requests, intake, is_busy, wants_another, rested_at, has_paused, queued) = Default::default();
-        let pace = Pace::new(longest);
-        Self { requests, pace, intake, is_busy, wants_another, rested_at, has_paused, queued }
+        let (pace, is_under_way, awaits_commit_round) = (Pace::new(longest), false, false);
+        Self {
+            requests,
+            pace,
+            intake,
+            is_busy,
+            is_under_way,
+            awaits_commit_round,
+            wants_another,
+            rested_at,
+            has_paused,
+            queued,
+        }
     }
 }
 
@@ -63,13 +79,54 @@ impl Mesh {
         }
     }
 
+    /// Frames have come, or a write has ended.
+    pub(super) fn wake_for_io(&mut self, id: HostId, has_written: bool) {
+        let answers = self.net.unread(id, Conns::Expedited);
+        let is_heard = (has_written || answers > 0) && self.plan_commit_round(id);
+        if !is_heard || self.net.unread(id, Conns::All) > answers {
+            self.wake(id);
+        }
+    }
+
+    /// False unless the process is between full rounds.
+    fn plan_commit_round(&mut self, id: HostId) -> bool {
+        let Some(Life { rounds, .. }) = &mut self.hosts[id].life else { return false };
+        let is_heard = !rounds.is_under_way && self.hardware.round.is_zero();
+        if is_heard && !std::mem::replace(&mut rounds.awaits_commit_round, true) {
+            let start = self.cores.take(self.now, self.hardware.costs.round / 2);
+            self.schedule(id, start, Task::CommitRound);
+        }
+        is_heard
+    }
+
+    /// It hears only the mirrors and the disk, and is paid for afterwards.
+    pub(super) fn commit_round(&mut self, id: HostId) {
+        let _span = self.span(id);
+        let now = self.clock(id);
+        let Host { running, disk, condition, life: Some(life), .. } = &mut self.hosts[id] else { return };
+        life.rounds.awaits_commit_round = false;
+        if condition.paused || life.rounds.is_under_way {
+            return self.wake(id);
+        }
+        let mut cost = Duration::ZERO;
+        while self.net.read(id, Conns::Expedited, |net, event| {
+            running.service().on_net(&mut Io { now, net, disk: &mut disk.memory }, event);
+        }) {
+            cost += self.hardware.costs.read;
+        }
+        cost += self.end_round(id);
+        self.cores.take(self.now, cost);
+        self.set_alarm(id);
+        self.wake_readers();
+    }
+
     pub(super) fn step(&mut self, id: HostId, mut step: Step) {
-        let _span = tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered();
+        let _span = self.span(id);
         loop {
             let Host { condition, life: Some(life), .. } = &mut self.hosts[id] else { return };
             // A frozen process stops where it is. It begins a new round when it is woken.
             if condition.paused {
-                life.rounds.is_busy = false;
+                (life.rounds.is_busy, life.rounds.is_under_way) = (false, false);
                 return;
             }
             let cost;
@@ -92,6 +149,10 @@ impl Mesh {
         }
     }
 
+    fn span(&self, id: HostId) -> EnteredSpan {
+        tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered()
+    }
+
     fn clock(&self, id: HostId) -> Now {
         let host = &self.hosts[id];
         let born = host.life.as_ref().map_or(self.now, |life| life.born);
@@ -106,12 +167,13 @@ impl Mesh {
         self.rounds += 1;
         let rested_at = self.now + self.hardware.round;
         let rounds = self.rounds_of(id);
-        (rounds.rested_at, rounds.queued) = (rested_at, Duration::ZERO);
+        (rounds.rested_at, rounds.queued, rounds.is_under_way) = (rested_at, Duration::ZERO, true);
         (self.hardware.costs.round, Step::Wake)
     }
 
     fn woken(&mut self, id: HostId) -> Step {
-        let (began, left) = (self.clock(id).time - self.hardware.costs.round, self.net.unread(id));
+        let (began, left) =
+            (self.clock(id).time - self.hardware.costs.round, self.net.unread(id, Conns::All));
         let rounds = self.rounds_of(id);
         if std::mem::take(&mut rounds.has_paused) {
             rounds.pace.woke_late(rounds.queued);
@@ -125,13 +187,13 @@ impl Mesh {
         let (now, Hardware { costs, frame: extra, commits_early, .. }) = (self.clock(id), self.hardware);
         let Host { running, disk, .. } = &mut self.hosts[id];
         let frame_cost = if matches!(running, Running::Node(_)) { costs.frame + extra } else { costs.frame };
-        let (mut cost, mut bytes) = (Duration::ZERO, 0);
+        let (mut cost, mut bytes, mut events) = (Duration::ZERO, 0, 0);
         let mut next = Step::TakeRequests;
         loop {
             // What the mirrors have answered meanwhile is read last.
             let which = if left > 0 { Conns::All } else { Conns::Expedited };
             let has_read = self.net.read(id, which, |net, event| {
-                cost += frame_cost;
+                (cost, events) = (cost + frame_cost, events + 1);
                 bytes += if let NetEvent::Frame(_, frame) = event { frame.len() } else { 0 };
                 let io = &mut Io { now, net, disk: &mut disk.memory };
                 running.service().on_net(io, event);
@@ -149,6 +211,7 @@ impl Mesh {
             }
         }
         cost += costs.kib * bytes as u32 / 1024;
+        self.rounds_of(id).pace.count_inputs(events);
         if self.rounds_of(id).pace.commits_early(now.time) {
             let Host { running, disk, .. } = &mut self.hosts[id];
             running.service().commit_early(&mut Io {
@@ -167,11 +230,12 @@ impl Mesh {
         let Host { running: Running::Node(process), disk, life: Some(life), .. } = &mut self.hosts[id] else {
             return cost;
         };
-        let Rounds { requests, intake, .. } = &mut life.rounds;
+        let Rounds { requests, intake, pace, .. } = &mut life.rounds;
         let allowance = intake.allowance(now.time);
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
         while let Some((ticket, request)) = requests.pop_front_if(|_| cost < allowance) {
             process.call(io, |node, cx| node.request(cx, ticket, request));
+            pace.count_inputs(1);
             cost += self.hardware.costs.request;
         }
         intake.end(now.time + cost, !requests.is_empty());
@@ -198,8 +262,12 @@ impl Mesh {
         let pause = rounds.pace.rest(time, has_backlog.then_some(time), || Some(self.cores.ticks(now)));
         rounds.has_paused = !pause.is_zero();
         (rounds.rested_at, rounds.is_busy) = (rounds.rested_at.max(now + pause), false);
+        rounds.is_under_way = false;
         if rounds.wants_another || has_backlog {
             self.wake(id);
+        }
+        if self.net.unread(id, Conns::Expedited) > 0 {
+            self.plan_commit_round(id);
         }
         self.set_alarm(id);
         self.wake_readers();

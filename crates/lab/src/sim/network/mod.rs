@@ -144,8 +144,12 @@ impl Net {
     }
 
     /// How many reads it would take to empty a host's sockets.
-    pub fn unread(&self, host: HostId) -> usize {
-        self.hosts[host].inbox.len()
+    pub fn unread(&self, host: HostId, which: Conns) -> usize {
+        let inbox = &self.hosts[host].inbox;
+        match which {
+            Conns::All => inbox.len(),
+            Conns::Expedited => inbox.iter().filter(|it| self.ends[it.conn().0 as usize].expedited).count(),
+        }
     }
 
     /// Hands a process what one read would give it, from any connection or only from an expedited one.

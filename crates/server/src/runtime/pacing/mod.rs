@@ -1,29 +1,34 @@
 //! When the next round may begin, when a long one commits, and how long it takes in requests. It reads no clock and
 //! never sleeps, so the server and the simulator both run it.
 //!
-//! A round costs a sync and a write for each link, however little it carries. So rounds are immediate while they
-//! take a small share of the time, and beyond that they are spaced out, so that each carries more. The
-//! busier the machine, the smaller that share, and the further apart they go.
+//! A round costs a commit and a write for each link, however little it carries. So on a busy machine rounds are
+//! spaced out, and each carries more. For a given cost in all, the total wait is least when each process spaces its
+//! rounds by the inverse square root of its inputs a second: the busy ones, which most payments cross, get the short ones.
 
 mod crowding;
 mod intake;
+mod rate;
 
 use std::time::Duration;
 
 use crowding::Crowding;
 pub use crowding::Ticks;
 pub use intake::Intake;
+use rate::Rate;
 use tallow_wire::Time;
 
-/// A mirror's delay adds to its clients', and its syncs batch its work already.
-pub const MIRROR_ROUND: Duration = Duration::ZERO;
+/// A mirror's delay adds to every commit, so its rounds are held back no further than this.
+pub const MIRROR_ROUND: Duration = Duration::from_millis(1);
 /// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
 const EARLY_COMMIT: Duration = Duration::from_millis(4);
-/// On a crowded machine, rounds are spaced out once they take more than one part in this many of the time.
-const SHARE: u32 = 50;
-/// The share of its cores at which a machine is crowded. On a quieter one, spacing shrinks in proportion.
+/// On a crowded machine, rounds are this far apart, over the square root of the inputs a second.
+const SPACING: Duration = Duration::from_millis(450);
+/// The share of its cores at which a machine is crowded. Spacing goes by the square of its share over this one.
 const CROWDED: f64 = 0.6;
-const LEAST_STRETCH: f64 = 0.1;
+/// Below this share, time on a core costs nobody anything.
+const QUIET: f64 = 0.15;
+/// Rounds that take under one part in this many of the time are not worth spacing.
+const SHARE: u32 = 200;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
 const SAVED: Duration = Duration::from_millis(50);
 /// Processes that wait for a core make each other's commits late, until they refuse packets. Only fewer rounds end
@@ -33,7 +38,7 @@ const PER_WAIT: u32 = 32;
 /// A machine that is busy but keeps up has waits of up to this long.
 const FAIR_WAIT: Duration = Duration::from_micros(500);
 /// That spacing is at most this many times the setting.
-const MAX_STARVED: u32 = 4;
+const MAX_STARVED: u32 = 2;
 /// The wait is an average of about this many samples, each cut to the length below, so one stall changes little.
 const RECENT: u32 = 16;
 const LONGEST_SAMPLE: Duration = Duration::from_millis(5);
@@ -50,6 +55,7 @@ pub struct Pace {
     began: Time,
     committed_at: Time,
     crowding: Crowding,
+    inputs: Rate,
     /// When the rounds so far will have been paid for.
     paid_at: Time,
 }
@@ -57,12 +63,17 @@ pub struct Pace {
 impl Pace {
     /// No round is held back further than `longest` from the start of the one before, unless cores are short.
     pub fn new(longest: Duration) -> Self {
-        let (wait, paused_at, began, committed_at, crowding, paid_at) = Default::default();
-        Self { longest, wait, paused_at, began, committed_at, crowding, paid_at }
+        let (wait, paused_at, began, committed_at, crowding, inputs, paid_at) = Default::default();
+        Self { longest, wait, paused_at, began, committed_at, crowding, inputs, paid_at }
     }
 
     pub fn begin_round(&mut self, now: Time) {
         (self.began, self.committed_at) = (now, now);
+    }
+
+    /// Takes a number of frames or requests that this round has handled.
+    pub fn count_inputs(&mut self, inputs: usize) {
+        self.inputs.add(inputs);
     }
 
     /// Whether to commit now, in the middle of a round. Ask after each batch of frames.
@@ -94,12 +105,13 @@ impl Pace {
     }
 
     fn pause(&mut self, now: Time, crowding: f64) -> Duration {
-        let stretch = (crowding / CROWDED).min(1.0);
-        let cost = (now.since(self.began) * SHARE).min(self.longest).mul_f64(stretch.max(LEAST_STRETCH));
+        let stretch = if crowding < QUIET { 0.0 } else { crowding / CROWDED };
+        let spacing = SPACING.mul_f64(stretch.powi(2) / self.inputs.per_second(now).max(1.0).sqrt());
+        let cost = spacing.min(now.since(self.began) * SHARE).min(self.longest);
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
         let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MAX_STARVED);
-        self.paid_at.max(self.began + starved.mul_f64(stretch)).since(now)
+        self.paid_at.max(self.began + starved.mul_f64(stretch.min(1.0))).since(now)
     }
 
     /// The least pause that keeps the wait for a core known.
@@ -116,11 +128,12 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The pauses between rounds of `work`, with input always waiting.
-    fn pauses(work: Duration, crowding: f64) -> Vec<Duration> {
+    /// The pauses between rounds of `work` that each handle `inputs`, with more always waiting.
+    fn pauses(work: Duration, inputs: usize, crowding: f64) -> Vec<Duration> {
         let (mut pace, mut now) = (Pace::new(Duration::from_millis(5)), Time(1_000_000));
         let round = |_| {
             pace.begin_round(now);
+            pace.count_inputs(inputs);
             let pause = pace.pause(now + work, crowding);
             now = now + work + pause;
             pause
@@ -128,22 +141,42 @@ mod tests {
         (0..1_000).map(round).collect()
     }
 
-    #[test]
-    fn rounds_are_immediate_after_a_rest_and_stretch_under_load() {
-        let light = pauses(Duration::from_micros(40), 1.0);
-        assert_eq!(light[..20], [Duration::ZERO; 20]);
-        assert_eq!(light[99], Duration::from_micros(1960));
+    /// How far apart rounds of 0.5 ms settle under a steady load.
+    fn spacing_ms(inputs_per_s: f64, crowding: f64) -> f64 {
+        let (mut pace, mut now) = (Pace::new(Duration::from_millis(20)), Time(0));
+        let (work, mut spacing, mut waiting) = (Duration::from_micros(500), Duration::ZERO, 0.0);
+        for _ in 0..5_000 {
+            waiting += inputs_per_s * spacing.as_secs_f64();
+            pace.begin_round(now);
+            pace.count_inputs(waiting as usize);
+            waiting = waiting.fract();
+            spacing = work + pace.pause(now + work, crowding);
+            now = now + spacing;
+        }
+        (spacing.as_secs_f64() * 2e3).round() / 2.0
     }
 
     #[test]
-    fn a_quiet_machine_hardly_holds_rounds_back() {
-        let spacing = |crowding| pauses(Duration::from_micros(40), crowding)[999].as_micros() + 40;
-        assert_eq!([0.0, 0.3, 0.6].map(spacing), [200, 1000, 2000]);
+    fn rounds_are_immediate_after_a_rest_and_stretch_under_load() {
+        let light = pauses(Duration::from_micros(10), 1, 1.0);
+        assert_eq!(light[..20], [Duration::ZERO; 20]);
+        assert_eq!(light[99], Duration::from_micros(1990));
+    }
+
+    #[test]
+    fn four_times_the_traffic_halves_the_spacing() {
+        assert_eq!([900.0, 3_600.0].map(|rate| spacing_ms(rate, CROWDED)), [15.0, 7.5]);
+    }
+
+    #[test]
+    fn a_quiet_machine_holds_no_round_back() {
+        assert_eq!([0.1, 0.2, 0.6].map(|crowding| spacing_ms(2_500.0, crowding)), [0.5, 1.0, 9.0]);
+        assert_eq!(pauses(Duration::from_micros(200), 1, 0.1)[999], Duration::ZERO);
     }
 
     #[test]
     fn even_the_lightest_rounds_go_further_apart_while_the_process_waits_for_a_core() {
-        let (mut pace, mut now) = (Pace::new(Duration::from_millis(5)), Time(0));
+        let (mut pace, mut now) = (Pace::new(Duration::from_millis(10)), Time(0));
         let mut spacing_ms = |late| {
             let round = |_| {
                 pace.woke_late(Duration::from_micros(late));
@@ -154,7 +187,7 @@ mod tests {
             };
             (0..200).map(round).collect::<Vec<_>>()[199]
         };
-        assert_eq!([450, 890, 90_000, 450].map(&mut spacing_ms), [1, 12, 20, 1]);
+        assert_eq!([450, 890, 90_000, 450].map(&mut spacing_ms), [4, 12, 20, 4]);
     }
 
     #[test]
@@ -176,8 +209,8 @@ mod tests {
 
     #[test]
     fn a_round_is_never_stretched_past_the_longest() {
-        assert_eq!(pauses(Duration::from_millis(2), 1.0)[99], Duration::from_millis(3));
-        assert_eq!(pauses(Duration::from_millis(6), 1.0)[99], Duration::ZERO);
+        assert_eq!(pauses(Duration::from_millis(2), 1, 1.0)[99], Duration::from_millis(3));
+        assert_eq!(pauses(Duration::from_millis(6), 1, 1.0)[99], Duration::ZERO);
     }
 
     #[test]
