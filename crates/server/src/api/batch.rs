@@ -76,11 +76,14 @@ impl Batch {
         loop {
             let can_submit = poll_fn(|cx| self.poll_progress(cx)).await;
             if can_submit {
-                let share = self.share.clone();
-                let _turn = share.parsing.lock().await;
+                let turn = self.share.parsing.clone().lock_owned().await;
                 self.submit_lines();
-                // Every other connection is served before this account has its next turn.
-                yield_now().await;
+                // Every other connection is served before this account has its next turn. A yield in this task
+                // would not do that, since hyper polls a response's body again at once.
+                tokio::spawn(async move {
+                    yield_now().await;
+                    drop(turn);
+                });
             }
             if !self.output.is_empty() || !can_submit {
                 return Some(std::mem::take(&mut self.output)).filter(|output| !output.is_empty());

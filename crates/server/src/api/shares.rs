@@ -11,7 +11,7 @@ const MAX_DISK_READS: usize = 4;
 
 pub struct Share {
     /// Held by the batch whose lines are being parsed.
-    pub parsing: tokio::sync::Mutex<()>,
+    pub parsing: Arc<tokio::sync::Mutex<()>>,
     /// Its batches' payments whose outcomes have not been written.
     pub open: AtomicUsize,
     /// For pages of its history.
