@@ -240,9 +240,7 @@ impl Engine for Node {
                 Ok(None)
             }
             Request::Payment { account, key } => self.payments.find(cx, account, &key).map(Some),
-            Request::Pending { account, after, limit } => {
-                Ok(Some(self.payments.list(cx, account, after, limit)))
-            }
+            Request::Pending { account, after, limit } => Ok(Some(self.payments.list(account, after, limit))),
             Request::Abandon { account, key, doubt } => self
                 .with_payments(|payments, host| payments.abandon(cx, host, account, &key, doubt))
                 .map(Some),

@@ -7,48 +7,51 @@
 //! Neither a Reject nor a timeout proves that nothing arrived. A payment that falls short therefore ends only
 //! when the receiver has closed it and said what it took.
 
-mod blockages;
+mod admission;
+mod corridor;
 mod dust;
 mod envelope;
 mod fees;
 mod host;
+mod lag;
+mod line;
 mod lowest_fees;
 mod orders;
 mod outcome;
 mod outside;
-mod pacing;
-mod patience;
 mod plan;
+mod probe;
 mod progress;
 mod quotes;
 mod receiver;
 mod sender;
 mod sending;
-mod strain;
-mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tallow_journal::EntryKey;
-use tallow_money::{Method, Name};
-use tallow_wire::{NodeId, SecretKey, Time, earliest};
-
-use self::blockages::Blockages;
+use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;
 use self::envelope::Secrets;
 pub(crate) use self::host::Host;
+use self::lag::Lag;
+use self::line::Line;
 use self::lowest_fees::LowestFees;
-
 use self::outside::Connections;
-
 pub use self::outside::{Invitations, StreamDetails};
 pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
-use self::sending::Sending;
-use self::strain::Strain;
-use self::throttle::Throttle;
+use self::sending::{Bottleneck, Probe, Sending};
+use crate::allowance::Allowance;
+use tallow_journal::EntryKey;
+use tallow_money::Name;
+use tallow_wire::{Budget, NodeId, SecretKey, Time, earliest};
+
 use crate::request::{PendingCursor, Ticket};
 use crate::timers::Timers;
+
+/// The retry budget of a node that delivers nothing.
+const FREE_RETRIES: Budget = Budget::new(40, 400);
+const MAX_SAVED_RETRIES: u32 = 16_000;
 
 #[derive(Debug)]
 pub(crate) struct Payments {
@@ -68,9 +71,13 @@ pub(crate) struct Payments {
     fees: LowestFees,
     secrets: Secrets,
     pending_by_account: HashMap<Name, usize>,
-    throttles: HashMap<(Name, Method), Throttle>,
-    strain: Strain,
-    blockages: Blockages,
+    corridors: HashMap<CorridorId, Corridor>,
+    swept_at: Time,
+    /// None is empty.
+    lines: BTreeMap<Bottleneck, Line>,
+    retry_budget: Allowance,
+    journal_lag: Lag,
+    probes: HashMap<EntryKey, Probe>,
     invitations: Invitations,
     connections: Connections,
 }
@@ -81,7 +88,6 @@ impl Payments {
             complete: 0,
             incomplete: 0,
             pending_by_account: HashMap::new(),
-            throttles: HashMap::new(),
             dust: Dust::new(),
             sending: HashMap::new(),
             listed: BTreeSet::new(),
@@ -91,8 +97,12 @@ impl Payments {
             unpriced: BTreeMap::new(),
             enquiries: Vec::new(),
             secrets: Secrets::new(key),
-            strain: Strain::new(),
-            blockages: Blockages::default(),
+            corridors: HashMap::new(),
+            swept_at: Time(0),
+            lines: BTreeMap::new(),
+            retry_budget: Allowance::new(FREE_RETRIES, 1, MAX_SAVED_RETRIES),
+            journal_lag: Lag::default(),
+            probes: HashMap::new(),
             invitations: Invitations::new(key),
             connections: Connections::default(),
         }
@@ -103,7 +113,8 @@ impl Payments {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.retries.next(), self.waits.next()])
+        let lines = self.lines.values().filter_map(|line| line.wake_at).min();
+        earliest([self.retries.next(), self.waits.next(), lines])
     }
 
     pub fn replay(&mut self, progress: Progress) {

@@ -13,7 +13,7 @@ use super::sending::{Phase, Sending};
 use super::{Progress, StreamDetails};
 use crate::history::{Activity, Failure, Payment, PaymentState};
 use crate::payments::host::Host;
-use crate::request::{Doubt, Order, PendingCursor, Refusal, Reply, Ticket};
+use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket};
 use crate::store::Record;
 use crate::store::entry_key;
 
@@ -178,6 +178,37 @@ impl Payments {
         }
     }
 
+    /// Undoes [`Payments::take_on`].
+    fn let_go(&mut self, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
+        self.retries.reset(&mut sending.retry_at, None, key);
+        self.leave_line(sending);
+        if let Phase::Flying { plan: Some(plan), .. } = &sending.phase {
+            host.parts.routes.vacate(&plan.path, &plan.amounts);
+        }
+        self.give_up_place(sending);
+        self.connections.remove(&sending.progress, key);
+        let Payment { order, at, .. } = &sending.progress.payment;
+        self.listed.remove(&PendingCursor(order.account, *at, key));
+        host.parts.accounts.balance(order.account, order.from).reserved -= sending.progress.reserved();
+        let pending = self.pending_by_account.get_mut(&order.account).expect("it was taken on");
+        *pending -= 1;
+        if *pending == 0 {
+            self.pending_by_account.remove(&order.account);
+        }
+    }
+
+    /// Refuses a payment that was taken on, as if it never had been.
+    pub(super) fn turn_away(&mut self, host: &mut Host<'_>, key: EntryKey, mut sending: Sending) {
+        assert!(sending.is_untouched(), "a payment in the journal keeps its key");
+        self.let_go(host, key, &mut sending);
+        for (until, ticket) in sending.waiters {
+            self.waits.cancel(until, (key, ticket));
+            host.parts
+                .gate
+                .pass(Output::Reply(ticket, Err(Refusal::Busy("the routes to the receiver are full"))));
+        }
+    }
+
     pub(super) fn end(
         &mut self,
         cx: &mut Context<'_>,
@@ -186,19 +217,8 @@ impl Payments {
         mut sending: Sending,
         state: PaymentState,
     ) {
-        self.retries.reset(&mut sending.retry_at, None, key);
-        self.give_up_place(cx.now.time, &mut sending);
-        self.connections.remove(&sending.progress, key);
-        let unspent = sending.progress.reserved();
+        self.let_go(host, key, &mut sending);
         let mut payment = sending.progress.payment;
-        self.listed.remove(&PendingCursor(payment.order.account, payment.at, key));
-        let balance = host.parts.accounts.balance(payment.order.account, payment.order.from);
-        balance.reserved -= unspent;
-        let pending = self.pending_by_account.get_mut(&payment.order.account).expect("it was taken on");
-        *pending -= 1;
-        if *pending == 0 {
-            self.pending_by_account.remove(&payment.order.account);
-        }
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
 
         (payment.state, payment.in_doubt) = (state, Total::ZERO);
@@ -237,20 +257,15 @@ impl Payments {
 }
 
 impl Payments {
-    pub fn list(
-        &mut self,
-        cx: &mut Context<'_>,
-        account: Option<Name>,
-        after: Option<PendingCursor>,
-        limit: usize,
-    ) -> Reply {
+    /// It promises nothing: a payment of which nothing was sent may yet be refused as busy.
+    pub fn list(&self, account: Option<Name>, after: Option<PendingCursor>, limit: usize) -> Reply {
         let first = account.map(|account| PendingCursor(account, WallTime(0), EntryKey::default()));
         let start = after.max(first).map_or(Bound::Unbounded, Bound::Excluded);
         let mut places = (self.listed.range((start, Bound::Unbounded)))
             .take_while(|place| account.is_none_or(|account| place.0 == account));
         let page: Vec<_> = places.by_ref().take(limit).collect();
         let next = places.next().and(page.last()).map(|last| **last);
-        let report = |place: &PendingCursor| self.sending.get_mut(&place.2).expect("it is listed").report(cx);
+        let report = |place: &PendingCursor| self.sending[&place.2].progress.payment.clone();
         Reply::Pending(page.into_iter().map(report).collect(), next)
     }
 }

@@ -29,6 +29,7 @@ impl Payments {
         else {
             unreachable!("only a bundle in flight has an outcome");
         };
+        plan.iter().for_each(|plan| host.parts.routes.vacate(&plan.path, &plan.amounts));
         if sending.progress.outside.is_some() {
             return self.absorb_outside(cx, host, sending, (since, &envelope, plan), &attempt, &outcome);
         }
@@ -84,7 +85,7 @@ impl Payments {
         }
         if moved {
             (sending.setbacks, sending.fetches) = (0, 0);
-            self.strain.earn_tries();
+            self.note_delivery(sending);
             if let Some(plan) = plan.as_ref().filter(|plan| plan.value > Amount::ZERO) {
                 self.fees.note(now, &sending.want(), plan);
             }

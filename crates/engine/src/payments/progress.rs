@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
-use super::blockages::Corridor;
+use super::corridor::CorridorId;
 use super::envelope::{Envelope, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
@@ -15,6 +15,15 @@ use crate::order::{Minimum, Mode, Order};
 use crate::payee::Payee;
 use crate::store::Outside;
 pub(crate) use crate::store::{Attempt, Progress};
+use crate::switch::MARGIN;
+
+/// What the last hop gets. A node on the route that crashes has this long to come back.
+const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
+
+/// How long a bundle that crosses this many links may take.
+pub(super) fn expiry(hops: usize) -> Duration {
+    LAST_HOP_EXPIRY + MARGIN * hops as u32
+}
 
 impl Progress {
     pub(super) fn new(order: Order, outside: Option<Box<Outside>>, at: WallTime) -> Self {
@@ -51,8 +60,9 @@ impl Progress {
         }
     }
 
-    pub(super) fn corridor(&self) -> Corridor {
-        Corridor { account: self.payment.order.account, from: self.payment.order.from, to: self.exit() }
+    pub(super) fn corridor(&self) -> CorridorId {
+        let (to, method) = self.exit();
+        (self.payment.order.from, to, method)
     }
 
     /// Whether the receiver counts in the asset that this node's quotes end in.

@@ -8,7 +8,7 @@ use tallow_wire::sha256;
 
 use super::envelope::{Envelope, Tally, Terms, Verdict, contents, sender_of};
 use crate::address::{Address, INVITATION_MARK};
-use crate::frame::{Bundle, Rejection};
+use crate::frame::{Bundle, Part, Rejection};
 use crate::history::{Activity, Receipt};
 use crate::payments::Payments;
 use crate::payments::host::Host;
@@ -47,7 +47,18 @@ impl Payments {
         if Address::split(bundle.destination).is_some_and(|(_, rest)| rest.starts_with(INVITATION_MARK)) {
             return self.receive_invited(cx, host, passage, to, bundle);
         }
-        let (envelope, opened) = self.unseal(cx, host, passage.upstream, bundle)?;
+        let envelope = self.envelope_for(cx, host, passage.upstream, bundle)?;
+        let Some(opened) = open(&envelope, bundle) else {
+            let preimage = open_probe(&envelope, bundle).ok_or_else(unexpected)?;
+            self.charge_errand(cx, host, passage.upstream)?;
+            host.parts
+                .account(to.account)
+                .map_err(|_| Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"))?;
+            return Ok(Reception::Taken { preimages: vec![preimage], data: Vec::new() });
+        };
+        if opened.terms.value == Amount::ZERO {
+            self.charge_errand(cx, host, passage.upstream)?;
+        }
         let tally = self.account_for(cx, host, &passage, &to, bundle.destination, &opened)?;
         let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
         Ok(if tally.verdict == Verdict::Taken {
@@ -106,28 +117,21 @@ impl Payments {
         )
     }
 
-    fn unseal(
+    fn envelope_for(
         &mut self,
         cx: &Context<'_>,
         host: &mut Host<'_>,
         upstream: Upstream,
         bundle: &Bundle<'_>,
-    ) -> Result<(Envelope, Opened), Rejection> {
-        let unexpected =
-            || Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the bundle is not as its sender sealed it");
+    ) -> Result<Envelope, Rejection> {
         let sender = sender_of(bundle.destination).ok_or_else(unexpected)?;
         if !self.secrets.knows(&sender) {
             self.charge_errand(cx, host, upstream)?;
         }
-        let envelope = self.secrets.envelope(&sender, bundle.destination).ok_or_else(unexpected)?;
-        let opened = open(&envelope, bundle).ok_or_else(unexpected)?;
-        if opened.terms.value == Amount::ZERO {
-            self.charge_errand(cx, host, upstream)?;
-        }
-        Ok((envelope, opened))
+        self.secrets.envelope(&sender, bundle.destination).ok_or_else(unexpected)
     }
 
-    /// Agreeing on a key and closing a payment cost this node something, and the sender nothing.
+    /// Agreeing on a key, closing a payment and answering a probe cost this node something, and the sender nothing.
     fn charge_errand(
         &mut self,
         cx: &Context<'_>,
@@ -141,6 +145,19 @@ impl Payments {
             _ => Ok(()),
         }
     }
+}
+
+fn unexpected() -> Rejection {
+    Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the bundle is not as its sender sealed it")
+}
+
+/// A probe is one packet of nothing, with no terms. Only a bundle's later parts lack those too, and their sequence is
+/// never zero: fulfilling one of them would give its preimage away.
+fn open_probe(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<[u8; 32]> {
+    let [Part { amount: Amount::ZERO, condition, data }] = bundle.parts[..] else { return None };
+    let (packet, preimage) = (envelope.open_part(data)?, envelope.preimage(data));
+    let has_terms = packet.frames.len() > 1;
+    (packet.sequence == 0 && !has_terms && sha256(&preimage) == condition).then_some(preimage)
 }
 
 /// A hop can drop, repeat or mix parts, or change their conditions, and none of that gets past here.

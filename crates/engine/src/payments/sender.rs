@@ -11,20 +11,21 @@ use tallow_money::Amount;
 use tallow_wire::{NodeId, Time, sha256};
 
 use super::envelope::Envelope;
+use super::line::MAX_DELAY;
 use super::plan::{Plan, Stuck};
-use super::progress::{Attempt, Progress};
-use super::sending::{PROMPT_RETRIES, Phase, Sending};
+use super::progress::{Attempt, Progress, expiry};
+use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
 use crate::frame::{Bundle, Part, Rejection};
 use crate::gate::Held;
+use crate::history::PaymentState;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::prices;
 use crate::routes::{Outcome, Refusal};
-use crate::switch::MARGIN;
+
 use crate::upstream::Upstream;
 
-/// What the last hop gets. A node on the route that crashes has this long to come back.
-const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
+/// More fetches than these in a row mean that the payment is wandering from maker to maker.
 const FREE_FETCHES: u32 = 3;
 const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 
@@ -35,9 +36,25 @@ impl Payments {
             if let Phase::Flying { plan: Some(plan), .. } = &sending.phase {
                 // Until this bundle expired, every new payment would follow it into the same stall.
                 host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
-                // Or a few peers that sit on bundles would keep the whole window.
-                self.give_up_place(cx.now.time, &mut sending);
+                if cx.now.time >= sending.tried_at + MAX_DELAY {
+                    self.corridors.entry(sending.progress.corridor()).or_default().unanswered(
+                        cx.now.time,
+                        sending.tried_at,
+                        false,
+                    );
+                }
                 self.await_answer(cx, host, key, sending);
+            } else if let Phase::Probing(_, path) = &sending.phase {
+                // The probe is left to expire. It is worth nothing, so another route can be tried at once.
+                let (now, path) = (cx.now.time, path.clone());
+                host.parts.routes.report(cx.now, &path, Outcome::Overdue);
+                sending.set_back(
+                    now,
+                    Some(path),
+                    &Rejection::new(Code::T01_PEER_UNREACHABLE, "the route did not answer a probe"),
+                );
+                sending.phase = Phase::Ready;
+                self.carry_on(cx, host, key, sending);
             } else {
                 self.advance(cx, host, key, sending);
             }
@@ -47,9 +64,19 @@ impl Payments {
 
     /// Runs last in every round, so that a Fulfill and the payment's progress commit together.
     pub(crate) fn absorb_outcomes(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        self.absorb_waiting(cx, host);
+        // Those have made room. What this node's own receiver takes is answered at once.
+        self.serve_lines(cx, host);
+        self.absorb_waiting(cx, host);
+    }
+
+    fn absorb_waiting(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         while let Some((key, outcome)) = host.switch.next_outcome() {
             // A payment that is written off may leave a bundle of nothing behind.
-            let Some(mut sending) = self.sending.remove(&key) else { continue };
+            let Some(mut sending) = self.sending.remove(&key) else {
+                self.absorb_probe(cx, host, &key, &outcome);
+                continue;
+            };
             self.absorb(cx, host, &mut sending, outcome);
             if sending.progress.exit().0 == host.parts.id && sending.final_state(cx.now.time).is_none() {
                 // This node's own receiver answers at once, so the next bundle waits for the next round.
@@ -75,24 +102,26 @@ impl Payments {
             let (Phase::Unpriced(path), false) =
                 (std::mem::replace(&mut sending.phase, Phase::Ready), arrived)
             else {
-                // The first fetches are part of one try. More mean that it is wandering from maker to maker.
-                if sending.fetches <= FREE_FETCHES {
-                    sending.phase = Phase::Trying;
-                }
                 self.advance(cx, host, key, sending);
                 continue;
             };
             let by = path.steps.iter().position(|step| step.node == maker).map_or(0, |index| index + 1);
             host.parts.routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
             let rejection = prices::Refusal::Stale.into();
-            self.end_try(cx.now.time, &mut sending, Some(&rejection));
+
             sending.set_back(cx.now.time, Some(path), &rejection);
             self.carry_on(cx, host, key, sending);
         }
     }
 
     /// Takes the next step, now or after a pause.
-    fn carry_on(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: Box<Sending>) {
+    pub(super) fn carry_on(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: Box<Sending>,
+    ) {
         match sending.pause(cx.now.time, &key) {
             Duration::ZERO => self.advance(cx, host, key, sending),
             pause => self.park(key, sending, Some(cx.now.time + pause)),
@@ -104,6 +133,7 @@ impl Payments {
     }
 
     pub(super) fn park(&mut self, key: EntryKey, mut sending: Box<Sending>, retry_at: Option<Time>) {
+        self.leave_line(&mut sending);
         self.retries.reset(&mut sending.retry_at, retry_at, key);
         self.sending.insert(key, sending);
     }
@@ -138,18 +168,27 @@ impl Payments {
             return self.park(key, sending, None);
         }
         if let Some(state) = sending.final_state(now) {
+            if state == PaymentState::Failed && sending.was_crowded_out && sending.is_untouched() {
+                return self.turn_away(host, key, *sending);
+            }
             return self.end(cx, host, key, *sending, state);
         }
         if host.parts.is_draining {
             return self.park(key, sending, None);
         }
 
-        let has_begun = matches!(std::mem::replace(&mut sending.phase, Phase::Ready), Phase::Trying);
-        if !has_begun && let Err(retry_at) = self.begin_try(now, key, &mut sending) {
-            return self.park(key, sending, retry_at);
+        sending.phase = Phase::Ready;
+        if let Some(bottleneck) = self.bottleneck(now, &mut sending) {
+            return self.wait_in(cx, host, key, sending, bottleneck);
         }
+        sending.tried_at = now;
         match self.attempt(cx, host, key, &mut sending) {
-            Ok(()) => self.await_answer(cx, host, key, sending),
+            Ok(()) => {
+                if let Some((lane @ Bottleneck::Lane(_), _)) = sending.place {
+                    self.note_movement(now, lane);
+                }
+                self.await_answer(cx, host, key, sending);
+            }
             Err(stuck) => self.on_stuck(cx, host, key, sending, stuck),
         }
     }
@@ -175,12 +214,30 @@ impl Payments {
             | Stuck::AtFirstLane(.., ref rejection)
             | Stuck::ForGood(ref rejection) => rejection,
         };
-        self.end_try(now, &mut sending, Some(rejection));
+        let (code, setbacks) = (rejection.reject.code, sending.setbacks);
         sending.set_back(now, None, rejection);
-        match stuck {
-            Stuck::AtFirstLane(value, ..) => sending.narrow(value, rejection),
-            Stuck::ForGood(_) if !sending.start_afresh() => sending.give_up(now),
+        match &stuck {
+            Stuck::AtFirstLane(value, Some(wanted), _) => {
+                sending.tried_value = *value;
+                if let Some(lane) = self.choose_lane(now, host, &mut sending, **wanted) {
+                    sending.setbacks = setbacks;
+                    return self.wait_in(cx, host, key, sending, Bottleneck::Lane(lane));
+                }
+                sending.halve(*value);
+            }
+            Stuck::AtFirstLane(value, None, rejection) => sending.narrow(*value, rejection),
+            Stuck::ForGood(_) if !sending.start_afresh() => {
+                sending.give_up(now);
+                sending.was_crowded_out = false;
+            }
             _ => {}
+        }
+        if matches!(code, Code::T01_PEER_UNREACHABLE | Code::T02_PEER_BUSY) {
+            // It is as if the first hop had said so.
+            sending.hops = u8::MAX;
+            self.end_try(now, &mut sending, Some(&Rejection::new(code, "")));
+        } else if sending.is_untouched() {
+            self.give_up_place(&mut sending);
         }
         // The same routes would give the same answer at once.
         sending.setbacks = sending.setbacks.max(PROMPT_RETRIES + 1);
@@ -196,9 +253,17 @@ impl Payments {
     ) -> Result<(), Stuck> {
         let (now, fees) = (cx.now.time, &self.fees);
         let lowest_fee = sending.lowest_fee(now, fees);
-        let plan = host.plan(cx, &sending.shipment(now, lowest_fee))?;
+        let plan = host.plan(cx, &sending.shipment(now, lowest_fee, &self.taken_lanes(sending)))?;
         if sending.progress.payment.minimum.is_none() && plan.value > Amount::ZERO {
             self.fees.note(now, &sending.want(), &plan);
+        }
+        let is_proven = sending.proven.take().is_some_and(|path| path == plan.path);
+        if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
+            let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());
+            if let Some(probe) = self.send_probe(cx, host, key, order, corridor, plan.path.clone()) {
+                sending.phase = Phase::Probing(probe, plan.path);
+                return Ok(());
+            }
         }
         let progress = &mut sending.progress;
         let (to, _) = progress.exit();
@@ -235,7 +300,7 @@ impl Payments {
         let progress = &mut sending.progress;
         let nonce = || host.switch.outgoing_id(key, !cx.now.wall.0).0;
         let deadline = (progress.begin_packet(cx.now, &attempt, plan.is_none(), nonce))
-            .unwrap_or(cx.now.time + LAST_HOP_EXPIRY + MARGIN * attempt.route.len() as u32);
+            .unwrap_or(cx.now.time + expiry(attempt.route.len()));
         let order = &progress.payment.order;
         let (destination, envelope) = self.envelope_of(progress, &key).ok_or_else(|| {
             Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
@@ -269,7 +334,10 @@ impl Payments {
             self.deliver(cx, host, &delivery)?;
         }
 
+        (sending.tried_value, sending.hops) = (attempt.value, attempt.route.len() as u8);
+        sending.began_at.get_or_insert(cx.now.time);
         progress.launched(attempt);
+        plan.iter().for_each(|plan| host.parts.routes.occupy(&plan.path, &plan.amounts));
         sending.phase = Phase::Flying { since: cx.now.time, envelope: Box::new(envelope), plan };
         host.parts.gate.hold(sending.record(cx), Held::Launch(id));
         Ok(())

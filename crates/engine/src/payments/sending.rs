@@ -3,29 +3,32 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::Time;
 
 use super::Progress;
+use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
 use super::envelope::Envelope;
 use super::fees::combined;
+use super::line::Place;
 use super::lowest_fees::LowestFees;
 use super::plan::{Plan, Shipment};
+use crate::books::{LaneId, Load};
 use crate::frame::Rejection;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::request::{Minimum, Mode, Ticket};
 use crate::routes::{Outcome, Path, Refusal, Want};
 use crate::store::Record;
-use crate::switch::lesson;
+use crate::switch::{MAX_LAG, lesson};
 
 /// After a restart, how long the bundle that was in flight waits for its first link.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
 /// The first retries take another route at once. Later ones wait, each twice as long.
 pub(super) const PROMPT_RETRIES: u32 = 2;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const MAX_PAUSE: Duration = Duration::from_secs(1);
-const MAX_CLOSING_PAUSE: Duration = Duration::from_secs(4);
+/// A payment that has begun goes before new ones for this long. After that it is a stream, and takes its turn.
+const PRIORITY: Duration = Duration::from_secs(5);
 /// A bundle shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
 const MAX_NARROWING: u64 = 256;
 const MAX_AVOIDED: usize = 8;
@@ -40,7 +43,10 @@ pub(super) struct Sending {
     pub retry_at: Option<Time>,
     pub taken_at: Time,
     pub tried_at: Time,
-    pub tried_value: Total,
+    pub tried_value: Amount,
+    /// The links that the last try had to cross.
+    pub hops: u8,
+    pub began_at: Option<Time>,
     /// Of makers' snapshots, since the payment last moved.
     pub fetches: u32,
     /// From then on, the payment only tries to close.
@@ -51,25 +57,41 @@ pub(super) struct Sending {
     pub redated: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
-    pub delay: Option<Delay>,
-    /// The last try met a busy hop.
+    pub failing_since: Option<Time>,
+    /// What the next try takes from the retry budget.
+    pub retry_cost: u32,
     pub met_busy: bool,
-    /// In its balance's throttle.
+    pub retry_paid: u32,
+    /// Its next try goes although the receiver seems silent.
+    pub is_probing: bool,
+    /// In its corridor's window.
     pub has_place: bool,
+    pub place: Option<(Bottleneck, Place)>,
+    /// The room that it needs on the lane that it waits for.
+    pub load: Load,
+    /// It has waited behind other payments.
+    pub was_crowded_out: bool,
+    pub has_stopped_a_line: bool,
     pub avoid: Vec<Path>,
+    /// A probe has just come back on this route.
+    pub proven: Option<Path>,
     /// The largest bundle and the largest part that the routes have not refused.
     pub window: Amount,
     pub packet: Amount,
     narrowest: Amount,
+    /// What the routes beyond this node have left an `auto` payment.
+    widest: Amount,
 }
 
-/// How a payment's next try has been put off.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Delay {
-    /// It will ask again.
-    Indefinite,
-    /// It has a turn in the backlog.
-    Booked,
+/// What a line of payments waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Bottleneck {
+    /// Room on one of this node's own lanes.
+    Lane(LaneId),
+    Retries,
+    /// The receiver's answer to a probe.
+    Silence(CorridorId),
+    Window(CorridorId),
 }
 
 #[derive(Debug)]
@@ -80,8 +102,9 @@ pub(super) enum Phase {
         until: Time,
     },
     Unpriced(Path),
-    /// Its try has begun, and what it waited for has come: a place in the throttle, or a snapshot.
-    Trying,
+    /// Its route is in doubt, and the probe with this key is testing it.
+    Probing(EntryKey, Path),
+
     /// A recovered attempt has no plan.
     Flying {
         since: Time,
@@ -101,18 +124,29 @@ impl Sending {
             retry_at: None,
             taken_at: Time(0),
             tried_at: Time(0),
-            tried_value: Total::ZERO,
+            tried_value: Amount::ZERO,
+            hops: 0,
+            began_at: None,
             fetches: 0,
             give_up_at: Time(0),
             closed: false,
             redated: false,
             setbacks: 0,
-            delay: None,
+            failing_since: None,
+            retry_cost: 0,
             met_busy: false,
+            retry_paid: 0,
+            is_probing: false,
+            place: None,
+            load: Load::default(),
+            was_crowded_out: false,
+            has_stopped_a_line: false,
             has_place: false,
             avoid: Vec::new(),
+            proven: None,
             window: Amount::MAX,
             narrowest: Amount::ZERO,
+            widest: Amount::MAX,
         }
     }
 
@@ -135,6 +169,28 @@ impl Sending {
         self.progress.payment.clone()
     }
 
+    /// Nothing was sent and nobody has been told of it, so it can still be refused, and leave its key free.
+    pub fn is_untouched(&self) -> bool {
+        !self.recorded
+    }
+
+    pub fn has_priority(&self, now: Time) -> bool {
+        self.began_at.is_some_and(|at| now < at + PRIORITY)
+    }
+
+    /// The reason to give, if the payment's time runs out before it has a better one.
+    pub fn note_wait(&mut self, bottleneck: Bottleneck) {
+        let (code, message) = match bottleneck {
+            Bottleneck::Silence(_) => (Code::T01_PEER_UNREACHABLE, "the receiver is not answering"),
+            Bottleneck::Lane(_) => (Code::T04_INSUFFICIENT_LIQUIDITY, "the node's own lanes have no room"),
+            _ => (Code::T03_CONNECTOR_BUSY, "the routes to the receiver are congested"),
+        };
+        let payment = &mut self.progress.payment;
+        if payment.failure.is_none() || (payment.attempts == 0 && code == Code::T01_PEER_UNREACHABLE) {
+            payment.failure = Some(Failure { code: code.to_string(), message: message.into() });
+        }
+    }
+
     pub fn set_back(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
         self.setbacks += 1;
         if let Some(path) = path {
@@ -153,7 +209,14 @@ impl Sending {
     /// After a lane had no room for `value`, a payment that may be divided tries half as much.
     pub fn narrow(&mut self, value: Amount, rejection: &Rejection) {
         let is_full = matches!(lesson(rejection), Outcome::Refused { kind: Refusal::Full, .. });
-        if is_full && value > Amount::ZERO && self.progress.payment.order.mode != Mode::Whole {
+        if is_full {
+            self.halve(value);
+            self.widest = self.window;
+        }
+    }
+
+    pub fn halve(&mut self, value: Amount) {
+        if value > Amount::ZERO && self.progress.payment.order.mode != Mode::Whole {
             self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MAX_NARROWING)));
             self.window = Amount(value.0.div_ceil(2)).max(self.narrowest);
         }
@@ -161,14 +224,14 @@ impl Sending {
 
     /// A bundle has arrived. The pieces of an `auto` payment only shrink, since larger ones would be refused again.
     pub fn widen(&mut self) {
-        if self.progress.payment.order.mode == Mode::Streamed {
-            self.window = Amount(self.window.0.saturating_mul(2));
-        }
+        let widest = if self.progress.payment.order.mode == Mode::Auto { self.widest } else { Amount::MAX };
+        self.window = Amount(self.window.0.saturating_mul(2)).min(widest);
     }
 
     /// An avoided route may be the only one that is good enough, and a narrow bundle may lose too much to
     /// rounding. Returns whether there was either to forget.
     pub fn start_afresh(&mut self) -> bool {
+        self.widest = Amount::MAX;
         let was_narrow =
             std::mem::replace(&mut self.window, Amount::MAX) < self.progress.remaining().saturating_amount();
         !std::mem::take(&mut self.avoid).is_empty() || was_narrow
@@ -211,8 +274,10 @@ impl Sending {
         if self.setbacks <= PROMPT_RETRIES || self.final_state(now).is_some() {
             return Duration::ZERO;
         }
-        let longest = if self.is_closing(now) { MAX_CLOSING_PAUSE } else { MAX_PAUSE };
-        let pause = (FIRST_PAUSE * (1 << (self.setbacks - PROMPT_RETRIES - 1).min(16))).min(longest);
+
+        // A hop that is busy is this far behind, so it is no use to ask it sooner.
+        let first = if self.met_busy { MAX_LAG } else { MIN_PAUSE };
+        let pause = (first * (1 << (self.setbacks - PROMPT_RETRIES - 1).min(16))).min(MAX_PAUSE);
         self.spread(pause, key)
     }
 
@@ -233,11 +298,10 @@ impl Sending {
         minimum.is_none().then(|| fees.lowest(now, &self.want(), bundle))?
     }
 
-    pub fn shipment(&self, now: Time, lowest_fee: Option<Ppm>) -> Shipment<'_> {
-        let payment = &self.progress.payment;
-        let order = &payment.order;
-        let divisible = order.mode != Mode::Whole;
-        let value = match (self.is_closing(now), divisible) {
+    /// What the next bundle should carry.
+    pub fn next_value(&self, now: Time) -> Total {
+        let divisible = self.progress.payment.order.mode != Mode::Whole;
+        match (self.is_closing(now), divisible) {
             _ if let Some(value) = self.progress.value_while_in_doubt() => value,
             (true, _) => Total::ZERO,
             // An outside receiver is first asked for its scale, and then gets one packet at a time.
@@ -246,14 +310,24 @@ impl Sending {
             }
             (false, true) => self.next_step(Amount::MAX),
             (false, false) => self.progress.remaining(),
-        };
+        }
+    }
+
+    pub fn shipment<'a>(
+        &'a self,
+        now: Time,
+        lowest_fee: Option<Ppm>,
+        taken_lanes: &'a [LaneId],
+    ) -> Shipment<'a> {
+        let (payment, value) = (&self.progress.payment, self.next_value(now));
+        let order = &payment.order;
         Shipment {
             want: self.want(),
             account: Some(order.account),
             value,
-            divisible,
+            divisible: order.mode != Mode::Whole,
             packet: self.packet,
-            taken_lanes: &[],
+            taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
             sets_minimum: payment.minimum.is_none(),
             minimum: payment.minimum.filter(|_| self.progress.is_quoted()).map(|least| (least, order.amount)),
             max_fee: match (order.minimum, lowest_fee) {
@@ -262,4 +336,14 @@ impl Sending {
             },
         }
     }
+}
+
+/// A worthless packet in flight.
+#[derive(Debug)]
+pub(super) struct Probe {
+    pub corridor: CorridorId,
+    pub path: Path,
+    pub since: Time,
+    /// The payment that would take this route.
+    pub waiter: EntryKey,
 }

@@ -71,9 +71,9 @@ impl Switch {
         let (to, to_method) = self.exit_for(parts, name, &prepare.destination).ok_or_else(unreachable)?;
         let path =
             self.path_for_packet(cx, parts, name, &Want { from: method, to, to_method, avoid: &[] }, amount)?;
-        self.client_packets += 1;
+
         let bundle = Bundle {
-            id: self.outgoing_id(self.run.to_le_bytes(), self.client_packets),
+            id: self.fresh_id(),
             deadline,
             resent: false,
             handover: Handover::Repeatable,

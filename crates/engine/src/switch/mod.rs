@@ -119,9 +119,9 @@ pub(crate) struct Switch {
     traffic: Traffic,
     /// Keyed, so that no peer can aim an id at another's bundle.
     ids: SipHasher13,
-    /// Makes the ids of clients' packets, which are never sent again, differ from those of every other run.
+    /// Makes fresh ids differ from those of every other run.
     run: u128,
-    client_packets: u64,
+    fresh_ids: u64,
     /// An earlier run had accounts, whose clients may have been given packets.
     pub had_clients: bool,
 }
@@ -137,7 +137,7 @@ impl Switch {
             traffic: Traffic::default(),
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),
             run: 0,
-            client_packets: 0,
+            fresh_ids: 0,
             had_clients: false,
         }
     }
@@ -153,6 +153,12 @@ impl Switch {
         text[..16].copy_from_slice(&source);
         text[16..].copy_from_slice(&number.to_le_bytes());
         BundleId(self.ids.hash(&text))
+    }
+
+    /// For a bundle that is never sent again.
+    pub fn fresh_id(&mut self) -> BundleId {
+        self.fresh_ids += 1;
+        self.outgoing_id(self.run.to_le_bytes(), self.fresh_ids)
     }
 
     /// Whether bundles from before this start may still be in flight.

@@ -50,7 +50,7 @@ fn small_amounts_of_a_dear_asset_are_no_dust_by_default() {
     assert_eq!(flood(&mut layout.start(1)), ALLOWANCE + 1_000);
 }
 
-/// Sits on the bundles that carry money, and sends them all in place of the first one after `release` is set.
+/// Sits on the bundles that carry a little money, and sends them all in place of the first one after `release` is set.
 struct Hoarder {
     kept: Vec<Vec<u8>>,
     release: Rc<Cell<bool>>,
@@ -59,7 +59,7 @@ struct Hoarder {
 impl Layer for Hoarder {
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
         let Ok(Frame::Prepare(bundle)) = decode(bytes) else { return Verdict::Pass };
-        if bundle.value() == Ok(Amount::ZERO) {
+        if bundle.value().is_ok_and(|value| value == Amount::ZERO || value > units(50)) {
             return Verdict::Pass;
         }
         self.kept.push(bytes.into());
@@ -83,6 +83,9 @@ fn flooded_behind_a_hoarder() -> (Rig, Rc<Cell<bool>>) {
 
 /// Node 3 makes 100 payments that can only fail. Returns how long it took to close them.
 fn close_many(rig: &mut Rig) -> Duration {
+    // Only a few payments at a time go to a receiver that has not answered lately.
+    rig.run(SECOND * 3);
+    assert_eq!(rig.pay(3, 1, units(60)).state, PaymentState::Complete);
     let (began, mut tickets) = (rig.mesh.now(), Vec::new());
     for _ in 0..100 {
         let order = Order { timeout_s: 1, ..rig.order(1, units(1)) };
@@ -95,9 +98,9 @@ fn close_many(rig: &mut Rig) -> Duration {
 /// One new payment of 7 sets off the hoard, and must be all that node 1 takes from it.
 fn assert_hoard_is_refused(rig: &mut Rig, release: &Cell<bool>) {
     release.set(true);
-    let payment = rig.pay(3, 1, units(7));
+    let (earned, payment) = (rig.lane(1, 2).counters.earned, rig.pay(3, 1, units(7)));
     assert_eq!(payment.state, PaymentState::Complete);
-    assert_eq!(rig.lane(1, 2).counters.earned, payment.delivered);
+    assert_eq!(rig.lane(1, 2).counters.earned, earned + payment.delivered);
 }
 
 fn set_skew(rig: &mut Rig, node: usize, skew_ms: i64) {

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod agreement;
+mod crowding;
 mod dust;
 mod makers;
 mod newer_peers;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tallow_engine::PaymentState;
+use tallow_engine::{Order, Payment, PaymentState, Request};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::Rig;
+use tallow_lab::sim::{Layout, Rig};
 use tallow_money::Amount;
 
 use crate::support::*;
@@ -29,7 +29,7 @@ fn payments_that_pile_up_for_a_dead_node_cost_few_tries_and_all_go_when_it_retur
 }
 
 #[test]
-fn a_large_backlog_goes_at_a_limited_rate_and_new_payments_pass_it() {
+fn a_large_backlog_starts_slowly_and_all_goes_without_a_retry() {
     let mut rig = Rig::line(2).start(1);
     rig.kill(Process::Node(1), Disk::Kept);
     rig.run(SECOND);
@@ -42,11 +42,38 @@ fn a_large_backlog_goes_at_a_limited_rate_and_new_payments_pass_it() {
 
     rig.heal(Process::Node(1));
     rig.run_until(|rig| status(rig, 0).traffic.payments_complete > 0);
-    rig.run(SECOND);
-    assert_eq!(rig.pay(0, 1, units(1)).attempts, 1);
     let complete = status(&mut rig, 0).traffic.payments_complete;
-    assert!((5_000..10_000).contains(&complete), "{complete} in the first second");
-    assert!(tickets.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Complete));
+    assert!(complete < 100, "{complete} went at once");
+    let is_clean = |payment: Payment| (payment.state, payment.attempts) == (PaymentState::Complete, 1);
+    assert!(tickets.into_iter().all(|ticket| is_clean(rig.payment(ticket))));
+}
+
+#[test]
+fn payments_to_a_silent_receiver_fail_cleanly_and_hold_up_no_others() {
+    for is_paused in [false, true] {
+        let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).start(2);
+        if is_paused {
+            pause(&mut rig, 3)
+        } else {
+            rig.kill(Process::Node(3), Disk::Kept)
+        }
+        let began = rig.mesh.now();
+        let begin = |row| {
+            rig.run(SECOND / 5_000);
+            let order =
+                Order { timeout_s: 5, ..rig.order(if row % 50 == 0 { 3 } else { 2 }, Amount(10_000_000)) };
+            (row % 50 == 0, rig.send(0, Request::Pay { order, wait: SECOND * 6 }))
+        };
+        let (dead, live): (Vec<_>, Vec<_>) = (0..5_000).map(begin).partition(|(is_dead, _)| *is_dead);
+        assert!(live.into_iter().all(|(_, ticket)| rig.payment(ticket).state == PaymentState::Complete));
+        assert!(rig.mesh.now().since(began) < SECOND * 11 / 10);
+
+        // What left before the silence was known may have arrived, and only the receiver can say.
+        let dead: Vec<_> = dead.into_iter().map(|(_, ticket)| rig.payment(ticket)).collect();
+        let (unsent, sent): (Vec<_>, Vec<_>) = dead.iter().partition(|payment| payment.attempts == 0);
+        assert!(sent.len() <= if is_paused { 4 } else { 1 }, "{} were sent", sent.len());
+        assert!(unsent.iter().all(|payment| (payment.state, code(payment)) == (PaymentState::Failed, "T01")));
+    }
 }
 
 #[test]

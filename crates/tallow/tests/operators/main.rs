@@ -5,6 +5,7 @@ mod holds;
 mod hubs;
 mod monitoring;
 mod payroll;
+mod pending;
 mod restoring;
 mod settings;
 mod upgrading;

@@ -196,7 +196,7 @@ impl Payments {
                     self.publish_doubt(cx, host, key, sending);
                 }
                 if is_unanswerable {
-                    self.give_up_place(now, sending);
+                    self.give_up_place(sending);
                     return false;
                 }
             }

@@ -1,0 +1,320 @@
+//! When a payment may try, and what the end of each try says about the mesh.
+//!
+//! Four mechanisms keep an overload from feeding itself:
+//!
+//! - a congestion window for each corridor, which is also its circuit breaker ([`super::corridor`]);
+//! - one retry budget, which deliveries earn;
+//! - one admission test, on how long payments have waited ([`super::line`]) or commits have been late ([`super::lag`]);
+//! - one batching rule, so that a backlog never takes a whole round.
+
+use std::time::Duration;
+
+use tallow_ilp::Code;
+use tallow_journal::{Context, EntryKey};
+use tallow_money::Total;
+use tallow_wire::Time;
+
+use super::Payments;
+use super::corridor::{CorridorId, LASTING, MIN_PAUSE};
+use super::host::Host;
+use super::line::{Line, MAX_DELAY};
+use super::sending::{Bottleneck, PROMPT_RETRIES, Sending};
+use crate::books::{LaneId, Load};
+use crate::frame::Rejection;
+use crate::request::Refusal;
+use crate::store::Party;
+
+/// From one line, in one round.
+const MAX_BATCH: usize = 256;
+/// In the retry budget. Another route may have room, but a busy hop means that there are too many tries already.
+const RETRY_COST: u32 = 1;
+pub(super) const BUSY_RETRY_COST: u32 = 8;
+const EARNED_BY_DELIVERY: u32 = 2;
+/// How long the payment at the front of a line sleeps, unless room comes sooner.
+const RECHECK: Duration = MIN_PAUSE.saturating_mul(2);
+const SWEEP: Duration = Duration::from_secs(30);
+
+impl Payments {
+    /// Refuses a new payment that would only add to a backlog of the whole node.
+    pub(super) fn check_load(&mut self, cx: &Context<'_>, sending: &Sending) -> Result<(), Refusal> {
+        let now = cx.now.time;
+
+        if self.journal_lag.is_overloaded(now, cx.journal.lag(now)) {
+            return Err(Refusal::Busy("the node's journal is behind"));
+        }
+        let retries = self.lines.get(&Bottleneck::Retries);
+        if retries.is_some_and(|line| line.is_overloaded(now, sending.progress.payment.order.account)) {
+            return Err(Refusal::Busy("the mesh is overloaded"));
+        }
+        Ok(())
+    }
+
+    /// What the payment must wait for before its next try, if anything.
+    pub(super) fn bottleneck(&mut self, now: Time, sending: &mut Sending) -> Option<Bottleneck> {
+        let (id, is_closing) = (sending.progress.corridor(), sending.is_closing(now));
+        if is_closing {
+            self.give_up_place(sending);
+        }
+        let corridor = self.corridors.entry(id).or_default();
+        // What is in doubt already may as well look for another route.
+        let is_prompt =
+            sending.progress.payment.attempts > 0 && (1..=PROMPT_RETRIES).contains(&sending.setbacks);
+        if corridor.probe_at().is_some() && !is_prompt && !std::mem::take(&mut sending.is_probing) {
+            return Some(Bottleneck::Silence(id));
+        }
+        if !sending.has_place && !is_closing {
+            if sending.progress.payment.attempts == 0 && !corridor.has_room(now, sending.progress.remaining())
+            {
+                return Some(Bottleneck::Window(id));
+            }
+            corridor.enter();
+            sending.has_place = true;
+        }
+        if sending.retry_cost > 0 {
+            if self.lines.contains_key(&Bottleneck::Retries)
+                || !self.retry_budget.take_many(now, sending.retry_cost)
+            {
+                return Some(Bottleneck::Retries);
+            }
+            sending.retry_paid = std::mem::take(&mut sending.retry_cost);
+        }
+        None
+    }
+
+    /// The lanes of this node that are kept for payments ahead of this one.
+    pub(super) fn taken_lanes(&self, sending: &Sending) -> Vec<LaneId> {
+        let taken = |(bottleneck, line): (&Bottleneck, &Line)| match bottleneck {
+            Bottleneck::Lane(lane) => Some((*lane, line.front().map(|(place, _)| (*bottleneck, place)))),
+            _ => None,
+        };
+        let lines = self.lines.iter().map_while(taken);
+        lines.filter(|(_, front)| *front != sending.place).map(|(lane, _)| lane).collect()
+    }
+
+    /// Puts the payment in a line, unless it is new and the line is a backlog.
+    pub(super) fn wait_in(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        mut sending: Box<Sending>,
+        bottleneck: Bottleneck,
+    ) {
+        let (now, account) = (cx.now.time, sending.progress.payment.order.account);
+        if sending.place.is_none_or(|(waits_for, _)| waits_for != bottleneck) {
+            self.leave_line(&mut sending);
+            let line = self.lines.get(&bottleneck);
+            let is_new = sending.is_untouched() && now < sending.taken_at + MAX_DELAY;
+            let is_shut =
+                matches!(bottleneck, Bottleneck::Silence(id) if self.corridors[&id].is_shut_by_load(now));
+            if is_new && line.is_some_and(|line| is_shut || line.is_overloaded(now, account)) {
+                return self.turn_away(host, key, *sending);
+            }
+            sending.was_crowded_out = match bottleneck {
+                Bottleneck::Silence(_) => false,
+                Bottleneck::Lane(_) => sending.was_crowded_out || line.is_some(),
+                Bottleneck::Window(_) | Bottleneck::Retries => true,
+            };
+            sending.note_wait(bottleneck);
+            let line = self.lines.entry(bottleneck).or_insert_with(|| Line::new(now));
+            let cost = sending.next_value(now).min(sending.progress.remaining());
+            sending.place = Some((bottleneck, line.join(now, key, account, cost, sending.has_priority(now))));
+        }
+        let wake_at =
+            if now < sending.give_up_at { sending.give_up_at } else { now + sending.spread(SWEEP / 4, &key) };
+        self.retries.reset(&mut sending.retry_at, Some(wake_at), key);
+        self.sending.insert(key, sending);
+    }
+
+    /// The lane to wait for, now that `lane` has had no room for `load`. Nobody waits in a line that has stopped: the
+    /// room may never come, and smaller bundles may fit.
+    pub(super) fn choose_lane(
+        &mut self,
+        now: Time,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+        (lane, load): (LaneId, Load),
+    ) -> Option<LaneId> {
+        let lane = match sending.place {
+            Some((Bottleneck::Lane(own), _)) if own != lane && !has_room(now, host, own, sending) => own,
+            _ => {
+                sending.load = load;
+                lane
+            }
+        };
+        let Some(line) = self.lines.get_mut(&Bottleneck::Lane(lane)) else {
+            return (!sending.has_stopped_a_line).then_some(lane);
+        };
+        let is_front = line.front().map(|(place, _)| (Bottleneck::Lane(lane), place)) == sending.place;
+        if is_front {
+            line.wake_at = Some(now + RECHECK);
+        }
+        let has_stopped = is_front && line.is_stopped(now);
+        sending.has_stopped_a_line |= has_stopped;
+        (!has_stopped).then_some(lane)
+    }
+
+    pub(super) fn leave_line(&mut self, sending: &mut Sending) {
+        let Some((bottleneck, place)) = sending.place.take() else { return };
+        let line = self.lines.get_mut(&bottleneck).expect("a line lasts while a payment is in it");
+        line.leave(place);
+        if line.front().is_none() {
+            self.lines.remove(&bottleneck);
+        }
+    }
+
+    pub(super) fn note_movement(&mut self, now: Time, bottleneck: Bottleneck) {
+        if let Some(line) = self.lines.get_mut(&bottleneck) {
+            line.note_movement(now);
+        }
+    }
+
+    /// Lets the payments at the front of each line try, for as long as what they wait for is there.
+    pub(super) fn serve_lines(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        let now = cx.now.time;
+        let is_behind = self.journal_lag.watch(now, cx.journal.lag(now)) || host.parts.is_draining;
+        for bottleneck in self.lines.keys().copied().collect::<Vec<_>>() {
+            let wake_at = if is_behind { Some(now + RECHECK) } else { self.serve(cx, host, bottleneck) };
+            if let Some(line) = self.lines.get_mut(&bottleneck) {
+                line.wake_at = wake_at;
+            }
+        }
+        if now >= self.swept_at + SWEEP {
+            let has_line = |id| {
+                [Bottleneck::Window(id), Bottleneck::Silence(id)].iter().any(|of| self.lines.contains_key(of))
+            };
+            self.corridors.retain(|id, corridor| !corridor.is_idle(now - SWEEP) || has_line(*id));
+            self.swept_at = now;
+        }
+    }
+
+    /// Returns when to come back, if nothing happens before.
+    fn serve(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, bottleneck: Bottleneck) -> Option<Time> {
+        let now = cx.now.time;
+        for _ in 0..MAX_BATCH {
+            let front @ (_, key) = self.lines.get(&bottleneck)?.front()?;
+            if let Err(wake_at) = self.take_turn(cx, host, bottleneck, key) {
+                return wake_at;
+            }
+            let sending = self.sending.remove(&key).expect("a payment that ends leaves its line");
+            self.advance(cx, host, key, sending);
+            if self.lines.get(&bottleneck)?.front() == Some(front) {
+                return Some(now + RECHECK);
+            }
+        }
+        Some(now)
+    }
+
+    /// Whether the payment at the front may try now, or else when to ask again.
+    fn take_turn(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        bottleneck: Bottleneck,
+        key: EntryKey,
+    ) -> Result<(), Option<Time>> {
+        let now = cx.now.time;
+        let sending = self.sending.get_mut(&key).expect("a payment that ends leaves its line");
+        match bottleneck {
+            Bottleneck::Lane(lane) => {
+                let wake_at = self.lines[&bottleneck].wake_at.unwrap_or(now + RECHECK);
+                if has_room(now, host, lane, sending) {
+                    return Ok(());
+                }
+                if now < wake_at {
+                    return Err(Some(wake_at));
+                }
+                // No top-up has made room for it, so less may have to do.
+                sending.halve(sending.tried_value);
+            }
+            Bottleneck::Window(id) if !self.corridors[&id].has_room(now, sending.progress.remaining()) => {
+                return Err(None);
+            }
+            Bottleneck::Window(_) => {}
+            Bottleneck::Silence(id) => {
+                if self.corridors[&id].probe_at().is_some_and(|at| at <= now) {
+                    // A closing is worth nothing either, so it is its own probe.
+                    if sending.is_closing(now) {
+                        sending.is_probing = true;
+                        self.corridors.entry(id).or_default().probed(now);
+                        return Ok(());
+                    }
+                    self.probe(cx, host, id, &key);
+                }
+                return self.corridors[&id].probe_at().map_or(Ok(()), |at| Err(Some(at)));
+            }
+            Bottleneck::Retries => {
+                // Other retries may be waiting out an outage, which refuses nothing.
+                if sending.retry_cost == BUSY_RETRY_COST {
+                    self.lines.get_mut(&bottleneck).expect("it is being served").note_movement(now);
+                }
+                if !self.retry_budget.take_many(now, sending.retry_cost) {
+                    return Err(Some(now + RECHECK));
+                }
+                sending.retry_paid = std::mem::take(&mut sending.retry_cost);
+            }
+        }
+        Ok(())
+    }
+
+    /// `rejection` is why the try did not reach the receiver, if it did not.
+    pub(super) fn end_try(&mut self, now: Time, sending: &mut Sending, rejection: Option<&Rejection>) {
+        let id = sending.progress.corridor();
+        // What another network refuses says nothing of the way to it.
+        let is_inside =
+            |rejection: &&Rejection| sending.progress.outside.is_none() || rejection.distance < sending.hops;
+        let Some(code) = rejection.filter(is_inside).map(|rejection| rejection.reject.code) else {
+            (sending.failing_since, sending.met_busy) = (None, false);
+            return self.note_answer(now, id);
+        };
+        let corridor = self.corridors.entry(id).or_default();
+        let (is_busy, since) = (is_busy(code), *sending.failing_since.get_or_insert(now));
+        sending.met_busy = is_busy;
+        sending.retry_cost = if is_busy { BUSY_RETRY_COST } else { RETRY_COST };
+        if is_unreachable(code) {
+            corridor.unanswered(now, sending.tried_at, false);
+        } else if now >= since + LASTING {
+            if is_busy {
+                corridor.unanswered(now, since, true);
+            }
+            corridor.congested(now, if is_busy { Total::ZERO } else { sending.tried_value.total() });
+        }
+        if is_busy {
+            self.note_movement(now, Bottleneck::Window(id));
+        }
+    }
+
+    pub(super) fn note_answer(&mut self, now: Time, id: CorridorId) {
+        // A window that is still opening is no reason to refuse anything.
+        if self.corridors.get(&id).is_some_and(|corridor| corridor.is_congested(now)) {
+            self.note_movement(now, Bottleneck::Window(id));
+        }
+        let is_waited_for = self.lines.contains_key(&Bottleneck::Window(id));
+        self.corridors.entry(id).or_default().answered(now, is_waited_for);
+    }
+
+    /// A retry that delivers costs nothing, so a backlog drains at the rate at which it gets through.
+    pub(super) fn note_delivery(&mut self, sending: &mut Sending) {
+        self.retry_budget.earn(EARNED_BY_DELIVERY + std::mem::take(&mut sending.retry_paid));
+    }
+
+    pub(super) fn give_up_place(&mut self, sending: &mut Sending) {
+        if std::mem::take(&mut sending.has_place) {
+            self.corridors.get_mut(&sending.progress.corridor()).expect("it is in use").leave();
+        }
+    }
+}
+
+fn has_room(now: Time, host: &mut Host<'_>, lane: LaneId, sending: &Sending) -> bool {
+    let order = &sending.progress.payment.order;
+    let from = Party::Account(order.account, order.from);
+    host.switch.check_room(now, host.parts.books, from, lane, sending.load).is_ok()
+}
+
+pub(super) fn is_busy(code: Code) -> bool {
+    matches!(code, Code::T02_PEER_BUSY | Code::T03_CONNECTOR_BUSY)
+}
+
+pub(super) fn is_unreachable(code: Code) -> bool {
+    matches!(code, Code::T00_INTERNAL_ERROR | Code::T01_PEER_UNREACHABLE | Code::R00_TRANSFER_TIMED_OUT)
+}

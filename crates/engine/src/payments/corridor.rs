@@ -1,0 +1,186 @@
+//! A congestion window for each corridor, which at its floor is a circuit breaker.
+//!
+//! The window counts payments that have begun, so one that has a place keeps it to its end. It is AIMD (Chiu and
+//! Jain, 1989), with slow start. It engages only when refusals last: always on, it would lengthen the tail.
+//!
+//! When the receiver seems silent, the window is shut and only worthless probes go. A payment of which nothing was
+//! sent can fail at its timeout, where any other must wait for the receiver to come back.
+
+use std::time::Duration;
+
+use tallow_money::{Method, Total};
+use tallow_wire::{NodeId, Time};
+
+use super::line::MAX_DELAY;
+
+/// The least window, and that of a corridor on which the receiver has not answered lately.
+const MIN_WINDOW: f32 = 4.0;
+/// Refusals last once they have held up a payment for this long. The window halves no more often.
+pub(super) const LASTING: Duration = Duration::from_millis(300);
+/// What a corridor has shown counts for this long.
+const MEMORY: Duration = Duration::from_secs(3);
+/// Probes are this part of the silence apart, so that the end of a short one is noticed soon.
+const PROBES_PER_SILENCE: u32 = 8;
+pub(super) const MIN_PAUSE: Duration = Duration::from_millis(10);
+pub(super) const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// The method that payments are made in, and the node and method in which they arrive.
+pub(super) type CorridorId = (Method, NodeId, Method);
+
+#[derive(Debug, Default)]
+pub(super) struct Corridor {
+    under_way: u32,
+    window: Option<Window>,
+    answered_at: Option<Time>,
+    silence: Option<Silence>,
+}
+
+#[derive(Debug)]
+struct Window {
+    size: f32,
+    cut_at: Time,
+    /// The bundle that last found no room. A much smaller payment may still fit.
+    refused: Total,
+}
+
+#[derive(Debug)]
+struct Silence {
+    since: Time,
+    probe_at: Time,
+    /// What last stopped a try was a busy hop.
+    is_busy: bool,
+}
+
+impl Corridor {
+    /// Whether a payment of `amount` may begin.
+    pub fn has_room(&self, now: Time, amount: Total) -> bool {
+        match &self.window {
+            Some(window) => self.under_way < window.size as u32 || amount + amount <= window.refused,
+            None => self.under_way < MIN_WINDOW as u32 || self.has_answered_since(now - MEMORY),
+        }
+    }
+
+    pub fn enter(&mut self) {
+        self.under_way += 1;
+    }
+
+    pub fn leave(&mut self) {
+        self.under_way -= 1;
+    }
+
+    /// The receiver has answered. While payments are `waiting`, the window grows rather than being lifted.
+    pub fn answered(&mut self, now: Time, waiting: bool) {
+        self.answered_at = Some(now);
+        if let Some(silence) =
+            self.silence.take_if(|silence| silence.is_busy || now >= silence.since + LASTING)
+        {
+            let cut_at = if silence.is_busy { now } else { now - MAX_PAUSE };
+            self.window = Some(Window { size: MIN_WINDOW, cut_at, refused: Total::ZERO });
+        }
+        self.silence = None;
+        self.window.take_if(|window| !waiting && now >= window.cut_at + MEMORY);
+        if let Some(window) = &mut self.window {
+            window.size += if now < window.cut_at + MAX_PAUSE { window.size.recip() } else { 1.0 };
+        }
+    }
+
+    /// Refusals have lasted. `refused` is the bundle's value if it found no room, and zero if a hop was busy.
+    pub fn congested(&mut self, now: Time, refused: Total) {
+        if self.window.as_ref().is_none_or(|window| now >= window.cut_at + LASTING) {
+            let in_use =
+                self.window.as_ref().map_or(f32::MAX, |window| window.size).min(self.under_way as f32);
+            self.window = Some(Window { size: MIN_WINDOW.max(in_use / 2.0), cut_at: now, refused });
+        }
+    }
+
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.window.as_ref().is_some_and(|window| now < window.cut_at + MAX_PAUSE)
+    }
+
+    /// Tries have not reached the receiver `since` then.
+    pub fn unanswered(&mut self, now: Time, since: Time, is_busy: bool) {
+        if !self.has_answered_since(since) {
+            self.silence.get_or_insert(Silence { since, probe_at: now, is_busy }).is_busy = is_busy;
+        }
+    }
+
+    /// Payments wait for a receiver that is down, but more of them would only keep a busy one so.
+    pub fn is_shut_by_load(&self, now: Time) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.is_busy && now >= silence.since + MAX_DELAY)
+    }
+
+    /// When the next probe is due, if the receiver seems silent.
+    pub fn probe_at(&self) -> Option<Time> {
+        self.silence.as_ref().map(|silence| silence.probe_at)
+    }
+
+    pub fn probed(&mut self, now: Time) {
+        if let Some(silence) = &mut self.silence {
+            silence.probe_at = now + probe_gap(now.since(silence.since));
+        }
+    }
+
+    /// Whether nothing has happened on the corridor `since` then.
+    pub fn is_idle(&self, since: Time) -> bool {
+        self.under_way == 0 && self.probe_at().is_none_or(|at| at < since) && !self.has_answered_since(since)
+    }
+
+    fn has_answered_since(&self, time: Time) -> bool {
+        self.answered_at.is_some_and(|at| at > time)
+    }
+}
+
+/// How long to wait before testing whether trouble that has lasted for `age` is over.
+pub(super) fn probe_gap(age: Duration) -> Duration {
+    (age / PROBES_PER_SILENCE).clamp(MIN_PAUSE, MAX_PAUSE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time(10_000_000);
+
+    /// Lets in as many payments as it may, up to 100, and ends them all. Returns how many.
+    fn room(corridor: &mut Corridor, now: Time, amount: u128) -> usize {
+        let entered = (0..100)
+            .take_while(|_| corridor.has_room(now, Total(amount)).then(|| corridor.enter()).is_some());
+        let entered = entered.count();
+        (0..entered).for_each(|_| corridor.leave());
+        entered
+    }
+
+    #[test]
+    fn a_corridor_has_no_bound_between_its_first_answer_and_refusals_that_last() {
+        let mut corridor = Corridor::default();
+        assert_eq!(room(&mut corridor, START, 10), 4);
+        corridor.answered(START, false);
+        assert_eq!(room(&mut corridor, START, 10), 100);
+
+        corridor.under_way = 40;
+        (0..5).for_each(|_| corridor.congested(START, Total(10)));
+        corridor.under_way = 0;
+        assert_eq!([10, 5].map(|amount| room(&mut corridor, START, amount)), [20, 100]);
+
+        (0..21).for_each(|_| corridor.answered(START, true));
+        assert_eq!(room(&mut corridor, START, 10), 21);
+        (0..21).for_each(|_| corridor.answered(START + MAX_PAUSE, true));
+        assert_eq!(room(&mut corridor, START + MAX_PAUSE, 10), 42);
+        corridor.answered(START + MEMORY, false);
+        assert_eq!(room(&mut corridor, START + MEMORY, 10), 100);
+    }
+
+    #[test]
+    fn a_receiver_is_silent_only_if_nothing_has_come_from_it_meanwhile() {
+        let mut corridor = Corridor::default();
+        corridor.answered(START, false);
+        corridor.unanswered(START + LASTING, START - LASTING, false);
+        assert_eq!(corridor.probe_at(), None);
+
+        corridor.unanswered(START + LASTING, START, false);
+        corridor.probed(START + LASTING * 8);
+        assert_eq!(corridor.probe_at(), Some(START + LASTING * 9));
+        corridor.answered(START + LASTING * 10, true);
+        assert_eq!(corridor.probe_at(), None);
+    }
+}

@@ -1,0 +1,64 @@
+//! The admission test for the node's own journal. A stall of a moment refuses nothing, and lateness that lasts does.
+
+use std::time::Duration;
+
+use tallow_wire::Time;
+
+use super::corridor::{LASTING, MAX_PAUSE, probe_gap};
+use super::line::MAX_DELAY;
+use crate::switch::MAX_LAG;
+
+/// The latest spell of late commits. Lag rises and falls with each commit, so a spell outlasts short gaps.
+#[derive(Debug, Default)]
+pub(super) struct Lag {
+    since: Time,
+    last: Time,
+}
+
+impl Lag {
+    /// Returns whether the journal is behind just now.
+    pub fn watch(&mut self, now: Time, lag: Duration) -> bool {
+        let Some(excess) = lag.checked_sub(MAX_LAG) else { return false };
+        if now - excess >= self.ends_at() {
+            self.since = now - excess;
+        }
+        self.last = now;
+        true
+    }
+
+    /// A node that refuses payments commits little, so no lag proves little. As in CoDel, refusals resume at the first
+    /// sign that the same overload is still there.
+    pub fn is_overloaded(&mut self, now: Time, lag: Duration) -> bool {
+        self.watch(now, lag);
+        self.has_lasted() && (now < self.tested_at() || (now < self.ends_at() && lag > MAX_LAG / 4))
+    }
+
+    fn has_lasted(&self) -> bool {
+        self.last >= self.since + MAX_DELAY
+    }
+
+    fn tested_at(&self) -> Time {
+        self.last + probe_gap(self.last.since(self.since))
+    }
+
+    fn ends_at(&self) -> Time {
+        if self.has_lasted() { self.tested_at() + MAX_PAUSE } else { self.last + LASTING }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_stall_refuses_nothing_and_a_lasting_one_refuses_until_soon_after_its_end() {
+        let (mut lag, ms) = (Lag::default(), Duration::from_millis);
+        let mut refused = |at, late| lag.is_overloaded(Time(0) + ms(at), ms(late));
+        assert!((0..600).all(|stalled| !refused(10_000 + stalled, stalled)));
+        assert!(!refused(10_600, 5));
+        let lasting: Vec<_> = (0..2_000).map(|since| refused(20_000 + since, 200)).collect();
+        assert!(lasting[500..].iter().all(|refused| *refused));
+        assert_eq!([5, 50].map(|late| refused(22_300, late)), [false, true]);
+        assert!(!refused(24_000, 50));
+    }
+}

@@ -1,0 +1,132 @@
+//! Payments that wait for the same thing, in an order that is fair between accounts.
+//!
+//! It is self-clocked fair queueing (Golestani, 1994): accounts that keep the line busy get equal value through it,
+//! whatever the size of their payments. Payments that have begun go first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallow_journal::EntryKey;
+use tallow_money::{Name, Total};
+use tallow_wire::Time;
+
+/// A queue that lasts this long is a backlog. A shorter one is a hiccup, and refuses nothing.
+pub(super) const MAX_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    is_new: bool,
+    /// How much each account will have been served by its turn.
+    finish: Total,
+    number: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Line {
+    waiting: BTreeMap<Place, (EntryKey, Name)>,
+    shares: BTreeMap<Name, Share>,
+    served: Total,
+    joined: u64,
+    moved_at: Time,
+    moving_since: Time,
+    /// When to look at the front again, if nothing else happens.
+    pub wake_at: Option<Time>,
+}
+
+#[derive(Debug, Default)]
+struct Share {
+    finish: Total,
+    /// When each of the account's payments joined, by its number.
+    since: BTreeMap<u64, Time>,
+}
+
+impl Line {
+    pub fn new(now: Time) -> Self {
+        let (waiting, shares, served) = Default::default();
+        Self { waiting, shares, served, joined: 0, moved_at: now, moving_since: now, wake_at: None }
+    }
+
+    pub fn join(&mut self, now: Time, key: EntryKey, account: Name, cost: Total, has_begun: bool) -> Place {
+        let share = self.shares.entry(account).or_default();
+        share.finish = share.finish.max(self.served) + cost;
+        self.joined += 1;
+        share.since.insert(self.joined, now);
+        let place = Place { is_new: !has_begun, finish: share.finish, number: self.joined };
+        self.waiting.insert(place, (key, account));
+        place
+    }
+
+    pub fn leave(&mut self, place: Place) {
+        if place.is_new && self.front().is_some_and(|(front, _)| front == place) {
+            self.served = self.served.max(place.finish);
+        }
+        let (_, account) = self.waiting.remove(&place).expect("a payment leaves only the line that it is in");
+        let share = self.shares.get_mut(&account).expect("an account that waits has a share");
+        share.since.remove(&place.number);
+        if share.since.is_empty() {
+            self.shares.remove(&account);
+        }
+    }
+
+    pub fn front(&self) -> Option<(Place, EntryKey)> {
+        self.waiting.first_key_value().map(|(place, (key, _))| (*place, *key))
+    }
+
+    /// What the line waits for is there, if only in part.
+    pub fn note_movement(&mut self, now: Time) {
+        if self.is_stopped(now) {
+            self.moving_since = now;
+        }
+        (self.moved_at, self.wake_at) = (now, None);
+    }
+
+    pub fn is_stopped(&self, now: Time) -> bool {
+        now >= self.moved_at + MAX_DELAY
+    }
+
+    /// The admission test. As in CoDel, it looks at how long payments have waited and not at how many do. Time for
+    /// which the line stood still does not count, so an outage refuses nothing. Nor does another account's backlog.
+    pub fn is_overloaded(&self, now: Time, account: Name) -> bool {
+        let front = self.waiting.first_key_value().and_then(|(_, (_, account))| self.shares.get(account));
+        let shares = [self.shares.get(&account), front.filter(|share| share.since.len() == 1)];
+        let oldest = shares.into_iter().flatten().filter_map(|share| share.since.values().next()).min();
+        !self.is_stopped(now) && oldest.is_some_and(|since| now >= self.moving_since.max(*since) + MAX_DELAY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn name(text: &str) -> Name {
+        text.parse().unwrap()
+    }
+
+    fn serve(line: &mut Line) -> u8 {
+        let (place, key) = line.front().unwrap();
+        line.leave(place);
+        key[0]
+    }
+
+    #[test]
+    fn accounts_get_equal_value_and_begun_payments_go_first() {
+        let mut line = Line::new(Time(0));
+        (0..100).for_each(|_| _ = line.join(Time(0), [1; 16], name("small"), Total(300), false));
+        (0..3).for_each(|_| _ = line.join(Time(0), [2; 16], name("large"), Total(1_000), false));
+        line.join(Time(0), [3; 16], name("small"), Total(300), true);
+        assert_eq!([0; 10].map(|_| serve(&mut line)), [3, 1, 1, 1, 2, 1, 1, 1, 2, 1]);
+    }
+
+    #[test]
+    fn only_a_backlog_that_moves_refuses_and_only_the_account_that_made_it() {
+        let (mut line, at) = (Line::new(Time(0)), |ms: u64| Time(ms * 1_000));
+        (0..100).for_each(|_| _ = line.join(at(0), [1; 16], name("heavy"), Total(1), false));
+        assert!(!line.is_overloaded(at(5_000), name("heavy")), "an outage");
+        let refused = [5_000, 5_400, 5_800].map(|ms| {
+            line.note_movement(at(ms));
+            line.is_overloaded(at(ms), name("heavy"))
+        });
+        assert_eq!(refused, [false, false, true]);
+        assert!(!line.is_overloaded(at(5_800), name("light")));
+    }
+}

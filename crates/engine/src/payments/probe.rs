@@ -1,0 +1,146 @@
+//! Tests a route and its receiver with a packet that is worth nothing.
+//!
+//! Only the receiver can fulfil it. It belongs to no payment, so it leaves none in doubt.
+
+use tallow_ilp::Code;
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Amount, Ppm, Total};
+use tallow_wire::sha256;
+
+use super::Payments;
+use super::admission::{BUSY_RETRY_COST, is_busy, is_unreachable};
+use super::corridor::CorridorId;
+use super::host::Host;
+use super::plan::{Shipment, Stuck};
+use super::progress::expiry;
+use super::sending::{Phase, Probe, Sending};
+use crate::address::Address;
+use crate::frame::{Bundle, Hop, Part};
+use crate::order::Order;
+use crate::routes::{self, Path};
+use crate::switch::{Outcome, lesson};
+use crate::upstream::Upstream;
+
+impl Payments {
+    /// On a route that the payment with the key `waiter` could take.
+    pub(super) fn probe(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        corridor: CorridorId,
+        waiter: &EntryKey,
+    ) {
+        let (now, sending) = (cx.now.time, &self.sending[waiter]);
+        self.corridors.entry(corridor).or_default().probed(now);
+        let shipment = Shipment {
+            value: Total::ZERO,
+            minimum: None,
+            max_fee: Ppm::WHOLE,
+            sets_minimum: false,
+            ..sending.shipment(now, None, &[])
+        };
+        let plan = match host.plan(cx, &shipment) {
+            Ok(plan) => plan,
+            // There is no such receiver, as its payments will find.
+            Err(Stuck::ForGood(_)) => return self.note_answer(now, corridor),
+            Err(_) => return,
+        };
+        self.send_probe(
+            cx,
+            host,
+            *waiter,
+            &self.sending[waiter].progress.payment.order.clone(),
+            corridor,
+            plan.path,
+        );
+    }
+
+    /// Returns the probe's key, if it has left.
+    pub(super) fn send_probe(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        waiter: EntryKey,
+        order: &Order,
+        corridor: CorridorId,
+        path: Path,
+    ) -> Option<EntryKey> {
+        let (now, id, (method, node, to_method)) = (cx.now.time, host.switch.fresh_id(), corridor);
+        // For an outside receiver any name will do, since its exit node answers either way.
+        let to = Address {
+            node,
+            method: to_method,
+            account: order.to.address().map_or(order.account, |to| to.account),
+        };
+        let key = u128::from(id.0).to_le_bytes();
+        let receiver = self.secrets.receiver(node, || Some(host.parts.routes.node(node)?.exchange_key))?;
+        let destination = &self.secrets.destination(&to, &key);
+        let envelope = self.secrets.envelope(&receiver, destination)?;
+        let data = &envelope.seal_part(0, Amount::ZERO, None);
+        let hops =
+            path.steps.iter().map(|step| Hop { node: step.node, method: step.method, least: Amount::ZERO });
+        let bundle = Bundle {
+            id,
+            deadline: now + expiry(hops.len()),
+            resent: false,
+            handover: Default::default(),
+            method,
+            route: hops.collect(),
+            destination,
+            parts: vec![Part { amount: Amount::ZERO, condition: sha256(&envelope.preimage(data)), data }],
+        };
+        let upstream = Upstream::Payment { account: order.account, method, key };
+        if host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()?.is_some() {
+            // The receiver is this node.
+            self.note_answer(now, corridor);
+            return None;
+        }
+        host.switch.let_leave(cx, &mut host.parts, id);
+        self.probes.insert(key, Probe { corridor, path, since: now, waiter });
+        Some(key)
+    }
+
+    /// Ignores an outcome that is not a probe's.
+    pub(super) fn absorb_probe(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: &EntryKey,
+        outcome: &Outcome,
+    ) {
+        let Some(Probe { corridor, path, since, waiter }) = self.probes.remove(key) else { return };
+        let now = cx.now.time;
+        match outcome.rejection() {
+            None => host.parts.routes.report(
+                cx.now,
+                &path,
+                routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) },
+            ),
+            Some(rejection) if rejection.reject.code == Code::F07_CANNOT_RECEIVE => {}
+            Some(rejection) => host.parts.routes.report(cx.now, &path, lesson(rejection)),
+        }
+        match outcome.rejection().map(|rejection| rejection.reject.code) {
+            Some(code) if is_unreachable(code) || is_busy(code) => {
+                self.corridors.entry(corridor).or_default().unanswered(now, since, is_busy(code));
+                // A probe never waits for the budget, but it leaves less for retries.
+                _ = is_busy(code) && self.retry_budget.take_many(now, BUSY_RETRY_COST);
+            }
+            _ => self.note_answer(now, corridor),
+        }
+        let awaits = |sending: &Sending| matches!(sending.phase, Phase::Probing(probe, _) if probe == *key);
+        if self.sending.get(&waiter).is_some_and(|sending| awaits(sending)) {
+            let mut sending = self.sending.remove(&waiter).expect("just found");
+            sending.phase = Phase::Ready;
+            match outcome.rejection().filter(|rejection| rejection.reject.code != Code::F07_CANNOT_RECEIVE) {
+                Some(rejection) => {
+                    sending.set_back(now, Some(path), rejection);
+                    self.carry_on(cx, host, waiter, sending);
+                }
+                None => {
+                    sending.proven = Some(path);
+                    self.advance(cx, host, waiter, sending);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Many payments want one lane.
+
+use tallow_engine::{Account, Change, Limits, Order, PaymentState, Refusal, Reply, Request};
+use tallow_lab::sim::Rig;
+use tallow_money::{Name, Total};
+
+use crate::support::*;
+
+#[test]
+fn accounts_share_a_lane_fairly_and_large_payments_are_not_starved() {
+    let (mut layout, other): (_, Name) = (Rig::line(2), "other".parse().unwrap());
+    for (node, peer) in [(0, 1), (1, 0)] {
+        *limits(&mut layout, node, peer) = Limits::for_hold(Total::whole(10_000));
+    }
+    layout.funds = Total::whole(10_000_000);
+    let mut rig = layout.start(1);
+    rig.ask(0, Request::Change(Change::Account(other, Some(Account::new(Rig::method(), "other"))))).unwrap();
+    let (key, amount) = ("opening".into(), Total::whole(3_000_000));
+    rig.ask(0, Request::Credit { account: other, key, method: Rig::method(), amount }).unwrap();
+
+    for _ in 0..10_000 {
+        let order = Order { account: other, ..rig.order(1, units(300)) };
+        rig.begin(0, order);
+    }
+    let began = rig.mesh.now();
+    let begin = |_| {
+        let order = rig.order(1, units(2_000));
+        rig.begin(0, order)
+    };
+    let large: Vec<_> = (0..30).map(begin).collect();
+    assert!(large.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Complete));
+    let small = status(&mut rig, 0).traffic.payments_complete - 30;
+    assert!(
+        (150..300).contains(&small),
+        "{small} of 300 beside 30 of 2,000, in {:?}",
+        rig.mesh.now().since(began)
+    );
+}
+
+#[test]
+fn a_payment_that_is_crowded_out_is_busy_and_keeps_its_key() {
+    let mut rig = Rig::line(2).start(2);
+    let orders: Vec<_> = (0..2_000).map(|_| Order { timeout_s: 1, ..rig.order(1, units(100)) }).collect();
+    let mut unpaid = orders;
+    for round in 0.. {
+        let tickets: Vec<_> = unpaid.iter().map(|order| rig.begin(0, order.clone())).collect();
+        let mut replies = tickets.into_iter().map(|ticket| rig.wait(ticket));
+        unpaid.retain(|_| match replies.next().unwrap() {
+            Ok(Reply::Payment(payment)) if payment.state == PaymentState::Complete => false,
+            Err(Refusal::Busy(_)) => true,
+            other => panic!("{other:?}"),
+        });
+        if unpaid.is_empty() {
+            assert!(round > 0, "the lane was never crowded");
+            break;
+        }
+    }
+    assert_eq!(gain(&mut rig, 1), Total::whole(200_000).0 as i128);
+}
+
+#[test]
+fn a_payment_for_which_room_never_comes_holds_up_smaller_ones_only_briefly() {
+    let mut rig = Rig::line(2).start(3);
+    rig.kill(tallow_lab::plan::Process::Hub(0), tallow_lab::scenario::Disk::Kept);
+    (0..2).for_each(|_| assert_eq!(rig.pay(0, 1, units(400)).state, PaymentState::Complete));
+    let order = rig.order(1, units(400));
+    let hopeless = rig.begin(0, order);
+    let slow = (0..100).filter(|_| {
+        rig.run(SECOND / 20);
+        let began = rig.mesh.now();
+        assert_eq!(rig.pay(0, 1, units(1)).state, PaymentState::Complete);
+        rig.mesh.now().since(began) > SECOND / 10
+    });
+    assert!(slow.count() <= 1);
+    assert_eq!(code(&rig.payment(hopeless)), "T04");
+}
