@@ -14,6 +14,7 @@ use super::reserve::Reserve;
 use super::targets::Demand;
 use crate::books::{Lane, Shortfall};
 use crate::event::Event;
+use crate::switch::LONGEST_EXPIRY;
 
 /// With this half-life, a steady outflow adds up to a second's worth: several top-ups, even across the world.
 const OUTFLOW_HALF_LIFE: Duration = Duration::from_millis(700);
@@ -52,6 +53,7 @@ pub struct Usage {
     outflow: f64,
     traffic: f64,
     used_at: Option<Time>,
+    agreed_at: Option<Time>,
     by_customers: Wanted,
     by_anyone: Wanted,
     /// When the peer was last asked to release, and for how much, if it has not done so.
@@ -123,6 +125,7 @@ impl Usage {
         }
         self.fresh = (self.fresh.0 + sent, self.fresh.1 + sent + received);
         self.credit = lane.exposure();
+        self.agreed_at = lane.agreed.then(|| self.agreed_at.unwrap_or(now));
         self.need.observe(now, self.credit, sizes.within(largest_packet(lane)));
         if released > Total::ZERO {
             self.drop_ask();
@@ -164,9 +167,17 @@ impl Usage {
         let Some(limits) = lane.open_limits() else { return Demand { held, ..Demand::default() } };
         let drift = lane.loss().min(floor + Total(self.traffic as u128));
         let traffic = self.by_anyone.at(now).max(lane.flying_out.value + Total(self.outflow as u128));
-        let levels = [self.by_customers.at(now), floor, traffic, limits.hold];
+        let is_new = self.spare_from().is_none_or(|from| now < from);
+        let spare = if is_new { floor + floor + Total(self.traffic as u128) } else { limits.hold };
+        let levels = [self.by_customers.at(now), floor, traffic, spare];
         let levels = levels.map(|level| if level > Total::ZERO { level + drift } else { level });
         Demand { held, levels, weight: self.weight(lane) }.at_most(limits.hold)
+    }
+
+    /// A peer that has just started releases nothing, so until then the lane gets no more of what is spare than its
+    /// traffic earns. The rest stays free for the lanes that turn out to be busy.
+    pub fn spare_from(&self) -> Option<Time> {
+        self.agreed_at.map(|at| at + LONGEST_EXPIRY)
     }
 
     /// Whether the lane's credit cannot be had back just now.

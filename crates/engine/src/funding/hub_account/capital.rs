@@ -1,7 +1,7 @@
 //! Each lane's target, and how much of the way there the capital lets it go.
 
 use tallow_money::{Round, Total};
-use tallow_wire::Time;
+use tallow_wire::{Time, earliest};
 
 use super::{FIRST_RETRY, HubAccount, Row, TOP_UP_AFTER, is_low};
 use crate::books::{Books, Lane};
@@ -37,6 +37,8 @@ impl HubAccount {
         for (((&id, usage), demand), target) in self.lanes.iter_mut().zip(&mut demands).zip(targets) {
             // What a lane only keeps is no reason to fund it again.
             usage.target = target.min(demand.through(Tier::Spare));
+            let spare_from = usage.spare_from().filter(|from| now < *from && self.capital.is_some());
+            self.top_up_all_at = earliest([self.top_up_all_at, spare_from]);
             let is_due = all || (!usage.refused && is_low(usage, &books[id]));
             let most = if is_due { usage.target } else { usage.target.min(demand.through(Tier::Floor)) };
             *demand = Demand { held: books[id].committed(), ..demand.at_most(most) };

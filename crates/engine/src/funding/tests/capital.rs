@@ -8,7 +8,7 @@ fn with_capital(peers: u8, capital: &str) -> World {
     let mut world = World::new(peers, "0");
     world.node.machine.funding.set_capital(method(), Some(usd(capital)));
     world.deposit(NODE, usd("100000"));
-    world.run(1.0);
+    world.run(16.0);
     world
 }
 
@@ -36,6 +36,17 @@ fn capital_is_split_evenly_and_then_follows_traffic() {
     assert_eq!(offer(&mut world, 0, 3, &[1, 2, 3]), 150);
     assert!((1..4).all(|peer| (usd("7.50")..usd("15")).contains(&world.lane(peer).sendable())));
     assert!(exposure(&world, 4) <= usd("120"));
+}
+
+#[test]
+fn half_of_the_capital_stays_free_while_the_peers_cannot_release() {
+    let mut world = World::new(4, "0");
+    world.node.machine.funding.set_capital(method(), Some(usd("120")));
+    world.deposit(NODE, usd("100000"));
+    world.run(1.0);
+    assert_eq!(exposure(&world, 4), usd("60"));
+    offer(&mut world, 0, 1, &[]);
+    assert_eq!(offer(&mut world, 0, 3, &[]), 150);
 }
 
 #[test]
