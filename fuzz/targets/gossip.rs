@@ -65,7 +65,7 @@ fuzz_target!(|steps: Vec<Step>| {
             Step::Find { from, to, euros, refused_by } => {
                 let (routes, to) = (&mut nodes[usize::from(from) % NODES], ids[usize::from(to) % NODES]);
                 let want = Want { from: method(euros[0]), to, to_method: method(euros[1]), avoid: &[] };
-                routes.nearest_makers(now, 2, &[].into());
+                routes.nearest_makers(now, 2, &[], &[].into());
                 let Ok(path) = routes.find(now, &want, &mut |_| true) else { continue };
                 assert!(
                     path.steps.len() <= LONGEST_PATH && path.steps.last().is_none_or(|last| last.node == to)

@@ -25,7 +25,7 @@ impl Port for Sink {
     fn route_to(&mut self, _: NodeId) -> Option<Vec<NodeId>> {
         None
     }
-    fn nearest_makers(&mut self, _: usize) -> Vec<Vec<NodeId>> {
+    fn nearest_makers(&mut self, _: usize, _: &[NodeId]) -> Vec<Vec<NodeId>> {
         Vec::new()
     }
     fn own_funds(&self, _: Method) -> Total {

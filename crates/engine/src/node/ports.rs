@@ -137,8 +137,8 @@ impl Port for PricesPort<'_, '_> {
         Some(path.steps.iter().map(|step| step.node).collect())
     }
 
-    fn nearest_makers(&mut self, count: usize) -> Vec<Vec<NodeId>> {
-        self.routes.nearest_makers(self.cx.now, count, &self.settings.trusted_makers)
+    fn nearest_makers(&mut self, count: usize, route: &[NodeId]) -> Vec<Vec<NodeId>> {
+        self.routes.nearest_makers(self.cx.now, count, route, &self.settings.trusted_makers)
     }
 
     fn own_funds(&self, method: Method) -> Total {

@@ -219,7 +219,7 @@ impl Exchange {
             self.renew(now, maker, port);
         }
         if let Some(seats) = self.panel.due() {
-            self.consult(now, port.nearest_makers(seats));
+            self.consult(now, port.nearest_makers(seats, &self.panel.unconfirmed));
         }
         let waited = self.panel.stop_shopping(now);
         self.effects.extend(waited.into_iter().map(|maker| Effect::Event(PriceEvent::Arrived { maker })));

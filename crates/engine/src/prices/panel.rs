@@ -72,6 +72,8 @@ pub(super) struct Panel {
     /// Until when all payments wait for it.
     shopping_until: Option<Time>,
     wide_until: Time,
+    /// The route of the quote that last asked for a wider panel. Only makers off it can confirm that quote.
+    pub unconfirmed: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -165,6 +167,9 @@ impl Panel {
             self.wide_until = now + WIDE_FOR;
         }
         if must_wait {
+            if seats == WIDE_SEATS && self.seats_wanted < seats {
+                quoted.via.clone_into(&mut self.unconfirmed);
+            }
             // Before any have been heard, the nearest may well be enough.
             self.seats_wanted = self.seats_wanted.max(if self.heard.is_some() { seats } else { SEATS });
             self.waiting.insert(quoted.maker);

@@ -18,7 +18,8 @@ pub trait Port {
     /// From a peer of this node to the maker, over any lanes.
     fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>>;
     /// Routes to up to `count` other makers, spread over this node's peers, and to the nearest that it trusts.
-    fn nearest_makers(&mut self, count: usize) -> Vec<Vec<NodeId>>;
+    /// Those from other peers go round `route`.
+    fn nearest_makers(&mut self, count: usize, route: &[NodeId]) -> Vec<Vec<NodeId>>;
     /// The node's own money in a method: all that it could pay out, less what it owes its customers.
     fn own_funds(&self, method: Method) -> Total;
     fn event(&mut self, event: PriceEvent);

@@ -239,12 +239,12 @@ impl Finder {
         &mut self,
         now: Time,
         table: &Table,
-        count: usize,
+        count: usize, route: &[NodeId],
         trusted: &BTreeSet<NodeId>,
     ) -> Vec<Vec<NodeId>> {
         self.refresh(now, table);
         let Some(home) = self.view.graph.node_index(self.home) else { return Vec::new() };
-        makers::nearest(&self.view.graph, home, |peer| self.linked.contains(&peer), count, trusted)
+        makers::nearest(&self.view.graph, home, |peer| self.linked.contains(&peer), count, route, trusted)
     }
 
     fn refresh(&mut self, now: Time, table: &Table) {

@@ -11,12 +11,13 @@ const MAX_TRUSTED: usize = 3;
 
 /// Ways from a peer to each of up to `count` makers, over any lanes. Keys are free, so the nearest maker behind
 /// each peer comes before a second one behind any, and ways from different peers share no node. The nearest
-/// `trusted` makers are added to those.
+/// `trusted` makers are added to those. `route` starts at a peer, and the other peers' ways go round it.
 pub(super) fn nearest(
     graph: &Graph,
     home: NodeIndex,
     is_linked: impl Fn(NodeId) -> bool,
     count: usize,
+    route: &[NodeId],
     trusted: &BTreeSet<NodeId>,
 ) -> Vec<Vec<NodeId>> {
     let id = |node: &NodeIndex| graph.node(*node).id;
@@ -34,6 +35,8 @@ pub(super) fn nearest(
 
     // For each node, the only peer whose ways may pass it.
     let mut owners = vec![None; graph.nodes().len()];
+    let route: Vec<_> = route.iter().filter_map(|id| graph.node_index(*id)).collect();
+    route.iter().for_each(|node| owners[*node as usize] = Some(route[0]));
     peers.iter().chain([&home]).for_each(|node| owners[*node as usize] = Some(*node));
     let (mut turns, wanted) = (VecDeque::from(peers), ways.len() + count);
     while let Some(peer) = turns.pop_front().filter(|_| ways.len() < wanted) {

@@ -16,7 +16,7 @@ use crate::prices::{Board, Price, RUNGS};
 const MILLION: f32 = Ppm::WHOLE.0 as f32;
 /// The better half of the makers count as equal, if they are this near to the best. Otherwise every sender would
 /// pile onto one.
-const NEAR_EQUAL: f32 = 0.001;
+const NEAR_EQUAL: f32 = 0.003;
 /// A price that beats the median by more sets no standard: it is likelier a lie than a bargain.
 const MAX_LEAD: f32 = 0.05;
 /// A maker whose snapshot is no longer at hand keeps its rank for this long.

@@ -79,7 +79,7 @@ impl Port for Wiring {
         self.routes.get(&maker).cloned()
     }
 
-    fn nearest_makers(&mut self, _: usize) -> Vec<Vec<NodeId>> {
+    fn nearest_makers(&mut self, _: usize, _: &[NodeId]) -> Vec<Vec<NodeId>> {
         self.routes.values().cloned().collect()
     }
 

@@ -3,6 +3,7 @@
 mod accounts;
 mod agreement;
 mod crowding;
+mod choices;
 mod dust;
 mod makers;
 mod newer_peers;

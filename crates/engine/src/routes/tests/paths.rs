@@ -271,9 +271,20 @@ fn each_peer_gets_a_maker_of_its_own_though_one_peer_is_nearer_to_them_all() {
     [1, 4, 5, 6].into_iter().for_each(|maker| map.maker(maker, &[USD, KES], 900));
     let ways = |trusted: &[usize]| {
         let trusted = trusted.iter().map(|node| map.ids[*node]).collect();
-        let ways = map.informed(0).nearest_makers(after(0), 3, &trusted).into_iter();
+        let ways = map.informed(0).nearest_makers(after(0), 3, &[], &trusted).into_iter();
         BTreeSet::from_iter(ways.map(|way| Vec::from_iter(way.into_iter().map(|id| map.number(id)))))
     };
     assert_eq!(ways(&[]), [vec![1], vec![2, 7, 4], vec![3, 8, 5]].into());
     assert_eq!(ways(&[6]), [vec![1], vec![1, 6], vec![2, 7, 4], vec![3, 8, 5]].into());
+}
+
+#[test]
+fn a_second_opinion_is_sought_round_the_route_that_needs_it() {
+    let mut map = Map::of_chains(&[&[0, 1, 3, 4], &[0, 2, 3], &[1, 5, 6, 4], &[2, 7, 8, 4]]);
+    [3, 4].into_iter().for_each(|maker| map.maker(maker, &[USD, KES], 900));
+    for (peer, other) in [(1, vec![2, 7, 8, 4]), (2, vec![1, 5, 6, 4])] {
+        let ways = map.informed(0).nearest_makers(after(0), 5, &[map.ids[peer], map.ids[3]], &[].into());
+        let ways = ways.into_iter().map(|way| Vec::from_iter(way.into_iter().map(|id| map.number(id))));
+        assert_eq!(BTreeSet::from_iter(ways), [vec![peer, 3], other].into());
+    }
 }
