@@ -219,7 +219,8 @@ impl Surveyor<'_, '_> {
         if !shipment.divisible || !(Total(load.value.0.div_ceil(MAX_CUT))..load.value).contains(&room) {
             return None;
         }
-        let value = value.total().share(room, load.value, Round::Down);
+        // In even parts: a crumb that was left over would lose too much to rounding.
+        let value = Total(value.total().0 / load.value.0.div_ceil(room.0));
         self.fit(path, &Shipment { value, ..*shipment }).ok().filter(|plan| plan.value > Amount::ZERO)
     }
 

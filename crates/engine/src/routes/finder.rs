@@ -200,7 +200,7 @@ impl Finder {
         let source = self.view.graph.port(self.home, want.from).ok_or(NoRoute::Unknown)?;
         let target = self.view.graph.port(want.to, want.to_method).ok_or(NoRoute::Unknown)?;
         let home = self.view.graph.owner(source);
-        let goal = Goal {
+        let mut goal = Goal {
             source,
             target,
             amount: self.view.bundle_size(source, target, demand),
@@ -211,6 +211,10 @@ impl Finder {
         let mut refused = Vec::new();
         for _ in 0..MOST_OFFERS {
             let Some(hops) = self.cheapest(now, goal, want.avoid.len() + refused.len())? else {
+                // Tolls can make so many walks that pass a node twice look cheap that the search gives up.
+                if std::mem::take(&mut goal.amount) > 0.0 {
+                    continue;
+                }
                 return Err(if refused.is_empty() { NoRoute::Unknown } else { NoRoute::Refused });
             };
             if hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
@@ -239,7 +243,8 @@ impl Finder {
         &mut self,
         now: Time,
         table: &Table,
-        count: usize, route: &[NodeId],
+        count: usize,
+        route: &[NodeId],
         trusted: &BTreeSet<NodeId>,
     ) -> Vec<Vec<NodeId>> {
         self.refresh(now, table);
@@ -282,6 +287,6 @@ impl Finder {
         let (found, edges) = search.cheapest(graph, tree, target, &tolls);
         *work += edges;
         quota.spend(edges);
-        Ok(found)
+        Ok(found.or(branch))
     }
 }

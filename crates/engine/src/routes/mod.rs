@@ -187,7 +187,13 @@ impl Routes {
 
     /// Ways to up to `count` makers, each from a peer to the maker, and through as many peers as possible.
     /// The nearest few that are `trusted` come on top. Ways from other peers go round `route`.
-    pub fn nearest_makers(&mut self, now: Now, count: usize, route: &[NodeId], trusted: &BTreeSet<NodeId>) -> Vec<Vec<NodeId>> {
+    pub fn nearest_makers(
+        &mut self,
+        now: Now,
+        count: usize,
+        route: &[NodeId],
+        trusted: &BTreeSet<NodeId>,
+    ) -> Vec<Vec<NodeId>> {
         self.finder.nearest_makers(now.time, &self.table, count, route, trusted)
     }
 

@@ -2,8 +2,8 @@
 
 mod accounts;
 mod agreement;
-mod crowding;
 mod choices;
+mod crowding;
 mod dust;
 mod makers;
 mod newer_peers;
