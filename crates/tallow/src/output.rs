@@ -1,5 +1,7 @@
 //! Tables for people and JSON for programs.
 
+mod listing;
+
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::Duration;
@@ -29,10 +31,14 @@ impl Format {
     }
 }
 
-/// Money may have moved by now, so a failure must not give the exit code that says that nothing was sent.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
-    let written = writeln!(io::stdout(), "{text}").or_else(|error| unless_reader_left(error.into()));
-    written.map_err(|error| Exit::Unknown.because(format!("cannot write the result: {error}")))
+    writeln!(io::stdout(), "{text}").or_else(unwritten)
+}
+
+/// Money may have moved by now, so a failure must not give the exit code that says that nothing was sent.
+fn unwritten(error: io::Error) -> anyhow::Result<()> {
+    unless_reader_left(error.into())
+        .map_err(|error| Exit::Unknown.because(format!("cannot write the result: {error}")))
 }
 
 /// A reader that has had enough, such as `head`, is no error.
@@ -65,16 +71,23 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [
 }
 
 pub fn columns<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    layout(rows).trim_fmt()
+}
+
+fn layout<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Table {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).add_rows(rows.into_iter().map(|row| row.map(|cell| printable(&cell))));
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-    table.trim_fmt()
+    table
 }
 
 /// Strangers write memos and reject messages, and must not be able to steer the terminal with them.
 pub fn printable(text: &str) -> String {
-    let shown = |c: char| if "\"'\\".contains(c) { c.to_string() } else { c.escape_debug().to_string() };
-    text.chars().map(shown).collect()
+    let mut shown = String::with_capacity(text.len());
+    for c in text.chars() {
+        if matches!(c, ' '..='~') { shown.push(c) } else { shown.extend(c.escape_debug()) }
+    }
+    shown
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {

@@ -150,12 +150,23 @@ impl Client {
         account: Name,
         payments: P,
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<P>, ClientError> {
+        self.pay_all_waiting(account, None, payments).await
+    }
+
+    /// The same, but a payment that has not ended after `wait_s` is given as it then is.
+    pub async fn pay_all_waiting<P: Stream<Item = NewPayment> + Send + 'static>(
+        &self,
+        account: Name,
+        wait_s: Option<u32>,
+        payments: P,
+    ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<P>, ClientError> {
         let body = payments.ready_chunks(LINES_AT_ONCE).map(|burst| {
             let mut text = Vec::with_capacity(256 * burst.len());
             burst.iter().for_each(|payment| write_line(&mut text, payment));
             Ok::<_, Infallible>(text)
         });
-        let request = self.request(Verb::POST, &format!("/v1/accounts/{account}/batches"));
+        let request =
+            self.request(Verb::POST, &format!("/v1/accounts/{account}/batches")).query(&[("wait_s", wait_s)]);
         let response =
             send(request.header(header::CONTENT_TYPE, NDJSON).body(Body::wrap_stream(body))).await?;
         let mut lines = Lines::default();

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
+use futures_util::{Stream, stream};
 use tallow_engine::{AccountView, BalanceView, Credit, PayoutState, PayoutView, PayoutWait, Settings};
 use tallow_money::{Name, Total};
 use tallow_server::api::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
@@ -13,7 +14,7 @@ use tallow_wire::PublicKey;
 use super::remote::{Node, explain, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{columns, or_dash, row, spinner_with_key, table};
+use crate::output::{columns, or_dash, row, spinner_with_key};
 use crate::sum::{Currency, SumWords};
 
 const PAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -175,28 +176,25 @@ fn explain_wait(wait: Option<PayoutWait>) -> &'static str {
     }
 }
 
-pub async fn all(node: &Node) -> anyhow::Result<Vec<AccountView>> {
-    let (mut accounts, mut query) = (Vec::new(), String::new());
-    loop {
-        let page: AccountPage = node.get(&format!("/v1/accounts{query}")).await?;
-        accounts.extend(page.accounts);
-        let Some(next) = page.next else { return Ok(accounts) };
-        query = format!("?after={next}");
-    }
+pub fn pages(node: &Node) -> impl Stream<Item = anyhow::Result<Vec<AccountView>>> {
+    stream::try_unfold(Some(String::new()), async |query| {
+        let Some(query) = query else { return Ok(None) };
+        let AccountPage { accounts, next } = node.get(&format!("/v1/accounts{query}")).await?;
+        Ok(Some((accounts, next.map(|next| format!("?after={next}")))))
+    })
 }
 
-pub fn balances(accounts: &[AccountView]) -> String {
-    let rows = accounts.iter().flat_map(|account| {
-        let empty = account
-            .balances
-            .is_empty()
-            .then(|| row![account.name, account.address.method, 0, 0, account.address]);
-        let rows = account.balances.iter().map(|view| {
-            let address = tallow_engine::Address { method: view.method, ..account.address };
-            let address = if account.closed { "closed".into() } else { address.to_string() };
-            row![account.name, view.method, signed(view), view.reserved, address]
-        });
-        rows.chain(empty)
+pub const HEADER: [&str; 5] = ["account", "method", "balance", "reserved", "address"];
+
+pub fn rows(account: &AccountView) -> impl Iterator<Item = [String; 5]> {
+    let empty = account
+        .balances
+        .is_empty()
+        .then(|| row![account.name, account.address.method, 0, 0, account.address]);
+    let rows = account.balances.iter().map(|view| {
+        let address = tallow_engine::Address { method: view.method, ..account.address };
+        let address = if account.closed { "closed".into() } else { address.to_string() };
+        row![account.name, view.method, signed(view), view.reserved, address]
     });
-    table(["account", "method", "balance", "reserved", "address"], rows)
+    rows.chain(empty)
 }

@@ -1,27 +1,35 @@
 //! Pays every row of a file. The whole file is checked before any money moves.
+//!
+//! Rows are made from the file's text as they are sent, and printed in its order as they end.
 
-use std::cell::Cell;
+mod outcome;
+mod pace;
+mod sender;
+
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::Context;
 use clap::Args;
-use futures_util::{StreamExt, stream};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use indicatif::ProgressBar;
-use serde::Serialize;
-use tallow_engine::{Payment, PaymentState};
+use tallow_engine::PaymentState;
 use tallow_money::Total;
-use tallow_server::api::ClientError;
+use tallow_wire::WallTime;
+use tokio::sync::mpsc;
 
-use super::pay::{EARLIER, Sent, Terms, exit_for, failure};
-use super::remote::{Node, is_refusal};
-use super::sheet::{self, Decimal, Row};
-use crate::exit::Exit;
-use crate::output::{row, table};
+use self::outcome::{Outcome, Tally};
+use self::pace::{Pace, REQUESTS_AT_ONCE};
+use self::sender::Sender;
+use super::pay::Terms;
+use super::remote::Node;
+use super::sheet::{self, Decimal, Row, Sheet};
+use crate::output::row;
 
-/// Few enough that a file does not fill the node's lanes and time itself out.
-const AT_ONCE: usize = 32;
+/// Rows that may wait to be printed, behind one that has not ended or for a slow reader.
+const MAX_UNPRINTED: usize = 65_536;
 
 #[derive(Args)]
 pub struct FileOptions {
@@ -33,20 +41,6 @@ pub struct FileOptions {
     dry_run: bool,
 }
 
-#[derive(Serialize)]
-struct Outcome {
-    line: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    payment: Option<Payment>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    error: Option<String>,
-    /// The payment is an earlier run's, whose memo or terms differ from the row's.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    earlier: bool,
-    #[serde(skip)]
-    exit: Option<Exit>,
-}
-
 pub async fn pay(
     node: &Node,
     file: &Path,
@@ -54,90 +48,68 @@ pub async fn pay(
     batch_key: Option<&str>,
     terms: &Terms,
 ) -> anyhow::Result<()> {
-    let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let rows = sheet::read(&bytes, &node.account_methods().await?, batch_key, options.decimal)
+    let bytes = sheet::load(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let methods = node.account_methods().await?;
+    let sheet = Sheet::check(&bytes, &methods, batch_key, options.decimal)
         .with_context(|| format!("nothing was paid from {}", file.display()))?;
     if options.dry_run {
-        let payments: Vec<_> = rows.iter().map(|row| &row.payment).collect();
-        return node.format.show(&payments, |_| preview(&rows));
+        return preview(node, sheet.rows());
     }
-    let progress = ProgressBar::new(rows.len() as u64);
-    // A paused node would otherwise cost a whole timeout for every few rows.
-    let is_silent = Cell::new(false);
-    let send = async |row: Row| {
-        if is_silent.get() {
-            return Outcome::unanswered(row.line, Exit::Unknown, "not tried: the node stopped answering");
+    let progress = ProgressBar::new(sheet.count);
+    let mut listing = node.format.listing(Outcome::HEADER).above(progress.clone());
+    // A thread of its own prints, so that a pager does not keep answers unread until they time out.
+    let (printer, mut ended) = mpsc::channel::<Vec<Outcome>>(REQUESTS_AT_ONCE);
+    let printing = tokio::task::spawn_blocking(move || {
+        let mut tally = Tally::default();
+        while let Some(outcomes) = ended.blocking_recv() {
+            outcomes.iter().for_each(|outcome| tally.add(outcome));
+            progress.inc(outcomes.len() as u64);
+            outcomes.iter().try_for_each(|outcome| listing.add(outcome, || [outcome.cells()]))?;
         }
-        let result = terms.send(node, row.payment).await;
-        if matches!(&result, Err(ClientError::Network(error)) if error.is_timeout()) {
-            is_silent.set(true);
-        }
-        Outcome::new(row.line, result)
-    };
-    let sending = stream::iter(rows).map(send).buffer_unordered(AT_ONCE);
-    let mut outcomes: Vec<_> = sending.inspect(|_| progress.inc(1)).collect().await;
-    progress.finish_and_clear();
-    outcomes.sort_by_key(|outcome| outcome.line);
-    node.format.show(&outcomes, |outcomes| {
-        table(["line", "state", "sent", "delivered", "cause"], outcomes.iter().map(Outcome::cells))
-    })?;
-    verdict(&outcomes)
+        progress.finish_and_clear();
+        listing.finish([])?;
+        tally.verdict()
+    });
+    send_all(&Sender::new(node, terms), sheet.rows(), printer).await;
+    printing.await?
 }
 
-fn preview(rows: &[Row]) -> String {
+/// Stops early only if the outcomes cannot be printed.
+async fn send_all(sender: &Sender<'_>, rows: impl Iterator<Item = Row>, printer: mpsc::Sender<Vec<Outcome>>) {
+    let (mut rows, mut pace, mut running) = (rows.peekable(), Pace::default(), FuturesUnordered::new());
+    let began = WallTime(jiff::Timestamp::now().as_millisecond() as u64);
+    // By the place in the file of each request's first row.
+    let (mut ended, mut sent, mut printed) = (BTreeMap::<usize, Vec<Outcome>>::new(), 0, 0);
+    while printed < sent || rows.peek().is_some() {
+        while running.len() < REQUESTS_AT_ONCE && sent - printed < MAX_UNPRINTED && rows.peek().is_some() {
+            let (place, request) = (sent, pace.take(Instant::now(), &mut rows));
+            sent += request.len();
+            running.push(async move { (place, sender.send(request).await) });
+        }
+        tokio::select! {
+            Some((place, outcomes)) = running.next() => {
+                // What an earlier run paid says nothing of the room that there is now.
+                let payments = outcomes.iter().filter_map(|outcome| outcome.payment.as_ref());
+                for paid in payments.filter(|payment| payment.state == PaymentState::Complete && payment.at >= began) {
+                    pace.note_paid(Instant::now(), paid.order.from, paid.order.amount);
+                }
+                ended.insert(place, outcomes);
+            }
+            room = printer.reserve(), if ended.contains_key(&printed) => {
+                let (Ok(room), Some(outcomes)) = (room, ended.remove(&printed)) else { return };
+                printed += outcomes.len();
+                room.send(outcomes);
+            }
+        }
+    }
+}
+
+fn preview(node: &Node, rows: impl Iterator<Item = Row>) -> anyhow::Result<()> {
+    let mut listing = node.format.listing(["line", "to", "amount", "method", "memo"]);
     let mut totals = BTreeMap::<_, Total>::new();
-    rows.iter().for_each(|row| *totals.entry(row.from).or_default() += row.payment.amount);
-    let cells = rows
-        .iter()
-        .map(|Row { line, from, payment }| row![line, payment.to, payment.amount, from, payment.memo]);
-    let totals = totals.iter().map(|(method, total)| row!["", "in all", total, method, ""]);
-    table(["line", "to", "amount", "method", "memo"], cells.chain(totals))
-}
-
-impl Outcome {
-    fn new(line: u64, result: Result<Sent, ClientError>) -> Self {
-        match result {
-            Ok(Sent { payment, is_earlier: earlier }) => {
-                Self { line, earlier, exit: exit_for(payment.state), payment: Some(payment), error: None }
-            }
-            Err(error) => {
-                let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
-                Self::unanswered(line, exit, error)
-            }
-        }
+    for Row { line, from, payment } in rows {
+        *totals.entry(from).or_default() += payment.amount;
+        listing.add(&payment, || [row![line, payment.to, payment.amount, from, payment.memo]])?;
     }
-
-    fn unanswered(line: u64, exit: Exit, cause: impl ToString) -> Self {
-        Self { line, exit: Some(exit), payment: None, earlier: false, error: Some(cause.to_string()) }
-    }
-
-    fn cells(&self) -> [String; 5] {
-        let Some(payment) = &self.payment else {
-            let state = if self.exit == Some(Exit::Refused) { "Refused" } else { "Unknown" };
-            return row![self.line, state, "-", "-", self.error.as_deref().unwrap_or_default()];
-        };
-        let sent = format!("{} {}", payment.sent, payment.order.from);
-        let delivered = format!("{} {}", payment.delivered, payment.delivered_in());
-        let cause = match (self.earlier, payment.state) {
-            (true, PaymentState::Complete) => "paid before, with another memo or other terms".into(),
-            (true, _) => format!("{EARLIER}. {}", failure(payment)),
-            (false, _) => failure(payment),
-        };
-        row![self.line, format!("{:?}", payment.state), sent, delivered, cause]
-    }
+    listing.finish(totals.iter().map(|(method, total)| row!["", "in all", total, method, ""]))
 }
-
-fn verdict(outcomes: &[Outcome]) -> anyhow::Result<()> {
-    let count = |exit| outcomes.iter().filter(|outcome| outcome.exit == exit).count();
-    let (exit, advice) = match outcomes.len() {
-        all if count(None) == all => return Ok(()),
-        _ if count(Some(Exit::Unknown)) > 0 => {
-            (Exit::Unknown, "run the same command again to learn the rest")
-        }
-        all if count(Some(Exit::Refused)) == all => (Exit::Refused, RETRY),
-        _ => (Exit::Partial, RETRY),
-    };
-    Err(exit.because(format!("{} of {} payments are complete: {advice}", count(None), outcomes.len())))
-}
-
-const RETRY: &str = "running it again retries the refused rows, and a row that failed needs a new key";

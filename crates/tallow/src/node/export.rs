@@ -1,9 +1,11 @@
 //! The books as CSV, on standard output.
 
+use std::future::ready;
 use std::io::{self, Write};
 
 use clap::{Args, ValueEnum};
-use tallow_engine::PeerView;
+use futures_util::TryStreamExt;
+use tallow_engine::{AccountView, PeerView};
 
 use super::remote::Node;
 use super::{accounts, history, views};
@@ -60,7 +62,8 @@ impl Export {
 async fn activities(node: &Node) -> anyhow::Result<()> {
     write([history::HEADER.map(String::from)])?;
     let progress = spinner("Exporting");
-    history::read(node, usize::MAX, |page| progress.suspend(|| write(page.iter().map(history::cells)))).await
+    let print = |page: Vec<_>| ready(progress.suspend(|| write(page.iter().map(history::cells))));
+    history::pages(node, usize::MAX).try_for_each(print).await
 }
 
 async fn lanes(node: &Node) -> anyhow::Result<()> {
@@ -103,8 +106,11 @@ async fn lanes(node: &Node) -> anyhow::Result<()> {
 }
 
 async fn balances(node: &Node) -> anyhow::Result<()> {
-    let accounts = accounts::all(node).await?;
     write([row!["account", "method", "balance", "overdrawn", "reserved", "closed"]])?;
+    accounts::pages(node).try_for_each(|page| ready(write_balances(&page))).await
+}
+
+fn write_balances(accounts: &[AccountView]) -> anyhow::Result<()> {
     write(accounts.iter().flat_map(|account| {
         account.balances.iter().map(|view| {
             row![account.name, view.method, view.balance, view.overdrawn, view.reserved, account.closed]

@@ -1,15 +1,17 @@
 //! An account's payments, receipts, credits and payouts.
 
 use std::collections::HashSet;
+use std::pin::pin;
 
 use clap::Args;
+use futures_util::{Stream, TryStreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tallow_engine::{Activity, Credit, Order, Payment, Payout, PayoutState, Receipt};
 use tallow_server::api::HistoryPage;
 
 use super::pay;
 use super::remote::{Node, explain};
-use crate::output::{row, table, timestamp};
+use crate::output::{row, timestamp};
 
 pub const HEADER: [&str; 10] =
     ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo"];
@@ -39,23 +41,28 @@ pub struct OnePayment {
 impl Payments {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let mut pending = node.client.pending(node.account, self.limit).await.map_err(explain)?;
-        let mut ended = Vec::new();
-        read(node, self.limit - pending.len(), |page| {
-            ended.extend(page);
-            Ok(())
-        })
-        .await?;
-        // A payment may have ended between the two requests.
-        let keys: HashSet<_> = (ended.iter())
-            .filter_map(
-                |entry| if let Activity::Sent(payment) = entry { Some(&payment.order.key) } else { None },
-            )
-            .collect();
-        pending.retain(|payment| !keys.contains(&payment.order.key));
-        let entries: Vec<_> =
-            pending.into_iter().rev().map(|payment| Activity::Sent(payment.into())).chain(ended).collect();
-        node.format.show(&entries, |entries| table(HEADER, entries.iter().map(cells)))
+        let mut pages = pin!(pages(node, self.limit - pending.len()));
+        let first = pages.try_next().await?.unwrap_or_default();
+        // A payment may have ended between the two requests. It is shown once.
+        let ended: HashSet<_> = first.iter().filter_map(payment_key).collect();
+        pending.retain(|payment| !ended.contains(&payment.order.key));
+        let shown: HashSet<_> = pending.iter().map(|payment| payment.order.key.clone()).collect();
+        let pending = pending.into_iter().rev().map(|payment| Activity::Sent(payment.into()));
+        let (mut listing, mut page) =
+            (node.format.listing(HEADER), Some(pending.chain(first).collect::<Vec<_>>()));
+        while let Some(entries) = page.filter(|_| listing.has_reader()) {
+            entries.iter().try_for_each(|entry| listing.add(entry, || [cells(entry)]))?;
+            page = pages.try_next().await?;
+            page.iter_mut().for_each(|page| {
+                page.retain(|entry| payment_key(entry).is_none_or(|key| !shown.contains(key)))
+            });
+        }
+        listing.finish([])
     }
+}
+
+fn payment_key(entry: &Activity) -> Option<&String> {
+    if let Activity::Sent(payment) = entry { Some(&payment.order.key) } else { None }
 }
 
 impl OnePayment {
@@ -77,21 +84,15 @@ impl OnePayment {
     }
 }
 
-/// Hands over the newest `wanted` entries, a page at a time.
-pub async fn read(
-    node: &Node,
-    mut wanted: usize,
-    mut take: impl FnMut(Vec<Activity>) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let mut before = Some(String::new());
-    while let Some(cursor) = before.filter(|_| wanted > 0) {
+/// The newest `wanted` entries.
+pub fn pages(node: &Node, wanted: usize) -> impl Stream<Item = anyhow::Result<Vec<Activity>>> {
+    stream::try_unfold((Some(String::new()), wanted), async |(before, wanted)| {
+        let Some(cursor) = before.filter(|_| wanted > 0) else { return Ok(None) };
         let path = node.account_path(&format!("/history?limit={}{cursor}", wanted.min(MAX_PAGE)));
         let HistoryPage { entries, next } = node.get(&path).await?;
-        wanted = wanted.saturating_sub(entries.len());
-        before = next.map(|next| format!("&before={next}"));
-        take(entries)?;
-    }
-    Ok(())
+        let rest = (next.map(|next| format!("&before={next}")), wanted.saturating_sub(entries.len()));
+        Ok(Some((entries, rest)))
+    })
 }
 
 /// One row under [`HEADER`]. `amount` is what left or entered the account.

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use tallow_engine::{AccountView, Address, Mode, Payee, Payment, PaymentState};
 use tallow_money::{Method, Ppm, Total};
-use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
+use tallow_server::api::{Cause, Client, ClientError, Destination, NewPayment, Problem};
 
 use super::batch::{self, FileOptions};
 use super::remote::{Node, explain, explain_with_key};
@@ -161,22 +161,43 @@ async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
     ))
 }
 
+impl Sent {
+    pub async fn of(
+        node: &Node,
+        new: &NewPayment,
+        answer: Result<Payment, ClientError>,
+    ) -> Result<Self, ClientError> {
+        match answer {
+            Err(ClientError::Refused(Problem { code: Cause::KeyReused, .. })) => earlier(node, new).await,
+            answer => answer.map(|payment| Self { payment, is_earlier: false }),
+        }
+    }
+}
+
 impl Terms {
-    pub async fn send(&self, node: &Node, payment: NewPayment) -> Result<Sent, ClientError> {
-        let payment = NewPayment {
+    pub fn apply(&self, payment: NewPayment) -> NewPayment {
+        NewPayment {
             slippage_ppm: self.slippage.filter(|_| payment.minimum.is_none()),
             mode: self.mode.chosen(),
             timeout_s: Some(self.timeout),
             ..payment
-        };
-        let wait_s = self.timeout + GRACE_S;
-        let client = node.client.with_timeout(Duration::from_secs(wait_s.into()) + SLOWEST_REPLY);
-        match client.post(&node.account_path(&format!("/payments?wait_s={wait_s}")), &payment).await {
-            Err(ClientError::Refused(Problem { code: Cause::KeyReused, .. })) => {
-                earlier(node, &payment).await
-            }
-            answer => answer.map(|payment| Sent { payment, is_earlier: false }),
         }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+
+    /// A client that outwaits a payment, and the `wait_s` to ask for.
+    pub fn patient_client(&self, node: &Node) -> (Client, u32) {
+        let wait_s = self.timeout + GRACE_S;
+        (node.client.with_timeout(Duration::from_secs(wait_s.into()) + SLOWEST_REPLY), wait_s)
+    }
+
+    async fn send(&self, node: &Node, payment: NewPayment) -> Result<Sent, ClientError> {
+        let (payment, (client, wait_s)) = (self.apply(payment), self.patient_client(node));
+        let answer = client.post(&node.account_path(&format!("/payments?wait_s={wait_s}")), &payment).await;
+        Sent::of(node, &payment, answer).await
     }
 }
 

@@ -2,7 +2,11 @@
 
 mod records;
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
@@ -16,6 +20,9 @@ use self::records::{Record, records};
 use super::pay::minimum;
 use crate::sum::Sum;
 
+/// Together these keep the command under half a GiB.
+const MAX_FILE_BYTES: u64 = 256 << 20;
+const MAX_ROWS: u64 = 3_000_000;
 const COLUMNS: [&str; 6] = ["to", "amount", "asset", "key", "memo", "minimum"];
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -31,31 +38,62 @@ pub struct Row {
     pub payment: NewPayment,
 }
 
-/// A row's key is `batch_key`, then its `key` cell. Without that column, what it pays to whom stands in, so that
-/// rows may be added, removed or sorted between runs.
-pub fn read(
-    bytes: &[u8],
-    methods: &BTreeSet<Method>,
-    batch_key: Option<&str>,
-    decimal: Option<Decimal>,
-) -> anyhow::Result<Vec<Row>> {
-    let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
-    ensure!(!malformed, "the file is not UTF-8: save it as \"CSV UTF-8\"");
-    let width = |delimiter: &u8| records(&text, *delimiter).next().map(|header| header.width());
-    let delimiter = [b'\t', b';', b','].into_iter().max_by_key(width).unwrap_or(b',');
-    let mut records = records(&text, delimiter);
-    let header = records.next().context("the file is empty")?;
-    let header = columns(&header).with_context(|| format!("line {} should be the header", header.line))?;
-    ensure!(
-        batch_key.is_some() || header.iter().any(|name| name == "key"),
-        "so that a second run pays nobody twice, add a `key` column or name this batch, as in --key payroll-march"
-    );
-    let (alike, keys) = (HashMap::new(), HashMap::new());
-    let mut sheet = Sheet { header, methods, batch_key, decimal, alike, keys };
-    let read = |record: Record<'_>| sheet.row(&record).with_context(|| format!("line {}", record.line));
-    let rows: Vec<_> = records.map(read).collect::<Result<_, _>>()?;
-    ensure!(!rows.is_empty(), "the file has a header and no payments");
-    Ok(rows)
+/// A file that has been checked. A row's key is `batch_key`, then its `key` cell. Without that column, what it pays to
+/// whom stands in, so that rows may be added, removed or sorted between runs.
+pub struct Sheet<'a> {
+    text: Cow<'a, str>,
+    delimiter: u8,
+    reader: RowReader<'a>,
+    pub count: u64,
+}
+
+/// It stays in memory, so that what is paid is what was checked.
+pub fn load(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let (file, mut bytes) = (File::open(path)?, Vec::new());
+    bytes.try_reserve_exact(file.metadata()?.len().min(MAX_FILE_BYTES + 1) as usize)?;
+    file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "it is over {} MiB: split it", MAX_FILE_BYTES >> 20);
+    Ok(bytes)
+}
+
+impl<'a> Sheet<'a> {
+    pub fn check(
+        bytes: &'a [u8],
+        methods: &'a BTreeSet<Method>,
+        batch_key: Option<&'a str>,
+        decimal: Option<Decimal>,
+    ) -> anyhow::Result<Self> {
+        let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
+        ensure!(!malformed, "the file is not UTF-8: save it as \"CSV UTF-8\"");
+        let width = |delimiter: &u8| records(&text, *delimiter).next().map(|header| header.width());
+        let delimiter = [b'\t', b';', b','].into_iter().max_by_key(width).unwrap_or(b',');
+        let header = records(&text, delimiter).next().context("the file is empty")?;
+        let header =
+            columns(&header).with_context(|| format!("line {} should be the header", header.line))?;
+        ensure!(
+            batch_key.is_some() || header.iter().any(|name| name == "key"),
+            "so that a second run pays nobody twice, add a `key` column or name this batch, as in --key payroll-march"
+        );
+        let reader = RowReader { header, methods, batch_key, decimal, seen: HashMap::new() };
+        let mut sheet = Self { text, delimiter, reader, count: 0 };
+        let count = sheet.read().try_fold(0, |count, row| {
+            ensure!(count < MAX_ROWS, "the file has over {MAX_ROWS} rows: split it");
+            row.map(|_| count + 1)
+        });
+        sheet.count = count?;
+        ensure!(sheet.count > 0, "the file has a header and no payments");
+        Ok(sheet)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        self.read().map(|row| row.expect("every row was checked"))
+    }
+
+    fn read(&self) -> impl Iterator<Item = anyhow::Result<Row>> {
+        let mut reader = self.reader.clone();
+        let records = records(&self.text, self.delimiter).skip(1);
+        records.map(move |record| reader.row(&record).with_context(|| format!("line {}", record.line)))
+    }
 }
 
 fn columns(header: &Record<'_>) -> anyhow::Result<Vec<String>> {
@@ -77,18 +115,18 @@ fn columns(header: &Record<'_>) -> anyhow::Result<Vec<String>> {
     Ok(names)
 }
 
-struct Sheet<'a> {
+#[derive(Clone)]
+struct RowReader<'a> {
     header: Vec<String>,
     methods: &'a BTreeSet<Method>,
     batch_key: Option<&'a str>,
     decimal: Option<Decimal>,
-    /// How many rows so far pay the same to the same receiver.
-    alike: HashMap<String, u32>,
-    /// The line of each key so far.
-    keys: HashMap<String, u64>,
+    /// By [`digest`]. With a `key` column: the line of each key so far. Without: how many rows so far pay the same
+    /// to the same receiver.
+    seen: HashMap<[u8; 12], u32>,
 }
 
-impl Sheet<'_> {
+impl RowReader<'_> {
     fn column(&self, name: &str) -> Option<usize> {
         self.header.iter().position(|column| column == name)
     }
@@ -167,19 +205,23 @@ impl Sheet<'_> {
     fn key(&mut self, line: u64, cell: Option<&str>, what: String) -> anyhow::Result<String> {
         let own = match cell {
             Some("") => bail!("the key is empty"),
-            Some(key) => key.into(),
+            Some(key) => match self.seen.insert(digest(key), line.try_into()?) {
+                Some(first) => bail!("the key {key:?} is on line {first} too"),
+                None => key.into(),
+            },
             None => {
-                let repeat = self.alike.entry(what.clone()).and_modify(|count| *count += 1).or_default();
-                HEXLOWER.encode(&sha256(format!("{what} {repeat}").as_bytes())[..12])
+                let repeat = self.seen.entry(digest(&what)).and_modify(|count| *count += 1).or_default();
+                HEXLOWER.encode(&digest(&format!("{what} {repeat}")))
             }
         };
         let key = self.batch_key.map_or(own.clone(), |batch| format!("{batch}/{own}"));
         ensure!(key.len() <= LONGEST_KEY, "the key {key:?} is over {LONGEST_KEY} bytes");
-        if let Some(first) = self.keys.insert(key.clone(), line) {
-            bail!("the key {own:?} is on line {first} too");
-        }
         Ok(key)
     }
+}
+
+fn digest(text: &str) -> [u8; 12] {
+    *sha256(text.as_bytes()).first_chunk().expect("a hash is longer")
 }
 
 #[cfg(test)]
@@ -191,8 +233,9 @@ mod tests {
 
     fn payments(text: &str, decimal: Option<Decimal>) -> anyhow::Result<Vec<(String, Total, String)>> {
         let methods = ["KES@nairobi".parse().unwrap()].into();
-        let rows = read(text.replace("TO", TO).as_bytes(), &methods, Some("march"), decimal)?;
-        Ok(rows.into_iter().map(|row| (row.payment.key, row.payment.amount, row.payment.memo)).collect())
+        let text = text.replace("TO", TO);
+        let sheet = Sheet::check(text.as_bytes(), &methods, Some("march"), decimal)?;
+        Ok(sheet.rows().map(|row| (row.payment.key, row.payment.amount, row.payment.memo)).collect())
     }
 
     #[test]
@@ -292,6 +335,18 @@ mod tests {
                 assert!(error.starts_with(&format!("{line}: a quote is not closed")), "{text:?}: {error}");
             }
         }
+    }
+
+    #[test]
+    fn an_outsize_row_or_file_is_refused() {
+        for filler in [",", "é", "a\n"] {
+            let error =
+                refusal(&format!("to,amount,#note\nTO,1 KES,\nTO,2 KES,\"{}", filler.repeat(2 << 20)));
+            assert!(error.starts_with("line 3: the row is over 1 MiB"), "{error}");
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(MAX_FILE_BYTES + 1).unwrap();
+        assert_eq!(load(file.path()).unwrap_err().to_string(), "it is over 256 MiB: split it");
     }
 
     #[test]

@@ -1,5 +1,8 @@
 //! What a node shows of itself.
 
+use std::pin::pin;
+
+use futures_util::TryStreamExt;
 use tallow_engine::prices::{PricesView, RiskView, Rung};
 use tallow_engine::{AccountView, LaneView, PeerView};
 use tallow_server::api::Health;
@@ -35,11 +38,17 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
 
 pub async fn balance(node: &Node) -> anyhow::Result<()> {
     let account: AccountView = node.get(&node.account_path("")).await?;
-    node.format.show(&account, |account| accounts::balances(std::slice::from_ref(account)))
+    node.format.show(&account, |account| table(accounts::HEADER, accounts::rows(account)))
 }
 
 pub async fn accounts(node: &Node) -> anyhow::Result<()> {
-    node.format.show(&accounts::all(node).await?, |all| accounts::balances(all))
+    let (mut pages, mut listing) = (pin!(accounts::pages(node)), node.format.listing(accounts::HEADER));
+    while listing.has_reader()
+        && let Some(page) = pages.try_next().await?
+    {
+        page.iter().try_for_each(|account| listing.add(account, || accounts::rows(account)))?;
+    }
+    listing.finish([])
 }
 
 pub async fn peers(node: &Node) -> anyhow::Result<()> {

@@ -21,3 +21,26 @@ fn a_paid_row_is_shown_as_paid_before_when_only_its_memo_or_terms_have_changed()
     assert!(error.contains("already used for 10.00 KES@nairobi"), "{error}");
     assert_eq!([world.balance("alice"), world.balance("bob")], ["4962.50", "5037.50"]);
 }
+
+/// The lane holds 1,000 KES, so the large rows at the end can only go a few at a time.
+#[test]
+fn a_long_file_is_paid_once_and_listed_in_its_own_order() {
+    let world = World::after_the_guide();
+    let amounts = ["0.25"; 2500].into_iter().chain(["90"; 40]);
+    let rows = amounts.map(|amount| format!("{},{amount} KES\n", world.variable("BOB_ADDRESS")));
+    fs::write(world.path("alice/long.csv"), format!("to,amount\n{}", rows.collect::<String>())).unwrap();
+    let pay = "tallow pay --file long.csv --key long";
+
+    let outcomes = world.json("alice", pay);
+    let lines: Vec<_> =
+        outcomes.as_array().unwrap().iter().map(|row| row["line"].as_u64().unwrap()).collect();
+    assert_eq!(lines, (2..2542).collect::<Vec<_>>());
+    let again = world.run("alice", pay);
+    assert_eq!((again.matches("Complete").count(), again.matches("STATE").count()), (2540, 1));
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["747.50", "9252.50"]);
+
+    let listed =
+        |limit| world.json("alice", &format!("tallow payments --limit {limit}")).as_array().unwrap().len();
+    assert_eq!([0, 1000, 1001, 1_000_000].map(listed), [0, 1000, 1001, 2543]);
+    assert_eq!(world.run("alice", "tallow export history").lines().count(), 2544);
+}

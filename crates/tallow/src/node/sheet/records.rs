@@ -1,7 +1,9 @@
 //! Splits a sheet's text into rows, and finds the rows that the split may have got wrong.
 
+use std::io::Read;
+
 use anyhow::ensure;
-use csv::{ReaderBuilder, StringRecord};
+use csv::{ByteRecord, ReaderBuilder, StringRecord};
 
 /// A row that is not blank.
 pub struct Record<'a> {
@@ -10,30 +12,40 @@ pub struct Record<'a> {
     /// As it is in the file, without its line end.
     text: &'a str,
     pub has_line_end: bool,
+    is_outsize: bool,
     cells: StringRecord,
     delimiter: char,
 }
 
+/// A row takes many times its size in memory while it is split.
+const MAX_ROW_BYTES: u64 = 1 << 20;
 const LINE_ENDS: [char; 2] = ['\r', '\n'];
 
 pub fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Record<'_>> {
     let mut builder = ReaderBuilder::new();
     let mut reader =
-        builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
+        builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes().take(0));
     let (mut line, mut counted) = (1, 0);
     let next = move || {
-        let (mut cells, from) = (StringRecord::new(), reader.position().byte() as usize);
-        reader.read_record(&mut cells).expect("any text in memory is a flexible CSV").then_some(())?;
-        let end = reader.position().byte() as usize;
+        let (mut cells, from) = (ByteRecord::with_capacity(256, 8), reader.position().byte() as usize);
+        reader.get_mut().set_limit(MAX_ROW_BYTES);
+        let is_row = reader.read_byte_record(&mut cells).expect("any text in memory is a flexible CSV");
+        // The reader takes the limit for the end of the file, so this row is the last.
+        let is_outsize = reader.get_ref().limit() == 0;
+        (is_row || is_outsize).then_some(())?;
+        let (cells, end) = (
+            StringRecord::from_byte_record_lossy(cells),
+            text.floor_char_boundary(reader.position().byte() as usize),
+        );
         let own = text[from..end].trim_start_matches(LINE_ENDS);
         // The reader counts only line feeds, and some spreadsheets end their lines with a lone carriage return.
         let before = &text[counted..end - own.len()];
         line += before.replace("\r\n", "\n").matches(LINE_ENDS).count() as u64;
         counted += before.len();
         let (text, has_line_end) = (own.trim_end_matches(LINE_ENDS), own.ends_with(LINE_ENDS));
-        Some(Record { line, text, has_line_end, cells, delimiter: delimiter.into() })
+        Some(Record { line, text, has_line_end, is_outsize, cells, delimiter: delimiter.into() })
     };
-    std::iter::from_fn(next).filter(|record| record.cells().any(|cell| !cell.is_empty()))
+    std::iter::from_fn(next).filter(|record| record.is_outsize || record.cells().any(|cell| !cell.is_empty()))
 }
 
 impl Record<'_> {
@@ -52,6 +64,7 @@ impl Record<'_> {
 
     /// The reader takes any quotes, and a stray one makes a cell of the rows that follow it.
     pub fn check_quotes(&self) -> anyhow::Result<()> {
+        ensure!(!self.is_outsize, "the row is over 1 MiB: a quote may not be closed on this line");
         let opened = |cell: &str| format!("\"{}", cell.replace('"', "\"\""));
         for cell in self.cells.iter().filter(|cell| cell.contains(LINE_ENDS)) {
             let is_closed = self.text.contains(&(opened(cell) + "\""));

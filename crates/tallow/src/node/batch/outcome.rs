@@ -1,0 +1,86 @@
+//! What became of each row, and of the file.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tallow_engine::{Payment, PaymentState};
+use tallow_server::api::ClientError;
+
+use crate::exit::Exit;
+use crate::node::pay::{EARLIER, Sent, exit_for, failure};
+use crate::node::remote::is_refusal;
+use crate::output::row;
+
+#[derive(Serialize)]
+pub struct Outcome {
+    pub line: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payment: Option<Payment>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+    /// The payment is an earlier run's, whose memo or terms differ from the row's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    earlier: bool,
+    #[serde(skip)]
+    exit: Option<Exit>,
+}
+
+impl Outcome {
+    pub const HEADER: [&str; 5] = ["line", "state", "sent", "delivered", "cause"];
+
+    pub fn new(line: u64, result: Result<Sent, ClientError>) -> Self {
+        match result {
+            Ok(Sent { payment, is_earlier: earlier }) => {
+                Self { line, earlier, exit: exit_for(payment.state), payment: Some(payment), error: None }
+            }
+            Err(error) => {
+                let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
+                Self::unanswered(line, exit, error)
+            }
+        }
+    }
+
+    pub fn unanswered(line: u64, exit: Exit, cause: impl ToString) -> Self {
+        Self { line, exit: Some(exit), payment: None, earlier: false, error: Some(cause.to_string()) }
+    }
+
+    pub fn cells(&self) -> [String; 5] {
+        let Some(payment) = &self.payment else {
+            let state = if self.exit == Some(Exit::Refused) { "Refused" } else { "Unknown" };
+            return row![self.line, state, "-", "-", self.error.as_deref().unwrap_or_default()];
+        };
+        let sent = format!("{} {}", payment.sent, payment.order.from);
+        let delivered = format!("{} {}", payment.delivered, payment.delivered_in());
+        let cause = match (self.earlier, payment.state) {
+            (true, PaymentState::Complete) => "paid before, with another memo or other terms".into(),
+            (true, _) => format!("{EARLIER}. {}", failure(payment)),
+            (false, _) => failure(payment),
+        };
+        row![self.line, format!("{:?}", payment.state), sent, delivered, cause]
+    }
+}
+
+/// How many rows have each exit code.
+#[derive(Default)]
+pub struct Tally(BTreeMap<Option<Exit>, usize>);
+
+impl Tally {
+    pub fn add(&mut self, outcome: &Outcome) {
+        *self.0.entry(outcome.exit).or_default() += 1;
+    }
+
+    pub fn verdict(&self) -> anyhow::Result<()> {
+        let (count, rows) = (|exit| self.0.get(&exit).copied().unwrap_or(0), self.0.values().sum::<usize>());
+        let (exit, advice) = match rows {
+            all if count(None) == all => return Ok(()),
+            _ if count(Some(Exit::Unknown)) > 0 => {
+                (Exit::Unknown, "run the same command again to learn the rest")
+            }
+            all if count(Some(Exit::Refused)) == all => (Exit::Refused, RETRY),
+            _ => (Exit::Partial, RETRY),
+        };
+        Err(exit.because(format!("{} of {rows} payments are complete: {advice}", count(None))))
+    }
+}
+
+const RETRY: &str = "running it again retries the refused rows, and a row that failed needs a new key";
