@@ -1,6 +1,9 @@
 //! Customers' balances. Like a lane's counters, they only grow, and outlive the account's settings.
+//!
+//! A node may have a million accounts, of which few are busy. So each has only its two counters in memory, what is
+//! under way is kept apart, and an account that is closed with nothing in it moves to the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallow_ilp::Code;
@@ -9,16 +12,26 @@ use tallow_money::{Method, Name, Total};
 
 use crate::books::Load;
 use crate::frame::Rejection;
-use crate::settings::{Account, twins};
-use crate::store::Record;
+use crate::settings::{Account, OpenAccounts, twins};
+use crate::snapshot::{OrdMap, snapshot};
+use crate::store::{ClosedAccounts, Record};
 use crate::view::BalanceView;
 
+/// So many idle entries may stay in [`Accounts::under_way`], and spare a busy account a new one for each payment.
+const MAX_IDLE: usize = 1024;
+/// Closed accounts that move to the disk in one round.
+const ARCHIVED_AT_ONCE: usize = 500;
+
 /// One account's money in one method.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Balance {
-    /// Only [`Accounts`] changes these two, since it keeps their sum.
     pub credited: Total,
     pub debited: Total,
+}
+
+/// The claims on a balance of what has not ended. Nothing of it is journalled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct UnderWay {
     /// What payments that have not ended may still spend.
     pub reserved: Total,
     /// Packets from and to the account's own ILP client.
@@ -26,43 +39,66 @@ pub(crate) struct Balance {
     pub flying_out: Load,
 }
 
+type Key = (Name, Method);
+
 #[derive(Debug, Default)]
 pub(crate) struct Accounts {
-    balances: BTreeMap<Name, BTreeMap<Method, Balance>>,
+    balances: OrdMap<Key, Balance>,
+    under_way: BTreeMap<Key, UnderWay>,
+    /// How many of those were not idle when the others were last dropped.
+    busy: usize,
     /// The sum of the balances above zero.
     owed: BTreeMap<Method, Total>,
+    /// Closed accounts that have something under way, and so may yet be emptied.
+    closing: BTreeSet<Name>,
+    /// Closed accounts that may have become empty.
+    to_review: BTreeSet<Name>,
 }
 
 impl Balance {
-    /// Rule 3, for an account. Packets on their way to it are not yet money.
-    pub fn available(&self, overdraft: Total) -> Total {
-        (self.credited + overdraft).saturating_sub(self.debited + self.reserved + self.flying_in.value)
-    }
-
     fn held(&self) -> Total {
         self.credited.saturating_sub(self.debited)
     }
+}
 
-    /// Nothing is owed either way, and nothing is under way.
-    fn is_settled(&self) -> bool {
-        self.credited == self.debited
-            && self.reserved == Total::ZERO
-            && self.flying_in.count + self.flying_out.count == 0
+impl UnderWay {
+    fn is_idle(&self) -> bool {
+        *self == Self::default()
     }
 }
 
 impl Accounts {
+    pub fn balance(&self, account: Name, method: Method) -> Balance {
+        self.balances.get(&(account, method)).copied().unwrap_or_default()
+    }
+
+    pub fn under_way(&self, account: Name, method: Method) -> UnderWay {
+        self.under_way.get(&(account, method)).copied().unwrap_or_default()
+    }
+
+    pub fn under_way_mut(&mut self, account: Name, method: Method) -> &mut UnderWay {
+        if self.closing.contains(&account) {
+            self.to_review.insert(account);
+        }
+        self.under_way.entry((account, method)).or_default()
+    }
+
     pub fn available(&self, account: Name, method: Method) -> Total {
-        let balance = self.balances.get(&account).and_then(|balances| balances.get(&method));
-        balance.map_or(Total::ZERO, |balance| balance.available(Total::ZERO))
+        self.available_with(account, method, Total::ZERO)
+    }
+
+    /// Rule 3, for an account. Packets on their way to it are not yet money.
+    pub fn available_with(&self, account: Name, method: Method, overdraft: Total) -> Total {
+        let (balance, under_way) = (self.balance(account, method), self.under_way(account, method));
+        (balance.credited + overdraft)
+            .saturating_sub(balance.debited + under_way.reserved + under_way.flying_in.value)
     }
 
     /// How much more the account may receive under its ceiling, which is an amount in its home method.
     pub fn room(&self, name: Name, account: &Account, method: Method) -> Total {
         let Some(ceiling) = account.ceiling.filter(|_| method == account.method) else { return Total::MAX };
-        self.balances.get(&name).and_then(|balances| balances.get(&method)).map_or(ceiling, |balance| {
-            (ceiling + balance.debited).saturating_sub(balance.credited + balance.flying_out.value)
-        })
+        let (balance, under_way) = (self.balance(name, method), self.under_way(name, method));
+        (ceiling + balance.debited).saturating_sub(balance.credited + under_way.flying_out.value)
     }
 
     /// For a bundle that would bring `amount`.
@@ -80,28 +116,52 @@ impl Accounts {
     }
 
     /// Whether any money has ever entered or left the account, or may be about to.
-    pub fn has_books(&self, account: Name) -> bool {
-        self.balances(account)
-            .any(|balance| balance.credited + balance.debited > Total::ZERO || !balance.is_settled())
+    pub fn has_books(&self, cx: &mut Context<'_>, account: Name) -> bool {
+        self.has_books_in_memory(account)
+            || ClosedAccounts::named_like(cx, account).methods.contains_key(&account)
+    }
+
+    fn has_books_in_memory(&self, account: Name) -> bool {
+        self.balances_of(account).any(|(_, balance)| balance.credited + balance.debited > Total::ZERO)
+            || self.busy_methods(account).next().is_some()
     }
 
     /// The accounts with books whose names differ from this one only in case.
-    pub fn twins(&self, name: Name) -> impl Iterator<Item = Name> {
-        twins(&self.balances, name).into_iter().filter(|twin| self.has_books(*twin))
+    pub fn twins(&self, cx: &mut Context<'_>, name: Name) -> Vec<Name> {
+        let mut found = twins(name, |from| self.names_from(Bound::Included(from)).next());
+        found.retain(|twin| self.has_books_in_memory(*twin));
+        found.extend(ClosedAccounts::named_like(cx, name).methods.into_keys().filter(|twin| *twin != name));
+        found
     }
 
-    /// In order of name, the accounts that hold or owe money, or have some under way.
-    pub fn unsettled(&self, names: (Bound<Name>, Bound<Name>)) -> impl Iterator<Item = Name> {
-        let all = self.balances.range(names);
-        all.filter(|(_, balances)| !balances.values().all(Balance::is_settled)).map(|(name, _)| *name)
+    /// In order, the names that have a balance or something under way.
+    pub fn names_from(&self, mut start: Bound<Name>) -> impl Iterator<Item = Name> {
+        std::iter::from_fn(move || {
+            let from = match start {
+                Bound::Included(name) | Bound::Excluded(name) => Bound::Included((name, Method::FIRST)),
+                Bound::Unbounded => Bound::Unbounded,
+            };
+            let (range, is_wanted) =
+                ((from, Bound::Unbounded), |name: &Name| start != Bound::Excluded(*name));
+            let booked = self.balances.range(range).map(|((name, _), _)| *name).find(is_wanted);
+            let busy = self.under_way.range(range).map(|((name, _), _)| *name).find(is_wanted);
+            booked.into_iter().chain(busy).min().inspect(|name| start = Bound::Excluded(*name))
+        })
     }
 
-    fn balances(&self, account: Name) -> impl Iterator<Item = &Balance> {
-        self.balances.get(&account).into_iter().flat_map(BTreeMap::values)
+    /// Nothing is owed either way, and nothing is under way.
+    pub fn is_settled(&self, account: Name) -> bool {
+        self.balances_of(account).all(|(_, balance)| balance.credited == balance.debited)
+            && self.busy_methods(account).next().is_none()
     }
 
-    pub fn balance(&mut self, account: Name, method: Method) -> &mut Balance {
-        self.balances.entry(account).or_default().entry(method).or_default()
+    fn balances_of(&self, account: Name) -> impl Iterator<Item = (Method, &Balance)> {
+        entries_of(account, self.balances.range((account, Method::FIRST)..))
+    }
+
+    fn busy_methods(&self, account: Name) -> impl Iterator<Item = Method> {
+        let entries = entries_of(account, self.under_way.range((account, Method::FIRST)..));
+        entries.filter(|(_, under_way)| !under_way.is_idle()).map(|(method, _)| method)
     }
 
     /// What all customers hold in a method, closed accounts included.
@@ -118,45 +178,112 @@ impl Accounts {
     }
 
     /// The caller journals it.
-    pub fn count_credit(&mut self, account: Name, method: Method, amount: Total) -> &Balance {
+    pub fn count_credit(&mut self, account: Name, method: Method, amount: Total) -> Balance {
         self.amend(account, method, |balance| balance.credited += amount)
     }
 
     /// The caller journals it.
-    pub fn count_debit(&mut self, account: Name, method: Method, amount: Total) -> &Balance {
+    pub fn count_debit(&mut self, account: Name, method: Method, amount: Total) -> Balance {
         self.amend(account, method, |balance| balance.debited += amount)
     }
 
     pub fn replay(&mut self, account: Name, method: Method, credited: Total, debited: Total) {
-        self.amend(account, method, |balance| (balance.credited, balance.debited) = (credited, debited));
+        let (new, owed) = (Balance { credited, debited }, self.owed.entry(method).or_default());
+        *owed += new.held();
+        *owed -= self.balances.insert((account, method), new).unwrap_or_default().held();
     }
 
-    fn amend(&mut self, account: Name, method: Method, change: impl FnOnce(&mut Balance)) -> &Balance {
-        let balance = self.balances.entry(account).or_default().entry(method).or_default();
-        let owed = self.owed.entry(method).or_default();
-        *owed -= balance.held();
-        change(balance);
-        *owed += balance.held();
+    fn amend(&mut self, account: Name, method: Method, change: impl FnOnce(&mut Balance)) -> Balance {
+        let mut balance = self.balance(account, method);
+        change(&mut balance);
+        self.replay(account, method, balance.credited, balance.debited);
         balance
     }
 
-    pub fn view(&self, account: Name) -> Vec<BalanceView> {
-        let view = |(method, balance): (&Method, &Balance)| BalanceView {
-            method: *method,
-            balance: balance.held(),
-            overdrawn: balance.debited.saturating_sub(balance.credited),
-            reserved: balance.reserved + balance.flying_in.value,
+    /// A closed account that has moved to the disk shows zero in each method that it held.
+    pub fn view(&self, cx: &mut Context<'_>, account: Name, is_open: bool) -> Vec<BalanceView> {
+        let mut methods: BTreeSet<_> =
+            self.balances_of(account).map(|(method, _)| method).chain(self.busy_methods(account)).collect();
+        if !is_open {
+            methods
+                .extend(ClosedAccounts::named_like(cx, account).methods.remove(&account).unwrap_or_default());
+        }
+        let view = |method| {
+            let (balance, under_way) = (self.balance(account, method), self.under_way(account, method));
+            BalanceView {
+                method,
+                balance: balance.held(),
+                overdrawn: balance.debited.saturating_sub(balance.credited),
+                reserved: under_way.reserved + under_way.flying_in.value,
+            }
         };
-        self.balances.get(&account).into_iter().flatten().map(view).collect()
+        methods.into_iter().map(view).collect()
     }
 
-    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
-        self.balances.iter().flat_map(|(account, balances)| {
-            balances.iter().map(|(method, balance)| record(*account, *method, balance))
-        })
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> + use<> {
+        snapshot(&self.balances).map(|((account, method), balance)| record(account, method, balance))
+    }
+
+    /// Finds the closed accounts that were still in memory when the last run ended.
+    pub fn start(&mut self, open: &OpenAccounts) {
+        let mut open = open.names(..).peekable();
+        for (name, _) in self.balances.keys() {
+            while open.next_if(|open| open < name).is_some() {}
+            if open.peek() != Some(name) {
+                self.to_review.insert(*name);
+            }
+        }
+    }
+
+    pub fn close(&mut self, account: Name) {
+        self.to_review.insert(account);
+    }
+
+    /// Frees the memory of what is idle or closed. What it archives causes a commit, and so a round for the rest.
+    pub fn end_round(&mut self, cx: &mut Context<'_>, open: &OpenAccounts) {
+        if self.under_way.len() > 2 * self.busy + MAX_IDLE {
+            self.under_way.retain(|_, under_way| !under_way.is_idle());
+            self.busy = self.under_way.len();
+        }
+        let mut archived = 0;
+        while archived < ARCHIVED_AT_ONCE
+            && let Some(account) = self.to_review.pop_first()
+        {
+            self.closing.remove(&account);
+            if open.contains_key(&account) {
+                continue;
+            }
+            if self.busy_methods(account).next().is_some() {
+                self.closing.insert(account);
+            } else if self.is_settled(account) && self.balances_of(account).next().is_some() {
+                if self.has_books_in_memory(account) {
+                    ClosedAccounts::add(cx, account, self.balances_of(account).map(|(method, _)| method));
+                }
+                Record::AccountArchived(account).append(cx, Urgency::Now);
+                self.forget(account);
+                archived += 1;
+            }
+        }
+    }
+
+    /// Replay comes here too. If money ever comes to the account again, its counters start from zero.
+    pub fn forget(&mut self, account: Name) {
+        let methods: Vec<_> = self.balances_of(account).map(|(method, _)| method).collect();
+        for method in methods {
+            let balance = self.balances.remove(&(account, method)).expect("just listed");
+            assert_eq!(balance.credited, balance.debited, "only an empty account is forgotten");
+        }
     }
 }
 
-fn record(account: Name, method: Method, balance: &Balance) -> Record<'static> {
+/// `entries` start at the account's first.
+fn entries_of<'a, V: 'a>(
+    account: Name,
+    entries: impl Iterator<Item = (&'a Key, &'a V)>,
+) -> impl Iterator<Item = (Method, &'a V)> {
+    entries.map_while(move |((name, method), value)| (*name == account).then_some((*method, value)))
+}
+
+fn record(account: Name, method: Method, balance: Balance) -> Record<'static> {
     Record::Balance { account, method, credited: balance.credited.0, debited: balance.debited.0 }
 }

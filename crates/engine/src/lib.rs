@@ -23,6 +23,7 @@ mod request;
 pub mod routes;
 mod settings;
 mod slots;
+mod snapshot;
 mod store;
 mod switch;
 mod timers;
@@ -39,7 +40,7 @@ pub use request::{
     Doubt, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Quote, QuotedHop, Refusal,
     Reply, Request, Ticket,
 };
-pub use settings::{Account, Change, Gateway, Interledger, Limits, Peer, Settings};
+pub use settings::{Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings};
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 pub use view::{
     AccountView, BalanceView, HubAccountView, LaneView, PayoutView, PayoutWait, PeerView, Status, Traffic,

@@ -1,6 +1,7 @@
 //! What customers and the operator ask of a node, and what it tells them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use crate::order::DEFAULT_SLIPPAGE;
 pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
 use crate::prices::{Adjustment, PricesView, Reading};
-use crate::settings::{Account, Change, Gateway, Settings};
+use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings};
 use crate::view::{AccountView, PayoutView, PeerView, Status};
 
 pub const LONGEST_KEY: usize = 128;
@@ -215,8 +216,10 @@ pub enum Output {
         account: Name,
         prepare: Prepare,
     },
-    /// Every account at start, and then each one that changes, so that tokens can be checked elsewhere.
-    Account(Name, Option<Account>),
+    /// Every account at start, so that tokens can be checked elsewhere.
+    Accounts(OpenAccounts),
+    /// An account that has changed since.
+    Account(Name, Option<Arc<Account>>),
     Event(Event),
 }
 

@@ -58,6 +58,9 @@ impl FromBytes for Method {
 }
 
 impl Method {
+    /// No method sorts before it.
+    pub const FIRST: Self = Self(Text::FIRST_METHOD);
+
     pub fn new(asset: &str, hub: &str) -> Result<Self, NameError> {
         [asset, "@", hub].concat().parse()
     }
@@ -144,6 +147,14 @@ as_text!(Name, Method);
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_method_sorts_before_the_first() {
+        assert_eq!(Method::FIRST.as_str().parse(), Ok(Method::FIRST));
+        for dashes in 1..=30 {
+            assert!(Method::FIRST <= Method::new(&"-".repeat(dashes), "-").unwrap());
+        }
+    }
 
     #[test]
     fn a_method_is_an_asset_and_a_hub() {

@@ -12,6 +12,13 @@ pub const LONGEST: usize = 32;
 pub struct Text([u8; LONGEST]);
 
 impl Text {
+    /// The first method in order, since `-` sorts before every other character of a name.
+    pub const FIRST_METHOD: Self = {
+        let mut bytes = [b'-'; LONGEST];
+        bytes[LONGEST - 2] = b'@';
+        Self(bytes)
+    };
+
     /// None if it is too long. The caller has checked that it is all ASCII, with no zero.
     pub fn new(ascii: &[u8]) -> Option<Self> {
         let mut bytes = [0; LONGEST];

@@ -37,7 +37,7 @@ use crate::event::Event;
 use crate::gate::Gate;
 use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
-use crate::settings::Account;
+use crate::settings::OpenAccounts;
 use crate::store::{FundingRecord as Record, HubProgress};
 use crate::switch::LONGEST_EXPIRY;
 use crate::view::{HubAccountView, PayoutWait};
@@ -47,7 +47,7 @@ pub(crate) struct Parts<'a> {
     pub books: &'a mut Books,
     pub accounts: &'a mut Accounts,
     /// The accounts that are open, which a transfer's memo may name.
-    pub customers: &'a BTreeMap<Name, Account>,
+    pub customers: &'a OpenAccounts,
     pub events: &'a mut Vec<Event>,
     pub gate: &'a mut Gate,
     /// Lanes whose peer should be asked to release unused credit, until the hold's `released` reaches this total.

@@ -263,8 +263,8 @@ impl Engine for Node {
             }
             Request::Status => Ok(Some(Reply::Status(Box::new(self.status(cx))))),
             Request::Peers => Ok(Some(Reply::Peers(self.peer_views()))),
-            Request::Account(name) => self.account_view(name).map(|view| Some(Reply::Account(view))),
-            Request::Accounts { after } => Ok(Some(Reply::Accounts(self.account_views(after)))),
+            Request::Account(name) => self.account_view(cx, name).map(|view| Some(Reply::Account(view))),
+            Request::Accounts { after } => Ok(Some(Reply::Accounts(self.account_views(cx, after)))),
             Request::Prices => Ok(Some(Reply::Prices(Box::new(self.prices.view(cx.now))))),
             Request::Routes => Ok(Some(Reply::Routes(self.settings.routes.clone()))),
             Request::Settings => Ok(Some(Reply::Settings(Box::new(self.settings.clone())))),
@@ -298,12 +298,14 @@ impl Machine for Node {
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {
         self.write_checkpoint(out);
+        self.account_records().for_each(|record| record.with_bytes(&mut *out));
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
         self.funding.start(cx, self.key);
+        self.accounts.start(&self.settings.accounts);
         self.connect_all(cx);
         if let Some(file) = self.unapplied.take() {
             self.baseline.take().into_iter().for_each(|baseline| self.rebase_file(cx, &file, baseline));
@@ -346,6 +348,7 @@ impl Machine for Node {
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
         self.poll_routes(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
+        self.accounts.end_round(cx, &self.settings.accounts);
 
         for event in std::mem::take(&mut self.events) {
             self.gate.output(cx, Output::Event(event));

@@ -19,7 +19,7 @@ use crate::store::Record;
 
 impl Node {
     pub(super) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
-        self.check_not_closed(&self.settings, &change)?;
+        self.check_not_closed(cx, &self.settings, &change)?;
         self.check_and_make(cx, change)
     }
 
@@ -34,15 +34,20 @@ impl Node {
     }
 
     fn check_and_make(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
-        self.check_change(&self.settings, &change)?;
+        self.check_change(cx, &self.settings, &change)?;
         self.make(cx, change);
         Ok(())
     }
 
     /// Adds to the settings' own checks those that need the node's key and books.
-    fn check_change(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
+    fn check_change(
+        &self,
+        cx: &mut Context<'_>,
+        settings: &Settings,
+        change: &Change,
+    ) -> Result<(), Refusal> {
         settings.check_change(change).map_err(Refusal::Invalid)?;
-        self.check_new_name(settings, change)?;
+        self.check_new_name(cx, settings, change)?;
         self.check_new_methods(settings, change)?;
         let cause = match change {
             Change::Peer(name, Some(peer)) if peer.key == self.key => {
@@ -79,11 +84,15 @@ impl Node {
             Change::Hub(name, hub) => self.funding.set_hub(cx, *name, hub.as_ref()),
             Change::Peer(_, Some(peer)) => dial(cx, peer),
             Change::Peer(name, None) => removed = self.settings.peers.get(name).map(|peer| peer.key),
-            Change::Account(name, account) => self.gate.output(cx, Output::Account(*name, account.clone())),
+            Change::Account(name, None) => self.accounts.close(*name),
             _ => {}
         }
         let peers = self.peers_affected_by(&change);
+        let account = if let Change::Account(name, _) = change { Some(name) } else { None };
         self.apply(change);
+        if let Some(name) = account {
+            self.gate.output(cx, Output::Account(name, self.settings.accounts.get_shared(&name)));
+        }
         peers.into_iter().for_each(|peer| self.restate_lanes(cx, peer));
         if let Some(peer) = removed {
             let link = self.links.find_or_add(peer);
@@ -148,12 +157,7 @@ impl Node {
             .iter()
             .filter(|link| !link.wanted)
             .for_each(|link| self.removed.add(cx.now.time, link.key));
-        let accounts = self
-            .settings
-            .accounts
-            .iter()
-            .map(|(name, account)| Output::Account(*name, Some(account.clone())));
-        accounts.for_each(|account| self.gate.pass(account));
+        self.gate.pass(Output::Accounts(self.settings.accounts.clone()));
     }
 
     pub(super) fn freeze(&mut self, cx: &mut Context<'_>, name: Name, frozen: bool) -> Result<(), Refusal> {

@@ -6,7 +6,7 @@ use tallow_journal::Checkpoint;
 use tallow_money::Total;
 
 use crate::node::Node;
-use crate::settings::Settings;
+use crate::settings::{Account, Change, OpenAccounts, Settings};
 use crate::store::{Party, Record};
 
 impl Node {
@@ -34,6 +34,7 @@ impl Node {
             Record::Balance { account, method, credited, debited } => {
                 self.accounts.replay(account, method, Total(credited), Total(debited));
             }
+            Record::AccountArchived(account) => self.accounts.forget(account),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
@@ -51,14 +52,17 @@ impl Node {
         }
     }
 
+    /// All but the [`Node::account_records`].
     pub(super) fn write_checkpoint(&self, out: &mut Checkpoint<'_>) {
         let mut write = |record: Record<'_>| record.with_bytes(&mut *out);
         for (id, lane) in self.books.iter() {
             write(Record::Lane(lane.peer, lane.method, Some(id)));
             write(Record::Counters(id, *lane.counters()));
         }
-        let from_nothing =
-            |settings: &Settings| settings.changes_since(&Settings::default()).into_iter().map(Cow::Owned);
+        let from_nothing = |settings: &Settings| {
+            let others = Settings { accounts: OpenAccounts::default(), ..settings.clone() };
+            others.changes_since(&Settings::default()).into_iter().map(Cow::Owned)
+        };
         from_nothing(&self.settings).map(Record::Change).for_each(&mut write);
         from_nothing(&self.filed).map(Record::Filed).for_each(&mut write);
         for link in self.links.iter() {
@@ -68,7 +72,6 @@ impl Node {
         if let Some((sequence, profile)) = &self.announcer.last {
             write(Record::Announced(*sequence, Cow::Borrowed(profile)));
         }
-        self.accounts.checkpoint().for_each(&mut write);
         self.payments
             .checkpoint()
             .map(|progress| Record::Payment(Cow::Borrowed(progress)))
@@ -76,5 +79,16 @@ impl Node {
         write(Record::ClosedUntil(self.payments.dust.closed_until));
         self.prices.checkpoint().map(Record::Prices).for_each(&mut write);
         self.funding.checkpoint().map(Record::Funding).for_each(&mut write);
+    }
+
+    /// There may be millions, so they are made from a snapshot, as the journal has room for them.
+    pub(super) fn account_records(&self) -> impl Iterator<Item = Record<'static>> + use<> {
+        let opened = |settings: &Settings| {
+            let accounts = settings.accounts.snapshot();
+            accounts.map(|(name, account)| Cow::Owned(Change::Account(name, Some(Account::clone(&account)))))
+        };
+        (opened(&self.settings).map(Record::Change))
+            .chain(opened(&self.filed).map(Record::Filed))
+            .chain(self.accounts.checkpoint())
     }
 }

@@ -58,24 +58,25 @@ impl Node {
         views.collect()
     }
 
-    pub(super) fn account_view(&self, name: Name) -> Result<AccountView, Refusal> {
-        let (account, balances) = (self.account(name), self.accounts.view(name));
-        let closed = account.is_err();
+    pub(super) fn account_view(&self, cx: &mut Context<'_>, name: Name) -> Result<AccountView, Refusal> {
+        let account = self.account(name);
+        let (closed, balances) = (account.is_err(), self.accounts.view(cx, name, account.is_ok()));
         let method = match account {
             Ok(account) => account.method,
-            Err(_) if self.accounts.has_books(name) => balances[0].method,
+            Err(_) if self.accounts.has_books(cx, name) => balances[0].method,
             Err(missing) => return Err(missing),
         };
         Ok(AccountView { name, address: Address { node: self.id, method, account: name }, closed, balances })
     }
 
-    pub(super) fn account_views(&self, after: Option<Name>) -> Vec<AccountView> {
-        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let open = self.settings.accounts.range(range).map(|(name, _)| *name);
+    pub(super) fn account_views(&self, cx: &mut Context<'_>, after: Option<Name>) -> Vec<AccountView> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let open = self.settings.accounts.names((start, Bound::Unbounded));
         let mut names: BTreeSet<_> = open.take(ACCOUNTS_PAGE).collect();
         let last = names.last().filter(|_| names.len() == ACCOUNTS_PAGE).copied();
-        let range = (range.0, last.map_or(Bound::Unbounded, Bound::Included));
-        names.extend(self.accounts.unsettled(range).take(ACCOUNTS_PAGE));
-        names.into_iter().take(ACCOUNTS_PAGE).filter_map(|name| self.account_view(name).ok()).collect()
+        let booked = self.accounts.names_from(start).take_while(|name| last.is_none_or(|last| *name <= last));
+        let closed = booked.filter(|name| !names.contains(name) && !self.accounts.is_settled(*name));
+        names.extend(closed.take(ACCOUNTS_PAGE).collect::<Vec<_>>());
+        names.into_iter().take(ACCOUNTS_PAGE).filter_map(|name| self.account_view(cx, name).ok()).collect()
     }
 }

@@ -79,8 +79,8 @@ impl Payments {
     /// Sets aside what the payment may still spend, and starts its clock.
     fn take_on(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
         let Payment { order, at, .. } = &sending.progress.payment;
-        let balance = host.parts.accounts.balance(order.account, order.from);
-        balance.reserved += sending.progress.reserved();
+        let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
+        under_way.reserved += sending.progress.reserved();
         *self.pending_by_account.entry(order.account).or_default() += 1;
         self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
@@ -154,7 +154,8 @@ impl Payments {
         let was_reserved = progress.reserved();
         (progress.payment.state, progress.payment.in_doubt) = (PaymentState::Abandoned, progress.doubt());
         let order = &progress.payment.order;
-        host.parts.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
+        host.parts.accounts.under_way_mut(order.account, order.from).reserved -=
+            was_reserved - progress.reserved();
     }
 
     pub(super) fn publish_doubt(
@@ -189,7 +190,7 @@ impl Payments {
         self.connections.remove(&sending.progress, key);
         let Payment { order, at, .. } = &sending.progress.payment;
         self.listed.remove(&PendingCursor(order.account, *at, key));
-        host.parts.accounts.balance(order.account, order.from).reserved -= sending.progress.reserved();
+        host.parts.accounts.under_way_mut(order.account, order.from).reserved -= sending.progress.reserved();
         let pending = self.pending_by_account.get_mut(&order.account).expect("it was taken on");
         *pending -= 1;
         if *pending == 0 {

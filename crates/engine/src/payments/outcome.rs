@@ -101,7 +101,7 @@ impl Payments {
     pub(super) fn spend(&mut self, host: &mut Host<'_>, sending: &mut Sending, until: Total) -> Total {
         let payment = &mut sending.progress.payment;
         let step = until.saturating_sub(payment.sent);
-        host.parts.accounts.balance(payment.order.account, payment.order.from).reserved -= step;
+        host.parts.accounts.under_way_mut(payment.order.account, payment.order.from).reserved -= step;
         payment.sent = payment.sent.max(until);
         payment.in_doubt = payment.in_doubt.saturating_sub(step);
         step

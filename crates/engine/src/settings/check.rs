@@ -61,7 +61,9 @@ impl Settings {
                 Err(format!("the name {name} is kept for the node's own money"))
             }
             Change::Account(name, Some(account)) => {
-                has_room(&self.accounts, name, MAX_ACCOUNTS, "accounts")?;
+                if self.accounts.len() >= MAX_ACCOUNTS && !self.accounts.contains_key(name) {
+                    return Err(format!("a node has at most {MAX_ACCOUNTS} accounts"));
+                }
                 account.interledger.check().map_err(|cause| format!("account {name}: {cause}"))
             }
             Change::Route(prefix, Some(gateway)) => self.check_route(prefix, gateway),

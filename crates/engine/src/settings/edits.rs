@@ -3,6 +3,7 @@
 //! Only that is applied, so the file never undoes a limit that was lowered, or a token that was replaced, by command.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::{Account, Change, Interledger, Limits, Peer, Settings};
 use crate::prices::MakerSettings;
@@ -12,7 +13,7 @@ impl Settings {
     pub(crate) fn changes_since(&self, old: &Self) -> Vec<Change> {
         let (hubs_gone, hubs) = differences(&old.hubs, &self.hubs);
         let (peers_gone, peers) = differences(&old.peers, &self.peers);
-        let (accounts_gone, accounts) = differences(&old.accounts, &self.accounts);
+        let (accounts_gone, accounts) = self.accounts.differences_from(&old.accounts);
         let (capital_gone, capital) = differences(&old.capital, &self.capital);
         let (routes_gone, routes) = differences(&old.routes, &self.routes);
 
@@ -100,7 +101,7 @@ macro_rules! fields {
                 $(if *$field == filed.$field {
                     $field.clone_from(&live.$field);
                 })+
-                $($nested.keep_unedited(&filed.$nested, &live.$nested);)?
+                $(Arc::make_mut($nested).keep_unedited(&filed.$nested, &live.$nested);)?
             }
         }
     };

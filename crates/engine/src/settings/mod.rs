@@ -1,10 +1,12 @@
 //! What an operator decides, and the changes that can be made to it while the node runs.
 
+mod accounts;
 mod check;
 mod edits;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallow_ilp::address;
@@ -12,7 +14,8 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
 use utoipa::ToSchema;
 
-pub(crate) use self::twins::twins;
+pub use self::accounts::OpenAccounts;
+pub(crate) use self::twins::{twins, twins_in};
 use crate::prices::MakerSettings;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -24,7 +27,8 @@ pub struct Settings {
     pub quote_band_ppm: Ppm,
     pub hubs: BTreeMap<Name, Endpoint>,
     pub peers: BTreeMap<Name, Peer>,
-    pub accounts: BTreeMap<Name, Account>,
+    #[schema(value_type = BTreeMap<Name, Account>)]
+    pub accounts: OpenAccounts,
     /// Address prefixes of other Interledger networks. The longest match wins.
     pub routes: BTreeMap<String, Gateway>,
     pub maker: Option<MakerSettings>,
@@ -87,7 +91,8 @@ pub struct Account {
     #[serde(default = "default_count")]
     pub count: u32,
     #[serde(default)]
-    pub interledger: Box<Interledger>,
+    #[schema(value_type = Interledger)]
+    pub interledger: Arc<Interledger>,
 }
 
 /// What an account needs to work with other Interledger software, beyond sending packets and using BTP.
@@ -165,7 +170,7 @@ impl Default for Settings {
             quote_band_ppm: Ppm(20_000),
             hubs: BTreeMap::new(),
             peers: BTreeMap::new(),
-            accounts: BTreeMap::new(),
+            accounts: OpenAccounts::default(),
             routes: BTreeMap::new(),
             maker: None,
             subscribe: BTreeSet::new(),
@@ -207,7 +212,7 @@ impl Account {
             ceiling: None,
             largest_packet: Self::default_largest_packet(),
             count: default_count(),
-            interledger: Box::default(),
+            interledger: Arc::default(),
         }
     }
 
@@ -238,7 +243,8 @@ impl Settings {
                     set(&mut peer.lanes, method, limits);
                 }
             }
-            Change::Account(name, account) => set(&mut self.accounts, name, account),
+            Change::Account(name, Some(account)) => self.accounts.insert(name, account),
+            Change::Account(name, None) => self.accounts.remove(&name),
             Change::Route(prefix, gateway) => set(&mut self.routes, prefix, gateway),
             Change::Maker(maker) => self.maker = maker,
             Change::Subscribe(makers) => self.subscribe = makers,

@@ -4,24 +4,25 @@ use std::collections::BTreeMap;
 
 use tallow_money::Name;
 
-/// The other keys that equal `name` when case is ignored. It follows only prefixes that some key has, so a million
-/// accounts need no second index.
-pub(crate) fn twins<V>(map: &BTreeMap<Name, V>, name: Name) -> Vec<Name> {
+/// The other names that equal `name` when case is ignored. `first_from` gives the first name that is not before its
+/// argument. It follows only prefixes that some name has, so a million accounts need no second index.
+pub(crate) fn twins(name: Name, first_from: impl Fn(Name) -> Option<Name>) -> Vec<Name> {
+    let first_with =
+        |prefix: &str| first_from(prefix.parse().ok()?).filter(|first| first.as_str().starts_with(prefix));
     let mut prefixes = vec![String::new()];
     for letter in name.as_str().chars() {
         let mut cases = vec![letter.to_ascii_uppercase(), letter.to_ascii_lowercase()];
         cases.dedup();
         let longer =
             prefixes.iter().flat_map(|prefix| cases.iter().map(move |case| format!("{prefix}{case}")));
-        prefixes = longer.filter(|prefix| first_with(map, prefix).is_some()).collect();
+        prefixes = longer.filter(|prefix| first_with(prefix).is_some()).collect();
     }
-    let found = prefixes.iter().filter_map(|spelling| first_with(map, spelling));
+    let found = prefixes.iter().filter_map(|spelling| first_with(spelling));
     found.filter(|other| *other != name && other.as_str().len() == name.as_str().len()).collect()
 }
 
-fn first_with<V>(map: &BTreeMap<Name, V>, prefix: &str) -> Option<Name> {
-    let (first, _) = map.range(prefix.parse::<Name>().ok()?..).next()?;
-    first.as_str().starts_with(prefix).then_some(*first)
+pub(crate) fn twins_in<V>(map: &BTreeMap<Name, V>, name: Name) -> Vec<Name> {
+    twins(name, |from| map.range(from..).next().map(|(first, _)| *first))
 }
 
 #[cfg(test)]
@@ -33,7 +34,7 @@ mod tests {
         let name = |text: &str| text.parse::<Name>().unwrap();
         let names = ["AMINA-2", "Amin", "aMina-2", "amina-2", "amina-22", "Amina-2x", "amina_2"];
         let map = BTreeMap::from(names.map(|text| (name(text), ())));
-        assert_eq!(twins(&map, name("amina-2")), [name("AMINA-2"), name("aMina-2")]);
-        assert_eq!(twins(&map, name("amina")), []);
+        assert_eq!(twins_in(&map, name("amina-2")), [name("AMINA-2"), name("aMina-2")]);
+        assert_eq!(twins_in(&map, name("amina")), []);
     }
 }

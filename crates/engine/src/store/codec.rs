@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tallow_wire::{Malformed, with_scratch};
 
@@ -141,15 +142,21 @@ impl<'a, T: Stored<'a>> Stored<'a> for Option<T> {
     }
 }
 
-impl<'a, T: Stored<'a>> Stored<'a> for Box<T> {
-    fn write(&self, out: &mut Vec<u8>) {
-        T::write(self, out);
-    }
+macro_rules! pointers {
+    ($($pointer:ident),*) => {$(
+        impl<'a, T: Stored<'a>> Stored<'a> for $pointer<T> {
+            fn write(&self, out: &mut Vec<u8>) {
+                T::write(self, out);
+            }
 
-    fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
-        T::read(from).map(Self::new)
-    }
+            fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
+                T::read(from).map(Self::new)
+            }
+        }
+    )*};
 }
+
+pointers!(Box, Arc);
 
 impl<'a, T: Stored<'a> + Clone> Stored<'a> for Cow<'_, T> {
     fn write(&self, out: &mut Vec<u8>) {

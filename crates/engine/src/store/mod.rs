@@ -5,6 +5,7 @@
 
 #[macro_use]
 mod codec;
+mod closed;
 mod layouts;
 mod outside;
 mod record;
@@ -12,6 +13,7 @@ mod rows;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::closed::ClosedAccounts;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::record::{
     Attempt, FundingRecord, HubProgress, KeptFulfill, Party, Progress, Record, Transfer,

@@ -39,6 +39,8 @@ pub(crate) enum Record<'a> {
         credited: u128,
         debited: u128,
     },
+    /// A closed account with nothing in it has left memory.
+    AccountArchived(Name),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     Change(Cow<'a, Change>),

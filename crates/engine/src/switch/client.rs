@@ -47,17 +47,18 @@ impl Switch {
     ) -> Result<Option<Delivery<'b>>, Rejection> {
         let (account, amount) = (&parts.settings.accounts[&name], Amount(prepare.amount));
         let method = account.method;
-        let balance = parts.accounts.balance(name, account.method);
+        let available = parts.accounts.available_with(name, method, account.overdraft);
+        let flying_in = parts.accounts.under_way(name, method).flying_in;
         // Senders probe with packets side by side, so those in flight do not lower the limit that they learn.
-        let spendable = balance.available(account.overdraft) + balance.flying_in.value;
+        let spendable = available + flying_in.value;
         let limit = passable(account.largest_packet, spendable);
         if amount > account.largest_packet || (amount > limit && amount >= RATE_PROBE) {
             return Err(Reject::too_large("", amount.0, limit.0).into());
         }
-        if amount.total() > balance.available(account.overdraft) {
+        if amount.total() > available {
             return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account's balance is too low"));
         }
-        if balance.flying_in.count >= account.count {
+        if flying_in.count >= account.count {
             return Err(Full::Count.into());
         }
         self.check_pace(cx, parts)?;
@@ -159,8 +160,7 @@ impl Switch {
     ) -> Result<(), Rejection> {
         let account = &parts.settings.accounts[&name];
         parts.accounts.check_ceiling(name, account, account.method, load.value)?;
-        let balance = parts.accounts.balance(name, account.method);
-        if balance.flying_out.count >= account.count {
+        if parts.accounts.under_way(name, account.method).flying_out.count >= account.count {
             return Err(Full::Count.into());
         }
         Ok(())

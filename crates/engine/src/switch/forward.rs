@@ -221,7 +221,7 @@ impl Switch {
         match upstream {
             Upstream::Peer { lane, .. } => Some(&mut parts.books[lane].flying_in),
             Upstream::Client { account, method, .. } => {
-                Some(&mut parts.accounts.balance(account, method).flying_in)
+                Some(&mut parts.accounts.under_way_mut(account, method).flying_in)
             }
             Upstream::Payment { .. } => None,
         }
@@ -230,7 +230,9 @@ impl Switch {
     fn flying_out<'a>(parts: &'a mut Parts<'_>, downstream: Downstream) -> &'a mut Load {
         match downstream {
             Downstream::Peer { lane, .. } => &mut parts.books[lane].flying_out,
-            Downstream::Client { account, method } => &mut parts.accounts.balance(account, method).flying_out,
+            Downstream::Client { account, method } => {
+                &mut parts.accounts.under_way_mut(account, method).flying_out
+            }
         }
     }
 

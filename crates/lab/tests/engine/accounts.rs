@@ -4,6 +4,7 @@ use tallow_engine::{
     Account, AccountView, Change, Invitations, Limits, Mode, Order, Payee, PaymentState, Refusal, Reply,
     Request,
 };
+use tallow_journal::Machine;
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
@@ -76,7 +77,7 @@ fn a_method_that_no_joined_hub_keeps_is_refused() {
     change(&mut rig, Change::Hub(name("york"), Some(Rig::endpoint(Process::Hub(1))))).unwrap();
     let account = Account { method: "USD@york".parse().unwrap(), ..terms() };
     change(&mut rig, Change::Account(name("amina"), Some(account))).unwrap();
-    assert_invalid(change(&mut rig, Change::Hub(name("york"), None)), "account amina uses");
+    assert_invalid(change(&mut rig, Change::Hub(name("york"), None)), "an account in USD@york uses");
 }
 
 #[test]
@@ -93,6 +94,62 @@ fn a_closed_accounts_money_stays_listed_and_no_file_hands_it_over() {
 
     let [view] = &listed(&mut rig)[..] else { panic!("only the account with money is listed") };
     assert_eq!((view.name, view.closed, view.balances[0].balance), (customer(), true, Rig::FUNDS));
+}
+
+/// Whether the node's memory, all of which a checkpoint shows, has anything under this name.
+fn remembers(rig: &Rig, account: Name) -> bool {
+    let (name, mut found) = (account.as_str().as_bytes(), false);
+    rig.mesh.node(0).checkpoint(&mut |record| found |= record.windows(name.len()).any(|part| part == name));
+    found
+}
+
+#[test]
+fn an_emptied_and_closed_account_leaves_memory_and_keeps_its_name_and_keys() {
+    // It is emptied before it is closed, or by a payment that is in flight by then.
+    for (seed, waits) in [(6, true), (7, false)] {
+        let (mut rig, amina) = (Rig::line(2).start(seed), name("amina"));
+        let credit = Request::Credit {
+            account: amina,
+            key: "opening".into(),
+            method: Rig::method(),
+            amount: Total::whole(5),
+        };
+        change(&mut rig, Change::Account(amina, Some(terms()))).unwrap();
+        rig.ask(0, credit.clone()).unwrap();
+        rig.pay(0, 1, units(1));
+        let order = Order { account: amina, ..rig.order(1, units(5)) };
+        let emptying = Request::Pay { order, wait: SECOND * 60 };
+        let ticket = rig.send(0, emptying.clone());
+        rig.run(if waits { SECOND } else { SECOND / 1000 });
+        assert!(remembers(&rig, amina));
+        change(&mut rig, Change::Account(amina, None)).unwrap();
+        assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+
+        for disk in [Disk::UnsyncedLost, Disk::Empty] {
+            rig.run(SECOND * 5);
+            assert!(!remembers(&rig, amina));
+            rig.kill(Process::Node(0), disk);
+            rig.heal(Process::Node(0));
+            rig.run(SECOND * 5);
+            assert_invalid(change(&mut rig, Change::Account(amina, Some(terms()))), "reopen");
+            assert_invalid(rig.ask(0, Request::Reopen(name("Amina"), terms())), "taken for amina");
+            let Ok(Reply::Account(view)) = rig.ask(0, Request::Account(amina)) else {
+                panic!("it is not shown")
+            };
+            assert_eq!(
+                (view.closed, view.address.method, view.balances[0].balance),
+                (true, Rig::method(), Total::ZERO)
+            );
+            assert_eq!(listed(&mut rig).len(), 1);
+        }
+
+        rig.ask(0, Request::Reopen(amina, terms())).unwrap();
+        assert!(rig.ask(0, credit).is_ok() && rig.ask(0, emptying).is_ok());
+        assert_eq!((remembers(&rig, amina), gain(&mut rig, 1)), (true, units(6).0.into()));
+        change(&mut rig, Change::Account(amina, None)).unwrap();
+        assert!(!remembers(&rig, amina), "a repeated key credits nothing");
+        assert_invalid(change(&mut rig, Change::Account(amina, Some(terms()))), "reopen");
+    }
 }
 
 #[test]

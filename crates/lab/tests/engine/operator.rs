@@ -41,7 +41,7 @@ fn an_edit_to_the_file_undoes_no_other_field_that_a_command_has_changed() {
 
     for count in [7, 8] {
         file.peers.get_mut(&PEER.name()).unwrap().lanes.get_mut(&Rig::method()).unwrap().count = count;
-        file.accounts.get_mut(&customer()).unwrap().count = count;
+        file.accounts.insert(customer(), Account { count, ..file.accounts[&customer()].clone() });
         rig.ask(0, Request::Reload(Box::new(file.clone()))).unwrap();
 
         let Ok(Reply::Settings(live)) = rig.ask(0, Request::Settings) else { panic!("no settings") };
@@ -139,7 +139,7 @@ fn a_connectors_url_holds_no_password_for_the_read_token_to_see() {
     let mut rig = Rig::line(2).start(16);
     let mut set_url = |url: &str| {
         let mut account = Account::new(Rig::method(), "a token");
-        account.interledger.url = Some(url.into());
+        std::sync::Arc::make_mut(&mut account.interledger).url = Some(url.into());
         rig.ask(0, Request::Change(Change::Account(customer(), Some(account))))
     };
     assert!(matches!(set_url("https://tallow:secret@acme.example/ilp"), Err(Refusal::Invalid(_))));
@@ -246,7 +246,9 @@ fn a_mistyped_hub_key_can_be_put_right_until_money_has_moved() {
 #[test]
 fn a_credit_over_the_ceiling_is_refused() {
     let mut layout = Rig::line(2);
-    layout.settings[0].accounts.get_mut(&customer()).unwrap().ceiling = Some(Rig::FUNDS + Total::whole(300));
+    let accounts = &mut layout.settings[0].accounts;
+    let ceiling = Some(Rig::FUNDS + Total::whole(300));
+    accounts.insert(customer(), Account { ceiling, ..accounts[&customer()].clone() });
     let mut rig = layout.start(1);
     let mut credit = |whole: u64| {
         let (account, key, amount) = (customer(), whole.to_string(), Total::whole(whole));

@@ -19,6 +19,7 @@ mod operator;
 mod payments;
 mod places;
 mod settings;
+mod settings_in_force;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -99,8 +100,12 @@ impl Api {
             // These go first, so that a new account's token works by the time its owner is told of it.
             for output in outputs {
                 match output {
+                    Output::Accounts(accounts) => {
+                        self.links.start(&accounts);
+                        self.directory.set_all(accounts);
+                    }
                     Output::Account(name, account) => {
-                        self.links.follow_account(name, account.as_ref());
+                        self.links.follow_account(name, account.as_deref());
                         self.directory.set(name, account);
                     }
                     Output::Deliver { id, account, prepare } => self.links.send(account, prepare, Some(id)),
@@ -123,6 +128,7 @@ fn routes() -> Routes {
         .merge(events::routes())
         .merge(metrics::routes())
         .merge(operator::routes())
+        .merge(settings_in_force::routes())
         .merge(interledger::routes())
         .merge(openapi::routes())
 }

@@ -8,14 +8,13 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
-use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Settings};
+use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request};
 use tallow_journal::JournalStatus;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::accounts::HIDDEN;
 use super::auth::Operator;
 use super::extract::{Json, Path, read_body};
 use super::{ApiError, Health, Routes, Shared, ask};
@@ -30,7 +29,6 @@ pub fn routes() -> Routes {
         .routes(routes!(status))
         .routes(routes!(journal))
         .routes(routes!(peers))
-        .routes(routes!(settings))
         .routes(routes!(set_peer, remove_peer))
         .routes(routes!(set_lane, close_lane))
         .routes(routes!(freeze))
@@ -124,17 +122,6 @@ async fn journal(_: Operator, State(api): Shared) -> Result<Json<JournalStatus>,
 #[utoipa::path(get, path = "/v1/peers", responses((status = OK, body = Vec<PeerView>)))]
 async fn peers(_: Operator, State(api): Shared) -> Result<Json<Vec<PeerView>>, ApiError> {
     Ok(Json(ask!(api, Request::Peers => Peers)))
-}
-
-/// The settings in force: the file's, with every later change
-#[utoipa::path(get, path = "/v1/settings", responses((status = OK, body = Settings)))]
-async fn settings(_: Operator, State(api): Shared) -> Result<Json<Settings>, ApiError> {
-    let mut settings = *ask!(api, Request::Settings => Settings);
-    // With a connector's token, the holder of the read token could spend the node's credit there.
-    for token in settings.accounts.values_mut().filter_map(|account| account.interledger.token.as_mut()) {
-        *token = HIDDEN.into();
-    }
-    Ok(Json(settings))
 }
 
 /// Add or change a peer. Lanes that the body does not list stay as they are

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tallow_engine::frame::BundleId;
-use tallow_engine::{Account, Request};
+use tallow_engine::{Account, OpenAccounts, Request};
 use tallow_ilp::{Answer, Code, Prepare};
 use tallow_money::Name;
 use tallow_wire::NodeId;
@@ -35,6 +35,11 @@ pub(super) type Unsent = (Code, &'static str);
 impl Links {
     pub fn new(id: NodeId, node: NodeHandle, directory: Arc<Directory>) -> Self {
         Self { id, node, directory, http: OnceLock::new(), accounts: Mutex::default() }
+    }
+
+    pub fn start(self: &Arc<Self>, accounts: &OpenAccounts) {
+        let wanting = accounts.iter().filter(|(_, account)| broadcast::is_wanted(&account.interledger));
+        wanting.for_each(|(name, _)| broadcast::start(self, *name));
     }
 
     /// Comes before the directory has the account's new settings.

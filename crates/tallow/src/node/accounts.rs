@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use futures_util::{Stream, stream};
-use tallow_engine::{AccountView, BalanceView, Credit, PayoutState, PayoutView, PayoutWait, Settings};
+use tallow_engine::{Account, AccountView, BalanceView, Credit, PayoutState, PayoutView, PayoutWait};
 use tallow_money::{Name, Total};
-use tallow_server::api::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
+use tallow_server::api::{
+    AccountPage, AccountTerms, Cause, ClientError, NewCredit, NewPayout, OpenedAccount,
+};
 use tallow_server::config::Token;
 use tallow_wire::PublicKey;
 
@@ -59,16 +61,14 @@ pub struct Payout {
 
 impl AccountAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let settings = node.settings().await?;
         let (name, terms) = match self {
             Self::Add { name, asset, reopen } => {
-                ensure!(!settings.accounts.contains_key(&name), "there is already an account named {name}");
+                ensure!(terms_of(node, name).await?.is_none(), "there is already an account named {name}");
                 (name, AccountTerms { reopen, ..AccountTerms::new(node.method(asset).await?) })
             }
             Self::Token { name } => {
-                let known = settings
-                    .accounts
-                    .get(&name)
+                let known = terms_of(node, name)
+                    .await?
                     .with_context(|| format!("there is no account named {name}"))?;
                 let terms = AccountTerms {
                     token: Some(Token::random()),
@@ -83,7 +83,7 @@ impl AccountAction {
                 (name, terms)
             }
             Self::Remove { name } => {
-                return remove(node, name, &settings).await;
+                return remove(node, name).await;
             }
         };
         let opened = node.client.put(&format!("/v1/accounts/{name}"), &terms).await.map_err(explain)?;
@@ -93,8 +93,16 @@ impl AccountAction {
     }
 }
 
-async fn remove(node: &Node, name: Name, settings: &Settings) -> anyhow::Result<()> {
-    if !settings.accounts.contains_key(&name) {
+/// None unless the account is open.
+async fn terms_of(node: &Node, name: Name) -> anyhow::Result<Option<Account>> {
+    match node.client.get(&format!("/v1/accounts/{name}/terms")).await {
+        Err(ClientError::Refused(problem)) if problem.code == Cause::NotFound => Ok(None),
+        answer => answer.map(Some).map_err(explain),
+    }
+}
+
+async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
+    if terms_of(node, name).await?.is_none() {
         return Err(Exit::Refused.because(format!("the node has no account {name}")));
     }
     let path = format!("/v1/accounts/{name}");

@@ -141,8 +141,9 @@ impl Node {
         Ok(format!("Removed the {what}"))
     }
 
+    /// Without the accounts, of which there may be a million.
     pub async fn settings(&self) -> anyhow::Result<Settings> {
-        self.get("/v1/settings").await
+        self.get("/v1/settings?accounts=false").await
     }
 
     pub fn say(&self, done: String) -> anyhow::Result<()> {
@@ -164,10 +165,8 @@ impl Node {
         if currency.hub.is_some() {
             return currency.among(&BTreeSet::new());
         }
-        let known = match self.settings().await {
-            Ok(settings) => (settings.peers.values().flat_map(|peer| peer.lanes.keys().copied()))
-                .chain(settings.accounts.values().map(|account| account.method))
-                .collect(),
+        let known = match self.get("/v1/methods").await {
+            Ok(methods) => methods,
             Err(_) => self.account_methods().await?,
         };
         currency.among(&known)

@@ -62,7 +62,8 @@ fn a_deposit_that_a_short_node_has_yet_to_send_back_is_not_called_credited() {
 #[test]
 fn a_deposit_over_the_ceiling_goes_back_whole() {
     let mut world = World::new(0, "0");
-    world.node.machine.customers.get_mut(&customer()).unwrap().ceiling = Some(usd("300"));
+    let capped = crate::Account { ceiling: Some(usd("300")), ..crate::Account::new(method(), "token") };
+    world.node.machine.customers.insert(customer(), capped);
     for amount in ["400", "200", "101", "100"] {
         let (to, asset, memo) = (key(NODE), method().asset(), Some(customer()));
         world.make(WALLET, Movement::Transfer { to, asset, amount: usd(amount), memo });

@@ -1,6 +1,5 @@
 //! One node's books and funding, joined to a real hub. The test plays the switch and every peer.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_journal::memory::Bench;
@@ -18,7 +17,7 @@ use crate::funding::{Funding, Parts};
 use crate::gate::{Gate, Held};
 use crate::history::{Payout, PayoutState};
 use crate::request::Refusal;
-use crate::settings::{Account, Limits};
+use crate::settings::{Account, Limits, OpenAccounts};
 use crate::store::{Party, Record};
 
 pub const NODE: u8 = 250;
@@ -56,7 +55,7 @@ pub struct Node {
     pub events: Vec<Event>,
     pub ask_release: Vec<(LaneId, Total)>,
     gate: Gate,
-    pub customers: BTreeMap<Name, Account>,
+    pub customers: OpenAccounts,
 }
 
 fn open(books: &mut Books, id: LaneId) {

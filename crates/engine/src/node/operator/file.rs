@@ -23,8 +23,8 @@ impl Node {
             edits.iter().map(|edit| self.settings.narrow_edit(&self.filed, edit.clone())).collect();
         let mut trial = self.settings.clone();
         for change in &changes {
-            self.check_not_closed(&trial, change)?;
-            self.check_change(&trial, change)?;
+            self.check_not_closed(cx, &trial, change)?;
+            self.check_change(cx, &trial, change)?;
             trial.apply(change.clone());
         }
         for (edit, change) in edits.into_iter().zip(changes) {
@@ -50,9 +50,13 @@ impl Node {
         // An entry of which the node has no trace can only be an addition.
         let known = [&self.filed, &self.settings];
         baseline.hubs.retain(|name, _| known.iter().any(|known| known.hubs.contains_key(name)));
-        baseline.accounts.retain(|name, _| {
-            known.iter().any(|known| known.accounts.contains_key(name)) || self.accounts.has_books(*name)
-        });
+        for (name, _) in baseline.accounts.snapshot() {
+            if !known.iter().any(|known| known.accounts.contains_key(&name))
+                && !self.accounts.has_books(cx, name)
+            {
+                baseline.accounts.remove(&name);
+            }
+        }
         baseline.peers.retain(|name, peer| {
             known.iter().any(|known| known.peers.contains_key(name))
                 || self.links.find(peer.key.node_id()).is_some()

@@ -2,18 +2,24 @@
 //!
 //! A rule looks only at what a change brings in, so whatever an earlier release accepted still opens.
 
+use tallow_journal::Context;
 use tallow_money::{Method, Name};
 
 use crate::node::Node;
 use crate::request::Refusal;
-use crate::settings::{Change, Settings, twins};
+use crate::settings::{Change, Settings, twins, twins_in};
 
 impl Node {
     /// A new owner must not be handed a closed account's money and history by its name.
-    pub(super) fn check_not_closed(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
+    pub(super) fn check_not_closed(
+        &self,
+        cx: &mut Context<'_>,
+        settings: &Settings,
+        change: &Change,
+    ) -> Result<(), Refusal> {
         match change {
             Change::Account(name, Some(_))
-                if !settings.accounts.contains_key(name) && self.accounts.has_books(*name) =>
+                if !settings.accounts.contains_key(name) && self.accounts.has_books(cx, *name) =>
             {
                 Err(Refusal::Invalid(format!(
                     "a closed account named {name} still has its balances and history: \
@@ -24,20 +30,28 @@ impl Node {
         }
     }
 
-    pub(super) fn check_new_name(&self, settings: &Settings, change: &Change) -> Result<(), Refusal> {
+    pub(super) fn check_new_name(
+        &self,
+        cx: &mut Context<'_>,
+        settings: &Settings,
+        change: &Change,
+    ) -> Result<(), Refusal> {
         let Settings { accounts, peers, hubs, .. } = settings;
         let (kind, name, taken) = match *change {
             Change::Account(name, Some(_))
-                if !accounts.contains_key(&name) && !self.accounts.has_books(name) =>
+                if !accounts.contains_key(&name) && !self.accounts.has_books(cx, name) =>
             {
                 (
                     "account",
                     name,
-                    twins(accounts, name).into_iter().chain(self.accounts.twins(name)).collect(),
+                    [twins(name, |from| accounts.names(from..).next()), self.accounts.twins(cx, name)]
+                        .concat(),
                 )
             }
-            Change::Peer(name, Some(_)) if !peers.contains_key(&name) => ("peer", name, twins(peers, name)),
-            Change::Hub(name, Some(_)) if !hubs.contains_key(&name) => ("hub", name, twins(hubs, name)),
+            Change::Peer(name, Some(_)) if !peers.contains_key(&name) => {
+                ("peer", name, twins_in(peers, name))
+            }
+            Change::Hub(name, Some(_)) if !hubs.contains_key(&name) => ("hub", name, twins_in(hubs, name)),
             _ => return Ok(()),
         };
         taken.first().map_or(Ok(()), |twin| {
@@ -81,8 +95,8 @@ impl Node {
 
 fn check_unused(settings: &Settings, hub: Name) -> Result<(), Refusal> {
     let mut methods = settings.maker.iter().flat_map(|maker| &maker.methods);
-    let user = match settings.accounts.iter().find(|(_, account)| account.method.hub() == hub) {
-        Some((name, _)) => format!("account {name}"),
+    let user = match settings.accounts.home_methods().find(|method| method.hub() == hub) {
+        Some(method) => format!("an account in {method}"),
         None if methods.any(|method| method.hub() == hub) => "the maker".into(),
         None if settings.capital.keys().any(|method| method.hub() == hub) => "a capital".into(),
         None => return Ok(()),

@@ -277,7 +277,8 @@ impl Payments {
         let was_reserved = progress.reserved();
         (progress.reached, progress.payment.in_doubt) = (progress.payment.sent, Total::ZERO);
         let order = &progress.payment.order;
-        host.parts.accounts.balance(order.account, order.from).reserved -= was_reserved - progress.reserved();
+        host.parts.accounts.under_way_mut(order.account, order.from).reserved -=
+            was_reserved - progress.reserved();
         sending.record(cx);
     }
 

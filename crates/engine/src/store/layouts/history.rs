@@ -1,5 +1,8 @@
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::*;
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
+use crate::store::ClosedAccounts;
 
 layout!(enum Activity {
     0 => Sent(payment: Box<Payment>),
@@ -17,6 +20,11 @@ layout!(
         packets: u32,
         closed: bool,
         memo: String,
+    }
+);
+layout!(
+    struct ClosedAccounts {
+        methods: BTreeMap<Name, BTreeSet<Method>>,
     }
 );
 layout!(

@@ -41,6 +41,7 @@ layout!(enum<'a> Record<'a> {
     12 => Funding(record: FundingRecord),
     13 => ClosedUntil(until: WallTime),
     14 => LaneForgotten(lane: LaneId),
+    15 => AccountArchived(account: Name),
 });
 
 layout!(

@@ -1,4 +1,5 @@
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tallow_wire::Endpoint;
 
@@ -51,7 +52,7 @@ layout!(
         ceiling: Option<Total>,
         largest_packet: Amount,
         count: u32,
-        interledger: Box<Interledger>,
+        interledger: Arc<Interledger>,
     }
 );
 layout!(

@@ -82,7 +82,7 @@ impl Rig {
 
     async fn set_account(&self, account: &str, token: &str) {
         let terms = Account::new("KES@nairobi".parse().unwrap(), token);
-        let outputs = vec![Output::Account(name(account), Some(terms))];
+        let outputs = vec![Output::Account(name(account), Some(terms.into()))];
         self.rounds.send(Round { outputs, replies: Vec::new() }).unwrap();
         tokio::task::yield_now().await;
     }
