@@ -26,6 +26,8 @@ pub fn is_damage(error: &io::Error) -> bool {
 pub enum Failure {
     #[error("a journal needs no mirrors, or two or three different ones")]
     MirrorCount,
+    #[error("a standby follows the journal at its mirrors, so it needs two or three")]
+    StandbyWithoutMirrors,
     #[error("cannot write {0}: {1}; repair the disk or free some space, then start again")]
     Write(FileId, io::Error),
     #[error("cannot read {0}: {1}")]

@@ -22,6 +22,6 @@ pub use gate::Gate;
 pub use history::History;
 pub use machine::{Checkpoint, Context, Entry, EntryKey, Journal, Machine, Position, Urgency};
 pub use mirror::Mirror;
-pub use process::{JournalStatus, MirrorStatus, Process};
+pub use process::{JournalStatus, MirrorStatus, Process, StandbyStatus};
 pub use service::{Io, Service};
-pub use settings::{Eager, JournalSettings, Sizes};
+pub use settings::{Eager, JournalSettings, Sizes, StandbySettings};

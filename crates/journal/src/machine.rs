@@ -59,6 +59,12 @@ pub trait Journal {
     /// Makes all that was appended urgent, and returns the position that covers it.
     fn flush(&mut self) -> Position;
 
+    /// The same, for an answer that must not be stale. Where a standby may have taken over unnoticed, the position
+    /// is that of a commit which has yet to begin, and which a replaced process can never make.
+    fn read_barrier(&mut self) -> Position {
+        self.flush()
+    }
+
     fn committed(&self) -> Position;
 
     /// How long the oldest urgent record that is not yet durable has waited, beyond [`Journal::round_trip`].

@@ -3,6 +3,8 @@
 //! To grow it, add a variant before `Unknown` and leave the others as they are. An older program ignores it, so one
 //! that needs an answer also takes a bit of [`Features`], and is sent only to a program that has named that bit.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tallow_wire::Time;
@@ -16,6 +18,11 @@ pub const PIECE_BYTES: u64 = 256 << 10;
 pub const COPIED_PIECE_BYTES: u64 = 2 << 20;
 /// How much of an archive may be on its way to or from one mirror. It fills 600 Mbit/s at a round trip of 200 ms.
 pub const MAX_WINDOW_BYTES: u64 = 16 << 20;
+
+/// A primary that has standbys sends each mirror something at least this often.
+pub const HEARTBEAT: Duration = Duration::from_millis(200);
+/// How often a standby asks each mirror how far the archive has got.
+pub const STANDBY_POLL: Duration = Duration::from_secs(1);
 
 /// What a program understands beyond the first messages of this version.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +54,12 @@ pub enum Request<'a> {
     },
     CheckArchive(Check),
     Ping(Time),
+    /// From a primary that has standbys, when it has nothing else to send. It is not answered.
+    Heartbeat,
+    /// From a standby, each second. It is answered with a [`Report`].
+    StandBy {
+        is_warm: bool,
+    },
     #[serde(other)]
     Unknown,
 }
@@ -96,7 +109,18 @@ pub enum Reply<'a> {
     Unknown,
 }
 
-/// Sent when asked, and whenever more is durable.
+/// What a mirror has heard of a journal's processes. It decides when a standby starts, and never what is safe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    /// The run that has the latest epoch is gone or silent.
+    pub is_vacant: bool,
+    /// It is connected, and has finished its start.
+    pub is_served: bool,
+    /// Those that are heard from, and hold nearly all of the history.
+    pub warm_standbys: u8,
+}
+
+/// Sent when asked, when the [`Presence`] changes, and to a writer whenever more is durable.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// From the last [`Request::Ask`].
@@ -105,4 +129,5 @@ pub struct Report {
     pub claimed: Epoch,
     pub durable: Summary,
     pub features: Features,
+    pub presence: Presence,
 }

@@ -41,10 +41,29 @@ pub struct JournalSettings {
     pub sizes: Sizes,
     /// Starts from the one copy that is left when two are lost or old, though it may lack the last commits.
     pub accept_loss: bool,
+    /// Set if other processes run this journal too, as its standbys or its primary.
+    pub standby: Option<StandbySettings>,
+}
+
+#[derive(Clone, Debug)]
+pub struct StandbySettings {
+    /// See [`Instance`](tallow_wire::Instance).
+    pub instance: u8,
+    pub addresses: String,
+    /// It has just stepped down, so it leaves the journal to another instance if one will have it.
+    pub yields: bool,
 }
 
 impl JournalSettings {
     pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, entropy: u64) -> Self {
-        Self { key, mirrors, entropy, eager: Eager::default(), sizes: Sizes::REAL, accept_loss: false }
+        Self {
+            key,
+            mirrors,
+            entropy,
+            eager: Eager::default(),
+            sizes: Sizes::REAL,
+            accept_loss: false,
+            standby: None,
+        }
     }
 }

@@ -46,6 +46,8 @@ pub enum Fault {
     BadGreeting,
     #[error("another connection to the same key takes precedence")]
     Superseded,
+    #[error("that instance is a standby")]
+    Standby,
     #[error("too many connections in too short a time")]
     Storm,
     #[error("it gave way to another caller")]

@@ -74,6 +74,10 @@ impl Dialler {
         }
     }
 
+    pub fn address(&self, key: PublicKey) -> Option<&str> {
+        self.targets.get(&key).map(|target| target.address.as_str())
+    }
+
     pub fn fault(&self, key: PublicKey) -> Option<&str> {
         self.targets.get(&key)?.fault.as_deref()
     }

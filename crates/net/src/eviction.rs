@@ -38,6 +38,10 @@ impl<Id: Copy + Ord + Hash, Holder: Copy + Eq + Hash, Rank: Copy + Ord> Eviction
         self.entries.len()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = Id> {
+        self.entries.keys().copied()
+    }
+
     pub fn contains(&self, id: Id) -> bool {
         self.entries.contains_key(&id)
     }

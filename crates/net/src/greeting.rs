@@ -7,10 +7,16 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallow_wire::Instance;
+
+/// The extension that holds the sender's [`Instance`], if its key has several.
+pub const INSTANCE: u32 = 1;
+/// The extension that makes a connection a watch. It has no bytes.
+const WATCH: u32 = 2;
 
 /// What a process can do beyond the base protocol. An end uses only what it knows, and ignores the rest.
 ///
-/// No bit or extension is assigned yet. A number, once assigned, keeps its meaning for ever.
+/// A number, once assigned, keeps its meaning for ever.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capabilities {
     pub features: u64,
@@ -37,8 +43,32 @@ impl Greeting {
         tallow_wire::encode(self)
     }
 
+    /// The first frame of a watch, which gives up no other connection.
+    pub fn to_watch(&self) -> Vec<u8> {
+        let capabilities = Capabilities { features: 0, extensions: [(WATCH, Vec::new())].into() };
+        tallow_wire::encode(&Self { capabilities, ..*self })
+    }
+
+    pub fn is_watch(&self) -> bool {
+        self.capabilities.extensions.contains_key(&WATCH)
+    }
+
+    pub fn instance(&self) -> Option<Instance> {
+        tallow_wire::take(&mut self.capabilities.extensions.get(&INSTANCE)?.as_slice()).ok()
+    }
+
+    pub fn epoch(&self) -> Option<u64> {
+        self.instance()?.epoch
+    }
+
+    pub fn is_from_standby(&self) -> bool {
+        self.instance().is_some_and(|instance| instance.epoch.is_none())
+    }
+
+    /// Whether it is an earlier one from the same process, or comes from an instance that the other has replaced.
     pub fn precedes(&self, other: &Self) -> bool {
-        self.run == other.run && self.serial < other.serial
+        (self.run == other.run && self.serial < other.serial)
+            || self.epoch().zip(other.epoch()).is_some_and(|(own, other)| own < other)
     }
 }
 

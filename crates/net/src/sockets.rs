@@ -1,5 +1,7 @@
 //! All of a process's connections, with at most one up for each key.
 
+mod instances;
+
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -13,8 +15,11 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
-use tallow_wire::{Budget, Conn, Endpoint, NetEvent, Network, PublicKey, SecretKey, Time, decode, earliest};
+use tallow_wire::{
+    Budget, Conn, Endpoint, Instance, NetEvent, Network, PublicKey, SecretKey, Time, decode, earliest,
+};
 
+use self::instances::Instances;
 use crate::arrivals::Arrivals;
 use crate::connection::{Connection, Fault, READ_BUDGET};
 use crate::dialler::Dialler;
@@ -52,11 +57,18 @@ enum Stage {
     /// We dialled and greeted, and wait for the answer.
     Greeted,
     Up,
+    /// It carries only greetings, and the logic never hears of it.
+    Watch,
 }
 
 #[derive(Clone, Copy)]
 enum Origin {
     Dialled(PublicKey),
+    /// Dialled to watch another instance of a key.
+    Watch {
+        name: PublicKey,
+        key: PublicKey,
+    },
     Caller(SocketAddr),
 }
 
@@ -64,7 +76,7 @@ struct Slot {
     origin: Origin,
     connection: Connection,
     stage: Stage,
-    /// Known from the start if we dialled, and otherwise once the connection is up.
+    /// Known from the start if we dialled, and otherwise once the connection is up. A watch has none.
     key: Option<PublicKey>,
     /// For coming up.
     deadline: Time,
@@ -83,6 +95,7 @@ pub struct Sockets {
     started: Instant,
     listener: Option<Listener>,
     dialler: Dialler,
+    instances: Instances,
     greeting: Greeting,
     by_key: Budgets<PublicKey>,
     files: FileLimit,
@@ -130,6 +143,7 @@ impl Sockets {
             poll,
             events: None,
             dialler: Dialler::new(waker.clone()),
+            instances: Instances::new(waker.clone()),
             waker,
             started: Instant::now(),
             greeting: Greeting::first(),
@@ -189,6 +203,7 @@ impl Sockets {
         earliest([
             has_work.then_some(Time(0)),
             self.dialler.deadline(),
+            self.instances.dialler.deadline(),
             self.strangers.deadline(),
             self.listener.as_ref().and_then(|listener| listener.due),
             self.coming_up.first().map(|(deadline, _)| *deadline),
@@ -198,6 +213,7 @@ impl Sockets {
     fn add(&mut self, now: Time, socket: TcpStream, origin: Origin) -> Result<Conn, Fault> {
         let (key, tls, stage, timeout) = match origin {
             Origin::Dialled(key) => (Some(key), self.tls.dial(key)?, Stage::Connecting, CONNECT_TIMEOUT),
+            Origin::Watch { key, .. } => (None, self.tls.dial(key)?, Stage::Connecting, CONNECT_TIMEOUT),
             Origin::Caller(_) => (None, self.tls.accept()?, Stage::Handshaking, HANDSHAKE_TIMEOUT),
         };
         let (mut connection, deadline) = (Connection::new(socket, tls)?, now + timeout);
@@ -230,12 +246,18 @@ impl Sockets {
         if let (Origin::Caller(from), Fault::WrongVersion) = (slot.origin, &fault) {
             self.warn_of_caller(from, &fault);
         }
+        if let Origin::Watch { name, .. } = slot.origin {
+            self.instances.note_lost(self.now(), name, &fault);
+        }
         let Some(key) = slot.key else { return };
         if slot.stage == Stage::Up {
             self.up.remove(&key);
             self.arrivals.push(NetEvent::Down(conn));
         }
         self.dialler.lost(self.now(), key, &fault);
+        if matches!(slot.origin, Origin::Caller(_)) {
+            self.arrange(key);
+        }
     }
 
     fn accept(&mut self, now: Time) {
@@ -275,14 +297,16 @@ impl Sockets {
 
     fn dial(&mut self, now: Time) {
         while let Some((key, address)) = self.dialler.next_due(now) {
-            let socket = address.and_then(TcpStream::connect).map_err(Fault::from).and_then(|socket| {
-                if self.files.allows_dial(&socket) { Ok(socket) } else { Err(Fault::OutOfFiles) }
-            });
-            match socket.and_then(|socket| self.add(now, socket, Origin::Dialled(key))) {
+            match self.connect(now, address, Origin::Dialled(key)) {
                 Ok(conn) => self.dialler.dialling(key, conn),
                 Err(fault) => self.dialler.lost(now, key, &fault),
             }
         }
+    }
+
+    fn connect(&mut self, now: Time, address: io::Result<SocketAddr>, origin: Origin) -> Result<Conn, Fault> {
+        let socket = TcpStream::connect(address?)?;
+        if self.files.allows_dial(&socket) { self.add(now, socket, origin) } else { Err(Fault::OutOfFiles) }
     }
 
     fn on_event(&mut self, now: Time, event: &Event) {
@@ -406,17 +430,28 @@ impl Sockets {
     fn come_up(&mut self, now: Time, conn: Conn, early: &Arrivals) -> Result<(), Fault> {
         let slot = &mut self.slots[slot_of(conn)];
         let Some(key) = slot.connection.proven_key()? else { return Ok(()) };
-        let dialled = slot.key.is_some();
+        if let Origin::Watch { name, .. } = slot.origin {
+            return self.hear_watched(now, conn, name, early);
+        }
+        let (dialled, is_watcher) = (slot.key.is_some(), slot.stage == Stage::Watch);
         if dialled && mem::replace(&mut slot.stage, Stage::Greeted) != Stage::Greeted {
             self.greet(conn);
         }
         let mut frames = early.iter();
         let Some(NetEvent::Frame(_, first)) = frames.next() else { return Ok(()) };
-        let greeting = decode(first).map_err(|_| Fault::BadGreeting)?;
+        let greeting: Greeting = decode(first).map_err(|_| Fault::BadGreeting)?;
+        let key = if dialled { key } else { self.name_of(key, &greeting) };
         if !dialled {
             // A dialler waits to be greeted back. Frames sent sooner would get round the strangers' share.
-            if frames.next().is_some() {
+            if frames.next().is_some() || is_watcher {
                 return Err(Fault::BadGreeting);
+            }
+            if greeting.is_watch() {
+                self.accept_watch(now, conn);
+                return Ok(());
+            }
+            if self.greeting.is_from_standby() {
+                return Err(Fault::Standby);
             }
             self.make_way(now, key, &greeting)?;
             self.strangers.remove(conn);
@@ -426,8 +461,10 @@ impl Sockets {
         let slot = &mut self.slots[slot_of(conn)];
         (slot.stage, slot.key) = (Stage::Up, Some(key));
         self.coming_up.remove(&(slot.deadline, conn));
+        let instance = greeting.instance();
         self.up.insert(key, (conn, greeting));
         self.dialler.up(now, key);
+        self.learn_addresses(key, instance);
         self.arrivals.push(NetEvent::Up(conn, key));
         frames.for_each(|frame| self.arrivals.push(frame));
         Ok(())
@@ -457,12 +494,13 @@ impl Sockets {
 
 impl Network for Sockets {
     fn keep(&mut self, endpoint: &Endpoint) {
-        self.dialler.keep(self.now(), endpoint, self.up.contains_key(&endpoint.key));
+        self.keep_addresses(endpoint);
     }
 
     fn forget(&mut self, key: PublicKey) {
         let attempt = self.dialler.attempt(key);
         self.dialler.forget(key);
+        self.forget_addresses(key);
         if let Some(attempt) = attempt {
             self.remove(attempt, Fault::Dismissed);
         }
@@ -506,6 +544,14 @@ impl Network for Sockets {
         }
     }
 
+    fn announce(&mut self, instance: &Instance) {
+        self.announce_instance(instance);
+    }
+
+    fn tell_instances_apart(&mut self) {
+        self.instances.are_told_apart = true;
+    }
+
     fn unsent(&self, conn: Conn) -> usize {
         self.slots.get(slot_of(conn)).map_or(0, |slot| slot.connection.unsent())
     }
@@ -537,6 +583,7 @@ impl Transport for Sockets {
         }
         self.accept(now);
         self.dial(now);
+        self.dial_watches(now);
         Ok(if is_all_expedited && self.writable.is_empty() { Woken::Expedited } else { Woken::Other })
     }
 

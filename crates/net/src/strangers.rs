@@ -10,6 +10,8 @@ use crate::files::FileLimit;
 
 /// Of each kind: handshakes, and connections that are up.
 const MAX_STRANGERS: usize = 1024;
+/// A hub's standby is watched by every member, and cannot tell those from strangers.
+const MAX_WATCHERS: usize = 4096;
 /// What one turn reads from a stranger.
 pub const TURN_BYTES: usize = 512;
 /// The first turn needs no waiting, and is longer, so that a caller can say who it is amid a flood.
@@ -25,6 +27,9 @@ pub struct Strangers {
     pub handshakes: EvictionQueue<Conn, Source, Time>,
     /// Up, with a key that the logic does not know. The oldest goes first.
     pub restricted: EvictionQueue<Conn, Source, Time>,
+    /// Those that wait to hear this instance take over. They send nothing.
+    pub watchers: EvictionQueue<Conn, Source, Time>,
+    max_watchers: usize,
     /// Those with something to read, in turn.
     waiting: VecDeque<Conn>,
     turns: Budget,
@@ -37,6 +42,8 @@ impl Strangers {
             max: files.share(8, MAX_STRANGERS),
             handshakes: EvictionQueue::default(),
             restricted: EvictionQueue::default(),
+            watchers: EvictionQueue::default(),
+            max_watchers: files.share(4, MAX_WATCHERS),
             waiting: VecDeque::new(),
             turns: Budget::new(TURNS_PER_SECOND, TURNS_AT_ONCE),
             next_deal: Time(0),
@@ -46,17 +53,19 @@ impl Strangers {
     /// A connection that is over the strangers' share.
     pub fn excess(&self) -> Option<Conn> {
         let handshake = self.handshakes.victim().filter(|_| self.handshakes.count() > self.max);
-        handshake.or(self.restricted.victim().filter(|_| self.restricted.count() > self.max))
+        let watcher = self.watchers.victim().filter(|_| self.watchers.count() > self.max_watchers);
+        handshake.or(self.restricted.victim().filter(|_| self.restricted.count() > self.max)).or(watcher)
     }
 
     /// The connection to close when the process has room for no more.
     pub fn victim(&self) -> Option<Conn> {
-        self.restricted.victim().or(self.handshakes.victim())
+        self.restricted.victim().or(self.watchers.victim()).or(self.handshakes.victim())
     }
 
     /// Returns whether it was waiting for a turn.
     pub fn remove(&mut self, conn: Conn) -> bool {
         self.handshakes.remove(conn);
+        self.watchers.remove(conn);
         let was_restricted = self.restricted.remove(conn);
         let place = was_restricted.then(|| self.waiting.iter().position(|other| *other == conn));
         place.flatten().and_then(|place| self.waiting.remove(place)).is_some()

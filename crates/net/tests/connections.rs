@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use tallow_net::{Capabilities, MAX_UNSENT, Sockets, Transport};
-use tallow_wire::{Conn, Endpoint, LARGEST_FRAME, NetEvent, Network, SecretKey};
+use tallow_wire::{Conn, Endpoint, Instance, LARGEST_FRAME, NetEvent, Network, SecretKey};
 
 struct End {
     sockets: Sockets,
@@ -269,4 +269,68 @@ fn a_caller_that_does_not_speak_tls_is_dropped_and_others_carry_on() {
     a.send(b"still here");
     run_until(&mut a, &mut b, |_, b| !b.frames.is_empty());
     assert_eq!(b.ups, 1);
+}
+
+/// Two instances of one key, of which the first serves.
+fn instances() -> (End, End, impl Fn(&mut End, u8, Option<u64>)) {
+    let (mut first, mut second) = (End::new(2), End::new(2));
+    let addresses = format!("{},{}", first.endpoint.address, second.endpoint.address);
+    let announce = move |end: &mut End, number, epoch| {
+        end.sockets.announce(&Instance { number, epoch, addresses: addresses.clone() });
+    };
+    announce(&mut first, 1, Some(10));
+    announce(&mut second, 2, None);
+    (first, second, announce)
+}
+
+#[test]
+fn a_caller_that_knew_one_address_moves_to_the_standby_that_takes_over() {
+    let (mut caller, (mut first, mut second, announce)) = (End::new(1), instances());
+    caller.sockets.keep(&first.endpoint);
+    run_until(&mut caller, &mut first, both_up);
+    let until = Instant::now() + Duration::from_millis(200);
+    run_until(&mut caller, &mut second, |_, _| Instant::now() > until);
+    assert_eq!((caller.ups, second.ups), (1, 0));
+
+    // The first runs no more rounds, and its connection stays open.
+    announce(&mut second, 2, Some(11));
+    run_until(&mut caller, &mut second, both_up);
+
+    first.sockets.keep(&caller.endpoint);
+    run_until(&mut caller, &mut first, |caller, first| {
+        first.conn.is_none() && first.sockets.fault(caller.endpoint.key).is_some()
+    });
+    let until = Instant::now() + Duration::from_millis(300);
+    run_until(&mut caller, &mut first, |_, _| Instant::now() > until);
+    assert_eq!((caller.ups, first.ups), (2, 1), "the old primary took the link back");
+}
+
+#[test]
+fn a_silent_first_address_does_not_hold_up_the_second() {
+    let (mut caller, (first, mut second, announce)) = (End::new(1), instances());
+    announce(&mut second, 2, Some(11));
+    let address = format!("{},{}", first.endpoint.address, second.endpoint.address);
+    caller.sockets.keep(&Endpoint { address, ..first.endpoint.clone() });
+    run_until(&mut caller, &mut second, both_up);
+}
+
+#[test]
+fn a_mirror_keeps_a_connection_for_each_instance() {
+    let (mut mirror, (mut first, mut second, _)) = (End::new(1), instances());
+    mirror.sockets.tell_instances_apart();
+    let (mut names, give_up) = (Vec::new(), Instant::now() + Duration::from_secs(30));
+    while names.len() < 2 {
+        assert!(Instant::now() < give_up, "no progress");
+        for end in [&mut first, &mut second] {
+            end.sockets.keep(&mirror.endpoint);
+            end.round();
+        }
+        mirror.sockets.wait(Some(Duration::ZERO)).unwrap();
+        mirror.sockets.deliver(&mut |_, event| match event {
+            NetEvent::Up(_, name) => names.push(name),
+            other => panic!("{other:?}"),
+        });
+        mirror.sockets.flush();
+    }
+    assert!([1, 2].iter().all(|number| names.contains(&first.endpoint.key.of_instance(*number))));
 }

@@ -1,5 +1,7 @@
 //! What the logic asks of a network. Real sockets and the simulator both provide it.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -12,12 +14,43 @@ pub const LARGEST_FRAME: usize = 256 * 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Conn(pub u64);
 
-/// Where a process listens (`host:port`), and the key that it must prove.
+/// A primary and its standbys together.
+pub const MAX_INSTANCES: u8 = 7;
+
+/// Where a process listens (`host:port`), and the key that it must prove. One that has standbys has an address for
+/// each instance, with commas between them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Endpoint {
     pub key: PublicKey,
     pub address: String,
+}
+
+/// One of several processes that share a key: a primary, or a standby.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Instance {
+    /// From 1 to [`MAX_INSTANCES`]. No two that run have the same.
+    pub number: u8,
+    /// The epoch under which it serves. A standby has none.
+    pub epoch: Option<u64>,
+    /// Those of all the instances, as in an [`Endpoint`].
+    pub addresses: String,
+}
+
+impl PublicKey {
+    /// The name of one instance of this key, and the way back from it. Number 0 is the key itself.
+    ///
+    /// Nobody holds a key that differs from another's in three bits, so a name cannot be taken for a stranger's.
+    pub fn of_instance(mut self, number: u8) -> Self {
+        self.0[31] ^= number & MAX_INSTANCES;
+        self
+    }
+
+    /// The names of all its instances lie in this range.
+    pub fn instances(self) -> RangeInclusive<Self> {
+        let first = self.of_instance(self.0[31]);
+        first..=first.of_instance(MAX_INSTANCES)
+    }
 }
 
 /// At most one connection to a key is up at a time: `Down` for the old one comes before `Up` for the new.
@@ -53,6 +86,13 @@ pub trait Network {
 
     /// Undoes [`Network::restrict`]. It is cheap to repeat.
     fn admit(&mut self, _conn: Conn) {}
+
+    /// Says which instance this process is. It takes no callers until it has an epoch. Those who dial its key then
+    /// leave any instance with an earlier one.
+    fn announce(&mut self, _instance: &Instance) {}
+
+    /// From now on each instance of a caller's key has a connection of its own, under [`PublicKey::of_instance`].
+    fn tell_instances_apart(&mut self) {}
 
     /// Bytes queued for this connection that the other end has had no room for.
     fn unsent(&self, conn: Conn) -> usize;

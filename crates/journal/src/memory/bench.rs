@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallow_wire::{Conn, Endpoint, NetEvent, Network, Now, PublicKey, Time, WallTime};
+use tallow_wire::{Conn, Endpoint, Instance, NetEvent, Network, Now, PublicKey, Time, WallTime};
 
 use crate::{Context, Entry, EntryKey, Journal, Machine, Position, Urgency};
 
@@ -84,6 +84,7 @@ pub struct RecordingNetwork {
     pub closed: Vec<Conn>,
     /// What [`Network::unsent`] answers.
     pub unsent: usize,
+    pub announced: Option<Instance>,
 }
 
 impl Network for RecordingNetwork {
@@ -101,6 +102,10 @@ impl Network for RecordingNetwork {
 
     fn close(&mut self, conn: Conn) {
         self.closed.push(conn);
+    }
+
+    fn announce(&mut self, instance: &Instance) {
+        self.announced = Some(instance.clone());
     }
 
     fn unsent(&self, _: Conn) -> usize {

@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use tallow_wire::{Conn, Malformed, PublicKey, Time, earliest};
 
+use super::liveness::{LONG_SILENCE, Liveness, SILENCE, STANDBY_SILENCE};
 use super::space::{Growth, Space};
 use crate::Io;
 use crate::channel::Channel;
 use crate::failure::Failure;
 use crate::log::{Epoch, Mark, Tail, total_bytes};
-use crate::protocol::{Check, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Reply, Report, Request, Source};
+use crate::protocol::{
+    Check, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request, Source,
+};
 use crate::store::{Replica, Store, read_archive};
 
 const MAX_WAITING_READS: usize = 8192;
@@ -22,8 +25,12 @@ const MAX_PENDING_ARCHIVE_BYTES: u64 = 4 * MAX_WINDOW_BYTES;
 const RETRY: Duration = Duration::from_secs(2);
 
 pub struct Client {
+    /// The journal's.
     pub key: PublicKey,
     pub report_due: bool,
+    /// As of the last look.
+    pub presence: Presence,
+    role: Role,
     channel: Channel,
     epoch: Option<Epoch>,
     token: u64,
@@ -31,6 +38,16 @@ pub struct Client {
     /// One is served in each round, so that a restore holds up no other journal.
     reads: VecDeque<Read>,
     refusal: Option<Refusal>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Role {
+    #[default]
+    Writer,
+    /// A writer that sends heartbeats.
+    Primary,
+    /// It counts as warm until this time, on the [`Liveness::clock`].
+    Standby(Time),
 }
 
 enum Read {
@@ -53,7 +70,30 @@ fn malformed<T>(why: &str) -> Result<T, Malformed> {
 impl Client {
     pub fn new(key: PublicKey, conn: Conn) -> Self {
         let (report_due, epoch, token, ping, reads, refusal) = Default::default();
-        Self { key, report_due, channel: Channel::new(conn), epoch, token, ping, reads, refusal }
+        let (presence, role, channel) = (Presence::default(), Role::default(), Channel::new(conn));
+        Self { key, report_due, presence, role, channel, epoch, token, ping, reads, refusal }
+    }
+
+    pub fn is_primary(&self) -> bool {
+        self.role == Role::Primary
+    }
+
+    pub fn is_standby(&self) -> bool {
+        matches!(self.role, Role::Standby(_))
+    }
+
+    pub fn is_warm_standby(&self, liveness: &Liveness) -> bool {
+        matches!(self.role, Role::Standby(until) if liveness.clock < until)
+    }
+
+    /// Whether it has claimed the latest epoch.
+    pub fn holds_journal(&self, store: &Store) -> bool {
+        self.epoch == Some(self.promised(store))
+    }
+
+    /// How long it may be silent, if it holds the journal.
+    pub fn patience(&self) -> Duration {
+        if self.is_primary() { SILENCE } else { LONG_SILENCE }
     }
 
     pub fn conn(&self) -> Conn {
@@ -65,6 +105,7 @@ impl Client {
         io: &mut Io<'_>,
         store: &mut Store,
         space: &mut Space,
+        liveness: &Liveness,
         frame: &[u8],
     ) -> Result<(), Malformed> {
         let Some(request) = self.receive(io, store, space, frame)? else { return Ok(()) };
@@ -72,7 +113,7 @@ impl Client {
         match request {
             Request::Ask { token, features: _ } => (self.token, self.report_due) = (token, true),
             Request::Claim(epoch) => {
-                self.epoch = Some(epoch);
+                (self.epoch, self.role) = (Some(epoch), Role::Writer);
                 if epoch > promised {
                     store.change(self.key).promised = epoch;
                 } else {
@@ -80,6 +121,11 @@ impl Client {
                 }
             }
             Request::Ping(sent_at) => self.ping = Some(sent_at),
+            Request::Heartbeat => self.role = Role::Primary,
+            Request::StandBy { is_warm } => {
+                let until = if is_warm { liveness.clock + STANDBY_SILENCE } else { Time(0) };
+                (self.role, self.report_due) = (Role::Standby(until), true);
+            }
             Request::Unknown => {}
             Request::ReadLog(mark) => self.queue_read(Read::Log(mark))?,
             Request::ReadArchive { offset } => self.queue_read(Read::Archive { offset })?,
@@ -218,7 +264,8 @@ impl Client {
             }
             if std::mem::take(&mut self.report_due) {
                 let (claimed, durable) = (self.promised(store), store.durable(self.key));
-                let report = Report { token: self.token, claimed, durable, features: Features::OWN };
+                let (token, presence) = (self.token, self.presence);
+                let report = Report { token, claimed, durable, features: Features::OWN, presence };
                 self.channel.queue(&Reply::Report(report));
             }
             if let Some(read) = self.reads.pop_front() {

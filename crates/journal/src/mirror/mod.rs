@@ -1,6 +1,7 @@
 //! Keeps other processes' journals, which it cannot read, with one sync for all.
 
 mod client;
+mod liveness;
 mod space;
 #[cfg(test)]
 mod tests;
@@ -10,9 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 
 use crate::failure::Failure;
+use crate::log::Epoch;
+use crate::protocol::Presence;
 use crate::store::Store;
 use crate::{Io, Service, Sizes};
 use client::Client;
+use liveness::Liveness;
 use space::Space;
 
 pub struct Mirror {
@@ -20,6 +24,8 @@ pub struct Mirror {
     allowed: BTreeSet<PublicKey>,
     store: Option<Store>,
     space: Space,
+    liveness: Liveness,
+    /// By [`PublicKey::of_instance`], as are the two below.
     clients: BTreeMap<PublicKey, Client>,
     keys: BTreeMap<Conn, PublicKey>,
     /// The clients with something to be told or to wait for, so that a round costs nothing for the idle ones.
@@ -31,8 +37,8 @@ impl Mirror {
     /// Serves only the journals of `clients`.
     pub fn new(clients: impl IntoIterator<Item = PublicKey>, sizes: Sizes) -> Self {
         let allowed: BTreeSet<_> = clients.into_iter().collect();
-        let (space, (clients, keys, owed)) = (Space::new(allowed.len()), Default::default());
-        Self { sizes, allowed, store: None, space, clients, keys, owed, halted: None }
+        let (space, (liveness, clients, keys, owed)) = (Space::new(allowed.len()), Default::default());
+        Self { sizes, allowed, store: None, space, liveness, clients, keys, owed, halted: None }
     }
 
     /// Refuses logs before they would exhaust this much memory.
@@ -45,45 +51,87 @@ impl Mirror {
     pub fn set_clients(&mut self, io: &mut Io<'_>, clients: impl IntoIterator<Item = PublicKey>) {
         self.allowed = clients.into_iter().collect();
         self.space.journals = self.allowed.len();
-        for (_, client) in self.clients.extract_if(.., |key, _| !self.allowed.contains(key)) {
+        for (_, client) in self.clients.extract_if(.., |_, client| !self.allowed.contains(&client.key)) {
             io.net.close(client.conn());
         }
     }
 
-    fn on_up(&mut self, io: &mut Io<'_>, conn: Conn, key: PublicKey) {
-        if !self.allowed.contains(&key) {
-            tracing::warn!(%key, "refused a process that is not among this mirror's clients");
+    fn on_up(&mut self, io: &mut Io<'_>, conn: Conn, name: PublicKey) {
+        let Some(&key) = self.allowed.range(name.instances()).next() else {
+            tracing::warn!(key = %name, "refused a process that is not among this mirror's clients");
             return io.net.close(conn);
+        };
+        self.keys.insert(conn, name);
+        self.clients.insert(name, Client::new(key, conn));
+        if let Some(store) = self.store.as_ref().filter(|_| name != key) {
+            let is_new = !self.liveness.is_tracked(key);
+            self.liveness.track(key, store.durable(key).promised != Epoch::default());
+            if let Some(sole) = self.clients.get(&key).filter(|sole| is_new && sole.holds_journal(store)) {
+                self.liveness.expect_within(key, sole.patience());
+            }
         }
-        self.keys.insert(conn, key);
-        self.clients.insert(key, Client::new(key, conn));
+    }
+
+    fn on_down(&mut self, conn: Conn) {
+        let client = self.keys.remove(&conn).and_then(|name| self.clients.remove(&name));
+        if let Some((client, store)) = client.zip(self.store.as_ref())
+            && client.holds_journal(store)
+        {
+            self.liveness.primary_left(client.key);
+        }
+    }
+
+    /// Tells a journal's instances what has changed about the others.
+    fn note_presence(&mut self, key: PublicKey) {
+        let instances = self.clients.range(key.instances());
+        let warm_standbys =
+            instances.filter(|(_, client)| client.is_warm_standby(&self.liveness)).count() as u8;
+        let is_vacant = self.liveness.is_vacant(key);
+        let serves = |client: &Client| {
+            self.store.as_ref().is_some_and(|store| client.is_primary() && client.holds_journal(store))
+        };
+        let is_served = !is_vacant && self.clients.range(key.instances()).any(|(_, client)| serves(client));
+        let presence = Presence { is_vacant, is_served, warm_standbys };
+        for (name, client) in self.clients.range_mut(key.instances()) {
+            if std::mem::replace(&mut client.presence, presence) != presence {
+                client.report_due = true;
+                self.owed.insert(*name);
+            }
+        }
     }
 
     fn on_frame(&mut self, io: &mut Io<'_>, conn: Conn, frame: &[u8]) {
-        let client = self.keys.get(&conn).and_then(|key| self.clients.get_mut(key));
-        let (Some(client), Some(store)) = (client, &mut self.store) else { return };
+        let Some(&name) = self.keys.get(&conn) else { return };
+        let (Some(client), Some(store)) = (self.clients.get_mut(&name), &mut self.store) else { return };
         let key = client.key;
-        self.owed.insert(key);
-        if let Err(error) = client.on_frame(io, store, &mut self.space, frame) {
+        self.owed.insert(name);
+        if let Err(error) = client.on_frame(io, store, &mut self.space, &self.liveness, frame) {
             tracing::warn!(%key, %error, "closed a client's connection");
-            self.clients.remove(&key);
+            self.clients.remove(&name);
             io.net.close(conn);
+        } else if self.liveness.is_tracked(key) && client.holds_journal(store) {
+            let was_vacant = self.liveness.is_vacant(key);
+            self.liveness.expect_within(key, client.patience());
+            if was_vacant {
+                self.note_presence(key);
+            }
         }
     }
 
     fn round(&mut self, io: &mut Io<'_>) -> Result<(), Failure> {
+        self.liveness.tick(io.now.time).into_iter().for_each(|key| self.note_presence(key));
         let Some(store) = &mut self.store else { return Ok(()) };
         let completed = store.complete(io.disk)?;
         for key in completed.advanced {
-            if let Some(client) = self.clients.get_mut(&key) {
+            for (name, client) in writers(&mut self.clients, key) {
                 client.report_due = true;
-                self.owed.insert(key);
+                self.owed.insert(*name);
             }
         }
         for (key, failure) in completed.failed {
-            if let Some(client) = self.clients.get_mut(&key) {
+            for (name, client) in writers(&mut self.clients, key) {
                 client.refuse_after(io.now.time, &failure);
-                self.owed.insert(key);
+                self.owed.insert(*name);
             }
         }
         store.flush(io.disk);
@@ -102,8 +150,16 @@ impl Mirror {
     }
 }
 
+fn writers(
+    clients: &mut BTreeMap<PublicKey, Client>,
+    journal: PublicKey,
+) -> impl Iterator<Item = (&PublicKey, &mut Client)> {
+    clients.range_mut(journal.instances()).filter(|(_, client)| !client.is_standby())
+}
+
 impl Service for Mirror {
     fn start(&mut self, io: &mut Io<'_>) {
+        io.net.tell_instances_apart();
         match Store::open(io.disk, self.sizes) {
             Ok(store) => {
                 if let Some(cause) = &store.damage {
@@ -119,7 +175,7 @@ impl Service for Mirror {
         match event {
             NetEvent::Up(conn, key) => self.on_up(io, conn, key),
             NetEvent::Frame(conn, frame) => self.on_frame(io, conn, frame),
-            NetEvent::Down(conn) => drop(self.keys.remove(&conn).map(|key| self.clients.remove(&key))),
+            NetEvent::Down(conn) => self.on_down(conn),
         }
     }
 
@@ -130,7 +186,8 @@ impl Service for Mirror {
     }
 
     fn deadline(&self) -> Option<Time> {
-        self.owed.iter().filter_map(|key| self.clients.get(key)?.deadline()).min()
+        let clients = self.owed.iter().filter_map(|name| self.clients.get(name)?.deadline());
+        clients.chain(self.liveness.deadline()).min()
     }
 
     fn is_ready(&self) -> bool {

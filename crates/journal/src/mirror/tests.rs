@@ -72,7 +72,11 @@ fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
     mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 0, 7, 0x7f, 1, 2, 3]));
     mirror.end_round(io);
     assert!(net.closed.is_empty());
-    assert_eq!(net.sent, [(conn, vec![2, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0])], "an empty report with that token");
+    assert_eq!(
+        net.sent,
+        [(conn, vec![2, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0])],
+        "an empty report with that token"
+    );
 }
 
 #[test]

@@ -32,11 +32,15 @@ pub struct Connection {
     pub standing: Standing,
     pub quiet_since: Time,
     pub prodded: bool,
+    /// When something last went out. None until the first heartbeat, which tells the mirror to expect more.
+    pub beat_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
     Unclaimed,
+    /// A standby's, which only reads.
+    Following,
     /// The mirror is new, or has forgotten this epoch, and so may have forgotten a later one. It is not used until
     /// every other mirror has answered this token. Otherwise a fenced twin could refill it, and commit again.
     Doubted(u64),
@@ -60,6 +64,7 @@ impl Connection {
             standing: Standing::Unclaimed,
             quiet_since: now,
             prodded: false,
+            beat_at: None,
         };
         connection.ask(token);
         connection.channel.queue(&Request::Ping(now));
@@ -77,6 +82,12 @@ impl Connection {
     /// What is durable at a mirror that has granted this run's epoch.
     pub fn granted(&self) -> Option<Summary> {
         self.report.filter(|_| self.standing == Standing::Granted).map(|report| report.durable)
+    }
+
+    /// The same, or at one that a standby follows.
+    pub fn readable(&self) -> Option<Summary> {
+        let is_readable = matches!(self.standing, Standing::Granted | Standing::Following);
+        self.report.filter(|_| is_readable).map(|report| report.durable)
     }
 
     pub fn takes_writes(&self) -> bool {

@@ -7,7 +7,7 @@ use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest};
 use super::connection::{Connection, Standing};
 use crate::failure::Failure;
 use crate::log::Epoch;
-use crate::protocol::{Report, Request};
+use crate::protocol::{HEARTBEAT, Report, Request};
 use crate::store::Summary;
 
 /// A mirror is asked for a report after this much silence, and dialled again after as much more.
@@ -20,6 +20,8 @@ pub struct Mirrors {
     pub epoch: Option<Epoch>,
     /// Set once this run has chosen its log. See [`Standing::Doubted`].
     pub committed_to_log: bool,
+    /// Set once this run serves, if it has standbys.
+    pub sends_heartbeats: bool,
     token: u64,
     /// Until their `Down`, those that this end has closed too.
     conns: Vec<Conn>,
@@ -33,6 +35,10 @@ pub struct Link {
 impl Link {
     pub fn granted(&self) -> Option<Summary> {
         self.connection.as_ref()?.granted()
+    }
+
+    pub fn readable(&self) -> Option<Summary> {
+        self.connection.as_ref()?.readable()
     }
 
     pub fn report(&self) -> Option<Report> {
@@ -134,7 +140,9 @@ impl Mirrors {
                 return Err(Failure::Fenced(link.endpoint.key));
             }
             let standing = match connection.standing {
-                Standing::Unclaimed if self.committed_to_log && report.claimed < epoch => self.doubt(),
+                Standing::Unclaimed if self.committed_to_log && report.claimed < epoch => {
+                    Standing::Doubted(self.ask_again())
+                }
                 Standing::Unclaimed => Standing::Claimed,
                 Standing::Doubted(token) if self.all_answered(token) => Standing::Claimed,
                 _ => continue,
@@ -149,11 +157,12 @@ impl Mirrors {
         Ok(())
     }
 
-    fn doubt(&mut self) -> Standing {
+    /// Returns a token. A report that carries it, or a later one, was made after this call.
+    pub fn ask_again(&mut self) -> u64 {
         self.token += 1;
         let token = self.token;
         self.connections().for_each(|connection| connection.ask(token));
-        Standing::Doubted(token)
+        token
     }
 
     fn all_answered(&self, token: u64) -> bool {
@@ -176,12 +185,28 @@ impl Mirrors {
             }
         }
         self.send(now, net);
+        self.beat(now, net);
+    }
+
+    /// Sends a heartbeat to each mirror that has had nothing else lately.
+    pub fn beat(&mut self, now: Time, net: &mut dyn Network) {
+        if !self.sends_heartbeats {
+            return;
+        }
+        for connection in self.connections().filter(|to| heartbeat_due(to).is_some_and(|due| now >= due)) {
+            connection.channel.queue(&Request::Heartbeat);
+            connection.channel.send(now, net);
+            connection.beat_at = Some(now);
+        }
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Network) {
         for connection in self.connections() {
             let backlog = connection.channel.backlog();
             connection.channel.send(now, net);
+            if backlog > 0 {
+                connection.beat_at = connection.beat_at.and(Some(now));
+            }
             if (1..backlog).contains(&connection.channel.backlog()) {
                 // A mirror that is taking in a long message cannot answer yet.
                 connection.quiet_since = now;
@@ -191,10 +216,13 @@ impl Mirrors {
 
     pub fn deadline(&self) -> Option<Time> {
         let connections = self.links.iter().filter_map(|link| link.connection.as_ref());
-        earliest(
-            connections.flat_map(|connection| {
-                [Some(connection.quiet_since + PATIENCE), connection.channel.deadline()]
-            }),
-        )
+        earliest(connections.flat_map(|connection| {
+            let heartbeat = heartbeat_due(connection).filter(|_| self.sends_heartbeats);
+            [Some(connection.quiet_since + PATIENCE), connection.channel.deadline(), heartbeat]
+        }))
     }
+}
+
+fn heartbeat_due(connection: &Connection) -> Option<Time> {
+    connection.granted().map(|_| connection.beat_at.map_or(Time(0), |at| at + HEARTBEAT))
 }

@@ -13,21 +13,25 @@ mod mirrors;
 mod pace;
 mod recovery;
 mod running;
+mod standby;
 mod startup;
 mod status;
 mod writer;
 
-use tallow_wire::{Endpoint, NetEvent, Time, earliest};
+use tallow_wire::{Endpoint, Instance, NetEvent, Network, Time, earliest};
 
 use crate::failure::Failure;
+use crate::log::Epoch;
+use crate::seal::Sealer;
 use crate::store::Store;
 use crate::{Context, History, Io, Journal, JournalSettings, Machine, Service};
 use copies::Copies;
 use lobby::Lobby;
 use mirrors::Mirrors;
 use recovery::Hearing;
+use standby::Standby;
 use startup::{Stage, Startup};
-pub use status::{JournalStatus, MirrorStatus};
+pub use status::{JournalStatus, MirrorStatus, StandbyStatus};
 use writer::Writer;
 
 pub struct Process<M> {
@@ -47,14 +51,9 @@ struct Live {
 
 impl<M: Machine> Process<M> {
     pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History + Send>) -> Self {
-        Self {
-            settings,
-            machine,
-            writer: Writer::new(history),
-            lobby: Lobby::default(),
-            live: None,
-            halted: None,
-        }
+        let mut writer = Writer::new(history);
+        writer.has_standbys = settings.standby.is_some();
+        Self { settings, machine, writer, lobby: Lobby::default(), live: None, halted: None }
     }
 
     pub fn machine(&self) -> &M {
@@ -103,12 +102,30 @@ impl<M: Machine> Process<M> {
             lag: self.writer.waited(now),
             stalled: self.writer.is_stalled(now),
             mirrors: mirrors.collect(),
+            standby: self.settings.standby.as_ref().map(|standby| {
+                StandbyStatus::of(
+                    standby.instance,
+                    matches!(stage, Stage::StandingBy(_)),
+                    &copies.mirrors,
+                    now,
+                )
+            }),
         }
     }
 
     fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
         let (key, mut mirrors) = (self.settings.key.public(), Mirrors::default());
+        self.announce(io.net, None);
         mirrors.set(io.net, &self.settings.mirrors)?;
+        let stage = match &self.settings.standby {
+            Some(_) if !mirrors.exist() => return Err(Failure::StandbyWithoutMirrors),
+            // An operator who accepts a loss has chosen this instance.
+            Some(standby) if !self.settings.accept_loss => {
+                let sealer = Sealer::new(&self.settings.key, Epoch::default());
+                Stage::StandingBy(Box::new(Standby::new(io.now.time, sealer, standby)))
+            }
+            _ => Stage::Choosing(Hearing::default()),
+        };
         let mut store = Store::open(io.disk, self.settings.sizes)?;
         if store.holds_other_than(key) {
             return Err(Failure::WrongKey);
@@ -119,10 +136,14 @@ impl<M: Machine> Process<M> {
             }
             tracing::warn!(%cause, "the journal is damaged: restoring it from the mirrors");
         }
-        Ok(Live {
-            copies: Copies::new(key, store, mirrors, self.settings.eager),
-            stage: Stage::Choosing(Hearing::default()),
-        })
+        Ok(Live { copies: Copies::new(key, store, mirrors, self.settings.eager), stage })
+    }
+
+    fn announce(&self, net: &mut dyn Network, epoch: Option<Epoch>) {
+        if let Some(standby) = &self.settings.standby {
+            let (epoch, addresses) = (epoch.map(|epoch| epoch.number), standby.addresses.clone());
+            net.announce(&Instance { number: standby.instance, epoch, addresses });
+        }
     }
 
     fn round(&mut self, io: &mut Io<'_>, Live { mut copies, mut stage }: Live) -> Result<Live, Failure> {
@@ -150,6 +171,8 @@ impl<M: Machine> Process<M> {
         let (settings, history) = (&self.settings, &mut *self.writer.history);
         let stage = Startup { settings, copies, history, machine: &mut self.machine }.advance(io, stage)?;
         if matches!(stage, Stage::Ready(_)) {
+            copies.mirrors.sends_heartbeats = self.settings.standby.is_some();
+            self.announce(io.net, copies.mirrors.epoch);
             let cx = &mut context(io, &mut self.writer);
             self.machine.start(cx);
             self.lobby.release(cx, &mut self.machine);
@@ -191,6 +214,7 @@ impl<M: Machine> Service for Process<M> {
         if is_sound && let Some(Live { copies, stage: Stage::Ready(running) }) = &mut self.live {
             self.machine.before_early_commit();
             running.commit_early(io, copies, &mut self.writer);
+            copies.mirrors.beat(io.now.time, io.net);
         }
     }
 

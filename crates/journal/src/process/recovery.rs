@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use tallow_wire::{Now, Time, WallTime};
+use tallow_wire::{Conn, Now, Time, WallTime};
 
 use super::batch::read_log;
 use super::copies::Copies;
 use super::download::Download;
-use super::mirrors::Link;
+use super::mirrors::{Link, Mirrors};
 use crate::failure::Failure;
 use crate::log::{Epoch, Log, Mark};
 use crate::seal::Sealer;
@@ -33,6 +33,10 @@ pub struct Hearing {
     grace_is_over: bool,
     download: Download,
     is_checked: bool,
+    /// The latest epoch that a mirror had promised before this run's.
+    pub previous: Epoch,
+    /// The connections that had granted the epoch when they were asked again, and the token of that question.
+    rechecked: Option<(Vec<Conn>, u64)>,
 }
 
 impl Hearing {
@@ -48,19 +52,37 @@ impl Hearing {
         if self.is_checked && copies.mirrors.epoch.is_none() {
             copies.mirrors.epoch = choose_epoch(copies, settings.entropy, now.wall);
         }
+        let claims = copies.mirrors.links.iter().filter_map(|link| Some(link.report()?.claimed));
+        self.previous =
+            claims.filter(|claim| Some(*claim) != copies.mirrors.epoch).fold(self.previous, Epoch::max);
         copies.mirrors.claim()?;
         self.grace_is_over |= self.deadline.take_if(|deadline| now.time >= *deadline).is_some();
         let Some(heard) = quorum(&copies.mirrors.links, Link::granted) else { return Ok(None) };
         if heard.len() == copies.mirrors.links.len() || self.grace_is_over {
-            return Ok(Some(heard));
+            return Ok(self.recheck(&mut copies.mirrors).then_some(heard));
         }
         self.deadline.get_or_insert(now.time + GRACE);
         Ok(None)
     }
 
+    /// Asks again once the last promise has come. A mirror may have lost its disk since its own, and been refilled by
+    /// an earlier run which the others had not yet fenced. Its connection does not outlive that.
+    fn recheck(&mut self, mirrors: &mut Mirrors) -> bool {
+        let granted = mirrors.connections().filter(|to| to.granted().is_some());
+        let (conns, tokens): (Vec<_>, Vec<_>) =
+            granted.filter_map(|to| Some((to.conn(), to.report?.token))).unzip();
+        match &self.rechecked {
+            Some((asked, token)) if *asked == conns => tokens.iter().all(|answered| answered >= token),
+            _ => {
+                self.rechecked = Some((conns, mirrors.ask_again()));
+                !mirrors.exist()
+            }
+        }
+    }
+
     /// Reads the furthest log before any claim. Otherwise an older program, or one with the wrong settings, would
     /// fence a run that works and then stop. Returns whether that is done.
-    fn check(
+    pub fn check(
         &mut self,
         copies: &mut Copies,
         settings: &JournalSettings,
@@ -116,8 +138,17 @@ fn further_than_own(copies: &Copies, heard: &[Summary]) -> Option<Mark> {
 ///
 /// A copy that lacks batch `everywhere` once had it, and so is old. A first start waits for every copy, so once a
 /// batch exists, a copy without a log has lost it.
-pub fn is_last_copy(copies: &Copies, heard: &[Summary], adopted: &Log, everywhere: u64) -> bool {
-    let marks = heard.iter().map(|copy| copy.log).chain([copies.own().summary().log]);
+///
+/// The own disk vouches for nothing if its epoch is before `since`: other instances have committed without it.
+pub fn is_last_copy(
+    copies: &Copies,
+    heard: &[Summary],
+    adopted: &Log,
+    everywhere: u64,
+    since: Epoch,
+) -> bool {
+    let own = copies.own().summary().log.filter(|own| own.epoch >= since);
+    let marks = heard.iter().map(|copy| copy.log).chain([own]);
     let sound = marks.flatten().filter(|mark| mark.tip >= everywhere).count();
     let had_others = copies.own().log().is_none_or(|log| log.mirrored);
     had_others && sound < 2 && adopted.mark().tip > 0
@@ -132,12 +163,12 @@ fn choose_epoch(copies: &Copies, entropy: u64, wall: WallTime) -> Option<Epoch> 
 }
 
 /// What a mirror holds and has been asked to promise, whether or not this run has claimed anything there.
-fn reported(link: &Link) -> Option<Summary> {
+pub fn reported(link: &Link) -> Option<Summary> {
     link.report().map(|report| Summary { promised: report.claimed, ..report.durable })
 }
 
 /// What the mirrors say, once all have, or two that have not lost their disks.
-fn quorum(links: &[Link], summary: impl Fn(&Link) -> Option<Summary>) -> Option<Vec<Summary>> {
+pub fn quorum(links: &[Link], summary: impl Fn(&Link) -> Option<Summary>) -> Option<Vec<Summary>> {
     let heard: Vec<_> = links.iter().filter_map(summary).collect();
     let with_logs = heard.iter().filter(|copy| copy.log.is_some()).count();
     (heard.len() == links.len() || with_logs >= 2).then_some(heard)

@@ -7,13 +7,15 @@ use super::batch::read_log;
 use super::copies::Copies;
 use super::recovery::{Choice, Hearing, is_last_copy};
 use super::running::Running;
+use super::standby::Standby;
 use crate::failure::Failure;
-use crate::log::Log;
+use crate::log::{Epoch, Log};
 use crate::seal::Sealer;
 use crate::store::Summary;
 use crate::{History, Io, JournalSettings, Machine};
 
 pub enum Stage {
+    StandingBy(Box<Standby>),
     /// Hearing from the mirrors, and fetching the furthest log.
     Choosing(Hearing),
     /// The machine has replayed this log; the archive and the history catch up with it.
@@ -33,6 +35,7 @@ pub struct Startup<'a, M> {
 impl Stage {
     pub fn waiting_for(&self) -> Option<&'static str> {
         match self {
+            Self::StandingBy(_) => Some("its primary to fail: it is a standby"),
             Self::Choosing(_) => Some("the mirrors to answer"),
             Self::Restoring(..) => Some("the history to be restored"),
             Self::Installing(_) => Some("the journal to reach enough copies"),
@@ -42,6 +45,7 @@ impl Stage {
 
     pub fn startup_deadline(&self, copies: &Copies) -> Option<Time> {
         match self {
+            Self::StandingBy(standby) => standby.deadline(),
             Self::Choosing(hearing) => hearing.deadline,
             Self::Restoring(.., restore) if restore.is_busy => Some(Time(0)),
             Self::Installing(_) => copies.deadline(true),
@@ -54,11 +58,19 @@ impl<M: Machine> Startup<'_, M> {
     /// Goes as far as it can in this round.
     pub fn advance(&mut self, io: &mut Io<'_>, stage: Stage) -> Result<Stage, Failure> {
         match stage {
+            Stage::StandingBy(mut standby) => {
+                if !standby.step(io, self)? {
+                    return Ok(Stage::StandingBy(standby));
+                }
+                tracing::info!("no other instance has the journal: starting as the primary");
+                self.advance(io, Stage::Choosing(Hearing::default()))
+            }
             Stage::Choosing(mut hearing) => {
                 if let Some(heard) = hearing.hear(self.copies, self.settings, self.machine, io.now)?
                     && let Some(choice) = hearing.choose_log(self.copies, &heard)
                 {
-                    return self.adopt(io.now.time, choice, &heard).and_then(|next| self.advance(io, next));
+                    let next = self.adopt(io.now.time, choice, &heard, hearing.previous)?;
+                    return self.advance(io, next);
                 }
                 Ok(Stage::Choosing(hearing))
             }
@@ -85,7 +97,13 @@ impl<M: Machine> Startup<'_, M> {
         }
     }
 
-    fn adopt(&mut self, now: Time, choice: Choice, heard: &[Summary]) -> Result<Stage, Failure> {
+    fn adopt(
+        &mut self,
+        now: Time,
+        choice: Choice,
+        heard: &[Summary],
+        previous: Epoch,
+    ) -> Result<Stage, Failure> {
         let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
         let (sealer, mirrored) = (Sealer::new(&self.settings.key, epoch), self.copies.mirrors.exist());
         let log = match choice {
@@ -94,7 +112,9 @@ impl<M: Machine> Startup<'_, M> {
         };
         let replayed =
             read_log(&sealer, &log, |records| records.iter().try_for_each(|it| self.machine.replay(it)))?;
-        if is_last_copy(self.copies, heard, &log, replayed.everywhere) && !self.settings.accept_loss {
+        // With one instance, a later promise than the own log's is only that of a start which failed.
+        let since = if self.settings.standby.is_some() { previous } else { Epoch::default() };
+        if is_last_copy(self.copies, heard, &log, replayed.everywhere, since) && !self.settings.accept_loss {
             return Err(Failure::TwoCopiesLost);
         }
         let archived = heard.iter().map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
@@ -102,8 +122,8 @@ impl<M: Machine> Startup<'_, M> {
             return Err(Failure::HistoryAhead);
         }
         self.copies.mirrors.committed_to_log = true;
-        let restore =
-            Restore::new(self.history.indexed(), self.copies.own().archived, replayed.archive.settled);
+        let archived = self.copies.store.archive_end(self.copies.key);
+        let restore = Restore::new(self.history.indexed(), archived, replayed.archive.settled);
         Ok(Stage::Restoring(Running::new(sealer, replayed, self.settings.sizes, now), log, restore))
     }
 

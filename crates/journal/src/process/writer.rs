@@ -27,6 +27,8 @@ pub struct Writer {
     pub lacks_copies: bool,
     /// See [`Journal::round_trip`].
     pub distance: Duration,
+    /// Another instance may take over without this one's noticing.
+    pub has_standbys: bool,
     gathering: Batch,
     last_begun_at: Time,
     in_flight: VecDeque<Commit>,
@@ -67,6 +69,7 @@ impl Writer {
             failure: None,
             lacks_copies: false,
             distance: Duration::ZERO,
+            has_standbys: false,
             gathering,
             last_begun_at: Time(0),
             in_flight,
@@ -185,6 +188,10 @@ impl Journal for Writer {
             commit.urgent_since.get_or_insert(self.now);
         }
         self.appended
+    }
+
+    fn read_barrier(&mut self) -> Position {
+        if self.has_standbys && self.is_all_sealed() { self.advance(Urgency::Now) } else { self.flush() }
     }
 
     fn committed(&self) -> Position {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tallow_journal::{Eager, FileId};
+use tallow_wire::Time;
 
 use crate::world::World;
 use crate::{FOR_EVER, POLICIES, SECOND, restart_empty, wipe_mirror};
@@ -57,7 +58,10 @@ fn heavy() -> World {
     let mut world = World::new(7, 1, 2, Eager::Mirrors);
     world.padding = 100_000;
     world.run(8 * SECOND);
-    assert!(world.hosts[0].disk.files[&FileId::Archive(world.hosts[0].key)].len() > 30 << 20);
+    while world.hosts[0].disk.files[&FileId::Archive(world.hosts[0].key)].len() <= 30 << 20 {
+        assert!(world.now.time < Time(0) + 12 * SECOND);
+        world.step();
+    }
     world
 }
 

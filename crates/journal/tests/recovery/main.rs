@@ -6,6 +6,7 @@ mod distance;
 mod host;
 mod limits;
 mod random;
+mod standbys;
 mod upgrades;
 mod world;
 

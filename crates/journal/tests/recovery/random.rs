@@ -13,7 +13,7 @@ use crate::world::World;
 type Files = BTreeMap<FileId, Vec<u8>>;
 
 /// `TALLOW_SEEDS=1000..5000` runs others.
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let Ok(text) = std::env::var("TALLOW_SEEDS") else { return 0..30 };
     let (first, end) = text.split_once("..").expect("TALLOW_SEEDS is FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
@@ -135,7 +135,7 @@ fn lose_a_disk(world: &mut World, (own_backup, mirror_backups): &(Files, Vec<Fil
 }
 
 /// Makes a disk old, empty or corrupt.
-fn spoil(files: &mut Files, backup: &Files, random: &mut ChaCha8Rng) {
+pub fn spoil(files: &mut Files, backup: &Files, random: &mut ChaCha8Rng) {
     match random.random_range(0..3) {
         0 => files.clone_from(backup),
         1 => files.clear(),

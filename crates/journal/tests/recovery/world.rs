@@ -10,8 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use tallow_journal::memory::MemoryHistory;
 use tallow_journal::{
     Eager, Entry, EntryKey, History, JournalSettings, JournalStatus, Mirror, Process, Service, Sizes,
+    StandbySettings,
 };
-use tallow_wire::{Conn, Endpoint, Now, SecretKey, Time, WallTime};
+use tallow_wire::{Conn, Endpoint, Now, PublicKey, SecretKey, Time, WallTime};
 
 use crate::chain::Chain;
 use crate::host::{Event, Host};
@@ -64,6 +65,8 @@ pub struct World {
     pub memory_bytes: u64,
     /// Processes that boot from now on cannot read a record.
     pub boots_older_program: bool,
+    /// The hosts that are instances, with their numbers.
+    pub instances: BTreeMap<usize, u8>,
     /// For each mirror, in the order of their arrival.
     in_transit: BTreeMap<usize, VecDeque<Transit>>,
     /// For each host, how much had been confirmed when it booted.
@@ -103,6 +106,7 @@ impl World {
             delays: BTreeMap::new(),
             memory_bytes: u64::MAX,
             boots_older_program: false,
+            instances: BTreeMap::new(),
             in_transit: BTreeMap::new(),
             owed: Vec::new(),
             wires: Vec::new(),
@@ -153,7 +157,10 @@ impl World {
     pub fn boot(&mut self, host: usize) {
         let journal = &self.journals[self.journal_of(host)];
         self.owed[host] = journal.confirmed.len();
-        let settings = JournalSettings { entropy: self.random.random(), ..journal.settings.clone() };
+        let standby = self.instances.get(&host);
+        let standby =
+            standby.map(|&instance| StandbySettings { instance, addresses: String::new(), yields: false });
+        let settings = JournalSettings { entropy: self.random.random(), standby, ..journal.settings.clone() };
         let mut chain = Chain::default();
         (chain.ballast_bytes, chain.is_older) = (self.ballast_bytes, self.boots_older_program);
         let index = journal.kept_index.clone().unwrap_or_default();
@@ -231,6 +238,9 @@ impl World {
                 self.hosts[host].with(self.now, |process, io| {
                     process.call(io, |chain, cx| chain.extend(cx, value, padding))
                 });
+            }
+            if self.status(host).standby.is_some_and(|it| it.is_standby) {
+                self.owed[host] = self.journals[self.journal_of(host)].confirmed.len();
             }
             self.hosts[host].step(self.now, &mut self.random);
             self.tally(host);
@@ -315,7 +325,9 @@ impl World {
         if !wanted || is_up || !from.is_awake(self.now) || !to.is_awake(self.now) {
             return;
         }
-        let keys: Vec<_> = self.hosts.iter().map(|host| host.key).collect();
+        let name =
+            |host: &Host<_>| host.key.of_instance(host.net.announced.as_ref().map_or(0, |it| it.number));
+        let keys: Vec<PublicKey> = self.hosts.iter().map(name).collect();
         self.disconnect(|wire| wire.mirror == mirror && keys[wire.host] == keys[host]);
         self.conns += 1;
         let conn = Conn(self.conns);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallow_net::{Receiver, Sockets, Transport, Woken};
-use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey};
+use tallow_wire::{Conn, Endpoint, Instance, NetEvent, Network, PublicKey};
 
 use super::cast::Cues;
 
@@ -113,6 +113,14 @@ impl Network for Distant {
 
     fn admit(&mut self, conn: Conn) {
         self.sockets.admit(conn);
+    }
+
+    fn announce(&mut self, instance: &Instance) {
+        self.sockets.announce(instance);
+    }
+
+    fn tell_instances_apart(&mut self) {
+        self.sockets.tell_instances_apart();
     }
 
     fn unsent(&self, conn: Conn) -> usize {

@@ -101,7 +101,7 @@ impl Fetch {
                 let rest = self.bytes.split_off(sound);
                 return Next::Groups(std::mem::replace(&mut self.bytes, rest));
             }
-            let all_heard = copies.mirrors.links.iter().all(|link| link.granted().is_some());
+            let all_heard = copies.mirrors.links.iter().all(|link| link.readable().is_some());
             let Some(source) = self.choose_source(copies, range.start) else {
                 return if all_heard { Next::Lost } else { Next::Pending };
             };
@@ -121,7 +121,7 @@ impl Fetch {
             }
             source.cancel_archive_reads();
             // One that only ends early is being refilled.
-            if source.granted().is_some_and(|copy| copy.archived > at || !is_cut_short) {
+            if source.readable().is_some_and(|copy| copy.archived > at || !is_cut_short) {
                 source.note_damage(range.start);
             }
             self.unsound.insert(source.mirror);
@@ -132,7 +132,7 @@ impl Fetch {
     /// The same as before, or else the nearest.
     fn choose_source<'a>(&mut self, copies: &'a mut Copies, offset: u64) -> Option<&'a mut Connection> {
         let holders = copies.mirrors.connections().filter(|to| {
-            to.granted().is_some_and(|copy| copy.archived > offset) && !self.unsound.contains(&to.mirror)
+            to.readable().is_some_and(|copy| copy.archived > offset) && !self.unsound.contains(&to.mirror)
         });
         let source = holders.min_by_key(|to| (Some(to.conn()) != self.source, to.pace.distance()))?;
         if self.source.replace(source.conn()) != Some(source.conn()) {

@@ -21,6 +21,12 @@ impl Restore {
         Self { reader: Reader::at(start), is_busy: false }
     }
 
+    /// Goes on from the end of the own file even if the index is further. If that end lies inside a group, the
+    /// archive will seem lost there.
+    pub fn resume(indexed: u64, archived: u64) -> Self {
+        Self { reader: Reader::at(indexed.min(archived)), is_busy: false }
+    }
+
     /// Does a round's share, and returns whether both reach to `settled`.
     pub fn step(
         &mut self,

@@ -1,0 +1,161 @@
+//! A standby: it keeps the archive and the history warm from the mirrors, and says when to start.
+//!
+//! It claims nothing and writes to no mirror. What follows is an ordinary start, so a wrong decision here costs time,
+//! and never a record.
+
+use std::time::Duration;
+
+use tallow_wire::{Time, earliest};
+
+use super::archive::Restore;
+use super::connection::Standing;
+use super::copies::Copies;
+use super::mirrors::Link;
+use super::recovery::{Hearing, quorum, reported};
+use super::startup::Startup;
+use crate::failure::Failure;
+use crate::log::Epoch;
+use crate::protocol::{MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
+use crate::seal::Sealer;
+use crate::{Io, Machine, StandbySettings};
+
+/// How long an instance that has stepped down leaves the journal to the others.
+const YIELD: Duration = Duration::from_secs(3);
+
+pub struct Standby {
+    /// It only opens groups.
+    sealer: Sealer,
+    /// Until the log has been read once, so that a program or a config that could not take over stops at once.
+    trial: Option<Hearing>,
+    /// The way to that length of the archive.
+    catching_up: Option<(Restore, u64)>,
+    /// The last attempt failed where the own file ends.
+    is_misaligned: bool,
+    pub is_warm: bool,
+    poll_at: Time,
+    retry_at: Time,
+    yields_until: Option<Time>,
+    is_first_instance: bool,
+    /// The token with which the mirrors were asked whether the journal is really vacant.
+    asked: Option<u64>,
+}
+
+impl Standby {
+    pub fn new(now: Time, sealer: Sealer, settings: &StandbySettings) -> Self {
+        Self {
+            sealer,
+            trial: Some(Hearing::default()),
+            catching_up: None,
+            is_misaligned: false,
+            is_warm: false,
+            poll_at: now,
+            retry_at: now,
+            yields_until: settings.yields.then_some(now + YIELD),
+            is_first_instance: settings.instance == 1,
+            asked: None,
+        }
+    }
+
+    /// Does a round's share, and returns whether this process is now to start.
+    pub fn step(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<bool, Failure> {
+        let now = io.now.time;
+        self.yields_until.take_if(|until| now >= *until);
+        if let Some(trial) = &mut self.trial
+            && trial.check(parts.copies, parts.settings, parts.machine)?
+        {
+            self.trial = None;
+        }
+        // The trial's download must not run into that of the start.
+        if self.trial.is_none() && self.should_start(parts.copies) {
+            for connection in parts.copies.mirrors.connections() {
+                connection.standing = Standing::Unclaimed;
+                connection.cancel_archive_reads();
+            }
+            return Ok(true);
+        }
+        self.catch_up(io, parts)?;
+        self.poll(now, parts.copies);
+        Ok(false)
+    }
+
+    fn poll(&mut self, now: Time, copies: &mut Copies) {
+        let archived = furthest_archive(copies);
+        let is_warm = self.trial.is_none() && copies.own().archived + MAX_WINDOW_BYTES >= archived;
+        let is_due = now >= self.poll_at || is_warm != self.is_warm;
+        if is_due {
+            (self.poll_at, self.is_warm) = (now + STANDBY_POLL, is_warm);
+        }
+        for connection in copies.mirrors.connections() {
+            if std::mem::replace(&mut connection.standing, Standing::Following) != Standing::Following
+                || is_due
+            {
+                connection.channel.queue(&Request::StandBy { is_warm });
+            }
+        }
+    }
+
+    fn catch_up(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<(), Failure> {
+        let Startup { copies, history, .. } = parts;
+        let (indexed, archived) = (history.indexed(), copies.store.archive_end(copies.key));
+        let end = furthest_archive(copies);
+        if self.catching_up.is_none() && indexed.min(archived) < end && io.now.time >= self.retry_at {
+            let from = if self.is_misaligned { 0 } else { archived };
+            self.catching_up = Some((Restore::resume(indexed, from), end));
+        }
+        if let Some((restore, end)) = &mut self.catching_up {
+            match restore.step(io.disk, copies, (*history, &self.sealer), *end) {
+                Ok(false) => {}
+                Ok(true) => (self.catching_up, self.is_misaligned) = (None, false),
+                // A mirror may also have been emptied since it reported, or be awaiting the primary's repair.
+                Err(Failure::ArchiveLost(offset)) => {
+                    tracing::warn!(offset, "no mirror's archive can be read here: trying again");
+                    copies.mirrors.connections().for_each(|connection| connection.damaged.clear());
+                    self.is_misaligned = offset < indexed;
+                    (self.catching_up, self.retry_at) = (None, io.now.time + STANDBY_POLL);
+                }
+                Err(failure) => return Err(failure),
+            }
+        }
+        if copies.own().summary() != copies.own().durable {
+            copies.store.flush(io.disk);
+        }
+        Ok(())
+    }
+
+    fn should_start(&mut self, copies: &mut Copies) -> bool {
+        if self.yields_until.is_some() {
+            return false;
+        }
+        let Some(heard) = quorum(&copies.mirrors.links, reported) else { return false };
+        let latest = heard.iter().map(|copy| copy.promised).fold(Epoch::default(), Epoch::max);
+        if copies.own().log().is_some_and(|own| own.epoch >= latest) {
+            // It was the last primary, so no other can be running.
+            return true;
+        }
+        let is_new = self.is_first_instance && heard.iter().flat_map(|copy| copy.log).all(|log| log.tip == 0);
+        let is_vacant = |since: u64| {
+            let reports = copies.mirrors.links.iter().filter_map(Link::report);
+            let agrees = |report: &Report| {
+                report.token >= since && report.presence.is_vacant && (is_new || report.durable.log.is_some())
+            };
+            // Without any two of its mirrors a primary cannot commit, even if it runs.
+            reports.filter(agrees).count() >= 2
+        };
+        match self.asked {
+            _ if !is_vacant(0) => self.asked = None,
+            Some(token) => return is_vacant(token),
+            // A mirror that has hung since it said so would leave the start waiting, with the primary fenced.
+            None => self.asked = Some(copies.mirrors.ask_again()),
+        }
+        false
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let is_busy = self.catching_up.as_ref().is_some_and(|(restore, _)| restore.is_busy);
+        earliest([is_busy.then_some(Time(0)), Some(self.poll_at), self.yields_until])
+    }
+}
+
+fn furthest_archive(copies: &Copies) -> u64 {
+    copies.mirrors.links.iter().filter_map(Link::readable).map(|copy| copy.archived).max().unwrap_or(0)
+}

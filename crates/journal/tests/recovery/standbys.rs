@@ -1,0 +1,222 @@
+//! A primary and its standby. The world checks that they never confirm different things.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tallow_journal::{Eager, FileId, is_fenced};
+use tallow_wire::Time;
+
+use crate::random::{seeds, spoil};
+use crate::world::World;
+use crate::{FOR_EVER, SECOND, wipe_mirror};
+
+/// Host 0 is the primary, and host 1 its warm standby.
+pub fn pair(seed: u64, mirrors: usize) -> World {
+    let mut world = World::new(seed, 1, mirrors, Eager::Mirrors);
+    world.kill(0);
+    world.add_host(0);
+    world.instances = [(0, 1), (1, 2)].into();
+    (0..2).for_each(|host| world.boot(host));
+    world.run(5 * SECOND);
+    assert!(world.is_ready(0) && can_take_over(&world, 0) && can_take_over(&world, 1));
+    world
+}
+
+pub fn can_take_over(world: &World, host: usize) -> bool {
+    world.status(host).standby.is_some_and(|standby| standby.can_take_over)
+}
+
+pub fn time_until_ready(world: &mut World, host: usize) -> Duration {
+    let began = world.now.time;
+    while !world.is_ready(host) {
+        world.step();
+        assert!(
+            world.now.time < began + 60 * SECOND,
+            "{:?} {:?}",
+            world.status(host),
+            world.hosts[host].halted
+        );
+    }
+    world.now.time.since(began)
+}
+
+#[test]
+fn a_standby_takes_over_from_a_silent_primary_which_comes_back_as_the_standby() {
+    let mut world = pair(1, 2);
+    for (old, new) in [(0, 1), (1, 0), (0, 1)] {
+        world.hosts[old].paused_until = FOR_EVER;
+        assert!(time_until_ready(&mut world, new) < Duration::from_millis(1_300));
+        world.run(SECOND);
+        world.hosts[old].paused_until = Time(0);
+        world.run(SECOND);
+        assert!(world.hosts[old].halted.as_deref().is_some_and(is_fenced));
+        let (epoch, confirmed) = (world.status(new).epoch, world.confirmed());
+        world.boot(old);
+        world.run(5 * SECOND);
+        assert!(can_take_over(&world, new) && !world.is_ready(old));
+        assert!(world.status(new).epoch == epoch && world.confirmed() > confirmed + 300);
+    }
+}
+
+#[test]
+fn a_primary_that_exits_is_replaced_without_the_wait() {
+    let mut world = pair(2, 2);
+    world.kill(0);
+    assert!(time_until_ready(&mut world, 1) < Duration::from_millis(400));
+}
+
+#[test]
+fn a_standby_holds_the_archive_before_it_is_needed() {
+    let mut world = pair(3, 2);
+    world.load = 0.0;
+    world.run(3 * SECOND);
+    let archive = |host: usize| &world.hosts[host].disk.files[&FileId::Archive(world.hosts[0].key)];
+    assert!(archive(1).len() > 10_000 && archive(1) == archive(0));
+}
+
+#[test]
+fn trouble_at_the_mirrors_or_an_idle_primary_causes_no_takeover() {
+    let mut world = pair(4, 2);
+    let epoch = world.status(0).epoch;
+    let troubles: [fn(&mut World); 6] = [
+        |world| world.load = 0.0,
+        |world| world.mirrors.iter_mut().for_each(|mirror| mirror.paused_until = world.now.time + 4 * SECOND),
+        |world| world.hosts[0].paused_until = world.now.time + Duration::from_millis(600),
+        |world| (0..2).for_each(|mirror| (world.kill_mirror(mirror), world.boot_mirror(mirror)).1),
+        |world| wipe_mirror(world, 1),
+        |world| world.cut(0, 0),
+    ];
+    for trouble in troubles {
+        trouble(&mut world);
+        world.run(12 * SECOND);
+        assert!(world.is_ready(0) && world.status(0).epoch == epoch);
+    }
+}
+
+#[test]
+fn a_standby_waits_while_a_mirror_is_down_or_empty_and_the_primary_can_come_back() {
+    for is_emptied in [false, true] {
+        let mut world = pair(5, 2);
+        world.kill_mirror(0);
+        world.run(SECOND);
+        assert!(!can_take_over(&world, 0) && !can_take_over(&world, 1));
+        world.kill(0);
+        if is_emptied {
+            wipe_mirror(&mut world, 0);
+        }
+        world.run(6 * SECOND);
+        assert!(world.status(1).standby.is_some_and(|it| it.is_standby));
+        if !is_emptied {
+            wipe_mirror(&mut world, 0);
+        }
+        world.boot(0);
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn with_three_mirrors_a_takeover_needs_only_two() {
+    let mut world = pair(6, 3);
+    world.mirrors[1].paused_until = FOR_EVER;
+    world.hosts[0].paused_until = FOR_EVER;
+    assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
+}
+
+#[test]
+fn a_primary_that_was_replaced_unawares_passes_no_read_barrier() {
+    let mut world = pair(7, 2);
+    let passes = |world: &mut World| {
+        let call = |barrier: bool, world: &mut World| {
+            let now = world.now;
+            let read = |_: &mut _, cx: &mut tallow_journal::Context<'_>| {
+                if barrier { cx.journal.read_barrier() } else { cx.journal.committed() }
+            };
+            world.hosts[0].with(now, |process, io| process.call(io, read)).flatten().unwrap()
+        };
+        let barrier = call(true, world);
+        world.run(2 * SECOND);
+        call(false, world) >= barrier
+    };
+    world.load = 0.0;
+    world.run(SECOND);
+    assert!(passes(&mut world));
+    (0..2).for_each(|mirror| world.cut(0, mirror));
+    time_until_ready(&mut world, 1);
+    assert!(!passes(&mut world));
+}
+
+#[test]
+fn a_standby_that_could_not_read_the_log_stops_at_once_and_fences_nothing() {
+    let mut world = pair(8, 2);
+    world.kill(1);
+    world.boots_older_program = true;
+    world.boot(1);
+    crate::expect_halt(&mut world, 1, "cannot be replayed");
+    assert!(world.is_ready(0));
+}
+
+#[test]
+fn nothing_confirmed_is_lost_under_random_takeovers() {
+    for seed in seeds() {
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");
+    }
+}
+
+fn run(seed: u64) {
+    let mut world = pair(seed, [2, 2, 3][seed as usize % 3]);
+    for _ in 0..5 {
+        for _ in 0..world.random.random_range(1..10) {
+            strike(&mut world);
+            let longest = [30, 300, 2_000][world.random.random_range(0..3)];
+            let span = world.random.random_range(0..longest);
+            world.run(Duration::from_millis(span));
+            restart_fenced(&mut world);
+        }
+        let primary = heal(&mut world);
+        let host = [primary, 1 - primary][world.random.random_range(0..2)];
+        world.kill(host);
+        spoil(&mut world.hosts[host].disk.files, &Default::default(), &mut world.random);
+        world.boot(host);
+        heal(&mut world);
+    }
+}
+
+fn strike(world: &mut World) {
+    let (host, mirror) = (world.random.random_range(0..2), world.random.random_range(0..world.mirrors.len()));
+    let until = world.now.time + Duration::from_millis(world.random.random_range(0..2_500));
+    match world.random.random_range(0..8) {
+        0 | 1 => world.hosts[host].paused_until = until,
+        2 => world.mirrors[mirror].paused_until = until,
+        3 => world.cut(host, mirror),
+        4 => (0..world.mirrors.len()).for_each(|mirror| world.cut(host, mirror)),
+        5 => world.cuts.clear(),
+        6 => (world.kill_mirror(mirror), world.boot_mirror(mirror)).1,
+        _ => (world.kill(host), world.boot(host)).1,
+    }
+}
+
+fn restart_fenced(world: &mut World) {
+    for host in 0..2 {
+        if let Some(cause) = &world.hosts[host].halted {
+            assert!(is_fenced(cause), "{cause}");
+            world.boot(host);
+        }
+    }
+}
+
+/// Returns the primary, once it confirms and has a standby.
+fn heal(world: &mut World) -> usize {
+    world.cuts.clear();
+    for _ in 0..20 {
+        let confirmed = world.confirmed();
+        world.run(3 * SECOND);
+        restart_fenced(world);
+        let is_well = |host: &usize| world.status(*host).mirrors.iter().all(|mirror| mirror.caught_up);
+        let primary =
+            (0..2).filter(is_well).find(|host| world.is_ready(*host) && can_take_over(world, *host));
+        if let Some(primary) = primary.filter(|_| world.confirmed() > confirmed) {
+            return primary;
+        }
+    }
+    panic!("no progress: {:?}", [world.status(0), world.status(1)]);
+}
