@@ -109,8 +109,12 @@ fn rejoin_after(harm: fn(&Path)) {
             ),
         )
     };
-    let [first, second, third] = [0, 1, 2].map(machine);
-    wait_for("the start", || dir.join("run1/drill/start").exists());
+    let mut launchers = [0, 1, 2].map(machine);
+    wait_for("the start", || {
+        launchers.iter_mut().for_each(Launcher::assert_running);
+        dir.join("run1/drill/start").exists()
+    });
+    let [first, second, third] = launchers;
     sleep(Duration::from_secs(4));
     drop(second);
     wait_for("the machine to die", || processes_in(&dir.join("run1")) == 0);

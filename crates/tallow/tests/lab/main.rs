@@ -55,6 +55,17 @@ impl Launcher {
             .unwrap();
     }
 
+    /// Fails with what it printed, if it has stopped.
+    #[track_caller]
+    fn assert_running(&mut self) {
+        if let Some(child) = self.0.take_if(|child| child.try_wait().unwrap().is_some()) {
+            panic!(
+                "the launcher stopped: {}",
+                String::from_utf8_lossy(&child.wait_with_output().unwrap().stderr)
+            );
+        }
+    }
+
     #[track_caller]
     fn finish(mut self) -> String {
         succeeded(self.0.take().unwrap().wait_with_output().unwrap())
@@ -71,7 +82,7 @@ impl Drop for Launcher {
 }
 
 #[track_caller]
-fn wait_for(what: &str, holds: impl Fn() -> bool) {
+fn wait_for(what: &str, mut holds: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting for {what}");
