@@ -55,7 +55,7 @@ groups:
   - name: tallow-health
     rules:
       - alert: TallowNodeDown
-        expr: up{job="tallow"} == 0 or tallow_ready == 0
+        expr: up{job="tallow"} == 0 or (tallow_ready == 0 unless tallow_standby == 1)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -66,6 +66,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Mirror {{ $labels.mirror }} is down or behind, so the journal has one copy fewer"
+      - alert: TallowNoStandby
+        expr: tallow_takeover_possible == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "No standby could take over {{ $labels.instance }} now"
       - alert: TallowCommitsSlow
         expr: tallow_commit_lag_seconds > 0.1
         for: 2m

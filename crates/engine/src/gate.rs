@@ -40,9 +40,9 @@ impl Gate {
         self.held.hold(until, item);
     }
 
-    /// A reply may show any of the node's state, so it waits until all of that is durable.
+    /// A reply may show any of the node's state, so it waits until all of that is durable, and known to be current.
     pub fn reply(&mut self, cx: &mut Context<'_>, ticket: Ticket, reply: Result<Reply, Refusal>) {
-        self.output(cx, Output::Reply(ticket, reply));
+        self.hold(cx.journal.read_barrier(), Held::Output(Box::new(Output::Reply(ticket, reply))));
     }
 
     pub fn output(&mut self, cx: &mut Context<'_>, output: Output) {

@@ -28,6 +28,7 @@ pub struct Hub {
     /// Accounts, and how many of their lines have yet to be searched for a former operator's keys.
     pub(crate) to_import: Vec<(PublicKey, u64)>,
     journal: JournalStatus,
+    is_handing_over: bool,
     halted: Option<String>,
 }
 
@@ -35,7 +36,17 @@ impl Hub {
     pub fn new(settings: Settings) -> Result<Self, SettingsError> {
         settings.check()?;
         let (name, ledger, sessions, budgets, to_import, journal) = Default::default();
-        Ok(Self { settings, name, ledger, sessions, budgets, to_import, journal, halted: None })
+        Ok(Self {
+            settings,
+            name,
+            ledger,
+            sessions,
+            budgets,
+            to_import,
+            journal,
+            is_handing_over: false,
+            halted: None,
+        })
     }
 
     /// With a name, the hub takes no money in an asset that is too long to make a method with it.
@@ -46,6 +57,11 @@ impl Hub {
     /// What the operator is told until the next call.
     pub fn note_journal(&mut self, status: JournalStatus) {
         self.journal = status;
+    }
+
+    /// It takes no more work, and waits for its process to step down.
+    pub fn is_handing_over(&self) -> bool {
+        self.is_handing_over
     }
 
     /// As it is in memory, which may be ahead of the disk.
@@ -99,7 +115,8 @@ impl Hub {
     }
 
     fn on_frame(&mut self, cx: &mut Context<'_>, conn: Conn, bytes: &[u8]) {
-        let Some(caller) = self.sessions.caller(conn) else { return };
+        // What goes unanswered is sent again to the successor.
+        let Some(caller) = self.sessions.caller(conn).filter(|_| !self.is_handing_over) else { return };
         if !self.allowance(conn, caller).take_frame(cx.now.time, bytes.len()) {
             return self.sessions.dismiss(cx, conn);
         }
@@ -143,8 +160,10 @@ impl Hub {
             Request::Statement { account, .. } if role != Role::Operator && *account != caller => {
                 Err(Refusal::NotAllowed)
             }
-            Request::Status | Request::DepositFor(_) if role != Role::Operator => Err(Refusal::NotAllowed),
-            Request::Status | Request::Report(_) => Ok(()),
+            Request::Status | Request::DepositFor(_) | Request::HandOver { .. } if role != Role::Operator => {
+                Err(Refusal::NotAllowed)
+            }
+            Request::Status | Request::Report(_) | Request::HandOver { .. } => Ok(()),
             // Only a connection's first change of caller costs anything, and no lag may leave a tool a stranger.
             Request::ActFor { key, .. } if *key == caller => Ok(()),
             Request::ActFor { .. } => {
@@ -199,6 +218,11 @@ impl Hub {
                 })
             }
             Request::Ping => Reply::Pong,
+            Request::HandOver { instance } => {
+                self.is_handing_over =
+                    self.journal.standby.is_some_and(|it| it.instance == instance && it.can_take_over);
+                Reply::Done
+            }
             Request::Status => Reply::Status(self.journal.clone()),
             Request::Balances { account, after } => {
                 Reply::Balances(self.ledger.balances_after(account, after).take(PAGE).collect())

@@ -220,6 +220,10 @@ pub enum Request {
     /// Operator only. A repeat books nothing more, and tells the deposit's fate by then.
     DepositFor(CustomerDeposit),
     Report(DepositReport),
+    /// Operator only. The hub steps down for its standby, if it is this instance. So a repeat does not unseat the next.
+    HandOver {
+        instance: u8,
+    },
 }
 
 impl Request {

@@ -214,6 +214,9 @@ impl Sessions {
 
     /// The connection's news goes first.
     pub fn answer(&mut self, cx: &mut Context<'_>, conn: Conn, ledger: &Ledger, id: u64, reply: Reply) {
+        if !matches!(reply, Reply::Pong) {
+            cx.journal.read_barrier();
+        }
         self.push(cx, conn, ledger);
         self.send_when_durable(cx, conn, Kind::Answer, &FromHub::Answer { id, reply });
     }

@@ -34,7 +34,8 @@ declare namespace Api {
     owed_in_payouts: Amount;
     short: boolean;
   };
-  type Journal = { mirrors: { connected: boolean; caught_up: boolean }[] };
+  type Standby = { instance: number; warm_standbys: number; can_take_over: boolean };
+  type Journal = { mirrors: { connected: boolean; caught_up: boolean }[]; standby?: Standby | null };
   type Notice = {
     at: number;
     type: string;

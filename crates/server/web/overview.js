@@ -78,7 +78,7 @@ export async function showOverview(status) {
 }
 
 /** @param {Api.Status} status @param {Api.Peer[] | undefined} peers @param {Api.Journal} journal */
-function tiles(status, peers, { mirrors }) {
+function tiles(status, peers, { mirrors, standby }) {
   const { payments_complete: complete, payments_incomplete: incomplete } = status.traffic;
   const losing = peers?.flatMap((peer) => peer.lanes).filter((lane) => Number(lane.loss) > 0).length;
   const good = mirrors.filter((mirror) => mirror.connected && mirror.caught_up).length;
@@ -111,7 +111,14 @@ function tiles(status, peers, { mirrors }) {
       mirrors.length ? `${good} of ${mirrors.length} mirrors caught up` : "no mirrors",
       good < mirrors.length ? "warn" : "plain",
     ),
+    ...(standby ? [standbyTile(standby)] : []),
   ];
+}
+
+/** @param {Api.Standby} standby */
+function standbyTile({ instance, warm_standbys: ready, can_take_over: possible }) {
+  const note = `instance ${instance}; a takeover is ${possible ? "possible" : "not possible"}`;
+  return tile("Standbys ready", figure(ready), note, possible ? "plain" : "warn");
 }
 
 /** @param {Api.Status} status */

@@ -11,6 +11,7 @@ mod serve;
 mod setup;
 #[cfg(feature = "lab")]
 mod sim;
+mod standby;
 mod sum;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -45,6 +46,8 @@ enum Command {
     InitHub(setup::InitHub),
     /// Write a new mirror's key and config
     InitMirror(setup::InitMirror),
+    /// Write the folder of a standby for a node or hub, and name it in the config
+    InitStandby(setup::InitStandby),
     /// Print the invite of a node or hub
     Invite(setup::ConfigFile),
     /// Run a node
@@ -74,6 +77,7 @@ impl Command {
             Self::Init(init) => init.run(),
             Self::InitHub(init) => init.run(),
             Self::InitMirror(init) => init.run(),
+            Self::InitStandby(init) => init.run(),
             Self::Invite(file) => output::print(setup::invite_in(&file.config)?),
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),

@@ -1,27 +1,40 @@
 //! A client of the API, for the command line, drills and tests.
 
+mod instances;
+
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::{Body, Certificate, Method as Verb, RequestBuilder, Response, Url, header};
+use reqwest::{Body, Certificate, Method as Verb, RequestBuilder, Response, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_engine::{Mode, Payment, Quote};
 use tallow_money::{Method, Name, Total};
+use tokio::time::{sleep, timeout};
 
+use self::instances::Instances;
 use super::batch::NDJSON;
 use super::lines::{Lines, write_line};
 use super::payments::Enquiry;
 use super::payments::pending::{MAX_PAGE, PendingPage};
-use super::{ApiError, Destination, NewPayment, Outcome, Problem};
+use super::{ApiError, Cause, Destination, NewPayment, Outcome, Problem};
 use crate::fetch::client_builder;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the node's own limit, so that no request races with the node closing its connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const LINES_AT_ONCE: usize = 1024;
+/// After this long without an answer, the node's other instances are asked whether they have taken over.
+const SUSPICION: Duration = Duration::from_millis(500);
+/// How long a request that has failed at one instance waits for any to serve.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A request is sent this many times at most.
+const MAX_TRIES: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -34,22 +47,34 @@ pub enum ClientError {
     Malformed(#[from] serde_json::Error),
     #[error("{0:?} is not the URL of an API, such as http://127.0.0.1:7770")]
     Url(String),
+    /// The request may or may not have taken effect.
+    #[error("another instance of the node has taken over")]
+    Replaced,
+}
+
+impl ClientError {
+    fn is_outage(&self) -> bool {
+        matches!(self, Self::Network(_) | Self::Refused(Problem { code: Cause::Unavailable, .. }))
+    }
 }
 
 /// Cheap to clone. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
-    base: Url,
+    instances: Arc<Instances>,
     token: String,
     timeout: Option<Duration>,
 }
 
 impl Client {
     /// An `https` node is checked against the system's roots.
+    ///
+    /// For a node with standbys, `base` has each instance's URL, with commas between them. A request that one leaves
+    /// unanswered is sent again to the one that takes over.
     pub fn new(base: &str, token: &str) -> Result<Self, ClientError> {
         // Loading those takes milliseconds and memory, and a drill makes thousands of plain clients.
-        Self::with_roots(base, token, base.starts_with("http:").then(Vec::new))
+        Self::with_roots(base, token, (!base.contains("https:")).then(Vec::new))
     }
 
     /// For a node whose certificate is its own, or comes from its operator's own authority.
@@ -58,13 +83,12 @@ impl Client {
     }
 
     fn with_roots(base: &str, token: &str, roots: Option<Vec<Certificate>>) -> Result<Self, ClientError> {
-        let url = Url::parse(base).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-        let base = url.ok_or_else(|| ClientError::Url(base.into()))?;
+        let instances = Arc::new(Instances::parse(base)?);
         let mut http = client_builder().connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(IDLE_TIMEOUT);
         if let Some(roots) = roots {
             http = http.tls_certs_only(roots);
         }
-        Ok(Self { http: http.build()?, base, token: token.into(), timeout: None })
+        Ok(Self { http: http.build()?, instances, token: token.into(), timeout: None })
     }
 
     /// The same node, but a request that has no whole answer after `timeout` ends in [`ClientError::Network`].
@@ -74,7 +98,7 @@ impl Client {
 
     /// A `path` starts with `/`, and may have a query. `T` is `()` for a route that answers with no content.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        call(self.request(Verb::GET, path)).await
+        self.call(Verb::GET, path, Ok).await
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -82,7 +106,7 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        call(with_json(self.request(Verb::POST, path), body)?).await
+        self.call(Verb::POST, path, |request| with_json(request, body)).await
     }
 
     pub async fn put<T: DeserializeOwned>(
@@ -90,11 +114,11 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        call(with_json(self.request(Verb::PUT, path), body)?).await
+        self.call(Verb::PUT, path, |request| with_json(request, body)).await
     }
 
     pub async fn delete(&self, path: &str) -> Result<(), ClientError> {
-        call(self.request(Verb::DELETE, path)).await
+        self.call(Verb::DELETE, path, Ok).await
     }
 
     /// For a whole payment.
@@ -116,8 +140,9 @@ impl Client {
         amount: impl Into<Total>,
         mode: Mode,
     ) -> Result<Quote, ClientError> {
-        let request = self.request(Verb::GET, &format!("/v1/accounts/{account}/quote"));
-        call(request.query(&Enquiry { from, to, amount: amount.into(), mode })).await
+        let enquiry = Enquiry { from, to, amount: amount.into(), mode };
+        self.call(Verb::GET, &format!("/v1/accounts/{account}/quote"), |request| Ok(request.query(&enquiry)))
+            .await
     }
 
     /// Waits up to 40 s for the payment to end.
@@ -160,26 +185,92 @@ impl Client {
         wait_s: Option<u32>,
         payments: P,
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<P>, ClientError> {
-        let body = payments.ready_chunks(LINES_AT_ONCE).map(|burst| {
+        if self.instances.are_several() {
+            self.get::<()>("/ready").await?;
+        }
+        let (turn, unanswered) = (self.instances.turn(), Arc::new(AtomicUsize::new(0)));
+        let sent = unanswered.clone();
+        let body = payments.ready_chunks(LINES_AT_ONCE).map(move |burst| {
+            sent.fetch_add(burst.len(), Relaxed);
             let mut text = Vec::with_capacity(256 * burst.len());
             burst.iter().for_each(|payment| write_line(&mut text, payment));
             Ok::<_, Infallible>(text)
         });
-        let request =
-            self.request(Verb::POST, &format!("/v1/accounts/{account}/batches")).query(&[("wait_s", wait_s)]);
-        let response =
-            send(request.header(header::CONTENT_TYPE, NDJSON).body(Body::wrap_stream(body))).await?;
+        let request = self
+            .request(turn, Verb::POST, &format!("/v1/accounts/{account}/batches"))
+            .query(&[("wait_s", wait_s)]);
+        let request = send(request.header(header::CONTENT_TYPE, NDJSON).body(Body::wrap_stream(body)));
+        let response = tokio::select! {
+            response = request => response?,
+            () = self.replaced(turn, || true) => return Err(ClientError::Replaced),
+        };
+        let chunks = stream::try_unfold(
+            (response, self.clone(), unanswered.clone()),
+            move |mut state| async move {
+                let (response, client, unanswered) = &mut state;
+                let chunk = tokio::select! {
+                    biased;
+                    chunk = response.chunk() => chunk?,
+                    () = client.replaced(turn, || unanswered.load(Relaxed) > 0) => return Err(ClientError::Replaced),
+                };
+                Ok(chunk.map(|chunk| (chunk, state)))
+            },
+        );
         let mut lines = Lines::default();
-        Ok(response.bytes_stream().flat_map(move |chunk| {
-            let broken = chunk.map(|chunk| lines.push(&chunk)).err().map(|error| Err(error.into()));
-            let outcomes = std::iter::from_fn(|| lines.pop()).map(|line| Ok(serde_json::from_slice(&line)?));
+        Ok(Box::pin(chunks).flat_map(move |chunk| {
+            let broken = chunk.map(|chunk| lines.push(&chunk)).err().map(Err);
+            let outcomes = std::iter::from_fn(|| lines.pop()).map(|line| {
+                unanswered.fetch_sub(1, Relaxed);
+                Ok(serde_json::from_slice(&line)?)
+            });
             stream::iter(outcomes.chain(broken).collect::<Vec<_>>())
         }))
     }
 
-    fn request(&self, verb: Verb, path: &str) -> RequestBuilder {
-        let base = self.base.as_str().trim_end_matches('/');
-        let request = self.http.request(verb, format!("{base}{path}")).bearer_auth(&self.token);
+    /// Returns if the instance of `turn` keeps a caller waiting, and another is found to serve.
+    async fn replaced(&self, turn: usize, is_waiting: impl Fn() -> bool) {
+        if !self.instances.are_several() {
+            return std::future::pending().await;
+        }
+        sleep(SUSPICION).await;
+        while !is_waiting() {
+            sleep(SUSPICION).await;
+        }
+        self.instances.successor(&self.http, turn).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        verb: Verb,
+        path: &str,
+        complete: impl Fn(RequestBuilder) -> Result<RequestBuilder, ClientError>,
+    ) -> Result<T, ClientError> {
+        let mut error = ClientError::Replaced;
+        for _ in 0..MAX_TRIES {
+            let turn = self.instances.turn();
+            let request = complete(self.request(turn, verb.clone(), path))?;
+            error = tokio::select! {
+                answer = call(request) => match answer {
+                    Err(error) if error.is_outage() && self.instances.are_several() => error,
+                    answer => return answer,
+                },
+                () = self.replaced(turn, || true) => continue,
+            };
+            let any_serves = async {
+                tokio::select! {
+                    () = self.instances.successor(&self.http, turn) => {}
+                    _ = self.instances.ready(&self.http, turn) => {}
+                }
+            };
+            if timeout(TAKEOVER_TIMEOUT, any_serves).await.is_err() {
+                break;
+            }
+        }
+        Err(error)
+    }
+
+    fn request(&self, turn: usize, verb: Verb, path: &str) -> RequestBuilder {
+        let request = self.http.request(verb, self.instances.url(turn, path)).bearer_auth(&self.token);
         self.timeout.into_iter().fold(request, RequestBuilder::timeout)
     }
 }

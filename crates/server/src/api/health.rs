@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Reply, Request, Status};
+use tallow_engine::{Refusal, Reply, Request, Status};
 use tallow_journal::JournalStatus;
 use tokio::time::sleep;
 use utoipa::ToSchema;
@@ -52,7 +52,11 @@ impl Api {
         };
         tokio::select! {
             biased;
-            reply = self.node.ask_for(party, request) => Ok(reply??),
+            reply = self.node.ask_for(party, request) => match reply? {
+                // So that a client goes to the successor, instead of trying here again.
+                Err(Refusal::Busy(_)) if self.is_handing_over.load(Relaxed) => Err(handing_over()),
+                reply => Ok(reply?),
+            },
             stalled = stall => Err(stalled),
         }
     }
@@ -61,10 +65,34 @@ impl Api {
     pub(super) async fn check_ready(&self) -> Result<(), ApiError> {
         let journal = self.journal.ask(()).await.unwrap_or_default();
         let cause = match (self.node.ready(), &journal.waiting_for) {
+            (Ok(()), _) if self.is_handing_over.load(Relaxed) => return Err(handing_over()),
+            (Err(_), _) if journal.standby.is_some_and(|it| it.is_standby) => {
+                Some("this instance is a standby".into())
+            }
             (Err(_), Some(what)) => Some(format!("the node is starting, and waiting for {what}")),
             (ready, _) => ready.map(|()| obstacle(&journal))?,
         };
         cause.map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+    }
+
+    /// For an answer that does not come from the engine. It fails at a primary that has been replaced unawares.
+    pub(super) async fn check_current(&self) -> Result<(), ApiError> {
+        if self.journal.ask(()).await.is_ok_and(|journal| journal.standby.is_some()) {
+            self.ask(Request::Routes).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn hand_over(&self, instance: u8) -> Result<(), ApiError> {
+        let standby = self.journal.ask(()).await?.standby;
+        if standby.is_some_and(|it| it.instance != instance || it.is_standby) {
+            return Ok(());
+        }
+        if !standby.is_some_and(|it| it.can_take_over) {
+            return Err(ApiError::invalid("no standby is ready to take over: see `tallow status`"));
+        }
+        self.is_handing_over.store(true, Relaxed);
+        Ok(self.handover.ask(()).await?)
     }
 
     /// While nothing commits, its counts may include work that is not durable.
@@ -86,7 +114,9 @@ impl Api {
         let hubs =
             status.hub_accounts.iter().filter(|account| !account.hub_up).map(|account| account.method.hub());
         let hubs = BTreeSet::from_iter(hubs).into_iter().map(|hub| format!("hub {hub} is down"));
-        let problems = obstacle(&journal).into_iter().chain(mirrors).chain(hubs).collect();
+        let standby =
+            journal.standby.filter(|it| !it.can_take_over).map(|_| "no standby could take over now".into());
+        let problems = obstacle(&journal).into_iter().chain(mirrors).chain(standby).chain(hubs).collect();
         Ok(Health { status, journal, problems })
     }
 
@@ -96,6 +126,13 @@ impl Api {
         let cause = obstacle(&journal).filter(|_| journal.lag >= patience);
         cause.map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
     }
+}
+
+fn handing_over() -> ApiError {
+    ApiError::new(
+        Cause::Unavailable,
+        "the node is handing over: ask its standby, with the same idempotency key",
+    )
 }
 
 fn only_reads(request: &Request) -> bool {

@@ -57,6 +57,7 @@ async fn history(
     }
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
+    api.check_current().await?;
     let share = api.shares.of(name);
     let turn = share.disk_reads.clone().acquire_owned().await;
     let read = tokio::task::spawn_blocking(move || {

@@ -46,7 +46,7 @@ pub use error::{Cause, Problem};
 pub use health::Health;
 pub use history::HistoryPage;
 pub use new_payment::{Destination, NewPayment};
-pub use operator::{Capital, Fee, Freeze, WriteOff};
+pub use operator::{Capital, Fee, Freeze, Handover, WriteOff};
 pub(crate) use settings::ApiSettings;
 
 use crate::directory::Directory;
@@ -63,6 +63,8 @@ pub(crate) struct Api {
     pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
     status: Handle<(), Option<Status>>,
+    handover: Handle<(), ()>,
+    is_handing_over: AtomicBool,
     was_stalled: AtomicBool,
     history: HistoryReader,
     events: Events,
@@ -140,7 +142,7 @@ pub(crate) async fn serve(
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, status, events, history, rounds } = access;
+    let NodeAccess { node, journal, status, handover, events, history, rounds } = access;
     let listener = listener::Listener::new(listener, settings.clone())?;
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
     let (streams, directory): (_, Arc<Directory>) = Default::default();
@@ -152,6 +154,8 @@ pub(crate) async fn serve(
         node,
         journal,
         status,
+        handover,
+        is_handing_over: AtomicBool::new(false),
         was_stalled: AtomicBool::new(false),
         history,
         events,

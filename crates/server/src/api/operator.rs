@@ -46,12 +46,20 @@ pub fn routes() -> Routes {
         .routes(routes!(adjust))
         .routes(routes!(feed))
         .routes(routes!(drain))
+        .routes(routes!(hand_over))
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Freeze {
     pub frozen: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Handover {
+    /// The one that is to step down. Any other does nothing, so a repeat does not unseat the next primary.
+    pub instance: u8,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -103,6 +111,7 @@ async fn health() -> StatusCode {
 #[utoipa::path(get, path = "/ready", security(()), responses((status = NO_CONTENT)))]
 async fn ready(State(api): Shared) -> Done {
     api.check_ready().await?;
+    api.check_current().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -306,4 +315,11 @@ async fn feed(_: Operator, State(api): Shared, body: Body) -> Result<Response, A
 #[utoipa::path(post, path = "/v1/drain", responses((status = NO_CONTENT)))]
 async fn drain(_: Operator, State(api): Shared) -> Done {
     api.order(Request::Drain).await
+}
+
+/// Drains the node, and makes its standby the primary. It answers at once, and is refused if no standby is ready
+#[utoipa::path(post, path = "/v1/handover", request_body = Handover, responses((status = NO_CONTENT)))]
+async fn hand_over(_: Operator, State(api): Shared, Json(Handover { instance }): Json<Handover>) -> Done {
+    api.hand_over(instance).await?;
+    Ok(StatusCode::NO_CONTENT)
 }

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_journal::Eager;
 use tallow_money::Name;
-use tallow_wire::{Endpoint, PublicKey};
+use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey};
 
 pub use fault::Fault;
 pub use fixed::Fixed;
@@ -66,8 +66,11 @@ pub struct ProcessConfig {
     /// The folder of the journal and the history.
     pub data: PathBuf,
     pub listen: SocketAddr,
-    /// The `host:port` that invites name, where others cannot reach `listen` as it is written.
+    /// The `host:port` that invites name, where others cannot reach `listen` as it is written. With standbys it is
+    /// that of every instance, with commas between them.
     pub public_address: Option<String>,
+    /// Tells a primary and its standbys apart. Each has its own number, and any of them may be the primary.
+    pub instance: Option<u8>,
     /// Has no default, so that nobody runs on one disk without having said so.
     pub mirrors: Vec<Endpoint>,
     #[serde(default)]
@@ -89,6 +92,7 @@ impl ProcessConfig {
             data,
             listen,
             public_address: None,
+            instance: None,
             mirrors,
             eager,
             accept_loss: false,
@@ -100,8 +104,25 @@ impl ProcessConfig {
         (Fixed::default().and("process.key_file", &self.key_file))
             .and("process.data", &self.data)
             .and("process.listen", self.listen)
+            .and("process.instance", self.instance.map(|number| (number, &self.public_address)))
             .and("process.eager", self.eager)
             .and("process.longest_round_ms", self.longest_round_ms)
+    }
+
+    fn fault(&self) -> Option<Fault> {
+        let cause = match self.instance? {
+            number if !(1..=MAX_INSTANCES).contains(&number) => {
+                format!("instances are numbered from 1 to {MAX_INSTANCES}")
+            }
+            _ if self.mirrors.is_empty() => {
+                "a standby follows the journal at its mirrors, and there are none".into()
+            }
+            _ if self.public_address.is_none() => {
+                "with standbys, `public_address` must list every instance".into()
+            }
+            _ => return None,
+        };
+        Some(Fault::new(&["process", "instance"], cause))
     }
 
     pub fn longest_round(&self) -> Duration {
@@ -126,6 +147,9 @@ pub struct ApiConfig {
     /// Lets customers' payment pointers use plain HTTP, and name hosts on private networks and on this machine.
     #[serde(default)]
     pub private_pointers: bool,
+    /// The APIs of the node's other instances, which commands try when this one does not serve.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_urls: Vec<String>,
 }
 
 impl ApiConfig {
@@ -137,6 +161,7 @@ impl ApiConfig {
             tls: None,
             pointer_account: None,
             private_pointers: false,
+            other_urls: Vec::new(),
         }
     }
 }
@@ -212,8 +237,15 @@ pub trait Config: Serialize + DeserializeOwned {
 impl Config for NodeConfig {
     fn fixed(&self) -> Fixed {
         let Self { process, api, feed: _, webhooks: _, node: _ } = self;
-        let ApiConfig { listen, tls, private_pointers, admin_token: _, read_token: _, pointer_account: _ } =
-            api;
+        let ApiConfig {
+            listen,
+            tls,
+            private_pointers,
+            admin_token: _,
+            read_token: _,
+            pointer_account: _,
+            other_urls: _,
+        } = api;
         (process.fixed())
             .and("api.listen", listen)
             .and("whether api.tls is set", tls.is_some())
@@ -225,7 +257,7 @@ impl Config for NodeConfig {
             let place = ["webhooks", name.as_str(), "url"];
             return Some(Fault::new(&place, "a webhook's url starts with http:// or https://"));
         }
-        self.node.first_fault().map(Fault::in_settings)
+        self.process.fault().or_else(|| self.node.first_fault().map(Fault::in_settings))
     }
 
     fn anchor(&mut self, folder: &Path) {
@@ -245,7 +277,9 @@ impl Config for HubConfig {
     }
 
     fn fault(&self) -> Option<Fault> {
-        self.hub.check().err().map(|error| Fault::new(&["hub", "assets"], error))
+        self.process
+            .fault()
+            .or_else(|| self.hub.check().err().map(|error| Fault::new(&["hub", "assets"], error)))
     }
 
     fn anchor(&mut self, folder: &Path) {

@@ -30,6 +30,8 @@ pub struct NodeAccess {
     pub journal: Handle<(), JournalStatus>,
     /// Answers at once, even while nothing commits, so it may show what is not durable.
     pub status: Handle<(), Option<Status>>,
+    /// Makes the node drain, and come back as a standby.
+    pub handover: Handle<(), ()>,
     pub events: Events,
     pub history: HistoryReader,
     pub rounds: mpsc::UnboundedReceiver<Round>,
@@ -57,6 +59,7 @@ pub struct Dispatcher {
     intake: Intake,
     journal: Inbox<(), JournalStatus>,
     status: Inbox<(), Option<Status>>,
+    handover: Inbox<(), ()>,
     rounds: mpsc::UnboundedSender<Round>,
     notices: Arc<Notices>,
     /// Empty between rounds, and kept for its room.
@@ -70,7 +73,8 @@ pub struct Dispatcher {
 impl Dispatcher {
     pub fn new(driver: &Driver<'_>, history: HistoryReader, key: &SecretKey) -> (Self, NodeAccess) {
         let (requests, journal) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
-        let status = Inbox::new(driver.waker());
+        let (status, handover) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
+        handover.handle().open();
         journal.handle().open();
         status.handle().open();
         let (sender, rounds) = mpsc::unbounded_channel();
@@ -80,6 +84,7 @@ impl Dispatcher {
             node: requests.handle(),
             journal: journal.handle(),
             status: status.handle(),
+            handover: handover.handle(),
             events,
             history,
             rounds,
@@ -93,6 +98,7 @@ impl Dispatcher {
                 intake,
                 journal,
                 status,
+                handover,
                 rounds: sender,
                 notices,
                 outputs,
@@ -123,6 +129,13 @@ impl Dispatcher {
         let (caller, answer) = oneshot::channel();
         self.own.push((request, Waiter::Loop(caller)));
         answer
+    }
+
+    pub fn is_asked_to_hand_over(&mut self) -> bool {
+        let asked = self.handover.take();
+        let is_asked = !asked.is_empty();
+        asked.into_iter().filter_map(|((), caller)| caller).for_each(|caller| caller.send(()).unwrap_or(()));
+        is_asked
     }
 
     pub fn wants_round(&self, process: &Process<impl Engine>) -> bool {

@@ -6,6 +6,7 @@
 mod cpus;
 mod dispatcher;
 mod driver;
+mod instance;
 mod node;
 pub mod pacing;
 mod reload;
@@ -24,6 +25,7 @@ use crate::storage::{DataFolder, Device, Files, HistoryIndex};
 pub use dispatcher::{NodeAccess, NodeHandle, Round};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
+use instance::{Ending, accepts_loss, run_instance, standby_settings};
 pub use node::run_node;
 use pacing::MIRROR_ROUND;
 use side::{Side, Signal};
@@ -51,6 +53,10 @@ impl Harness for Direct {}
 /// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors and the operator's key from the file again.
 pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = HubConfig::read(path)?;
+    run_instance(config.process.instance.is_some(), || serve_hub(path, config, harness))
+}
+
+fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::Result<Ending> {
     let (fixed, HubConfig { process: config, hub }) = (config.fixed(), config);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
@@ -60,7 +66,7 @@ pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     loop {
         driver.receive(&mut process, None)?;
         match side.signal()? {
-            Some(Signal::Stop) => return Ok(()),
+            Some(Signal::Stop) => return Ok(Ending::Stopped),
             Some(Signal::Reload(config)) => {
                 set_mirrors(&mut process, &mut driver, config.process);
                 process.machine_mut().set_operator(config.hub.operator);
@@ -71,6 +77,9 @@ pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
         }
         driver.finish(&mut process)?;
         let status = process.status(driver.now().time);
+        if process.machine().is_handing_over() && status.lag.is_zero() {
+            return Ok(Ending::HandedOver);
+        }
         process.machine_mut().note_journal(status);
     }
 }
@@ -106,14 +115,16 @@ fn journalled<M: Machine>(
     config: &ProcessConfig,
     history: HistoryIndex,
 ) -> Process<M> {
-    if config.accept_loss {
+    let accept_loss = accepts_loss(config);
+    if accept_loss {
         tracing::warn!(
             "accept_loss is set, so this start may drop confirmed records: unset it before the next"
         );
     }
     let settings = JournalSettings {
         eager: config.eager,
-        accept_loss: config.accept_loss,
+        accept_loss,
+        standby: standby_settings(config),
         ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
     };
     Process::new(settings, machine, Box::new(history))

@@ -14,6 +14,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round};
+use super::instance::{Ending, run_instance};
 use super::reload::{Reloader, note_baseline, poll_feeds};
 use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
@@ -35,6 +36,15 @@ pub fn run_node<E: Engine>(
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
 ) -> anyhow::Result<()> {
     let config = NodeConfig::read(path)?;
+    run_instance(config.process.instance.is_some(), || serve_node(path, config, harness, wrap))
+}
+
+fn serve_node<E: Engine>(
+    path: &Path,
+    config: NodeConfig,
+    harness: &dyn Harness,
+    wrap: impl FnOnce(Node) -> anyhow::Result<E>,
+) -> anyhow::Result<Ending> {
     let (fixed, NodeConfig { process: config, api, feed, webhooks, node }) = (config.fixed(), config);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let baseline = Baseline::at(&config.data)?;
@@ -64,6 +74,7 @@ pub fn run_node<E: Engine>(
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
+    let mut ending = Ending::Stopped;
     driver.start(&mut process)?;
     loop {
         dispatcher.hand_out(&mut process);
@@ -77,7 +88,10 @@ pub fn run_node<E: Engine>(
         let round =
             driver.receive(&mut process, at_once.or(drain.as_ref().map(|(deadline, _)| *deadline)))?;
         match side.signal()? {
-            Some(Signal::Stop) if drain.is_some() || !process.is_ready() => break,
+            Some(Signal::Stop) if drain.is_some() || !process.is_ready() => {
+                ending = Ending::Stopped;
+                break;
+            }
             Some(Signal::Stop) => {
                 tracing::info!("draining");
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
@@ -88,6 +102,11 @@ pub fn run_node<E: Engine>(
             }
             None => {}
         }
+        if dispatcher.is_asked_to_hand_over() && drain.is_none() {
+            tracing::info!("draining, to hand over");
+            (ending, drain) =
+                (Ending::HandedOver, Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain())));
+        }
         if round == Round::Full {
             dispatcher.take_in(&mut process, &mut driver);
         }
@@ -96,7 +115,7 @@ pub fn run_node<E: Engine>(
     drop(dispatcher);
     thread::sleep(LAST_REPLIES);
     tracing::info!("stopped");
-    Ok(())
+    Ok(ending)
 }
 
 /// Outputs come in order, so the accounts that a node starts with come before its first answer. The API passes

@@ -4,12 +4,13 @@ mod listing;
 mod movements;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tallow_ledger::Posting;
+use tallow_ledger::{Posting, Request};
 use tallow_money::Name;
 use tallow_server::HubClient;
 use tallow_server::config::{Config, HubConfig, read_key};
@@ -19,6 +20,7 @@ use self::listing::list;
 use self::movements::{MovementArgs, Owner};
 use crate::output::{Format, columns, or_dash, row, timestamp};
 use crate::setup::{ConfigFile, OPERATOR_KEY_FILE};
+use crate::standby::{self, HANDOVER_POLL, HANDOVER_TIMEOUT};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,6 +41,9 @@ pub struct Ledger {
 enum Action {
     /// Show whether the hub's mirrors have caught up
     Status,
+    /// Make the hub's standby its primary
+    #[command(hide = true)]
+    Handover,
     /// Record money that came in from outside. The first deposit, which may be 0, opens the account
     Deposit {
         #[command(flatten)]
@@ -81,18 +86,24 @@ impl Ledger {
         Self { action: Action::Status, file, operator_key: None, format }
     }
 
+    pub fn handover(file: ConfigFile, format: Format) -> Self {
+        Self { action: Action::Handover, ..Self::status(file, format) }
+    }
+
     pub fn run(self) -> anyhow::Result<()> {
         let HubConfig { process, hub } = HubConfig::read(&self.file.config)?;
         let key_file =
             self.operator_key.unwrap_or_else(|| self.file.config.with_file_name(OPERATOR_KEY_FILE));
         let secret = read_key(&key_file)?;
         ensure!(secret.public() == hub.operator, "{} is not this hub's operator key", key_file.display());
-        let address = crate::local_address(process.listen).to_string();
+        let others = process.instance.and(process.public_address).map(|all| format!(",{all}"));
+        let address = format!("{}{}", crate::local_address(process.listen), others.unwrap_or_default());
         let endpoint = Endpoint { key: read_key(&process.key_file)?.public(), address };
         let client = HubClient::new(&secret, endpoint, TIMEOUT)?;
         let mut operator = Operator { hub: client, name: process.name, format: self.format };
         match self.action {
             Action::Status => operator.status(),
+            Action::Handover => operator.hand_over(),
             Action::Deposit { movement, customer: None } => operator.deposit(movement),
             Action::Deposit { movement, customer: Some(customer) } => {
                 operator.deposit_for(movement, customer)
@@ -117,8 +128,22 @@ impl Operator {
         ];
         let behind = journal.mirrors.iter().filter(|mirror| !mirror.caught_up);
         let behind = behind.map(|mirror| row![if mirror.connected { "Behind" } else { "Down" }, mirror.key]);
-        let text = columns(totals.into_iter().chain(behind));
+        let text = columns(totals.into_iter().chain(standby::rows(&journal)).chain(behind));
         self.format.show(&json!({"name": self.name, "journal": journal}), |_| text)
+    }
+
+    fn hand_over(&mut self) -> anyhow::Result<()> {
+        let (old, give_up) =
+            (standby::check_handover(&self.hub.status()?)?, Instant::now() + HANDOVER_TIMEOUT);
+        self.hub.request(Request::HandOver { instance: old })?;
+        while Instant::now() < give_up {
+            if let Some(done) = self.hub.status().ok().and_then(|journal| standby::handed_over(old, &journal))
+            {
+                return self.format.show(&json!({"done": done}), |_| done.clone());
+            }
+            thread::sleep(HANDOVER_POLL);
+        }
+        Err(standby::handover_timed_out())
     }
 
     fn balances(&mut self, owner: Option<PublicKey>) -> anyhow::Result<()> {

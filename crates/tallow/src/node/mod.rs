@@ -28,6 +28,8 @@ pub enum NodeCommand {
     Swap(At<pay::Swap>),
     /// Show a node's links, mirrors and traffic, or a hub's mirrors
     Status(Remote),
+    /// Make a node's or hub's standby its primary, for an upgrade or a reboot
+    Handover(Remote),
     /// Show an account's balances and addresses
     Balance(Remote),
     /// List an account's latest payments, receipts, deposits and payouts
@@ -86,9 +88,12 @@ pub struct Do<S: Subcommand> {
 
 impl Remote {
     fn run(self, command: impl AsyncFnOnce(&Node) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async { command(&self.connect().await?).await })
+        block_on(async { command(&self.connect().await?).await })
     }
+}
+
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
 impl NodeCommand {
@@ -110,6 +115,7 @@ impl NodeCommand {
             Self::Peer(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Maker(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Status(remote) => remote.status(),
+            Self::Handover(remote) => remote.handover(),
             Self::Balance(remote) => remote.run(views::balance),
             Self::Accounts(remote) => remote.run(views::accounts),
             Self::Peers(remote) => remote.run(views::peers),

@@ -9,15 +9,18 @@ use anyhow::{Context, anyhow};
 use clap::Args;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::json;
 use tallow_engine::{AccountView, Settings};
+use tallow_journal::JournalStatus;
 use tallow_money::{Method, Name};
-use tallow_server::api::{Cause, Client, ClientError, Health};
+use tallow_server::api::{Cause, Client, ClientError, Handover, Health};
 use tallow_server::config::{Config, NodeConfig};
 
 use crate::exit::Exit;
 use crate::ledger::Ledger;
-use crate::output::{Format, print, printable, spinner};
+use crate::output::{Format, columns, print, printable, spinner};
 use crate::setup::{ConfigFile, OWN_ACCOUNT, describes_hub};
+use crate::standby::{self, HANDOVER_POLL, HANDOVER_TIMEOUT};
 use crate::sum::Currency;
 
 /// A command may follow the node's start at once.
@@ -30,7 +33,7 @@ const SLOWEST_ANSWER: Duration = Duration::from_secs(60);
 pub struct Remote {
     #[command(flatten)]
     file: ConfigFile,
-    /// The node's API, in place of a config
+    /// The node's API, in place of a config. With standbys, give each one's, with commas between them
     #[arg(long, env = "TALLOW_API", value_name = "URL", requires = "token", global = true)]
     api: Option<String>,
     /// An admin, read-only or customer token. Other users cannot see it if it is in the environment
@@ -57,17 +60,40 @@ impl Remote {
         if self.api.is_none() && describes_hub(&self.file.config) {
             return Ledger::status(self.file, self.format).run();
         }
-        self.run(super::views::status)
+        super::block_on(async {
+            let (node, url) = self.open()?;
+            // A standby whose primary is out of reach has only its own journal to show.
+            let Err(error) = node.wait_for(&url).await else { return super::views::status(&node).await };
+            match node.client.get::<JournalStatus>("/v1/journal").await {
+                Ok(journal) if journal.standby.is_some_and(|it| it.is_standby) => {
+                    node.format.show(&json!({"journal": journal}), |_| columns(standby::rows(&journal)))
+                }
+                _ => Err(error),
+            }
+        })
+    }
+
+    pub fn handover(self) -> anyhow::Result<()> {
+        if self.api.is_none() && describes_hub(&self.file.config) {
+            return Ledger::handover(self.file, self.format).run();
+        }
+        self.run(Node::hand_over)
     }
 
     pub async fn connect(self) -> anyhow::Result<Node> {
+        let (node, url) = self.open()?;
+        node.wait_for(&url).await.map(|()| node)
+    }
+
+    fn open(self) -> anyhow::Result<(Node, String)> {
         let (url, token, authority) = match (self.api, self.token) {
             (Some(url), Some(token)) => (url, token, self.ca),
             (_, token) => {
                 let api =
                     NodeConfig::read(&self.file.config).context("name the node with --config or --api")?.api;
                 let scheme = if api.tls.is_some() { "https" } else { "http" };
-                let url = format!("{scheme}://{}", crate::local_address(api.listen));
+                let own = format!("{scheme}://{}", crate::local_address(api.listen));
+                let url = [vec![own], api.other_urls].concat().join(",");
                 let token = token.unwrap_or_else(|| api.admin_token.as_str().into());
                 (url, token, self.ca.or(api.tls.map(|tls| tls.certificate)))
             }
@@ -81,13 +107,33 @@ impl Remote {
         };
         let node =
             Node { client: client.with_timeout(SLOWEST_ANSWER), account: self.account, format: self.format };
-        let _spinner = spinner("Waiting for the node");
-        node.wait_until_ready().await.with_context(|| format!("the node at {url} is not ready"))?;
-        Ok(node)
+        Ok((node, url))
     }
 }
 
 impl Node {
+    async fn wait_for(&self, url: &str) -> anyhow::Result<()> {
+        let _spinner = spinner("Waiting for the node");
+        self.wait_until_ready().await.with_context(|| format!("the node at {url} is not ready"))
+    }
+
+    async fn hand_over(&self) -> anyhow::Result<()> {
+        let instance = standby::check_handover(&self.get("/v1/journal").await?)?;
+        self.client.post::<()>("/v1/handover", &Handover { instance }).await.map_err(explain)?;
+        let done = async {
+            loop {
+                let journal = self.client.get("/v1/journal").await.ok();
+                if let Some(done) = journal.and_then(|journal| standby::handed_over(instance, &journal)) {
+                    return done;
+                }
+                tokio::time::sleep(HANDOVER_POLL).await;
+            }
+        };
+        self.say(
+            tokio::time::timeout(HANDOVER_TIMEOUT, done).await.map_err(|_| standby::handover_timed_out())?,
+        )
+    }
+
     async fn wait_until_ready(&self) -> anyhow::Result<()> {
         let give_up = Instant::now() + LONGEST_START;
         loop {
@@ -147,7 +193,7 @@ impl Node {
     }
 
     pub fn say(&self, done: String) -> anyhow::Result<()> {
-        if self.format.json { print(serde_json::json!({"done": done})) } else { print(done) }
+        if self.format.json { print(json!({"done": done})) } else { print(done) }
     }
 
     pub fn account_path(&self, rest: &str) -> String {

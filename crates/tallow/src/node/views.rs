@@ -17,21 +17,28 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
     let caught_up = mirrors.iter().filter(|mirror| mirror.connected && mirror.caught_up);
     let traffic = &status.traffic;
     let rejected: Vec<_> = traffic.rejected.iter().map(|(code, count)| format!("{count} {code}")).collect();
-    let text = columns([
-        row!["Node", status.id],
-        row!["Key", status.key],
-        row!["Peers", format!("{} of {} up", status.peers_up, status.peers)],
-        row!["Lanes", format!("{} of {} funded", status.lanes_funded, status.lanes)],
-        row!["Mirrors", format!("{} of {} caught up", caught_up.count(), mirrors.len())],
-        row!["Known nodes", status.known_nodes],
-        row!["Pending", format!("{} payments, {} payouts", status.pending_payments, status.pending_payouts)],
-        row![
-            "Payments",
-            format!("{} complete, {} not", traffic.payments_complete, traffic.payments_incomplete)
-        ],
-        row!["Packets", format!("{} sent, {} received", traffic.packets_sent, traffic.packets_received)],
-        row!["Rejected", or_dash((!rejected.is_empty()).then(|| rejected.join(", ")))],
-    ]);
+    let text = columns(
+        [
+            row!["Node", status.id],
+            row!["Key", status.key],
+            row!["Peers", format!("{} of {} up", status.peers_up, status.peers)],
+            row!["Lanes", format!("{} of {} funded", status.lanes_funded, status.lanes)],
+            row!["Mirrors", format!("{} of {} caught up", caught_up.count(), mirrors.len())],
+            row!["Known nodes", status.known_nodes],
+            row![
+                "Pending",
+                format!("{} payments, {} payouts", status.pending_payments, status.pending_payouts)
+            ],
+            row![
+                "Payments",
+                format!("{} complete, {} not", traffic.payments_complete, traffic.payments_incomplete)
+            ],
+            row!["Packets", format!("{} sent, {} received", traffic.packets_sent, traffic.packets_received)],
+            row!["Rejected", or_dash((!rejected.is_empty()).then(|| rejected.join(", ")))],
+        ]
+        .into_iter()
+        .chain(crate::standby::rows(&health.journal)),
+    );
     let problems = health.problems.iter().map(|problem| format!("\nProblem: {problem}"));
     node.format.show(&health, |_| text + &problems.collect::<String>())
 }

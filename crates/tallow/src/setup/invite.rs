@@ -70,7 +70,11 @@ impl Invite {
             .context("the invite is mistyped or cut short")?;
         let invite: Self = decode(fields)?;
         ensure!(invite.role == role, "the invite's prefix was changed");
-        HostPort::from_str(&invite.endpoint.address)?;
+        invite
+            .endpoint
+            .address
+            .split(',')
+            .try_for_each(|address| HostPort::from_str(address.trim()).map(drop))?;
         Ok(invite)
     }
 }

@@ -1,6 +1,7 @@
 //! Writes the keys and configs of a new node, hub or mirror.
 
 mod invite;
+mod standby;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -20,6 +21,7 @@ use tallow_wire::{PublicKey, SecretKey, TokenHash};
 use crate::output::{Format, columns, print, row};
 pub use invite::Invite;
 use invite::{HostPort, Role};
+pub use standby::InitStandby;
 
 /// The operator's own customer account, which commands use unless told otherwise.
 pub const OWN_ACCOUNT: &str = "main";

@@ -8,6 +8,7 @@ mod payroll;
 mod pending;
 mod restoring;
 mod settings;
+mod standbys;
 mod upgrading;
 mod world;
 

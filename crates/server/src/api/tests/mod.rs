@@ -67,6 +67,7 @@ impl Rig {
         let history = HistoryIndex::open(folder.path()).unwrap().reader();
         let key = SecretKey::from_seed([1; 32]);
         let access = NodeAccess {
+            handover: Inbox::new(Waker::noop().clone()).handle(),
             node: requests.handle(),
             journal: Inbox::new(Waker::noop().clone()).handle(),
             status: Inbox::new(Waker::noop().clone()).handle(),

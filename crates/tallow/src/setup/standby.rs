@@ -1,0 +1,120 @@
+//! Gives a node or a hub a standby.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use tallow_server::config::{Config, HubConfig, NodeConfig, read_key, write_key, write_private};
+use tallow_wire::MAX_INSTANCES;
+use toml_edit::{Array, DocumentMut, value};
+
+use super::invite::HostPort;
+use super::{
+    CONFIG_FILE, ConfigFile, DATA_FOLDER, KEY_FILE, OPERATOR_KEY_FILE, describes_hub, invite_in,
+    listen_address,
+};
+use crate::output::{columns, print, row};
+
+#[derive(Args)]
+pub struct InitStandby {
+    /// Where others will reach the standby. For a node, the next port serves its API
+    #[arg(long, value_name = "HOST:PORT")]
+    address: HostPort,
+    /// The folder to write to
+    #[arg(long, default_value = "standby")]
+    dir: PathBuf,
+    #[command(flatten)]
+    file: ConfigFile,
+}
+
+impl InitStandby {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (path, standby_path) = (&self.file.config, self.dir.join(CONFIG_FILE));
+        let (command, process, node) = match describes_hub(path) {
+            true => ("hub", HubConfig::read(path)?.process, None),
+            false => NodeConfig::read(path).map(|node| ("node", node.process.clone(), Some(node)))?,
+        };
+        ensure!(
+            !standby_path.exists(),
+            "{} already exists: choose another folder with --dir",
+            standby_path.display()
+        );
+        ensure!(
+            !process.mirrors.is_empty(),
+            "a standby follows the journal at its mirrors, and there are none"
+        );
+        let is_local = |address: &str| address.parse().is_ok_and(|it| listen_address(&it).ip().is_loopback());
+        let new = self.address.to_string();
+        ensure!(
+            is_local(&new) || !process.mirrors.iter().any(|mirror| is_local(&mirror.address)),
+            "a standby on another machine cannot reach mirrors on this one's loopback: move them first"
+        );
+        let listed = invite_in(path)?.endpoint.address;
+        let addresses: Vec<_> = listed.split(',').map(str::trim).collect();
+        ensure!(!addresses.contains(&new.as_str()), "{new} is already an instance's address");
+        ensure!(
+            addresses.len() < MAX_INSTANCES.into(),
+            "a process has at most {} standbys",
+            MAX_INSTANCES - 1
+        );
+        let own = process.instance.unwrap_or(1);
+
+        let mut primary: DocumentMut = fs::read_to_string(path)?.parse()?;
+        primary["process"]["public_address"] = value(format!("{listed},{new}"));
+        primary["process"]["instance"] = value(i64::from(own));
+        let mut standby = primary.clone();
+        standby["process"]["instance"] = value(addresses.len() as i64 + 1);
+        standby["process"]["listen"] = value(listen_address(&self.address).to_string());
+        standby["process"]["key_file"] = value(KEY_FILE);
+        standby["process"]["data"] = value(DATA_FOLDER);
+        if let Some(node) = &node {
+            let own = addresses.get(usize::from(own) - 1).context("`public_address` lacks this instance")?;
+            self.place_api(node, &own.parse()?, [&mut primary, &mut standby])?;
+        }
+
+        write_key(&self.dir.join(KEY_FILE), &read_key(&process.key_file)?)?;
+        if let Ok(operator) = read_key(&path.with_file_name(OPERATOR_KEY_FILE)) {
+            write_key(&self.dir.join(OPERATOR_KEY_FILE), &operator)?;
+        }
+        write_private(&standby_path, standby.to_string())?;
+        write_private(path, primary.to_string())?;
+        print(format!(
+            "{}\n\nMove {} to the standby's machine: it holds the secret key. Start it there, then restart this \
+             {command}:\n  tallow {command} -c {}",
+            columns([row!["Invite", invite_in(path)?]]),
+            self.dir.display(),
+            standby_path.display()
+        ))
+    }
+
+    /// Each config names the other's API, if that can be reached from its machine.
+    fn place_api(
+        &self,
+        node: &NodeConfig,
+        own: &HostPort,
+        [primary, standby]: [&mut DocumentMut; 2],
+    ) -> anyhow::Result<()> {
+        let (api, port) = (&node.api, self.address.port.checked_add(1).context("choose a port below 65535")?);
+        let is_private = api.listen.ip().is_loopback();
+        let listen = match is_private {
+            true => SocketAddr::from((Ipv4Addr::LOCALHOST, port)),
+            false => listen_address(&HostPort { port, ..self.address.clone() }),
+        };
+        standby["api"]["listen"] = value(listen.to_string());
+        let (own, new) = match (is_private, listen_address(&self.address).ip().is_loopback()) {
+            (true, false) => return Ok(()),
+            (true, true) => (api.listen.to_string(), listen.to_string()),
+            (false, _) => {
+                (format!("{}:{}", own.host, api.listen.port()), format!("{}:{port}", self.address.host))
+            }
+        };
+        let scheme = if api.tls.is_some() { "https" } else { "http" };
+        for (config, other) in [(primary, new), (standby, own)] {
+            let urls = api.other_urls.iter().cloned().chain([format!("{scheme}://{other}")]);
+            config["api"]["other_urls"] = value(urls.collect::<Array>());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! A node or a hub with a standby, through kills, pauses and handovers.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::world::{World, eventually, four_free_ports};
+
+const CONFIGS: [&str; 2] = ["", " -c standby/tallow.toml"];
+
+/// Instances 1 and 2 of one operator's process. Its peers were told only the first one's address.
+struct Pair {
+    operator: &'static str,
+    lines: [String; 2],
+}
+
+impl Pair {
+    fn set_up(world: &mut World, operator: &'static str, command: &str) -> Self {
+        let pair = Self { operator, lines: CONFIGS.map(|config| format!("tallow {command}{config}")) };
+        world.run(operator, &format!("tallow init-standby --address 127.0.0.1:{}", four_free_ports()));
+        world.kill(operator, &pair.lines[0]);
+        world.start(operator, &pair.lines[0]);
+        assert_eq!(pair.journal(world)["standby"]["can_take_over"], false);
+        world.fail(operator, "tallow handover", 3);
+        world.start(operator, &pair.lines[1]);
+        pair.await_standby(world);
+        pair
+    }
+
+    fn journal(&self, world: &World) -> Value {
+        world.json(self.operator, "tallow status")["journal"].take()
+    }
+
+    /// Its place in `lines`.
+    fn primary(&self, world: &World) -> usize {
+        self.journal(world)["standby"]["instance"].as_u64().unwrap() as usize - 1
+    }
+
+    fn await_standby(&self, world: &World) {
+        eventually("a takeover is possible", || self.journal(world)["standby"]["can_take_over"] == true);
+    }
+
+    /// Each way of losing the primary, with a payment each way during the loss and after the return.
+    fn lose_the_primary_in_each_way(&self, world: &mut World) {
+        pay_both_ways(world, "first");
+        for way in ["kill", "pause", "handover", "pause-again"] {
+            let old = self.primary(world);
+            match way {
+                "kill" => world.kill(self.operator, &self.lines[old]),
+                "handover" => drop(world.run(self.operator, "tallow handover")),
+                _ => world.signal(self.operator, &self.lines[old], Signal::STOP),
+            }
+            pay_both_ways(world, way);
+            assert_eq!(self.primary(world), 1 - old, "{way}");
+            let epoch = self.journal(world)["epoch"].take();
+            match way {
+                "kill" => world.start(self.operator, &self.lines[old]),
+                _ => world.signal(self.operator, &self.lines[old], Signal::CONT),
+            }
+            self.await_standby(world);
+            pay_both_ways(world, &format!("after-{way}"));
+            assert_eq!(self.journal(world)["epoch"], epoch, "{way}: the old primary took the journal back");
+        }
+    }
+}
+
+/// The deposit needs the hub, and the payments need the link.
+fn pay_both_ways(world: &World, key: &str) {
+    let before: f64 = world.balance("alice").as_str().unwrap().parse().unwrap();
+    world.run("hub", "tallow ledger deposit $ALICE_INVITE 1 KES --customer main");
+    eventually("the deposit shows", || world.balance("alice") == format!("{:.2}", before + 1.0));
+    world.run("alice", &format!("tallow pay $BOB_ADDRESS 3 KES --key {key}"));
+    world.run("bob", &format!("tallow pay $ALICE_ADDRESS 2 KES --key {key}"));
+}
+
+#[test]
+fn p7_a_nodes_standby_takes_over_and_the_old_primary_comes_back_as_the_standby() {
+    let mut world = World::after_the_guide();
+    let pair = Pair::set_up(&mut world, "alice", "node");
+    pair.lose_the_primary_in_each_way(&mut world);
+
+    // The keys came along: this pays nothing more.
+    world.run("alice", "tallow pay $BOB_ADDRESS 3 KES --key first");
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["4972.50", "5036.50"]);
+    assert!(world.run("alice", "tallow status").contains("1 ready, so a takeover is possible"));
+}
+
+#[test]
+fn p7_a_hubs_standby_takes_over_and_its_nodes_follow() {
+    let mut world = World::after_the_guide();
+    let pair = Pair::set_up(&mut world, "hub", "hub");
+    pair.lose_the_primary_in_each_way(&mut world);
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["4972.50", "5036.50"]);
+}
+
+#[test]
+fn a_standby_is_refused_where_it_could_not_follow() {
+    let world = World::empty();
+    let init = "tallow init-hub nairobi --asset KES:2 --address 127.0.0.1:7700";
+    world.run("alone", &format!("{init} --no-mirrors"));
+    assert!(world.fail("alone", "tallow init-standby --address 127.0.0.1:7710", 1).contains("mirrors"));
+    world.run("hub", init);
+    assert!(world.fail("hub", "tallow init-standby --address two.example:7700", 1).contains("loopback"));
+    assert!(world.fail("hub", "tallow init-standby --address 127.0.0.1:7700", 1).contains("already"));
+    assert!(!world.path("hub/standby").exists());
+}
