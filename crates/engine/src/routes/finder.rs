@@ -29,8 +29,9 @@ const REBUILT_PER_SECOND: u32 = 4_096;
 const REBUILT_AT_ONCE: u32 = 16_384;
 /// A tree's branch is taken without a search if it has become no dearer than this.
 const SLACK: Cost = HOP_PRICE;
-/// Failures reorder the makers at most this often.
-const RANKING_GAP: Duration = Duration::from_millis(20);
+/// In boards read. A node that uses every maker gets news of them far more often than it is worth ranking them.
+const RANKED_AT_ONCE: u32 = 200;
+const RANKING: Budget = Budget::new(50, RANKED_AT_ONCE);
 
 pub(super) struct Finder {
     home: NodeId,
@@ -44,9 +45,11 @@ pub(super) struct Finder {
     search: Search,
     effort: Effort,
     detour: Detour,
-    /// Which snapshots the makers were last ranked by, when that was, and whether a try has failed since.
-    ranked: Option<(u64, Time)>,
-    has_failed: bool,
+    /// The version of the boards by which the makers were ranked, unless a try has failed since.
+    ranked_by: Option<u64>,
+    ranking: Budget,
+    /// How many boards that was. It is paid for before the next ranking.
+    boards_read: u32,
 }
 
 /// What one call looks for.
@@ -75,8 +78,9 @@ impl Finder {
             search,
             effort,
             detour,
-            ranked: None,
-            has_failed: false,
+            ranked_by: None,
+            ranking: RANKING,
+            boards_read: 0,
         }
     }
 
@@ -96,7 +100,7 @@ impl Finder {
         if matches!(outcome, Outcome::Delivered { .. }) {
             self.effort.earn();
         } else {
-            self.has_failed = true;
+            self.ranked_by = None;
         }
         if let Some(nodes) = self.nodes_of(path) {
             self.view.reputation.learn(now, &nodes, outcome);
@@ -121,15 +125,13 @@ impl Finder {
         boards: impl Iterator<Item = (NodeId, &'a Board)>,
     ) {
         self.refresh(now, table);
-        if self
-            .ranked
-            .is_some_and(|(seen, at)| seen == version && (!self.has_failed || now < at + RANKING_GAP))
-        {
+        if self.ranked_by == Some(version) || !self.ranking.take(now, self.boards_read) {
             return;
         }
-        (self.ranked, self.has_failed) = (Some((version, now)), false);
+        let boards = Vec::from_iter(boards);
+        (self.ranked_by, self.boards_read) = (Some(version), RANKED_AT_ONCE.min(boards.len() as u32));
         let View { market, graph, reputation, .. } = &mut self.view;
-        market.rank(now, graph, &Vec::from_iter(boards), |node| reputation.is_reliable(now, node));
+        market.rank(now, graph, &boards, |node| reputation.is_reliable(now, node));
     }
 
     /// Counts a bundle as in flight on its path, or as in flight no longer.
@@ -184,7 +186,7 @@ impl Finder {
         if let Some(graph) = self.survey.as_mut().and_then(Survey::step)
             && let Some(survey) = self.survey.take()
         {
-            (self.forest, self.ranked) = (Forest::default(), None);
+            (self.forest, self.ranked_by, self.boards_read) = (Forest::default(), None, 0);
             self.view = std::mem::take(&mut self.view).rebuild(survey, graph, &self.linked);
         }
     }
@@ -271,13 +273,15 @@ impl Finder {
         let Self { view, forest, search, detour, .. } = self;
         let Goal { source, target, amount, divisible } = goal;
         let (graph, home, size) = (&view.graph, view.graph.owner(source), SizeClass::of(amount, divisible));
-        let (tree, work) =
+        let (tree, is_plain, work) =
             forest.tree(now, graph, source, size, &view.tolls(now, source, size.amount(), divisible));
         let live = view.tolls(now, source, amount, divisible);
         let tolls = |hop| add(live(hop), detour.toll(graph, home, hop));
 
+        // A plain tree knows nothing of the toll that even the widest last lane has.
+        let unavoidable = if is_plain { view.last_toll(source, target, amount, divisible) } else { 0 };
         let branch = match tree.branch(graph, target, &tolls) {
-            Some((hops, extra)) if extra <= SLACK => return Ok(Some(hops)),
+            Some((hops, extra)) if extra <= SLACK + unavoidable => return Ok(Some(hops)),
             branch => branch.map(|(hops, _)| hops),
         };
         let quota = self.effort.quota(paths_tried);

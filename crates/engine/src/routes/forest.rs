@@ -57,7 +57,7 @@ impl SizeClass {
 }
 
 impl Forest {
-    /// The tree to start from, and where to count the work of searching beyond it. `tolls` are those of the class.
+    /// The tree to start from, whether it is the plain one, and where to count the work of searching beyond it. `tolls` are those of the class.
     pub fn tree(
         &mut self,
         now: Time,
@@ -65,7 +65,7 @@ impl Forest {
         port: VertexIndex,
         size: SizeClass,
         tolls: &impl Tolls,
-    ) -> (&Tree, &mut usize) {
+    ) -> (&Tree, bool, &mut usize) {
         let source = match self.sources.iter().rposition(|source| source.plain.source == port) {
             Some(place) => self.sources.remove(place),
             None => Source { plain: Tree::grow(graph, port, &|_| 0), classes: Vec::new() },
@@ -86,6 +86,6 @@ impl Forest {
         if class.work > graph.edge_count() && !is_young {
             (class.tolled, class.since, class.work) = (Some(Tree::grow(graph, port, tolls)), now, 0);
         }
-        (class.tolled.as_ref().unwrap_or(plain), &mut class.work)
+        (class.tolled.as_ref().unwrap_or(plain), class.tolled.is_none(), &mut class.work)
     }
 }

@@ -30,6 +30,9 @@ pub(super) struct InFlight(FxHashMap<(VertexIndex, VertexIndex), u64>);
 
 /// `amount` is for a lane or ladder that takes `limit` at once, and already carries `used` of this node's.
 pub(super) fn toll(amount: f32, used: f32, limit: f32, divisible: bool) -> Cost {
+    if amount == 0.0 {
+        return 0;
+    }
     if !divisible && amount > limit {
         return NO_FIT;
     }

@@ -54,22 +54,23 @@ impl View {
     /// The most of a demand that one bundle could carry. A bottleneck at either end is the same for all paths, and
     /// is no reason to prefer a wider one.
     pub fn bundle_size(&self, source: VertexIndex, target: VertexIndex, demand: Demand) -> f32 {
-        let mid = |port| self.market.mid(self.graph.method_index(port));
         let ([leaves, _], [_, arrives]) = (self.graph.widest(source), self.graph.widest(target));
-        let is_same = self.graph.method_index(source) == self.graph.method_index(target);
-        let arrives = match (mid(source), mid(target)) {
-            _ if is_same => arrives,
-            (0.0, _) | (_, 0.0) => f32::INFINITY,
-            // A little less, so that rounding does not put it over that very lane.
-            (from, to) => arrives * to / from * 0.999,
-        };
+        // A little less, so that rounding does not put it over that very lane.
+        let arrives = 0.999 * arrives / self.carried(source, target, 1.0);
         (demand.amount.0 as f32).min(leaves).min(arrives)
+    }
+
+    /// The toll for room on the widest lane into `target`.
+    pub fn last_toll(&self, source: VertexIndex, target: VertexIndex, amount: f32, divisible: bool) -> Cost {
+        room::toll(self.carried(source, target, amount), 0.0, self.graph.widest(target)[1], divisible)
     }
 
     /// The tolls of the moment for `amount` in the method of `source`.
     pub fn tolls(&self, now: Time, source: VertexIndex, amount: f32, divisible: bool) -> impl Tolls {
-        let (graph, home, paid_in) = (&self.graph, self.graph.owner(source), self.graph.method_index(source));
-        let value = amount * self.market.mid(paid_in);
+        let (graph, home) = (&self.graph, self.graph.owner(source));
+        let value = amount * self.market.mid(graph.method_index(source));
+        // What every first lane costs is left out, or a search would look everywhere for a way round it.
+        let unavoidable = room::toll(amount, 0.0, graph.widest(source)[0], divisible);
         move |hop: Hop| {
             if !graph.is_lane(hop) {
                 // A bundle of nothing needs no price.
@@ -78,17 +79,19 @@ impl View {
             if self.is_closed(home, hop) {
                 return CLOSED;
             }
-            let carried = match (graph.method_index(hop.to), self.market.mid(graph.method_index(hop.to))) {
-                (method, _) if method == paid_in => amount,
-                (_, 0.0) => 0.0,
-                (_, mid) => value / mid,
-            };
-            let narrow = if carried > 0.0 {
-                room::toll(carried, self.in_flight.on(hop), hop.largest_bundle.float(), divisible)
-            } else {
-                0
-            };
-            narrow + self.reputation.toll(now, graph.owner(hop.from), graph.owner(hop.to))
+            let carried = self.carried(source, hop.to, amount);
+            let narrow = room::toll(carried, self.in_flight.on(hop), hop.largest_bundle.float(), divisible);
+            narrow.saturating_sub(if hop.from == source { unavoidable } else { 0 })
+                + self.reputation.toll(now, graph.owner(hop.from), graph.owner(hop.to))
+        }
+    }
+
+    /// What `amount` in the method of `source` comes to in that of `port`, or zero if that is not known.
+    fn carried(&self, source: VertexIndex, port: VertexIndex, amount: f32) -> f32 {
+        match [source, port].map(|port| self.graph.method_index(port)) {
+            [from, to] if from == to => amount,
+            [_, to] if self.market.mid(to) == 0.0 => 0.0,
+            [from, to] => amount * self.market.mid(from) / self.market.mid(to),
         }
     }
 

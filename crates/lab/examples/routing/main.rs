@@ -1,5 +1,6 @@
 //! Measures routes alone, on a scenario's network: no money, sockets or disks. See `docs/routes.md`.
 
+mod amounts;
 mod faults;
 mod scale;
 mod start;
@@ -9,7 +10,7 @@ mod world;
 use anyhow::{Context, bail};
 use tallow_lab::plan::Plan;
 
-const USAGE: &str = "usage: routing scale|start|crash|hostile SCENARIO";
+const USAGE: &str = "usage: routing scale|amounts|start|crash|hostile SCENARIO";
 
 fn main() -> anyhow::Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
@@ -19,6 +20,7 @@ fn main() -> anyhow::Result<()> {
     println!("{} nodes, {} lanes", plan.nodes.len(), plan.lanes.len());
     match measure.as_str() {
         "scale" => scale::run(&plan),
+        "amounts" => amounts::run(&plan),
         "start" => start::run(&plan),
         "crash" => faults::crash(&plan),
         "hostile" => faults::hostile(&plan),
