@@ -88,6 +88,9 @@ pub struct Receipt {
     /// Nothing more will be taken.
     pub closed: bool,
     pub memo: String,
+    /// The last volley of stripes that anything was taken from, and a bit for each stripe of it that was.
+    #[serde(skip)]
+    pub(crate) volley: (u32, u16),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

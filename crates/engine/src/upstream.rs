@@ -28,6 +28,8 @@ pub(crate) enum Upstream {
         account: Name,
         method: Method,
         key: EntryKey,
+        /// Tells the bundles of one payment apart.
+        number: u32,
     },
 }
 

@@ -15,8 +15,9 @@ use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac
 
 use crate::address::{Address, PAYMENT_MARK};
 
-/// A STREAM frame type that the RFC leaves unassigned.
+/// STREAM frame types that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
+const STRIPE_FRAME: u8 = 0x71;
 const USUAL_DESTINATION: usize = 160;
 const MAX_SECRETS: usize = 8_192;
 
@@ -35,6 +36,18 @@ pub(super) struct Terms {
     /// falls within a payment, so to close this date is to close every earlier bundle's too.
     pub date: WallTime,
     pub memo: String,
+    /// It has a frame of its own.
+    #[serde(skip)]
+    pub stripe: Option<StripeTerms>,
+}
+
+/// Makes a bundle one of a volley. All of a volley have the same offset, each has its own `least`, and none is `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StripeTerms {
+    pub volley: u32,
+    pub index: u8,
+    /// Of the whole payment, which ends when the receiver has taken this much.
+    pub amount: Total,
 }
 
 /// The receiver's account of the whole payment so far. Every reply carries one.
@@ -142,7 +155,8 @@ impl Envelope {
     /// The same sequence is only ever sealed with the same contents, so it can serve as the IV.
     pub fn seal_part(&self, sequence: u64, least: Amount, terms: Option<&Terms>) -> Vec<u8> {
         let frames = std::iter::once(Frame::StreamMoney { stream: 1, shares: 1 })
-            .chain(terms.map(tallow_frame))
+            .chain(terms.map(|terms| frame(TALLOW_FRAME, terms)))
+            .chain(terms.and_then(|terms| terms.stripe).map(|stripe| frame(STRIPE_FRAME, &stripe)))
             .collect();
         let iv = *u128::from(sequence).to_le_bytes().first_chunk().expect("16 bytes hold 12");
         self.keys.seal_packet(iv, &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
@@ -171,22 +185,30 @@ impl Envelope {
     }
 
     pub fn seal_reply(&self, kind: Kind, sequence: u64, arrived: Amount, tally: &Tally) -> Vec<u8> {
-        self.seal(&[], &Packet { kind, sequence, amount: arrived.0, frames: vec![tallow_frame(tally)] })
+        self.seal(
+            &[],
+            &Packet { kind, sequence, amount: arrived.0, frames: vec![frame(TALLOW_FRAME, tally)] },
+        )
     }
 
-    pub fn open_reply(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<Tally> {
-        contents(&self.open(kind, sequence, sealed)?)
+    /// With what this bundle brought the receiver.
+    pub fn open_reply(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<(Tally, Amount)> {
+        let packet = self.open(kind, sequence, sealed)?;
+        Some((contents(&packet, TALLOW_FRAME)?, Amount(packet.amount)))
     }
 }
 
-fn tallow_frame(contents: &impl Serialize) -> Frame {
-    Frame::Unknown { kind: TALLOW_FRAME, data: encode(contents) }
+fn frame(kind: u8, contents: &impl Serialize) -> Frame {
+    Frame::Unknown { kind, data: encode(contents) }
 }
 
-/// What the packet's Tallow frame holds.
-pub(super) fn contents<T: DeserializeOwned>(packet: &Packet) -> Option<T> {
+pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
+    Some(Terms { stripe: contents(packet, STRIPE_FRAME), ..contents(packet, TALLOW_FRAME)? })
+}
+
+fn contents<T: DeserializeOwned>(packet: &Packet, wanted: u8) -> Option<T> {
     packet.frames.iter().find_map(|frame| match frame {
-        Frame::Unknown { kind: TALLOW_FRAME, data } => decode(data).ok(),
+        Frame::Unknown { kind, data } if *kind == wanted => decode(data).ok(),
         _ => None,
     })
 }

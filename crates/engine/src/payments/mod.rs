@@ -1,7 +1,7 @@
 //! Payments between Tallow nodes, over STREAM.
 //!
-//! A payment's amount is a range, and each bundle carries the next stretch of it. The receiver takes a bundle
-//! only if it starts where the last one ended, so nothing is taken twice however often it is sent. A whole
+//! A payment's amount is a range, and each bundle, or volley of bundles, carries the next stretch of it. The receiver
+//! takes one only if it starts where the last ended, so nothing is taken twice however often it is sent. A whole
 //! payment is a single bundle.
 //!
 //! Neither a Reject nor a timeout proves that nothing arrived. A payment that falls short therefore ends only
@@ -26,6 +26,7 @@ mod quotes;
 mod receiver;
 mod sender;
 mod sending;
+mod volley;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 

@@ -9,7 +9,7 @@ use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::Payments;
-use super::sending::{Phase, Sending};
+use super::sending::Sending;
 use super::{Progress, StreamDetails};
 use crate::history::{Activity, Failure, Payment, PaymentState};
 use crate::payments::host::Host;
@@ -125,8 +125,7 @@ impl Payments {
         let Some(sending) = self.sending.get(&entry) else {
             return self.find(cx, account, key);
         };
-        let is_flying = matches!(&sending.phase, Phase::Flying { .. })
-            && sending.progress.attempt.as_ref().is_some_and(|attempt| attempt.value > Amount::ZERO);
+        let is_flying = sending.progress.attempts.iter().any(|attempt| attempt.value > Amount::ZERO);
         if is_flying && doubt != Doubt::Reserve {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
@@ -183,7 +182,7 @@ impl Payments {
     fn let_go(&mut self, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
         self.retries.reset(&mut sending.retry_at, None, key);
         self.leave_line(sending);
-        if let Phase::Flying { plan: Some(plan), .. } = &sending.phase {
+        for plan in sending.flights.iter().filter_map(|flight| flight.plan.as_ref()) {
             host.parts.routes.vacate(&plan.path, &plan.amounts);
         }
         self.give_up_place(sending);

@@ -8,8 +8,8 @@ use tallow_wire::{Time, WallTime};
 
 use super::envelope::{Tally, Verdict};
 use super::plan::Plan;
-use super::progress::Attempt;
-use super::sending::{Phase, Sending};
+use super::progress::{Attempt, Progress};
+use super::sending::{Flight, Sending};
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::host::Host;
@@ -22,35 +22,37 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         sending: &mut Sending,
+        number: u32,
         outcome: Outcome,
     ) {
-        let (Phase::Flying { since, envelope, plan }, Some(attempt)) =
-            (std::mem::replace(&mut sending.phase, Phase::Ready), sending.progress.attempt.take())
+        let flight = sending.flights.extract_if(.., |flight| flight.number == number).next();
+        let attempt = sending.progress.attempts.extract_if(.., |attempt| attempt.number == number).next();
+        let (Some(Flight { since, plan, .. }), Some(attempt), Some(keys)) =
+            (flight, attempt, sending.envelope.take())
         else {
             unreachable!("only a bundle in flight has an outcome");
         };
         plan.iter().for_each(|plan| host.parts.routes.vacate(&plan.path, &plan.amounts));
         if sending.progress.outside.is_some() {
-            return self.absorb_outside(cx, host, sending, (since, &envelope, plan), &attempt, &outcome);
+            return self.absorb_outside(cx, host, sending, (since, &keys.1, plan), &attempt, &outcome);
         }
-        let now = cx.now.time;
-        let (sent, delivered) = (sending.progress.payment.sent, sending.progress.payment.delivered);
-        let open = |kind, data| envelope.open_reply(kind, attempt.first_sequence(), data);
-        let tally = match &outcome {
+        let (now, sent, setbacks) = (cx.now.time, sending.progress.payment.sent, sending.setbacks);
+        let open = |kind, data| keys.1.open_reply(kind, attempt.first_sequence(), data);
+        let reply = match &outcome {
             Outcome::Fulfilled(data) => {
                 // The switch has charged the account, in the record that counted the Fulfill.
-                self.spend(host, sending, attempt.end());
+                self.spend(host, sending, sent + attempt.value);
                 open(Kind::Fulfill, data)
             }
             Outcome::Rejected(rejection) => open(Kind::Reject, &rejection.reject.data),
         };
-        if let Some(tally) = tally {
-            self.believe(cx, host, sending, tally);
-        }
+        sending.envelope = Some(keys);
+        reply.iter().for_each(|(tally, _)| sending.believe(tally));
+        self.charge_told(cx, host, sending);
 
         let moved = sending.progress.payment.sent > sent;
         let path = || plan.as_ref().map(|plan| plan.path.clone());
-        let taught = match (&outcome, tally.map(|tally| tally.verdict)) {
+        let taught = match (&outcome, reply.map(|(tally, _)| tally.verdict)) {
             (Outcome::Rejected(rejection), None) => {
                 sending.refused(now, &attempt, path(), rejection);
                 self.refetch_price(cx, host, plan.as_ref(), rejection);
@@ -66,30 +68,34 @@ impl Payments {
                 routes::Outcome::Short
             }
             (_, verdict) => {
-                if !moved {
+                let was_behind = verdict == Some(Verdict::Spent) && sending.progress.told > attempt.offset;
+                if !moved && !was_behind {
                     sending.turned_away(now, verdict);
                 }
-                let arrived =
-                    sending.progress.payment.delivered.saturating_sub(delivered).saturating_amount();
-                let expected =
-                    plan.as_ref().filter(|_| verdict == Some(Verdict::Taken)).map(|plan| plan.delivered);
+                let taken = reply.filter(|_| verdict == Some(Verdict::Taken)).zip(plan.as_ref());
                 routes::Outcome::Delivered {
-                    shortfall: shortfall(expected.unwrap_or(arrived), arrived),
+                    shortfall: taken
+                        .map_or(Ppm(0), |((_, arrived), plan)| shortfall(plan.delivered, arrived)),
                     took: now.since(since),
                 }
             }
         };
-        self.end_try(now, sending, outcome.rejection().filter(|_| tally.is_none()));
+        self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none()));
         if let Some(plan) = &plan {
             host.parts.routes.report(cx.now, &plan.path, taught);
         }
-        if moved {
+        // A volley is one try, however many stripes it has.
+        if !sending.progress.attempts.is_empty() {
+            sending.setbacks = setbacks;
+        } else if sending.progress.payment.sent > attempt.offset {
             (sending.setbacks, sending.fetches) = (0, 0);
+            sending.widen();
+        }
+        if moved {
             self.note_delivery(sending);
             if let Some(plan) = plan.as_ref().filter(|plan| plan.value > Amount::ZERO) {
                 self.fees.note(now, &sending.want(), plan);
             }
-            sending.widen();
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {
                 sending.record(cx);
@@ -107,18 +113,23 @@ impl Payments {
         step
     }
 
-    /// The customer pays for what the receiver took, even if its Fulfill was lost on the way back.
-    fn believe(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, sending: &mut Sending, tally: Tally) {
-        let taken = tally.taken.min(sending.progress.reached);
-        let uncharged = self.spend(host, sending, taken);
-        let (told, payment) = (&mut sending.progress.told, &mut sending.progress.payment);
-        if uncharged > Total::ZERO {
-            host.parts.accounts.debit(cx, payment.order.account, payment.order.from, uncharged);
+    /// The customer pays for what the receiver took, even if its Fulfill was lost on the way back. That waits until
+    /// nothing is in flight, since the receiver's total may count a bundle whose Fulfill is still to come. Returns whether
+    /// there was anything to pay.
+    pub(super) fn charge_told(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+    ) -> bool {
+        let Progress { attempts, told, payment, .. } = &sending.progress;
+        let (is_due, account, method) =
+            (attempts.is_empty() && *told > payment.sent, payment.order.account, payment.order.from);
+        if is_due {
+            let uncharged = self.spend(host, sending, *told);
+            host.parts.accounts.debit(cx, account, method, uncharged);
         }
-        if taken >= *told {
-            (*told, payment.delivered, payment.packets) = (taken, tally.delivered, tally.packets);
-        }
-        sending.closed |= tally.closed;
+        is_due
     }
 
     /// A maker that refuses on price may have a newer snapshot than the one that was quoted from.
@@ -139,6 +150,15 @@ impl Payments {
 }
 
 impl Sending {
+    fn believe(&mut self, tally: &Tally) {
+        let Progress { told, reached, payment, .. } = &mut self.progress;
+        let taken = tally.taken.min(*reached);
+        if taken >= *told {
+            (*told, payment.delivered, payment.packets) = (taken, tally.delivered, tally.packets);
+        }
+        self.closed |= tally.closed;
+    }
+
     /// Any hop may be lying, so no Reject is final: each only steers the next attempt.
     fn refused(&mut self, now: Time, attempt: &Attempt, path: Option<Path>, rejection: &Rejection) {
         self.set_back(now, path, rejection);

@@ -89,7 +89,7 @@ impl Payments {
             destination,
             parts: vec![Part { amount: Amount::ZERO, condition: sha256(&envelope.preimage(data)), data }],
         };
-        let upstream = Upstream::Payment { account: order.account, method, key };
+        let upstream = Upstream::Payment { account: order.account, method, key, number: 0 };
         if host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()?.is_some() {
             // The receiver is this node.
             self.note_answer(now, corridor);

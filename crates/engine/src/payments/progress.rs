@@ -6,15 +6,15 @@ use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use super::corridor::CorridorId;
-use super::envelope::{Envelope, Terms};
+use super::envelope::{Envelope, StripeTerms, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
 use crate::frame::{Hop, MOST_PARTS};
 use crate::history::{Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
 use crate::payee::Payee;
-use crate::store::Outside;
 pub(crate) use crate::store::{Attempt, Progress};
+use crate::store::{Outside, Stripe};
 use crate::switch::MARGIN;
 
 /// What the last hop gets. A node on the route that crashes has this long to come back.
@@ -48,7 +48,7 @@ impl Progress {
             outside_asset: None,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);
-        Self { payment, receiver: None, attempt: None, reached, told, date, outside }
+        Self { payment, receiver: None, attempts: Vec::new(), reached, told, date, outside }
     }
 
     /// The last node on the payment's routes, and the method in which that node passes it on.
@@ -93,9 +93,29 @@ impl Progress {
         self.payment.minimum.unwrap_or_default().share(of, self.payment.order.amount, round)
     }
 
+    /// The least that the next bundles must deliver, and for how much. An `auto` payment may use what earlier ones
+    /// delivered beyond their share.
+    pub(super) fn rate_floor(&self) -> Option<(Total, Total)> {
+        let Payment { order, minimum, sent, delivered, .. } = &self.payment;
+        if order.mode == Mode::Auto && self.outside.is_none() && self.told == *sent {
+            return Some((minimum.as_ref()?.saturating_sub(*delivered), self.remaining()));
+        }
+        Some(((*minimum)?, order.amount))
+    }
+
+    /// What is neither paid nor in flight.
+    pub(super) fn unsent(&self) -> Total {
+        self.remaining().saturating_sub(self.attempts.iter().map(|attempt| attempt.value).sum())
+    }
+
     /// The first plan, at the `lowest_fee` if that is lower than its own, is the quote under which a slippage sets the
     /// minimum. `None` if that quote overflows.
-    pub(super) fn next_attempt(&mut self, plan: &Plan, lowest_fee: Option<Ppm>) -> Option<Attempt> {
+    pub(super) fn next_attempt(
+        &mut self,
+        plan: &Plan,
+        lowest_fee: Option<Ppm>,
+        is_stripe: bool,
+    ) -> Option<Attempt> {
         if let (None, Minimum::Slippage(slippage)) = (self.payment.minimum, self.payment.order.minimum)
             && plan.value > Amount::ZERO
         {
@@ -105,7 +125,14 @@ impl Progress {
                 quote.scale(left_after(lowest_fee.unwrap_or(fee).min(fee)), left_after(fee), Round::Down)?;
             self.payment.minimum = Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down));
         }
-        let least = self.least(plan.value.total(), Round::Down).saturating_amount().min(plan.delivered);
+        let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.payment.order.amount));
+        let share = |round| floor.share(plan.value.total(), of, round);
+        let stripe = is_stripe.then(|| Stripe {
+            index: self.attempts.len() as u8,
+            least: share(Round::Up),
+            date: self.date,
+        });
+        let least = share(Round::Down).saturating_amount().min(plan.delivered);
         let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| Hop {
             node: step.node,
             method: step.method,
@@ -113,7 +140,7 @@ impl Progress {
         });
         let (number, offset) = (self.payment.attempts, self.payment.sent);
         let attempt =
-            Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect() };
+            Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect(), stripe };
         Some(if self.outside.is_some() { attempt.into_packet() } else { attempt })
     }
 
@@ -127,9 +154,14 @@ impl Progress {
             offset: attempt.offset,
             value: attempt.value,
             parts: attempt.parts,
-            least: self.least(attempt.end(), Round::Up),
+            least: attempt.stripe.map_or_else(|| self.least(attempt.end(), Round::Up), |stripe| stripe.least),
             last: attempt.end() == order.amount,
-            date: self.date,
+            date: attempt.stripe.map_or(self.date, |stripe| stripe.date),
+            stripe: attempt.stripe.map(|Stripe { index, .. }| StripeTerms {
+                volley: attempt.number - u32::from(index),
+                index,
+                amount: order.amount,
+            }),
             memo: order.memo.clone(),
         };
         let parts = u64::from(attempt.parts);
@@ -149,12 +181,16 @@ impl Progress {
     }
 
     pub(super) fn launched(&mut self, attempt: Attempt) {
-        self.reached = self.reached.max(attempt.end());
+        self.reached = self.reached.max(self.payment.order.amount - self.unsent() + attempt.value);
+        assert!(
+            self.outside.is_some() || self.reached <= self.payment.order.amount,
+            "a payment has no more in flight than is reserved"
+        );
         self.payment.attempts = attempt.number + 1;
         if attempt.value > Amount::ZERO {
             self.payment.hops = attempt.route.len() as u8;
         }
-        self.attempt = Some(attempt);
+        self.attempts.push(attempt);
     }
 }
 

@@ -6,7 +6,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Total};
 use tallow_wire::sha256;
 
-use super::envelope::{Envelope, Tally, Terms, Verdict, contents, sender_of};
+use super::envelope::{Envelope, Tally, Terms, Verdict, sender_of, terms_of};
 use crate::address::{Address, INVITATION_MARK};
 use crate::frame::{Bundle, Part, Rejection};
 use crate::history::{Activity, Receipt};
@@ -164,7 +164,7 @@ fn open_probe(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<[u8; 32]> {
 fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
     let packets: Vec<_> =
         bundle.parts.iter().map(|part| envelope.open_part(part.data)).collect::<Option<_>>()?;
-    let (terms, sequence): (Terms, _) = (contents(packets.first()?)?, packets[0].sequence);
+    let (terms, sequence): (Terms, _) = (terms_of(packets.first()?)?, packets[0].sequence);
     let preimages: Vec<_> = bundle.parts.iter().map(|part| envelope.preimage(part.data)).collect();
     let whole = usize::from(terms.parts) == packets.len()
         && terms.memo.len() <= LONGEST_MEMO
@@ -177,24 +177,37 @@ fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
 
 /// P3 is kept here: under the sender's minimum, the preimages stay with the receiver.
 fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bool) -> Verdict {
-    let Terms { offset, value, parts, least, last, ref memo, .. } = opened.terms;
+    let Terms { offset, value, parts, least, last, ref memo, stripe, .. } = opened.terms;
     if value == Amount::ZERO {
         receipt.closed = true;
     }
-    if receipt.closed || offset != receipt.taken {
+    // What has been taken only grows, so a volley can begin only once, and its other stripes follow only until the next.
+    let volley =
+        match stripe.map(|stripe| (stripe.volley, 1u16.checked_shl(stripe.index.into()).unwrap_or(0))) {
+            Some((_, 0)) => None,
+            Some((volley, bit)) if receipt.volley.0 == volley && receipt.volley.1 != 0 => {
+                (receipt.volley.1 & bit == 0).then_some((volley, receipt.volley.1 | bit))
+            }
+            first => (offset == receipt.taken).then(|| first.unwrap_or_default()),
+        };
+    let Some(volley) = volley.filter(|_| !receipt.closed) else {
         return Verdict::Spent;
-    }
+    };
     if !has_account {
         return Verdict::NoAccount;
     }
-    let (taken, delivered) = (offset + value, receipt.delivered + arrived);
+    let (taken, delivered) = (receipt.taken + value, receipt.delivered + arrived);
     if taken.max(delivered) > Total::MAX {
         return Verdict::Spent;
     }
+    let (least, last) = match stripe {
+        Some(stripe) => (receipt.delivered + least, taken >= stripe.amount),
+        None => (least, last),
+    };
     if delivered < least || arrived == Amount::ZERO || !opened.parts_suffice {
         return Verdict::UnderMinimum;
     }
-    (receipt.taken, receipt.delivered, receipt.closed) = (taken, delivered, last);
+    (receipt.taken, receipt.delivered, receipt.closed, receipt.volley) = (taken, delivered, last, volley);
     receipt.packets = receipt.packets.saturating_add(parts.into());
     receipt.memo.clone_from(memo);
     Verdict::Taken

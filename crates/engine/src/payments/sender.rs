@@ -1,29 +1,24 @@
-//! The sending end of a payment: one bundle at a time, until all has arrived or the receiver has closed it.
+//! The sending end of a payment: one try after another, until all has arrived or the receiver has closed it.
 //!
-//! Only one is ever in flight. With two, a receiver in league with the customer could fulfil both, and the
-//! node would pay twice for what it charged once.
+//! What is in flight never stands for more than the account has reserved. So a bundle that is overdue cannot be sent
+//! again beside itself: a receiver in league with the customer could fulfil both, and the node would pay twice for
+//! what it charged once.
 
 use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::Amount;
-use tallow_wire::{NodeId, Time, sha256};
+use tallow_wire::{NodeId, Time};
 
-use super::envelope::Envelope;
 use super::line::MAX_DELAY;
-use super::plan::{Plan, Stuck};
-use super::progress::{Attempt, Progress, expiry};
+use super::plan::Stuck;
 use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
-use crate::frame::{Bundle, Part, Rejection};
-use crate::gate::Held;
+use crate::frame::Rejection;
 use crate::history::PaymentState;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::prices;
 use crate::routes::{Outcome, Refusal};
-
-use crate::upstream::Upstream;
 
 /// More fetches than these in a row mean that the payment is wandering from maker to maker.
 const FREE_FETCHES: u32 = 3;
@@ -33,9 +28,11 @@ impl Payments {
     pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         while let Some(key) = self.retries.pop_due(cx.now.time) {
             let mut sending = self.sending.remove(&key).expect("a payment that ends cancels its retry");
-            if let Phase::Flying { plan: Some(plan), .. } = &sending.phase {
-                // Until this bundle expired, every new payment would follow it into the same stall.
-                host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
+            if !sending.flights.is_empty() && !matches!(sending.phase, Phase::Recovering { .. }) {
+                // Until these bundles expired, every new payment would follow them into the same stall.
+                for plan in sending.flights.iter().filter_map(|flight| flight.plan.as_ref()) {
+                    host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
+                }
                 if cx.now.time >= sending.tried_at + MAX_DELAY {
                     self.corridors.entry(sending.progress.corridor()).or_default().unanswered(
                         cx.now.time,
@@ -71,14 +68,17 @@ impl Payments {
     }
 
     fn absorb_waiting(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
-        while let Some((key, outcome)) = host.switch.next_outcome() {
+        while let Some((key, number, outcome)) = host.switch.next_outcome() {
             // A payment that is written off may leave a bundle of nothing behind.
             let Some(mut sending) = self.sending.remove(&key) else {
                 self.absorb_probe(cx, host, &key, &outcome);
                 continue;
             };
-            self.absorb(cx, host, &mut sending, outcome);
-            if sending.progress.exit().0 == host.parts.id && sending.final_state(cx.now.time).is_none() {
+            self.absorb(cx, host, &mut sending, number, outcome);
+            if !sending.progress.attempts.is_empty() {
+                self.sending.insert(key, sending);
+            } else if sending.progress.exit().0 == host.parts.id && sending.final_state(cx.now.time).is_none()
+            {
                 // This node's own receiver answers at once, so the next bundle waits for the next round.
                 let retry_at = cx.now.time + sending.pause(cx.now.time, &key);
                 self.park(key, sending, Some(retry_at));
@@ -138,7 +138,7 @@ impl Payments {
         self.sending.insert(key, sending);
     }
 
-    /// Ends the payment, or sends its next bundle. It has none in flight.
+    /// Ends the payment, or sends its next bundle. It has none in flight, unless it is recovering.
     pub(super) fn advance(
         &mut self,
         cx: &mut Context<'_>,
@@ -147,16 +147,17 @@ impl Payments {
         mut sending: Box<Sending>,
     ) {
         let now = cx.now.time;
-        if let (Phase::Recovering { until }, Some(attempt)) =
-            (&sending.phase, sending.progress.attempt.clone())
-        {
-            let patient = now < *until;
-            match self.send(cx, host, key, &mut sending, attempt, None) {
-                Ok(()) => return self.park(key, sending, None),
-                Err(refused) if patient && refused.reject.code.is_temporary() => {
-                    return self.park(key, sending, Some(now + RECOVERY_RETRY));
-                }
-                Err(_) => sending.progress.attempt = None,
+        if let Phase::Recovering { until } = sending.phase {
+            let is_done = self.send_again(cx, host, key, &mut sending, now < until);
+            if !is_done {
+                return self.park(key, sending, Some(now + RECOVERY_RETRY));
+            }
+            sending.phase = Phase::Ready;
+            if !sending.flights.is_empty() {
+                return self.park(key, sending, None);
+            }
+            if self.charge_told(cx, host, &mut sending) {
+                sending.record(cx);
             }
         }
         // Nothing more leaves a closed account. Its payment still asks the receiver what has arrived.
@@ -182,7 +183,7 @@ impl Payments {
             return self.wait_in(cx, host, key, sending, bottleneck);
         }
         sending.tried_at = now;
-        match self.attempt(cx, host, key, &mut sending) {
+        match self.send_volley(cx, host, key, &mut sending) {
             Ok(()) => {
                 if let Some((lane @ Bottleneck::Lane(_), _)) = sending.place {
                     self.note_movement(now, lane);
@@ -226,7 +227,8 @@ impl Payments {
                 sending.halve(*value);
             }
             Stuck::AtFirstLane(value, None, rejection) => sending.narrow(*value, rejection),
-            Stuck::ForGood(_) if !sending.start_afresh() => {
+            // Half a remittance is worse than none, and prices and routes change.
+            Stuck::ForGood(_) if !sending.start_afresh() && !sending.is_part_paid() => {
                 sending.give_up(now);
                 sending.was_crowded_out = false;
             }
@@ -242,104 +244,5 @@ impl Payments {
         // The same routes would give the same answer at once.
         sending.setbacks = sending.setbacks.max(PROMPT_RETRIES + 1);
         self.carry_on(cx, host, key, sending);
-    }
-
-    fn attempt(
-        &mut self,
-        cx: &mut Context<'_>,
-        host: &mut Host<'_>,
-        key: EntryKey,
-        sending: &mut Sending,
-    ) -> Result<(), Stuck> {
-        let (now, fees) = (cx.now.time, &self.fees);
-        let lowest_fee = sending.lowest_fee(now, fees);
-        let plan = host.plan(cx, &sending.shipment(now, lowest_fee, &self.taken_lanes(sending)))?;
-        if sending.progress.payment.minimum.is_none() && plan.value > Amount::ZERO {
-            self.fees.note(now, &sending.want(), &plan);
-        }
-        let is_proven = sending.proven.take().is_some_and(|path| path == plan.path);
-        if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
-            let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());
-            if let Some(probe) = self.send_probe(cx, host, key, order, corridor, plan.path.clone()) {
-                sending.phase = Phase::Probing(probe, plan.path);
-                return Ok(());
-            }
-        }
-        let progress = &mut sending.progress;
-        let (to, _) = progress.exit();
-        let announced = || Some(host.parts.routes.node(to)?.exchange_key);
-        progress.receiver = progress.receiver.or_else(|| self.secrets.receiver(to, announced));
-        let attempt = progress
-            .next_attempt(&plan, lowest_fee)
-            .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
-        let value = attempt.value;
-        self.send(cx, host, key, sending, attempt, Some(plan))
-            .map_err(|rejection| Stuck::AtFirstLane(value, None, rejection))
-    }
-
-    /// The payment's ILP address and its keys.
-    fn envelope_of(&mut self, progress: &Progress, key: &EntryKey) -> Option<(String, Envelope)> {
-        if let Some(outside) = &progress.outside {
-            return Some((outside.details.destination.clone(), Envelope::new(outside.details.secret)));
-        }
-        let destination = self.secrets.destination(progress.payment.order.to.address()?, key);
-        let envelope = self.secrets.envelope(&progress.receiver?, &destination)?;
-        Some((destination, envelope))
-    }
-
-    /// Seals the attempt and hands it to the switch, which holds it until the payment's record is durable.
-    fn send(
-        &mut self,
-        cx: &mut Context<'_>,
-        host: &mut Host<'_>,
-        key: EntryKey,
-        sending: &mut Sending,
-        attempt: Attempt,
-        plan: Option<Plan>,
-    ) -> Result<(), Rejection> {
-        let progress = &mut sending.progress;
-        let nonce = || host.switch.outgoing_id(key, !cx.now.wall.0).0;
-        let deadline = (progress.begin_packet(cx.now, &attempt, plan.is_none(), nonce))
-            .unwrap_or(cx.now.time + expiry(attempt.route.len()));
-        let order = &progress.payment.order;
-        let (destination, envelope) = self.envelope_of(progress, &key).ok_or_else(|| {
-            Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
-        })?;
-
-        let sealed = progress.seal(&envelope, &attempt);
-        let parts = sealed.iter().map(|(amount, data)| Part {
-            amount: *amount,
-            condition: sha256(&envelope.preimage(data)),
-            data,
-        });
-        let id = host.switch.outgoing_id(key, attempt.number.into());
-        let bundle = Bundle {
-            id,
-            deadline,
-            resent: plan.is_none(),
-            handover: progress.handover(&envelope, &sealed[0].1),
-            method: order.from,
-            route: attempt.route.clone(),
-            destination: &destination,
-            parts: parts.collect(),
-        };
-        let delivery = host.switch.forward(
-            cx,
-            &mut host.parts,
-            Upstream::Payment { account: order.account, method: order.from, key },
-            bundle,
-            attempt.value,
-        )?;
-        if let Some(delivery) = delivery {
-            self.deliver(cx, host, &delivery)?;
-        }
-
-        (sending.tried_value, sending.hops) = (attempt.value, attempt.route.len() as u8);
-        sending.began_at.get_or_insert(cx.now.time);
-        progress.launched(attempt);
-        plan.iter().for_each(|plan| host.parts.routes.occupy(&plan.path, &plan.amounts));
-        sending.phase = Phase::Flying { since: cx.now.time, envelope: Box::new(envelope), plan };
-        host.parts.gate.hold(sending.record(cx), Held::Launch(id));
-        Ok(())
     }
 }

@@ -39,11 +39,15 @@ pub(super) struct Sending {
     pub progress: Progress,
     recorded: bool,
     pub phase: Phase,
+    pub flights: Vec<Flight>,
+    /// The ILP address and the keys, once something has been sent.
+    pub envelope: Option<Box<(String, Envelope)>>,
     pub waiters: Vec<(Time, Ticket)>,
     pub retry_at: Option<Time>,
     pub taken_at: Time,
     pub tried_at: Time,
     pub tried_value: Amount,
+    pub largest_piece: Amount,
     /// The links that the last try had to cross.
     pub hops: u8,
     pub began_at: Option<Time>,
@@ -97,20 +101,22 @@ pub(super) enum Bottleneck {
 #[derive(Debug)]
 pub(super) enum Phase {
     Ready,
-    /// The journalled attempt may have been in flight at the crash.
+    /// The journalled attempts may have been in flight at the crash.
     Recovering {
         until: Time,
     },
     Unpriced(Path),
     /// Its route is in doubt, and the probe with this key is testing it.
     Probing(EntryKey, Path),
+}
 
-    /// A recovered attempt has no plan.
-    Flying {
-        since: Time,
-        envelope: Box<Envelope>,
-        plan: Option<Plan>,
-    },
+/// A bundle that the switch has.
+#[derive(Debug)]
+pub(super) struct Flight {
+    pub number: u32,
+    pub since: Time,
+    /// One that was sent again after a restart has none.
+    pub plan: Option<Plan>,
 }
 
 impl Sending {
@@ -120,11 +126,14 @@ impl Sending {
             progress,
             recorded: false,
             phase: Phase::Ready,
+            flights: Vec::new(),
+            envelope: None,
             waiters: Vec::new(),
             retry_at: None,
             taken_at: Time(0),
             tried_at: Time(0),
             tried_value: Amount::ZERO,
+            largest_piece: Amount::ZERO,
             hops: 0,
             began_at: None,
             fetches: 0,
@@ -172,6 +181,10 @@ impl Sending {
     /// Nothing was sent and nobody has been told of it, so it can still be refused, and leave its key free.
     pub fn is_untouched(&self) -> bool {
         !self.recorded
+    }
+
+    pub fn is_part_paid(&self) -> bool {
+        self.progress.outside.is_none() && self.progress.payment.sent > Total::ZERO
     }
 
     pub fn has_priority(&self, now: Time) -> bool {
@@ -239,7 +252,7 @@ impl Sending {
 
     /// What is left goes in even steps of at most `largest`, so that the last is not dust.
     pub fn next_step(&self, largest: Amount) -> Total {
-        let left = self.progress.remaining().0;
+        let left = self.progress.unsent().0;
         Total(left.div_ceil(left.div_ceil(largest.min(self.window).0.into()).max(1)))
     }
 
@@ -254,7 +267,7 @@ impl Sending {
     /// How the payment has ended, if its account is exact.
     pub fn final_state(&self, now: Time) -> Option<PaymentState> {
         let Progress { payment, told, reached, outside, .. } = &self.progress;
-        if self.progress.has_unfinished_business() {
+        if self.progress.has_unfinished_business() || !self.progress.attempts.is_empty() {
             return None;
         }
         let needs_closing =
@@ -329,7 +342,7 @@ impl Sending {
             packet: self.packet,
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
             sets_minimum: payment.minimum.is_none(),
-            minimum: payment.minimum.filter(|_| self.progress.is_quoted()).map(|least| (least, order.amount)),
+            minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),
             max_fee: match (order.minimum, lowest_fee) {
                 (Minimum::Slippage(slippage), Some(fee)) if value > Total::ZERO => combined([fee, slippage]),
                 _ => Ppm::WHOLE,

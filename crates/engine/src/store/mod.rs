@@ -16,7 +16,7 @@ mod tests;
 pub(crate) use self::closed::ClosedAccounts;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::record::{
-    Attempt, FundingRecord, HubProgress, KeptFulfill, Party, Progress, Record, Transfer,
+    Attempt, FundingRecord, HubProgress, KeptFulfill, Party, Progress, Record, Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub(crate) use self::rows::entry_key;

@@ -105,11 +105,11 @@ pub(crate) struct Progress {
     pub payment: Payment,
     /// Kept, so that the payment can go on after a restart before any announcement has come.
     pub receiver: Option<ExchangeKey>,
-    /// The bundle in flight. After a restart it is sent again exactly as it was.
-    pub attempt: Option<Attempt>,
+    /// The bundles in flight. After a restart they are sent again exactly as they were.
+    pub attempts: Vec<Attempt>,
     /// The most that the receiver can have taken.
     pub reached: Total,
-    /// How much of `payment.sent` the receiver has accounted for in `payment.delivered`.
+    /// How much of the amount the receiver has accounted for in `payment.delivered`.
     pub told: Total,
     /// When the sender gives up, as it tells the receiver.
     pub date: WallTime,
@@ -124,6 +124,18 @@ pub(crate) struct Attempt {
     pub value: Amount,
     pub parts: u16,
     pub route: Vec<Hop>,
+    /// Without this, the bundle is the only one in flight.
+    pub stripe: Option<Stripe>,
+}
+
+/// One of several bundles that leave together, with consecutive numbers and the same offset. The answer to one may
+/// change what the others were sealed with, so that is kept here.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stripe {
+    pub index: u8,
+    /// What this bundle by itself must deliver.
+    pub least: Total,
+    pub date: WallTime,
 }
 
 #[derive(Debug)]

@@ -23,7 +23,7 @@ impl Receipt {
         }
         let (account, method, at) = (to.account, to.method, cx.now.wall);
         let (delivered, taken, memo) = Default::default();
-        (key, Self { account, method, at, delivered, taken, packets: 0, closed: false, memo })
+        (key, Self { account, method, at, delivered, taken, packets: 0, closed: false, memo, volley: (0, 0) })
     }
 }
 

@@ -184,8 +184,8 @@ impl Switch {
                 parts.gate.reply(cx, ticket, Ok(Reply::Packet(Ok(Fulfill { preimage, data: data.into() }))));
                 durable_at
             }
-            Upstream::Payment { key, .. } => {
-                self.outcomes.push_back((key, Outcome::Fulfilled(data.into())));
+            Upstream::Payment { key, number, .. } => {
+                self.outcomes.push_back((key, number, Outcome::Fulfilled(data.into())));
                 record(cx, None)
             }
         }
@@ -238,7 +238,9 @@ impl Switch {
                 let reject = self.signed(parts, rejection).reject;
                 parts.gate.pass(Output::Reply(ticket, Ok(Reply::Packet(Err(reject)))));
             }
-            Upstream::Payment { key, .. } => self.outcomes.push_back((key, Outcome::Rejected(rejection))),
+            Upstream::Payment { key, number, .. } => {
+                self.outcomes.push_back((key, number, Outcome::Rejected(rejection)))
+            }
         }
     }
 

@@ -93,7 +93,7 @@ mod tests {
 
     fn flight(since: Time, deadline: Time) -> Flight {
         let (account, method) = ("amina".parse().unwrap(), "USD@hub".parse().unwrap());
-        let upstream = Upstream::Payment { account, method, key: Default::default() };
+        let upstream = Upstream::Payment { account, method, key: Default::default(), number: 0 };
         Flight {
             passage: Passage {
                 upstream,

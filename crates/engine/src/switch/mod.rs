@@ -115,7 +115,7 @@ pub(crate) struct Switch {
     conditions: Conditions,
     shares: Shares,
     deferred: Deferred,
-    outcomes: VecDeque<(EntryKey, Outcome)>,
+    outcomes: VecDeque<(EntryKey, u32, Outcome)>,
     traffic: Traffic,
     /// Keyed, so that no peer can aim an id at another's bundle.
     ids: SipHasher13,
@@ -174,8 +174,8 @@ impl Switch {
         self.flights.len()
     }
 
-    /// Of a payment's bundle, with the key that it was sent under.
-    pub fn next_outcome(&mut self) -> Option<(EntryKey, Outcome)> {
+    /// Of a payment's bundle, with the key and number that it was sent under.
+    pub fn next_outcome(&mut self) -> Option<(EntryKey, u32, Outcome)> {
         self.outcomes.pop_front()
     }
 

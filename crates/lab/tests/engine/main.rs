@@ -17,6 +17,7 @@ mod removed_peers;
 mod reserves;
 mod restarts;
 mod streams;
+mod stripes;
 mod support;
 mod swaps;
 mod thin_money;

@@ -30,14 +30,14 @@ fn a_stream_shrinks_to_a_lane_that_takes_few_packets() {
 
 #[test]
 fn an_auto_payment_goes_whole_if_it_can_and_in_pieces_if_not() {
-    let mut rig = Rig::line(3).start(2);
     let bundles = [400, 450, 5_000].map(|amount| {
+        let mut rig = Rig::line(3).start(2);
         let order = Order { mode: Mode::Auto, ..rig.order(2, units(amount)) };
         let payment = pay(&mut rig, 0, order);
         assert_eq!((payment.state, payment.sent), (PaymentState::Complete, units(amount).total()));
         payment.attempts
     });
-    assert!(matches!(bundles, [1, 2..=3, 12..=40]), "{bundles:?}");
+    assert!(matches!(bundles, [1, 2..=8, 12..=40]), "{bundles:?}");
 }
 
 #[test]

@@ -97,15 +97,15 @@ enum Finding {
 impl Sending {
     /// An attempt in the journal may have been in flight at the crash. Only one with money is worth repeating.
     pub(in crate::payments) fn recover_outside(&mut self) {
-        let Progress { outside: Some(outside), attempt, reached, payment, .. } = &mut self.progress else {
+        let Progress { outside: Some(outside), attempts, reached, payment, .. } = &mut self.progress else {
             return;
         };
-        attempt.take_if(|attempt| attempt.value == Amount::ZERO);
+        attempts.retain(|attempt| attempt.value > Amount::ZERO);
         if outside.nonce.is_none() {
             // Version 1 did not lower it after a Reject.
-            *reached = attempt.as_ref().map_or(payment.sent, Attempt::end);
+            *reached = attempts.first().map_or(payment.sent, Attempt::end);
         }
-        if attempt.is_some() && !matches!(outside.stage, Stage::Reimbursing(_)) {
+        if !attempts.is_empty() && !matches!(outside.stage, Stage::Reimbursing(_)) {
             (outside.stage, outside.is_unpaid) = (Stage::Asking, false);
         }
     }

@@ -20,6 +20,8 @@ layout!(
         packets: u32,
         closed: bool,
         memo: String,
+        #[since(2, (0, 0))]
+        volley: (u32, u16),
     }
 );
 layout!(

@@ -4,7 +4,7 @@ use crate::frame::Hop;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
-use crate::store::{Attempt, Outside, Stage};
+use crate::store::{Attempt, Outside, Stage, Stripe};
 
 layout!(
     struct Order {
@@ -62,7 +62,8 @@ layout!(
     struct Progress {
         payment: Payment,
         receiver: Option<ExchangeKey>,
-        attempt: Option<Attempt>,
+        // Version 1 had an option here, which has the bytes of a list of at most one.
+        attempts: Vec<Attempt>,
         reached: Total,
         told: Total,
         date: WallTime,
@@ -76,6 +77,15 @@ layout!(
         value: Amount,
         parts: u16,
         route: Vec<Hop>,
+        #[since(2, None)]
+        stripe: Option<Stripe>,
+    }
+);
+layout!(
+    struct Stripe {
+        index: u8,
+        least: Total,
+        date: WallTime,
     }
 );
 layout!(

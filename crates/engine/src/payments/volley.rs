@@ -1,0 +1,217 @@
+//! One try of a payment: a bundle, or several stripes side by side, each on a route of its own.
+//!
+//! The next try begins when all of them have ended. Stripes cut the tail of remittances, which would otherwise cross the
+//! mesh once for each piece: see `journal/stripes.md`.
+
+use tallow_ilp::Code;
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Amount, Ppm, Total};
+use tallow_wire::sha256;
+
+use super::Payments;
+use super::envelope::Envelope;
+use super::host::Host;
+use super::plan::{Plan, Shipment, Stuck};
+use super::progress::{Attempt, Progress, expiry};
+use super::sending::{Flight, Phase, Sending};
+use crate::frame::{Bundle, BundleId, Part, Rejection};
+use crate::gate::Held;
+use crate::prices;
+use crate::switch::Switch;
+use crate::upstream::Upstream;
+
+/// With 1, pieces go one after another.
+const MAX_STRIPES: usize = 8;
+/// A piece leaves nothing, or at least this part of the largest so far. Less might round to nothing on the way.
+const CRUMB: u64 = 1_024;
+
+const _: () = assert!(MAX_STRIPES <= u16::BITS as usize, "a receipt has a bit for each stripe");
+
+impl Payments {
+    /// On `Ok`, either bundles have left or a probe has.
+    pub(super) fn send_volley(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) -> Result<(), Stuck> {
+        let now = cx.now.time;
+        let lowest_fee = sending.lowest_fee(now, &self.fees);
+        let plan = self.plan_piece(cx, host, sending, lowest_fee)?;
+        if sending.progress.payment.minimum.is_none() && plan.value > Amount::ZERO {
+            self.fees.note(now, &sending.want(), &plan);
+        }
+        let is_proven = sending.proven.take().is_some_and(|path| path == plan.path);
+        if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
+            let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());
+            if let Some(probe) = self.send_probe(cx, host, key, order, corridor, plan.path.clone()) {
+                sending.phase = Phase::Probing(probe, plan.path);
+                return Ok(());
+            }
+        }
+
+        // More bundles are no help to a hop that is busy, and an outside receiver takes one packet at a time.
+        let may_stripe =
+            sending.progress.outside.is_none() && !sending.met_busy && !plan.path.steps.is_empty();
+        let is_striped =
+            may_stripe && plan.value > Amount::ZERO && plan.value.total() < sending.progress.unsent();
+        self.send_piece(cx, host, key, sending, (plan, lowest_fee), is_striped)?;
+
+        while is_striped && sending.flights.len() < MAX_STRIPES && sending.progress.unsent() > Total::ZERO {
+            // A sliver of room is not worth a bundle, unless it takes all that is left.
+            let least = sending.progress.unsent().min(Total(sending.largest_piece.total().0 / 4));
+            let plan =
+                self.plan_piece(cx, host, sending, None).ok().filter(|plan| plan.value.total() >= least);
+            let Some(plan) = plan.filter(|plan| !host.parts.routes.is_doubtful(cx.now, &plan.path)) else {
+                break;
+            };
+            if self.send_piece(cx, host, key, sending, (plan, None), true).is_err() {
+                break;
+            }
+        }
+
+        let durable_at = sending.record(cx);
+        for flight in &sending.flights {
+            host.parts.gate.hold(durable_at, Held::Launch(bundle_id(host.switch, key, flight.number)));
+        }
+        Ok(())
+    }
+
+    /// After a restart. Returns false if an attempt still waits for its first link, which it does only while `patient`.
+    pub(super) fn send_again(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+        patient: bool,
+    ) -> bool {
+        for attempt in sending.progress.attempts.clone() {
+            if sending.flights.iter().any(|flight| flight.number == attempt.number) {
+                continue;
+            }
+            match self.send(cx, host, key, sending, &attempt, None) {
+                Ok(()) => host
+                    .parts
+                    .gate
+                    .hold(sending.record(cx), Held::Launch(bundle_id(host.switch, key, attempt.number))),
+                Err(refused) if patient && refused.reject.code.is_temporary() => {}
+                Err(_) => sending.progress.attempts.retain(|kept| kept.number != attempt.number),
+            }
+        }
+        sending.flights.len() == sending.progress.attempts.len()
+    }
+
+    fn plan_piece(
+        &self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        sending: &Sending,
+        lowest_fee: Option<Ppm>,
+    ) -> Result<Plan, Stuck> {
+        let taken_lanes = self.taken_lanes(sending);
+        let (shipment, unsent) =
+            (sending.shipment(cx.now.time, lowest_fee, &taken_lanes), sending.progress.unsent());
+        let plan = host.plan(cx, &shipment)?;
+        let rest = unsent.saturating_sub(plan.value.total());
+        let crumb = Amount(sending.largest_piece.max(plan.value).0 / CRUMB).total();
+        if Total::ZERO < rest
+            && rest < crumb
+            && plan.value > Amount::ZERO
+            && sending.progress.outside.is_none()
+        {
+            let divisible = unsent >= crumb + crumb;
+            let value = if divisible { Total(unsent.0.div_ceil(2)) } else { unsent };
+            return host.plan(cx, &Shipment { value, divisible, ..shipment });
+        }
+        Ok(plan)
+    }
+
+    fn send_piece(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+        (plan, lowest_fee): (Plan, Option<Ppm>),
+        is_stripe: bool,
+    ) -> Result<(), Stuck> {
+        let progress = &mut sending.progress;
+        let (to, _) = progress.exit();
+        let announced = || Some(host.parts.routes.node(to)?.exchange_key);
+        progress.receiver = progress.receiver.or_else(|| self.secrets.receiver(to, announced));
+        let attempt = progress
+            .next_attempt(&plan, lowest_fee, is_stripe)
+            .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
+        self.send(cx, host, key, sending, &attempt, Some(plan))
+            .map_err(|rejection| Stuck::AtFirstLane(attempt.value, None, rejection))?;
+        sending.progress.launched(attempt);
+        Ok(())
+    }
+
+    /// The payment's ILP address and its keys.
+    fn envelope_of(&mut self, progress: &Progress, key: &EntryKey) -> Option<(String, Envelope)> {
+        if let Some(outside) = &progress.outside {
+            return Some((outside.details.destination.clone(), Envelope::new(outside.details.secret)));
+        }
+        let destination = self.secrets.destination(progress.payment.order.to.address()?, key);
+        let envelope = self.secrets.envelope(&progress.receiver?, &destination)?;
+        Some((destination, envelope))
+    }
+
+    /// Seals the attempt and hands it to the switch, which holds it until the gate lets it leave.
+    fn send(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+        attempt: &Attempt,
+        plan: Option<Plan>,
+    ) -> Result<(), Rejection> {
+        let (now, number, progress) = (cx.now.time, attempt.number, &mut sending.progress);
+        let nonce = || host.switch.outgoing_id(key, !cx.now.wall.0).0;
+        let deadline = progress
+            .begin_packet(cx.now, attempt, plan.is_none(), nonce)
+            .unwrap_or(now + expiry(attempt.route.len()));
+        if sending.envelope.is_none() {
+            sending.envelope = self.envelope_of(progress, &key).map(Box::new);
+        }
+        let (destination, envelope) = sending.envelope.as_deref().ok_or_else(|| {
+            Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
+        })?;
+
+        let (order, sealed) = (&progress.payment.order, progress.seal(envelope, attempt));
+        let parts = sealed.iter().map(|(amount, data)| Part {
+            amount: *amount,
+            condition: sha256(&envelope.preimage(data)),
+            data,
+        });
+        let bundle = Bundle {
+            id: bundle_id(host.switch, key, number),
+            deadline,
+            resent: plan.is_none(),
+            handover: progress.handover(envelope, &sealed[0].1),
+            method: order.from,
+            route: attempt.route.clone(),
+            destination,
+            parts: parts.collect(),
+        };
+        let upstream = Upstream::Payment { account: order.account, method: order.from, key, number };
+        if let Some(delivery) = host.switch.forward(cx, &mut host.parts, upstream, bundle, attempt.value)? {
+            self.deliver(cx, host, &delivery)?;
+        }
+
+        (sending.tried_value, sending.hops) = (attempt.value, attempt.route.len() as u8);
+        sending.began_at.get_or_insert(now);
+        sending.largest_piece = sending.largest_piece.max(attempt.value);
+        plan.iter().for_each(|plan| host.parts.routes.occupy(&plan.path, &plan.amounts));
+        sending.flights.push(Flight { number, since: now, plan });
+        Ok(())
+    }
+}
+
+fn bundle_id(switch: &Switch, key: EntryKey, number: u32) -> BundleId {
+    switch.outgoing_id(key, number.into())
+}

@@ -1,0 +1,128 @@
+//! The pieces of a payment go side by side, and the receiver takes each once.
+
+use tallow_engine::frame::{Bundle, BundleId, Frame, Rejection};
+use tallow_engine::{Mode, Order, Payment, PaymentState};
+use tallow_ilp::Code;
+use tallow_lab::layer::{Layer, Verdict, Wire};
+use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::{Amount, Ppm, Total};
+use tallow_wire::{Conn, decode, encode};
+
+use crate::support::*;
+
+/// Node 0 reaches node 4 through each of three relays.
+fn fan() -> Layout {
+    Layout::new(&[(0, 1), (0, 2), (0, 3), (1, 4), (2, 4), (3, 4)])
+}
+
+fn auto(rig: &mut Rig, amount: u32) -> Order {
+    Order { mode: Mode::Auto, ..rig.order(4, units(amount)) }
+}
+
+#[track_caller]
+fn assert_paid_once(rig: &mut Rig, payment: &Payment) {
+    assert_eq!((payment.state, payment.sent), (PaymentState::Complete, payment.order.amount), "{payment:?}");
+    assert_eq!((gain(rig, 0), gain(rig, 4)), (-(payment.sent.0 as i128), payment.delivered.0 as i128));
+    assert!(Some(payment.delivered) >= payment.minimum && payment.delivered <= payment.sent);
+}
+
+#[test]
+fn a_payment_that_needs_three_routes_takes_no_longer_than_one_that_needs_one() {
+    let [(small, _), (large, bundles)] = [100, 1_200].map(|amount| {
+        let mut rig = fan().start(1);
+        let (order, began) = (auto(&mut rig, amount), rig.mesh.now());
+        let payment = pay(&mut rig, 0, order);
+        let took = rig.mesh.now().since(began);
+        assert_paid_once(&mut rig, &payment);
+        (took, payment.attempts)
+    });
+    assert!(bundles == 3 && large < small * 3 / 2, "{bundles} bundles, {large:?} against {small:?}");
+}
+
+#[test]
+fn a_crash_at_any_moment_of_a_volley_pays_once() {
+    for node in [0, 2, 4] {
+        for moment in 0..40 {
+            let mut rig = fan().start(2);
+            let order = auto(&mut rig, 2_000);
+            rig.begin(0, order.clone());
+            rig.run(SECOND / 2_000 * moment);
+            rig.kill(Process::Node(node), Disk::UnsyncedLost);
+            rig.heal(Process::Node(node));
+            let payment = pay(&mut rig, 0, order);
+            assert_paid_once(&mut rig, &payment);
+            assert!((1..4).all(|relay| drift(&mut rig, 0, relay) == Total::ZERO), "node {node} at {moment}");
+        }
+    }
+}
+
+#[test]
+fn stripes_whose_fulfills_are_denied_are_found_out_and_not_paid_again() {
+    let deny = |frame: &mut Frame<'_>| {
+        if let Frame::Fulfill(id, ..) = frame {
+            *frame = Frame::Reject(*id, Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "no"));
+        }
+        true
+    };
+    for liars in [&[1][..], &[2], &[3], &[1, 2], &[2, 3]] {
+        let mut rig =
+            liars.iter().fold(fan(), |layout, liar| layout.layer(*liar, move || Tamper(deny))).start(3);
+        let order = auto(&mut rig, 2_000);
+        let payment = pay(&mut rig, 0, order);
+        assert_paid_once(&mut rig, &payment);
+    }
+}
+
+/// Sends every Prepare a second time, under another id and at its own cost.
+#[derive(Default)]
+struct Doubler(u64);
+
+impl Layer for Doubler {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        let Ok(Frame::Prepare(bundle)) = decode(bytes) else { return Verdict::Pass };
+        wire.net.send(conn, bytes);
+        self.0 += 1;
+        wire.net.send(conn, &encode(&Frame::Prepare(Bundle { id: BundleId(self.0), ..bundle })));
+        Verdict::Drop
+    }
+}
+
+#[test]
+fn a_stripe_that_is_replayed_is_taken_once() {
+    let mut layout = fan().layer(1, Doubler::default);
+    limits(&mut layout, 4, 1).cap_in = Some(Rig::HOLD);
+    let mut rig = layout.start(4);
+    let order = auto(&mut rig, 1_200);
+    let payment = pay(&mut rig, 0, order);
+    assert_paid_once(&mut rig, &payment);
+    assert_eq!(payment.attempts, 3);
+}
+
+#[test]
+fn a_hop_that_skims_a_stripe_gets_none_of_it_through() {
+    let skim = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            bundle.parts.iter_mut().for_each(|part| part.amount = Ppm(20_000).take_from(part.amount));
+        }
+        true
+    };
+    let mut rig = fan().layer(1, move || Tamper(skim)).start(5);
+    let order = auto(&mut rig, 1_200);
+    let payment = pay(&mut rig, 0, order);
+    assert_paid_once(&mut rig, &payment);
+}
+
+#[test]
+fn a_piece_that_fills_a_lane_leaves_no_crumb() {
+    let mut rig = Rig::line(3).start(6);
+    rig.kill(Process::Hub(0), Disk::Kept);
+    (0..2).for_each(|_| assert_eq!(rig.pay(0, 2, units(400)).state, PaymentState::Complete));
+    let crumb_over = Amount(units(200).0 + 1);
+    let order = Order { mode: Mode::Auto, ..rig.order(2, crumb_over) };
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND);
+    rig.heal(Process::Hub(0));
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+}
