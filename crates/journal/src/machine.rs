@@ -89,6 +89,9 @@ pub struct Context<'a> {
 /// Takes the records that stand for a machine's whole state.
 pub type Checkpoint<'a> = dyn FnMut(&[u8]) + 'a;
 
+/// The end of a checkpoint, as the state was when that began.
+pub type LaterRecords = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+
 pub trait Machine {
     /// Whether these records could be replayed and started from. It is asked before the process fences its earlier
     /// runs, so that a program which cannot take over leaves them running.
@@ -101,6 +104,12 @@ pub trait Machine {
 
     /// Gives records whose replay rebuilds the state that all appended records describe. Called between rounds.
     fn checkpoint(&self, out: &mut Checkpoint<'_>);
+
+    /// The same, for a state too large to write out between two rounds. What it returns is read over many rounds.
+    fn begin_checkpoint(&self, out: &mut Checkpoint<'_>) -> LaterRecords {
+        self.checkpoint(out);
+        Box::new(std::iter::empty())
+    }
 
     /// Called once, when the journal has caught up with its mirrors and all that was replayed is durable.
     fn start(&mut self, cx: &mut Context<'_>);

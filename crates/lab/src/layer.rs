@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
-use tallow_journal::{Checkpoint, Context, Machine};
+use tallow_journal::{Checkpoint, Context, LaterRecords, Machine};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, Network, Now, PublicKey, Time, earliest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +121,10 @@ impl<L: Layer> Machine for Layered<L> {
 
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
         self.inner.replay(record)
+    }
+
+    fn begin_checkpoint(&self, out: &mut Checkpoint<'_>) -> LaterRecords {
+        self.inner.begin_checkpoint(out)
     }
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {

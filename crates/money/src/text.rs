@@ -36,6 +36,7 @@ impl Text {
         str::from_utf8(self.as_bytes()).expect("it is ASCII")
     }
 
+    #[inline]
     fn halves(&self) -> (u128, u128) {
         let [front, back] = self.0.as_chunks().0 else { unreachable!("32 bytes are twice 16") };
         (u128::from_be_bytes(*front), u128::from_be_bytes(*back))

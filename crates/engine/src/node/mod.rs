@@ -11,7 +11,7 @@ mod switching;
 mod views;
 
 use crate::gate::{Gate, Held};
-use tallow_journal::{Checkpoint, Context, Machine};
+use tallow_journal::{Checkpoint, Context, LaterRecords, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
 use self::operator::RemovedPeers;
@@ -297,8 +297,12 @@ impl Machine for Node {
     }
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {
+        self.begin_checkpoint(out).for_each(|record| out(&record));
+    }
+
+    fn begin_checkpoint(&self, out: &mut Checkpoint<'_>) -> LaterRecords {
         self.write_checkpoint(out);
-        self.account_records().for_each(|record| record.with_bytes(&mut *out));
+        Box::new(self.account_records().map(|record| record.with_bytes(<[u8]>::to_vec)))
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {

@@ -3,15 +3,17 @@
 //! A checkpoint can be large, and a commit must not wait behind it. So it enters the log a piece at a time, in the
 //! last record of each batch, and the batches that it stands for are dropped once all of it is there.
 
+use std::iter::Peekable;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tallow_wire::{Malformed, decode, encode};
 
 use super::archive::Archive;
-use crate::Machine;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::seal::{Place, Sealer};
+use crate::{LaterRecords, Machine};
 
 /// Records, each behind its length as a little-endian `u32`.
 #[derive(Default)]
@@ -52,7 +54,10 @@ struct Head<'a> {
 /// A checkpoint on its way into the log.
 pub struct Draft {
     pub base: u64,
+    /// What has been made of it. The next piece begins at `start`.
     records: Records,
+    start: usize,
+    later: Peekable<LaterRecords>,
     taken: usize,
 }
 
@@ -85,25 +90,34 @@ fn length_of(record: &[u8]) -> [u8; 4] {
 }
 
 impl Draft {
-    pub fn new(base: u64, last_bytes: usize, archive: &Archive, machine: &impl Machine) -> Self {
-        let mut records = Records::like(last_bytes);
+    pub fn new(base: u64, archive: &Archive, machine: &impl Machine) -> Self {
+        let mut records = Records::default();
         records.push(&encode(&Head { settled: archive.settled, tail: &archive.tail }));
-        machine.checkpoint(&mut |record| records.push(record));
-        Self { base, records, taken: 0 }
+        let later = machine.begin_checkpoint(&mut |record| records.push(record)).peekable();
+        Self { base, records, later, start: 0, taken: 0 }
     }
 
+    /// Of the pieces so far.
     pub fn bytes(&self) -> usize {
-        self.records.bytes()
+        self.taken
     }
 
     pub fn take_piece(&mut self, max_bytes: usize) -> Piece<'_> {
-        let start = self.taken;
-        self.taken = self.bytes().min(start + max_bytes);
-        Piece { base: self.base, bytes: &self.records.0[start..self.taken] }
+        if self.records.bytes() - self.start < max_bytes {
+            self.records.0.drain(..std::mem::take(&mut self.start));
+            while self.records.bytes() < max_bytes
+                && let Some(record) = self.later.next()
+            {
+                self.records.push(&record);
+            }
+        }
+        let (start, end) = (self.start, self.records.bytes().min(self.start + max_bytes));
+        (self.start, self.taken) = (end, self.taken + end - start);
+        Piece { base: self.base, bytes: &self.records.0[start..end] }
     }
 
-    pub fn is_all_taken(&self) -> bool {
-        self.taken == self.bytes()
+    pub fn is_all_taken(&mut self) -> bool {
+        self.start == self.records.bytes() && self.later.peek().is_none()
     }
 }
 

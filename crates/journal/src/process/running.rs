@@ -132,12 +132,7 @@ impl Running {
         match self.checkpointing {
             _ if !self.archive.is_settled() => {}
             Checkpointing::Settling if writer.is_all_sealed() => {
-                self.checkpointing = Checkpointing::Writing(Draft::new(
-                    tip(copies),
-                    self.checkpoint_bytes,
-                    &self.archive,
-                    machine,
-                ));
+                self.checkpointing = Checkpointing::Writing(Draft::new(tip(copies), &self.archive, machine));
             }
             Checkpointing::Idle if gathered >= self.sizes.log_bytes => {
                 self.archive.wanted = self.archive.committed
@@ -159,7 +154,7 @@ impl Running {
         let trailer = Trailer { everywhere: self.everywhere, piece };
         copies
             .append(now, records.seal(&mut self.sealer, number, &trailer, &self.archive.tail[group_start..]));
-        if let Checkpointing::Writing(draft) = &self.checkpointing
+        if let Checkpointing::Writing(draft) = &mut self.checkpointing
             && draft.is_all_taken()
         {
             copies.store.change(copies.key).trim(draft.base);

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Body, Certificate, Method as Verb, RequestBuilder, Response, header};
@@ -99,6 +100,18 @@ impl Client {
     /// A `path` starts with `/`, and may have a query. `T` is `()` for a route that answers with no content.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         self.call(Verb::GET, path, Ok).await
+    }
+
+    /// The query of the next page, if there is one, and this page's body, which may still be on its way.
+    pub async fn get_page(
+        &self,
+        path: &str,
+    ) -> Result<(Option<String>, impl Future<Output = Result<Bytes, reqwest::Error>> + use<>), ClientError>
+    {
+        let response = self.exchange(Verb::GET, path, Ok, send).await?;
+        let mut links = response.headers().get_all(header::LINK).iter().filter_map(|link| link.to_str().ok());
+        let next = links.find_map(|link| link.strip_prefix('<')?.strip_suffix(">; rel=\"next\""));
+        Ok((next.map(String::from), response.bytes()))
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -245,12 +258,22 @@ impl Client {
         path: &str,
         complete: impl Fn(RequestBuilder) -> Result<RequestBuilder, ClientError>,
     ) -> Result<T, ClientError> {
+        self.exchange(verb, path, complete, call).await
+    }
+
+    async fn exchange<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        verb: Verb,
+        path: &str,
+        complete: impl Fn(RequestBuilder) -> Result<RequestBuilder, ClientError>,
+        ask: impl Fn(RequestBuilder) -> F,
+    ) -> Result<T, ClientError> {
         let mut error = ClientError::Replaced;
         for _ in 0..MAX_TRIES {
             let turn = self.instances.turn();
             let request = complete(self.request(turn, verb.clone(), path))?;
             error = tokio::select! {
-                answer = call(request) => match answer {
+                answer = ask(request) => match answer {
                     Err(error) if error.is_outage() && self.instances.are_several() => error,
                     answer => return answer,
                 },

@@ -2,17 +2,23 @@
 
 use std::io;
 
+use axum::body::Body;
 use axum::extract::State;
+use axum::http::header;
+use axum::response::{AppendHeaders, IntoResponse};
+use futures_util::stream;
 use serde::{Deserialize, Serialize};
 use tallow_engine::Activity;
+use tallow_journal::Entry;
+use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Viewer;
-use super::extract::{Json, Query};
+use super::extract::Query;
 use super::{ApiError, Cause, Routes, Shared};
 use crate::events::Veil;
-use crate::storage::{Page, PageCursor};
+use crate::storage::PageCursor;
 
 const DEFAULT_PAGE: usize = 100;
 const MAX_PAGE: usize = 1000;
@@ -40,6 +46,8 @@ struct Paging {
 }
 
 /// A page of the account's ended payments, receipts, credits and payouts
+///
+/// The header `Link` names the next page before this one has been read, so that a client can ask for both at once.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{account}/history",
@@ -50,7 +58,7 @@ async fn history(
     Viewer { name }: Viewer,
     State(api): Shared,
     Query(Paging { before, limit }): Query<Paging>,
-) -> Result<Json<HistoryPage>, ApiError> {
+) -> Result<impl IntoResponse, ApiError> {
     let limit = limit.unwrap_or(DEFAULT_PAGE);
     if !(1..=MAX_PAGE).contains(&limit) {
         return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_PAGE}")));
@@ -60,12 +68,21 @@ async fn history(
     api.check_current().await?;
     let share = api.shares.of(name);
     let turn = share.disk_reads.clone().acquire_owned().await;
-    let read = tokio::task::spawn_blocking(move || {
-        let _held_even_if_the_caller_leaves = (share, turn);
-        api.history.page(name.as_str(), before, limit)
+    let history = api.history.clone();
+    // The turn is held even if the caller leaves.
+    let walking =
+        spawn_blocking(move || Ok((api.history.walk_page(name.as_str(), before, limit)?, share, turn)));
+    let (walk, share, turn) = walking.await.map_err(io::Error::other).flatten().map_err(unreadable)?;
+    let next = walk.next.map(|next| format!("{}-{}", veil.hide(next.row), veil.hide(next.newest)));
+    let link =
+        next.as_ref().map(|next| (header::LINK, format!("<?limit={limit}&before={next}>; rel=\"next\"")));
+    let writing = spawn_blocking(move || {
+        let _held = (share, turn);
+        let page = history.entries_of(walk).and_then(|entries| write_page(&entries, next));
+        page.inspect_err(|error| tracing::error!(%error, "the history cannot be read"))
     });
-    let page = read.await.map_err(io::Error::other).flatten();
-    page.and_then(|page| decode_page(page, &veil)).map(Json).map_err(unreadable)
+    let body = Body::from_stream(stream::once(async { writing.await? }));
+    Ok(([(header::CONTENT_TYPE, "application/json")], AppendHeaders(link), body))
 }
 
 fn read_cursor(text: &str, veil: &Veil) -> Result<PageCursor, ApiError> {
@@ -84,10 +101,7 @@ pub fn unreadable(error: io::Error) -> ApiError {
     ApiError::new(Cause::Unavailable, "the history cannot be read: see the node's log")
 }
 
-fn decode_page(Page { entries, next }: Page, veil: &Veil) -> io::Result<HistoryPage> {
+fn write_page(entries: &[Entry], next: Option<String>) -> io::Result<Vec<u8>> {
     let entries = entries.iter().map(|entry| Activity::read(&entry.value)).collect::<Result<_, _>>();
-    Ok(HistoryPage {
-        entries: entries.map_err(io::Error::other)?,
-        next: next.map(|next| format!("{}-{}", veil.hide(next.row), veil.hide(next.newest))),
-    })
+    Ok(serde_json::to_vec(&HistoryPage { entries: entries.map_err(io::Error::other)?, next })?)
 }

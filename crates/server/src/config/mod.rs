@@ -5,10 +5,10 @@
 mod fault;
 mod fixed;
 mod key_file;
+mod text;
 mod token;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,6 +23,7 @@ use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey};
 pub use fault::Fault;
 pub use fixed::Fixed;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
+pub use text::read_text;
 pub use token::Token;
 
 use crate::events::Cursor;
@@ -217,7 +218,7 @@ pub trait Config: Serialize + DeserializeOwned {
 
     /// An error gives the number of the line at fault, but never its text, which may be a token.
     fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config: Self = toml::from_str(&text).map_err(|error| {
             anyhow!("in {}: {}", path.display(), fault::describe_unreadable(&error, &text))
         })?;

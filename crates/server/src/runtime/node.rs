@@ -1,6 +1,5 @@
 //! A node's loop: the common rounds, with requests going in and outputs coming out.
 
-use std::collections::VecDeque;
 use std::net::TcpListener;
 use std::path::Path;
 use std::thread;
@@ -10,12 +9,12 @@ use anyhow::Context;
 use tallow_engine::{Engine, Node};
 use tallow_journal::Service;
 use tallow_wire::Time;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round};
 use super::instance::{Ending, run_instance};
-use super::reload::{Reloader, note_baseline, poll_feeds};
+use super::reload::{Reloader, note_answers, note_baseline, poll_feeds};
 use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
 use crate::api::ApiSettings;
@@ -58,19 +57,20 @@ fn serve_node<E: Engine>(
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
     let first_answer = dispatcher.started();
+    let (offered, offers) = mpsc::unbounded_channel();
     let mut reloader = Reloader {
         api: watch::Sender::new(ApiSettings::load(api)?),
         feed: watch::Sender::new(feed),
         webhooks: webhooks.clone(),
-        baseline: baseline.clone(),
-        offered: VecDeque::new(),
+        offered,
     };
     let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
     let side = Side::<NodeConfig>::spawn(path, fixed, driver.waker(), move || async move {
+        let reloads = note_answers(baseline.clone(), offers);
         let feed = poll_feeds(feed, access.node.clone());
         let open =
             open_after(first_answer, access.node.clone(), webhooks, move || note_baseline(&baseline, &node));
-        tokio::try_join!(open, feed, crate::api::serve(listener, api, key, access)).map(drop)
+        tokio::try_join!(open, reloads, feed, crate::api::serve(listener, api, key, access)).map(drop)
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
@@ -78,7 +78,6 @@ fn serve_node<E: Engine>(
     driver.start(&mut process)?;
     loop {
         dispatcher.hand_out(&mut process);
-        reloader.note_answers();
         if let Some((deadline, drained)) = &mut drain
             && (drained.try_recv().is_ok() || driver.now().time >= *deadline)
         {

@@ -1,9 +1,8 @@
 //! Puts a node's config in force again, after SIGHUP.
 
-use std::collections::VecDeque;
-
 use tallow_engine::Settings;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
 
 use super::NodeHandle;
 use super::dispatcher::{Answer, Dispatcher};
@@ -13,13 +12,14 @@ use crate::events::Webhooks;
 use crate::feed::poll;
 use crate::storage::Baseline;
 
+/// A version of `[node]`, and the engine's answer, which comes once the edits are durable.
+type Offer = (Settings, oneshot::Receiver<Answer>);
+
 pub struct Reloader {
     pub api: watch::Sender<ApiSettings>,
     pub feed: watch::Sender<Option<FeedConfig>>,
     pub webhooks: Webhooks,
-    pub baseline: Baseline,
-    /// Versions of `[node]` that the engine has yet to answer, oldest first.
-    pub offered: VecDeque<(Settings, oneshot::Receiver<Answer>)>,
+    pub offered: mpsc::UnboundedSender<Offer>,
 }
 
 impl Reloader {
@@ -33,24 +33,27 @@ impl Reloader {
             Ok(()) => tracing::info!("the webhooks are in force"),
             Err(error) => tracing::error!("the webhooks stay as they were: {error:#}"),
         }
-        self.offered.push_back((node.clone(), dispatcher.reload(node)));
+        self.offered.send((node.clone(), dispatcher.reload(node))).ok();
     }
+}
 
-    /// Takes the engine's answers, which come once the edits are durable.
-    pub fn note_answers(&mut self) {
-        while let Some((settings, answer)) = self.offered.front_mut()
-            && let Ok(answer) = answer.try_recv()
-        {
-            match answer {
-                Ok(_) => {
-                    note_baseline(&self.baseline, settings);
-                    tracing::info!("the edited settings under [node] are in force");
-                }
-                Err(refusal) => tracing::error!(%refusal, "the edited settings under [node] were refused"),
+/// Writing the baseline takes a sync, and freeing a large version takes time, so neither is left to the logic.
+pub async fn note_answers(
+    baseline: Baseline,
+    mut offered: mpsc::UnboundedReceiver<Offer>,
+) -> anyhow::Result<()> {
+    while let Some((settings, answer)) = offered.recv().await {
+        let (Ok(answer), baseline) = (answer.await, baseline.clone()) else { break };
+        let note = move || match answer {
+            Ok(_) => {
+                note_baseline(&baseline, &settings);
+                tracing::info!("the edited settings under [node] are in force");
             }
-            self.offered.pop_front();
-        }
+            Err(refusal) => tracing::error!(%refusal, "the edited settings under [node] were refused"),
+        };
+        spawn_blocking(note).await?;
     }
+    Ok(())
 }
 
 /// A baseline that stays behind matters only if the file is edited again before a start, so the node goes on.

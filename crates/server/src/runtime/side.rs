@@ -1,12 +1,14 @@
 //! The thread beside the logic. It takes signals, reads the config again, and runs whatever is asynchronous.
 
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::task::Waker;
 use std::thread;
 
 use anyhow::Context;
+use futures_util::{StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
 
 use crate::config::{Config, Fixed};
 
@@ -29,18 +31,27 @@ impl<C: Config + Send + 'static> Side<C> {
         let listen = |kind| runtime.block_on(async { signal(kind) });
         let mut terminate = listen(SignalKind::terminate())?;
         let mut interrupt = listen(SignalKind::interrupt())?;
-        let mut hang_up = listen(SignalKind::hangup())?;
+        let hang_up = listen(SignalKind::hangup())?;
         let (path, (sender, receiver)) = (path.to_owned(), mpsc::channel());
         let tell = move |signal| sender.send(signal).map(|()| waker.wake_by_ref()).is_ok();
 
         let run = move || {
             runtime.block_on(async {
                 let mut work = std::pin::pin!(work());
+                // A large config takes seconds to parse, and this thread serves the API.
+                let rereads =
+                    stream::unfold((hang_up, Arc::new((path, fixed))), async |(mut hang_up, file)| {
+                        hang_up.recv().await?;
+                        let shared = file.clone();
+                        let config = spawn_blocking(move || reread(&shared.0, &shared.1)).await.ok()?;
+                        Some((config, (hang_up, file)))
+                    });
+                let mut rereads = std::pin::pin!(rereads);
                 loop {
                     let signal = tokio::select! {
                         _ = terminate.recv() => Signal::Stop,
                         _ = interrupt.recv() => Signal::Stop,
-                        _ = hang_up.recv() => match reread(&path, &fixed) {
+                        Some(config) = rereads.next() => match config {
                             Some(config) => Signal::Reload(config),
                             None => continue,
                         },

@@ -24,6 +24,7 @@ use serde_json::{Value, json};
 use tallow_money::Total;
 use tallow_server::api::{Destination, NewPayment};
 use tallow_server::config::{Config, NodeConfig, Token};
+use tallow_wire::TokenHash;
 use tokio::time::sleep;
 
 use process::Usage;
@@ -212,9 +213,10 @@ impl Bench {
         let mut file =
             BufWriter::new(File::options().append(true).open(self.site.dir.join("alice/tallow.toml"))?);
         for number in accounts.clone() {
+            let hash = TokenHash::of(&number.to_string());
             writeln!(
                 file,
-                "[node.accounts.filed-{number}]\nmethod = \"KES@nairobi\"\ntoken_sha256 = \"{number:064x}\""
+                "[node.accounts.filed-{number}]\nmethod = \"KES@nairobi\"\ntoken_sha256 = \"{hash}\""
             )?;
         }
         file.flush()?;

@@ -27,9 +27,13 @@ enum Book {
 }
 
 fn write<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> anyhow::Result<()> {
+    Ok(io::stdout().write_all(&to_csv(rows)?)?)
+}
+
+fn to_csv<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> anyhow::Result<Vec<u8>> {
     let mut text = csv::Writer::from_writer(Vec::new());
     rows.into_iter().try_for_each(|row| text.write_record(row.map(inert)))?;
-    Ok(io::stdout().write_all(&text.into_inner()?)?)
+    Ok(text.into_inner()?)
 }
 
 /// Strangers write memos, and a spreadsheet runs a cell that looks like a formula. One set to split at semicolons
@@ -62,8 +66,14 @@ impl Export {
 async fn activities(node: &Node) -> anyhow::Result<()> {
     write([history::HEADER.map(String::from)])?;
     let progress = spinner("Exporting");
-    let print = |page: Vec<_>| ready(progress.suspend(|| write(page.iter().map(history::cells))));
-    history::pages(node, usize::MAX).try_for_each(print).await
+    let print = move |pages: history::Pages<Vec<u8>>| {
+        for text in pages {
+            let text = text?;
+            progress.suspend(|| io::stdout().write_all(&text))?;
+        }
+        Ok(())
+    };
+    history::read(node, usize::MAX, |page| to_csv(page.iter().map(history::cells)), print).await
 }
 
 async fn lanes(node: &Node) -> anyhow::Result<()> {

@@ -1,13 +1,15 @@
 //! An account's payments, receipts, credits and payouts.
 
 use std::collections::HashSet;
-use std::pin::pin;
 
+use anyhow::ensure;
 use clap::Args;
-use futures_util::{Stream, TryStreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tallow_engine::{Activity, Credit, Order, Payment, Payout, PayoutState, Receipt};
 use tallow_server::api::HistoryPage;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::pay;
 use super::remote::{Node, explain};
@@ -16,6 +18,7 @@ use crate::output::{row, timestamp};
 pub const HEADER: [&str; 10] =
     ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo"];
 const MAX_PAGE: usize = 1000;
+const PAGES_AHEAD: usize = 8;
 
 #[derive(Args)]
 pub struct Payments {
@@ -41,23 +44,31 @@ pub struct OnePayment {
 impl Payments {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let mut pending = node.client.pending(node.account, self.limit).await.map_err(explain)?;
-        let mut pages = pin!(pages(node, self.limit - pending.len()));
-        let first = pages.try_next().await?.unwrap_or_default();
-        // A payment may have ended between the two requests. It is shown once.
-        let ended: HashSet<_> = first.iter().filter_map(payment_key).collect();
-        pending.retain(|payment| !ended.contains(&payment.order.key));
-        let shown: HashSet<_> = pending.iter().map(|payment| payment.order.key.clone()).collect();
-        let pending = pending.into_iter().rev().map(|payment| Activity::Sent(payment.into()));
-        let (mut listing, mut page) =
-            (node.format.listing(HEADER), Some(pending.chain(first).collect::<Vec<_>>()));
-        while let Some(entries) = page.filter(|_| listing.has_reader()) {
-            entries.iter().try_for_each(|entry| listing.add(entry, || [cells(entry)]))?;
-            page = pages.try_next().await?;
-            page.iter_mut().for_each(|page| {
-                page.retain(|entry| payment_key(entry).is_none_or(|key| !shown.contains(key)))
-            });
-        }
-        listing.finish([])
+        let (mut listing, wanted) = (node.format.listing(HEADER), self.limit - pending.len());
+        let print = move |pages: Pages<Vec<Activity>>| {
+            let mut pages = pages.peekable();
+            // A payment may have ended between the two requests. It is shown once.
+            let first = pages.peek().into_iter().flatten().flatten();
+            let ended: HashSet<_> = first.filter_map(payment_key).collect();
+            pending.retain(|payment| !ended.contains(&payment.order.key));
+            let shown: HashSet<_> = pending.iter().map(|payment| payment.order.key.clone()).collect();
+            let mut left = self.limit - pending.len();
+            for entry in pending.into_iter().rev().map(|payment| Activity::Sent(payment.into())) {
+                listing.add(&entry, || [cells(&entry)])?;
+            }
+            while left > 0
+                && listing.has_reader()
+                && let Some(page) = pages.next()
+            {
+                let is_new = |entry: &&Activity| payment_key(entry).is_none_or(|key| !shown.contains(key));
+                for entry in page?.iter().filter(is_new).take(left) {
+                    listing.add(entry, || [cells(entry)])?;
+                    left -= 1;
+                }
+            }
+            listing.finish([])
+        };
+        read(node, wanted, Ok, print).await
     }
 }
 
@@ -84,15 +95,46 @@ impl OnePayment {
     }
 }
 
-/// The newest `wanted` entries.
-pub fn pages(node: &Node, wanted: usize) -> impl Stream<Item = anyhow::Result<Vec<Activity>>> {
-    stream::try_unfold((Some(String::new()), wanted), async |(before, wanted)| {
-        let Some(cursor) = before.filter(|_| wanted > 0) else { return Ok(None) };
-        let path = node.account_path(&format!("/history?limit={}{cursor}", wanted.min(MAX_PAGE)));
-        let HistoryPage { entries, next } = node.get(&path).await?;
-        let rest = (next.map(|next| format!("&before={next}")), wanted.saturating_sub(entries.len()));
-        Ok(Some((entries, rest)))
-    })
+pub type Pages<T> = Box<dyn Iterator<Item = anyhow::Result<T>>>;
+
+/// Gives `take` the history, newest first, for as long as it asks. Each page goes through `convert` on the way.
+///
+/// Both run on threads of their own, so that several pages are under way at once, and a slow reader times none out.
+pub async fn read<T: Send + 'static>(
+    node: &Node,
+    page_size: usize,
+    convert: fn(Vec<Activity>) -> anyhow::Result<T>,
+    take: impl FnOnce(Pages<T>) -> anyhow::Result<()> + Send + 'static,
+) -> anyhow::Result<()> {
+    let (queue, mut queued) = mpsc::channel::<JoinHandle<anyhow::Result<T>>>(PAGES_AHEAD);
+    let runtime = Handle::current();
+    let next = move || Some(runtime.block_on(queued.blocking_recv()?).map_err(Into::into).flatten());
+    let taking = spawn_blocking(move || take(Box::new(std::iter::from_fn(next))));
+    let mut query = Some(format!("?limit={}", page_size.clamp(1, MAX_PAGE)));
+    while let Some(asked) = query.take()
+        && let Ok(place) = queue.reserve().await
+    {
+        let page = node.client.get_page(&node.account_path(&format!("/history{asked}"))).await;
+        let body = page.map_err(explain).map(|(next, body)| {
+            query = next;
+            body
+        });
+        let is_linked = query.is_some();
+        place.send(tokio::spawn(async move {
+            let body = body?.await.map_err(|error| explain(error.into()))?;
+            let read = move || {
+                let HistoryPage { entries, next } = serde_json::from_slice(&body)?;
+                ensure!(
+                    next.is_some() == is_linked,
+                    "a page has no Link header: upgrade the node, or have its proxy pass that on"
+                );
+                convert(entries)
+            };
+            spawn_blocking(read).await?
+        }));
+    }
+    drop(queue);
+    taking.await?
 }
 
 /// One row under [`HEADER`]. `amount` is what left or entered the account.

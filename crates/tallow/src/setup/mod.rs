@@ -293,7 +293,8 @@ fn listen_address(public: &HostPort) -> SocketAddr {
 }
 
 pub fn describes_hub(config: &Path) -> bool {
-    let table = fs::read_to_string(config).ok().and_then(|text| text.parse::<toml::Table>().ok());
+    let table =
+        tallow_server::config::read_text(config).ok().and_then(|text| text.parse::<toml::Table>().ok());
     table.is_some_and(|table| table.contains_key("hub"))
 }
 

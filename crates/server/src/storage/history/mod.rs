@@ -5,6 +5,7 @@
 
 mod filter;
 mod follow;
+mod pages;
 mod recent;
 mod row;
 mod run;
@@ -12,7 +13,6 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -22,6 +22,7 @@ use tallow_journal::{Entry, EntryKey, History};
 use tokio::sync::Notify;
 
 pub use follow::Stretch;
+pub use pages::{Page, PageCursor};
 use recent::Recent;
 use row::{Name, Row, Salt};
 use stored::Stored;
@@ -30,8 +31,6 @@ use stored::Stored;
 const FLUSH_BYTES: usize = 2 << 20;
 /// With this much waiting behind a flush, `add` waits for it.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
-/// A page ends early after passing over this many replaced rows.
-const MAX_SKIPPED_ROWS: usize = 2_000;
 
 pub struct HistoryIndex {
     reader: HistoryReader,
@@ -51,23 +50,6 @@ struct Layers {
     recent: Recent,
     flushing: Option<Arc<Recent>>,
     stored: Arc<Stored>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Page {
-    /// Newest first.
-    pub entries: Vec<Entry>,
-    /// The `before` of the next page, if there may be one.
-    pub next: Option<PageCursor>,
-}
-
-/// Pages list the entries that there were at the first page, each in the place that it had then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PageCursor {
-    /// The offset of the row to go on with.
-    pub row: u64,
-    /// The offset of the owner's newest row at the first page.
-    pub newest: u64,
 }
 
 impl HistoryIndex {
@@ -153,47 +135,6 @@ impl HistoryReader {
     pub fn find(&self, key: &EntryKey) -> io::Result<Option<Entry>> {
         let offset = self.locate(self.salt.name_key(key))?;
         offset.map(|offset| Ok(self.known_row(offset)?.entry)).transpose()
-    }
-
-    /// Up to `limit` of an owner's entries, the last to have changed first. One that changes between two pages keeps
-    /// its place, and is listed as it is now.
-    /// A `before` that no page of this owner gave is [`io::ErrorKind::InvalidInput`].
-    pub fn page(&self, owner: &str, before: Option<PageCursor>, limit: usize) -> io::Result<Page> {
-        let is_own = |offset| io::Result::Ok(self.row(offset)?.is_some_and(|row| row.entry.owner == owner));
-        let next = match before {
-            None => self.locate(self.salt.name_owner(owner))?.map(|row| PageCursor { row, newest: row }),
-            Some(PageCursor { row, newest }) if row <= newest && is_own(row)? && is_own(newest)? => before,
-            Some(_) => {
-                return Err(io::Error::new(io::ErrorKind::InvalidInput, "this is not a page's cursor"));
-            }
-        };
-        let (mut page, mut skipped) = (Page { entries: Vec::new(), next }, 0);
-        let mut versions = HashMap::new();
-        while let Some(PageCursor { row: offset, newest }) =
-            page.next.filter(|_| page.entries.len() < limit && skipped < MAX_SKIPPED_ROWS)
-        {
-            let Row { previous, entry } = self.known_row(offset)?;
-            page.next = previous.map(|row| PageCursor { row, newest });
-            let found =
-                versions.get(&entry.key).copied().map_or_else(|| self.versions(&entry.key, newest), Ok)?;
-            versions.insert(entry.key, found);
-            match found {
-                Some((then, now)) if then == offset && now == offset => page.entries.push(entry),
-                Some((then, now)) if then == offset => page.entries.push(self.known_row(now)?.entry),
-                _ => skipped += 1,
-            }
-        }
-        Ok(page)
-    }
-
-    /// The offsets of a key's last row up to `newest`, and of its last row of all.
-    fn versions(&self, key: &EntryKey, newest: u64) -> io::Result<Option<(u64, u64)>> {
-        let now = self.locate(self.salt.name_key(key))?;
-        let mut then = now;
-        while let Some(later) = then.filter(|offset| *offset > newest) {
-            then = self.locate(self.salt.name_replaced_by(later))?;
-        }
-        Ok(then.zip(now))
     }
 
     /// The offset of the newest row with this name.

@@ -1,0 +1,58 @@
+//! Reads a config's text, unless parsing it could use up the process's memory.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::ensure;
+use rustix::process::{Resource, getrlimit};
+
+const MAX_BYTES: u64 = 256 << 20;
+const ADVICE: &str = "open accounts with `tallow account add` or the API, which need no place in the file";
+
+pub fn read_text(path: &Path) -> anyhow::Result<String> {
+    let limits = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
+    read_within(path, limits.into_iter().flatten().min().unwrap_or(u64::MAX))
+}
+
+fn read_within(path: &Path, memory_bytes: u64) -> anyhow::Result<String> {
+    let (file, mut text) = (File::open(path)?, String::new());
+    let is_small = file.metadata()?.len() <= MAX_BYTES
+        && file.take(MAX_BYTES + 1).read_to_string(&mut text)? as u64 <= MAX_BYTES;
+    ensure!(is_small, "it is over {} MiB: {ADVICE}", MAX_BYTES >> 20);
+    let needed = text.bytes().map(parsing_bytes).sum::<u64>();
+    ensure!(
+        needed <= memory_bytes / 2,
+        "it may take {} MiB to parse, which is over half of this process's limit: raise that, or {ADVICE}",
+        needed >> 20
+    );
+    Ok(text)
+}
+
+/// About the most that the parser takes for one byte. It holds all the tokens, and then a tree of all the values.
+fn parsing_bytes(byte: u8) -> u64 {
+    match byte {
+        b'[' | b'{' | b'.' => 1024,
+        b',' | b'=' | b'\n' => 128,
+        _ => 32,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_config_that_would_exhaust_memory_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "[node.accounts.amina]\nmethod = \"KES@nairobi\"\n".repeat(10_000)).unwrap();
+        assert!(read_within(file.path(), 1 << 30).is_ok());
+        let error = read_within(file.path(), 64 << 20).unwrap_err().to_string();
+        assert!(error.contains("MiB to parse") && error.contains("tallow account add"), "{error}");
+
+        file.as_file().set_len(MAX_BYTES + 1).unwrap();
+        assert!(
+            read_within(file.path(), u64::MAX).unwrap_err().to_string().starts_with("it is over 256 MiB")
+        );
+    }
+}
