@@ -23,11 +23,12 @@ use anyhow::Context;
 pub use cast::run_drilled;
 pub use demo::demo;
 pub use record::{Record, merge};
+use tallow_engine::Account;
 use tallow_wire::WallTime;
 use tokio::time::sleep;
 
 use crate::mesh::{Folder, Mesh, Site, Stage, runtime, until_interrupted, wall_time};
-use crate::plan::{HEALING, Process, WARM_UP};
+use crate::plan::{HEALING, Process, WARM_UP, customer};
 use crate::report::Report;
 use cast::Script;
 use faults::Faults;
@@ -151,6 +152,9 @@ impl Drill {
         self.set_start(start)?;
         closing::dismiss_witnesses(&self.mesh);
         self.launch().await?;
+        for node in self.mesh.nodes() {
+            tokio::spawn(renew_token(self.mesh.clone(), node));
+        }
         Ok(self.mesh.clock.now())
     }
 
@@ -228,6 +232,17 @@ impl Drill {
         self.mesh.roll.meet(Stage::Recorded).await;
         self.mesh.roll.linger().await;
         Ok(self.record)
+    }
+}
+
+/// A machine that lost its disk draws new tokens, while a node that its mirrors restore keeps the customer's old one.
+async fn renew_token(mesh: Arc<Mesh>, node: usize) {
+    let (path, token) = (format!("/v1/accounts/{}", customer()), mesh.folder.customer_token(node));
+    let settings = mesh.plan.node_settings(node, &|process| mesh.layout.address(process), &token);
+    let Account { method, largest_packet, .. } = settings.accounts[&customer()];
+    let terms = serde_json::json!({ "method": method, "largest_packet": largest_packet, "token": token });
+    while mesh.ask(node, |api| api.put::<serde_json::Value>(&path, &terms)).await.is_err() {
+        sleep(POLL).await;
     }
 }
 
