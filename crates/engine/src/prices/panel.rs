@@ -20,10 +20,11 @@ const SEATS: usize = 5;
 const WIDE_SEATS: usize = 16;
 /// With opinions from this many peers in, nobody waits for the rest.
 const ENOUGH: usize = 3;
-/// While the node is paying, the panel is asked again this often, with nobody waiting.
+/// While the node is paying, the panel is asked again this often, with nobody waiting. A full panel is asked less
+/// often: among many makers, the ones that the node uses keep each other honest.
 const RENEWAL: Duration = Duration::from_secs(2);
-/// After a lull this long, a payment waits for the panel, but only briefly: it could go without.
-const LULL: Duration = Duration::from_secs(4);
+const RENEWAL_OF_MANY: Duration = Duration::from_secs(20);
+/// After a lull of two renewals a payment waits for the panel, but only briefly: it could go without.
 const SHOPPING_TIME: Duration = Duration::from_millis(100);
 /// How long the panel stays wide after a quote has needed that.
 const WIDE_FOR: Duration = Duration::from_secs(60);
@@ -118,11 +119,12 @@ impl Panel {
 
     pub fn shop_around(&mut self, now: Time, maker: NodeId) -> Result<(), QuoteError> {
         let idle = self.renewed.map_or(Duration::MAX, |renewed| now.since(renewed));
-        if idle >= RENEWAL {
+        let renewal = if self.members.len() < SEATS { RENEWAL } else { RENEWAL_OF_MANY };
+        if idle >= renewal {
             self.renewed = Some(now);
             self.seats_wanted = self.seats_wanted.max(if now < self.wide_until { WIDE_SEATS } else { SEATS });
         }
-        if idle >= LULL {
+        if idle >= 2 * renewal {
             self.shopping_until = Some(now + SHOPPING_TIME);
         }
         if self.shopping_until.is_none() {

@@ -1,8 +1,8 @@
 //! How much searching a node may do, counted in edges looked at.
 //!
-//! When an outage leaves no path, every node's every retry would search the whole graph, just when the
-//! machines have least to spare. So a node gets well under a hundredth of a core for nothing, and earns the rest
-//! by delivering. Beyond that it offers only its trees' branches.
+//! When an outage leaves no path, or every hop is busy, every node's every retry would search the whole graph, just
+//! when the machines have least to spare. So a node gets a few thousandths of a core for nothing, and earns the rest
+//! by delivering. While its tries meet busy hops it gets far less. Beyond that it offers only its trees' branches.
 
 use tallow_wire::{Budget, Time};
 
@@ -11,47 +11,69 @@ use crate::allowance::Allowance;
 /// A payment that has tried more paths than this is probably hopeless, and each of its searches costs more.
 const FEW_PATHS: usize = 2;
 const FREE_AT_ONCE: u32 = 250_000;
-const FREE_AFTER_FEW: Budget = Budget::new(100_000, FREE_AT_ONCE);
-const FREE_AFTER_MANY: Budget = Budget::new(20_000, FREE_AT_ONCE);
-/// About a third of what a second choice takes among 3,000 nodes.
-const EARNED_AFTER_FEW: u32 = 300;
-const EARNED_AFTER_MANY: u32 = 50;
-const MOST_EARNED: u32 = 2_000_000;
+const MAX_EARNED: u32 = 2_000_000;
+/// By [`Need`]: the edges that are free each second, and those that a delivery earns. A second choice takes about
+/// a thousand among 3,000 nodes.
+const RATES: [(u32, u32); 3] = [(5_000, 100), (50_000, 300), (10_000, 50)];
+/// While every try meets a busy hop, an edge counts this many times.
+const BUSY_PRICE: u32 = 64;
+/// About how many of the last tries that is judged by.
+const RECENT: u32 = 16;
 
-/// Hopeless payments have a quota of their own, so that the others can still go round what is broken.
-pub(super) struct Effort {
-    after_few: Quota,
-    after_many: Quota,
+/// Why a tree's branch will not do. Each has a quota of its own, so that hopeless payments and bargain hunting
+/// leave the others able to go round what is broken.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    /// It would do, but another path may be a little better.
+    Improve,
+    Reroute,
+    Persist,
 }
 
-pub(super) struct Quota {
+pub(super) struct Effort {
+    quotas: [Quota; 3],
+    /// What an edge counts beyond once, in parts of [`RECENT`].
+    surcharge: u32,
+}
+
+struct Quota {
     edges: Allowance,
     /// A search's size is known only afterwards, so it is paid for before the next.
     unpaid: u32,
 }
 
-impl Effort {
-    pub fn new() -> Self {
-        let quota = |free| Quota { edges: Allowance::new(free, 1, MOST_EARNED), unpaid: 0 };
-        Self { after_few: quota(FREE_AFTER_FEW), after_many: quota(FREE_AFTER_MANY) }
-    }
-
-    pub fn earn(&mut self) {
-        self.after_few.edges.earn(EARNED_AFTER_FEW);
-        self.after_many.edges.earn(EARNED_AFTER_MANY);
-    }
-
-    pub fn quota(&mut self, paths_tried: usize) -> &mut Quota {
-        if paths_tried <= FEW_PATHS { &mut self.after_few } else { &mut self.after_many }
+impl Need {
+    pub fn after(paths_tried: usize) -> Self {
+        if paths_tried <= FEW_PATHS { Self::Reroute } else { Self::Persist }
     }
 }
 
-impl Quota {
-    pub fn spend(&mut self, edges: usize) {
-        self.unpaid = edges.min(FREE_AT_ONCE as usize) as u32;
+impl Effort {
+    pub fn new() -> Self {
+        let quota = |(free, _)| Quota {
+            edges: Allowance::new(Budget::new(free, FREE_AT_ONCE), 1, MAX_EARNED),
+            unpaid: 0,
+        };
+        Self { quotas: RATES.map(quota), surcharge: 0 }
     }
 
-    pub fn allows_search(&mut self, now: Time) -> bool {
-        self.edges.take_many(now, self.unpaid)
+    pub fn earn(&mut self) {
+        self.quotas.iter_mut().zip(RATES).for_each(|(quota, (_, earned))| quota.edges.earn(earned));
+    }
+
+    /// A try has ended, and did or did not meet a busy hop.
+    pub fn note_load(&mut self, met_busy: bool) {
+        self.surcharge -= self.surcharge.div_ceil(RECENT);
+        self.surcharge += if met_busy { BUSY_PRICE } else { 0 };
+    }
+
+    pub fn allows_search(&mut self, now: Time, need: Need) -> bool {
+        let Quota { edges, unpaid } = &mut self.quotas[need as usize];
+        edges.take_many(now, *unpaid)
+    }
+
+    pub fn spend(&mut self, need: Need, edges: usize) {
+        let counted = edges * (RECENT + self.surcharge) as usize / RECENT as usize;
+        self.quotas[need as usize].unpaid = counted.min(FREE_AT_ONCE as usize) as u32;
     }
 }

@@ -7,16 +7,16 @@ use tallow_money::Amount;
 use tallow_wire::{Budget, NodeId, Time};
 
 use super::detour::Detour;
-use super::effort::Effort;
+use super::effort::{Effort, Need};
 use super::forest::{Forest, SizeClass};
 use super::graph::{Hop, NodeIndex, VertexIndex};
-use super::room::Demand;
+use super::room::{self, Demand};
 use super::search::Search;
 use super::survey::Survey;
 use super::table::Table;
 use super::tree::{Cost, HOP_PRICE, add};
 use super::view::View;
-use super::{NoRoute, Outcome, Path, Want, makers};
+use super::{NoRoute, Outcome, Path, Refusal, Want, makers};
 use crate::prices::Board;
 
 /// The most paths that one call offers to its caller.
@@ -29,6 +29,8 @@ const REBUILT_PER_SECOND: u32 = 4_096;
 const REBUILT_AT_ONCE: u32 = 16_384;
 /// A tree's branch is taken without a search if it has become no dearer than this.
 const SLACK: Cost = HOP_PRICE;
+/// A branch that has become dearer by less than this is only worth a search if there is time to spare.
+const TOLERABLE: Cost = 4 * HOP_PRICE;
 /// In boards read. A node that uses every maker gets news of them far more often than it is worth ranking them.
 const RANKED_AT_ONCE: u32 = 200;
 const RANKING: Budget = Budget::new(50, RANKED_AT_ONCE);
@@ -97,6 +99,11 @@ impl Finder {
     }
 
     pub fn report(&mut self, now: Time, path: &Path, outcome: Outcome) {
+        match outcome {
+            Outcome::Delivered { took, .. } => self.effort.note_load(took > self.patience()),
+            Outcome::Refused { kind, .. } => self.effort.note_load(kind == Refusal::Busy),
+            Outcome::Overdue | Outcome::TimedOut { .. } | Outcome::Short => {}
+        }
         if matches!(outcome, Outcome::Delivered { .. }) {
             self.effort.earn();
         } else {
@@ -108,7 +115,8 @@ impl Finder {
     }
 
     pub fn is_doubtful(&self, now: Time, path: &Path) -> bool {
-        self.nodes_of(path).is_some_and(|nodes| self.view.reputation.is_doubtful(now, &nodes))
+        self.view.reputation.has_doubts(now)
+            && self.nodes_of(path).is_some_and(|nodes| self.view.reputation.is_doubtful(now, &nodes))
     }
 
     /// This node and then each step's, if the graph still has them all.
@@ -135,17 +143,17 @@ impl Finder {
     }
 
     /// Counts a bundle as in flight on its path, or as in flight no longer.
-    pub fn count_load(&mut self, path: &Path, amounts: &[Amount], is_added: bool) -> Option<()> {
+    pub fn count_load(&mut self, path: &Path, amounts: &[Amount], is_added: bool) {
         let View { graph, in_flight, .. } = &mut self.view;
-        let mut payer = graph.node_index(self.home)?;
-        for (step, amount) in path.steps.iter().zip(amounts).filter(|(_, amount)| amount.0 > 0) {
-            let payee = graph.node_index(step.node)?;
-            if let Some(lane) = graph.port_of(payer, step.method).zip(graph.port_of(payee, step.method)) {
-                if is_added { in_flight.add(lane, *amount) } else { in_flight.remove(lane, *amount) }
+        let payers = std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
+        for ((payer, step), amount) in payers.zip(path.steps.iter()).zip(amounts) {
+            let lane = || graph.port(payer, step.method).zip(graph.port(step.node, step.method));
+            match room::is_worth_counting(*amount, step.largest_bundle).then(lane).flatten() {
+                Some(lane) if is_added => in_flight.add(lane, *amount),
+                Some(lane) => in_flight.remove(lane, *amount),
+                None => {}
             }
-            payer = payee;
         }
-        Some(())
     }
 
     /// A table that `is_filling` is not worth a graph yet, beyond the routine ones.
@@ -280,17 +288,19 @@ impl Finder {
 
         // A plain tree knows nothing of the toll that even the widest last lane has.
         let unavoidable = if is_plain { view.last_toll(source, target, amount, divisible) } else { 0 };
-        let branch = match tree.branch(graph, target, &tolls) {
-            Some((hops, extra)) if extra <= SLACK + unavoidable => return Ok(Some(hops)),
-            branch => branch.map(|(hops, _)| hops),
+        let (branch, need) = match tree.branch(graph, target, &tolls) {
+            Some((hops, extra)) if extra <= unavoidable + SLACK => return Ok(Some(hops)),
+            Some((hops, extra)) if extra < unavoidable + TOLERABLE && paths_tried == 0 => {
+                (Some(hops), Need::Improve)
+            }
+            branch => (branch.map(|(hops, _)| hops), Need::after(paths_tried)),
         };
-        let quota = self.effort.quota(paths_tried);
-        if !quota.allows_search(now) {
+        if !self.effort.allows_search(now, need) {
             return branch.map(Some).ok_or(NoRoute::Refused);
         }
         let (found, edges) = search.cheapest(graph, tree, target, &tolls);
         *work += edges;
-        quota.spend(edges);
+        self.effort.spend(need, edges);
         Ok(found.or(branch))
     }
 }

@@ -17,6 +17,8 @@ const MILLION: f32 = Ppm::WHOLE.0 as f32;
 /// The better half of the makers count as equal, if they are this near to the best. Otherwise every sender would
 /// pile onto one.
 const NEAR_EQUAL: f32 = 0.003;
+/// Makers read one market at different moments, so a smaller shortfall means nothing.
+const NOISE: Cost = 250;
 /// A price that beats the median by more sets no standard: it is likelier a lie than a bargain.
 const MAX_LEAD: f32 = 0.05;
 /// A maker whose snapshot is no longer at hand keeps its rank for this long.
@@ -122,7 +124,7 @@ impl Market {
         let rate_at = |place| credible().nth(place).map_or(0.0, |it| it.rate);
         let standard =
             rate_at((credible().count() / 2).saturating_sub(1)).max(rate_at(0) * (1.0 - NEAR_EQUAL));
-        let toll = |entry: &Entry| ((1.0 - entry.rate / standard) * MILLION) as Cost;
+        let toll = |entry: &Entry| (((1.0 - entry.rate / standard) * MILLION) as Cost).saturating_sub(NOISE);
         for entry in rivals {
             let node = graph.owner(entry.port);
             let maker = self.makers[node as usize].as_mut().expect("it has just been read");

@@ -56,7 +56,10 @@ pub(super) struct Reputation {
     /// One place for each node of the graph. Most stay empty.
     records: Vec<Option<Box<Record>>>,
     usual_delay: Option<Duration>,
+    /// How long recent deliveries that were thought overdue took. It fades with each one that is prompt.
+    late_delay: Duration,
     wary_until: Time,
+    suspects: usize,
 }
 
 #[derive(Default)]
@@ -141,7 +144,8 @@ impl Reputation {
         let mut take = |id| self.records[old.node_index(id)? as usize].take();
         let mut records: Vec<_> = new.nodes().iter().map(|node| take(node.id)).collect();
         records.iter_mut().flatten().for_each(|record| record.links.clear());
-        Self { records, ..self }
+        let suspects = records.iter().flatten().filter(|record| record.suspected.is_some()).count();
+        Self { records, suspects, ..self }
     }
 
     /// The toll for leaving `from` on its link to `to`.
@@ -165,7 +169,16 @@ impl Reputation {
     }
 
     pub fn patience(&self) -> Duration {
-        self.usual_delay.map_or(SLOW, |usual| MIN_PATIENCE.max(usual * 3))
+        self.usual_delay.map_or(SLOW, |usual| MIN_PATIENCE.max(usual * 3).max(self.late_delay))
+    }
+
+    fn slow(&self) -> Duration {
+        SLOW.max(self.usual_delay.unwrap_or_default() * 8)
+    }
+
+    /// If not, no path is doubtful.
+    pub fn has_doubts(&self, now: Time) -> bool {
+        self.suspects > 0 || now < self.wary_until
     }
 
     /// Whether a path should be probed before it carries value. `nodes` is as for [`Reputation::learn`].
@@ -201,13 +214,16 @@ impl Reputation {
     }
 
     fn delivered(&mut self, now: Time, nodes: &[NodeIndex], shortfall: Ppm, took: Duration) {
-        let slow = took > SLOW.max(self.usual_delay.unwrap_or_default() * 8);
-        let sample = took.min(self.patience() * 2);
+        let (slow, sample) = (took > self.slow(), took.min(self.patience() * 2));
+        // False alarms would send probes and detours into a mesh that is only crowded.
+        self.late_delay =
+            if took > self.patience() { sample * 3 / 2 } else { self.late_delay * 31 / 32 }.min(self.slow());
         self.usual_delay = Some((self.usual_delay.unwrap_or(sample) * 15 + sample) / 16);
         // However slow, or a path that is merely long would never carry value.
         for node in nodes {
             let record = self.record(*node);
-            (record.delivered_at, record.suspected) = (Some(now), None);
+            record.delivered_at = Some(now);
+            self.suspects -= usize::from(record.suspected.take().is_some());
         }
         if shortfall > FAIR_SHORTFALL {
             self.share_blame(now, nodes, shortfall.0.saturating_mul(8).min(HARM), |_| 1);
@@ -226,7 +242,7 @@ impl Reputation {
         let suspected = |record: &Record| record.suspected.filter(|at| *at <= since);
         // Those that were suspected already explain it, or a silent receiver would discredit every way to itself.
         let longest = others().filter_map(|node| suspected(self.record(node))).min();
-        if longest.is_some_and(|longest| now.since(longest) >= SLOW) {
+        if longest.is_some_and(|longest| now.since(longest) >= self.slow()) {
             self.wary_until = now + WARY_FOR;
         }
         for node in others() {
@@ -234,7 +250,9 @@ impl Reputation {
             if !record.has_delivered_after(since) && (longest.is_none() || suspected(record).is_some()) {
                 record.refusals.refuse(now, NODE_REFUSAL);
                 record.deliveries /= 2;
+                let is_new = record.suspected.is_none();
                 record.suspected.get_or_insert(now);
+                self.suspects += usize::from(is_new);
             }
         }
     }

@@ -9,7 +9,11 @@ use tallow_money::Amount;
 use super::graph::{Graph, Hop, VertexIndex};
 use super::tree::Cost;
 
-/// The toll for needing all of a lane's cap.
+/// A bundle that needs no more of a lane's cap than this is all but sure to fit.
+const SAFE_LOAD: f32 = 0.125;
+/// Smaller bundles than one such part of the cap are not counted as in flight.
+const COUNTED_PART: u64 = 256;
+/// The toll for each cap's worth beyond the safe load, up to the whole cap.
 const DOUBT: f32 = 1_000.0;
 /// The toll for each further bundle.
 const EXTRA_BUNDLE: f32 = 2_000.0;
@@ -37,8 +41,12 @@ pub(super) fn toll(amount: f32, used: f32, limit: f32, divisible: bool) -> Cost 
         return NO_FIT;
     }
     let load = (amount + used) / limit;
-    let toll = DOUBT * load.min(1.0) + EXTRA_BUNDLE * (load - 1.0).max(0.0);
+    let toll = DOUBT * (load.clamp(SAFE_LOAD, 1.0) - SAFE_LOAD) + EXTRA_BUNDLE * (load - 1.0).max(0.0);
     (toll as Cost).min(NO_FIT)
+}
+
+pub(super) fn is_worth_counting(amount: Amount, limit: Amount) -> bool {
+    amount.0 > limit.0 / COUNTED_PART
 }
 
 impl InFlight {

@@ -193,3 +193,14 @@ fn after_a_stall_other_relays_need_a_recent_delivery_for_a_while() {
     sender.routes.report(after(100), &other, DELIVERED);
     assert_eq!([600, 5_000, 40_000].map(|millis| sender.doubts(millis, &other)), [false, true, false]);
 }
+
+#[test]
+fn late_deliveries_stretch_the_patience_and_prompt_ones_bring_it_back() {
+    let mut sender = fork();
+    let mut deliver = |count, millis| {
+        let outcome = Outcome::Delivered { shortfall: Ppm(0), took: Duration::from_millis(millis) };
+        (0..count).for_each(|_| _ = sender.pay(0, 5, outcome));
+        sender.routes.patience().as_millis()
+    };
+    assert_eq!([deliver(50, 20), deliver(1, 250), deliver(50, 20)], [150, 375, 150]);
+}
