@@ -1,6 +1,7 @@
 //! A journal's log, as its copies hold it: sealed bytes that only the owner can read.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -16,7 +17,7 @@ pub struct Epoch {
 }
 
 /// Batches, numbered from `base + 1`. It grows at its end and shrinks at its start, or is replaced whole by a new
-/// epoch, so a tail never has to be cut off.
+/// epoch, so a tail never has to be cut off. A copy that holds only batches which the new epoch adopted keeps them.
 #[derive(Clone, Debug, Serialize)]
 pub struct Log {
     /// The last run that adopted it.
@@ -26,9 +27,13 @@ pub struct Log {
     /// How many batches were dropped. The rest hold, among their records, a checkpoint that stands for those.
     pub base: u64,
     pub batches: Vec<ByteBuf>,
+    /// The log that its epoch adopted, where that is known. It is not stored.
+    #[serde(skip)]
+    pub adopted: Option<Mark>,
 }
 
-/// The end of a log: what brings a copy that has batch number `after` up to date.
+/// The end of a log: what brings a copy that has batch number `after` up to date. Unless it is whole, it is made for
+/// one copy, whose batches it vouches for even if they are of an earlier epoch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Tail<'a> {
     pub epoch: Epoch,
@@ -55,7 +60,7 @@ impl Log {
     /// What a copy at `mark` lacks, which may be everything.
     pub fn tail(&self, mark: Option<Mark>) -> Tail<'_> {
         let Self { epoch, mirrored, base, .. } = *self;
-        let after = mark.filter(|mark| self.reaches(mark.epoch, mark.tip)).map_or(base, |mark| mark.tip);
+        let after = mark.filter(|mark| self.follows(*mark)).map_or(base, |mark| mark.tip);
         Tail { epoch, mirrored, base, after, batches: self.batches[(after - base) as usize..].into() }
     }
 
@@ -87,9 +92,20 @@ impl Log {
         bytes
     }
 
-    /// Whether what follows batch `number` of that epoch would leave no gap.
-    pub fn reaches(&self, epoch: Epoch, number: u64) -> bool {
-        epoch == self.epoch && (self.base..=self.mark().tip).contains(&number)
+    /// Whether a copy at `mark` holds nothing that this log has replaced, and enough to go on from.
+    fn follows(&self, mark: Mark) -> bool {
+        let is_start_of = |log: Mark| mark.epoch == log.epoch && (self.base..=log.tip).contains(&mark.tip);
+        is_start_of(self.mark()) || self.adopted.is_some_and(is_start_of)
+    }
+
+    /// Whether `tail` goes on from this log, and leaves no gap.
+    pub fn is_joined_by(&self, tail: &Tail<'_>) -> bool {
+        let tip = self.mark().tip;
+        match tail.epoch.cmp(&self.epoch) {
+            Ordering::Equal => (self.base..=tip).contains(&tail.after),
+            Ordering::Greater => !tail.is_whole() && tail.after == tip,
+            Ordering::Less => false,
+        }
     }
 }
 

@@ -180,7 +180,7 @@ impl Client {
             return malformed("a log of another epoch");
         }
         let replica = store.replica(self.key);
-        let joined = replica.and_then(Replica::log).filter(|log| log.reaches(tail.epoch, tail.after));
+        let joined = replica.and_then(Replica::log).filter(|log| log.is_joined_by(&tail));
         let dropped_bytes = match joined {
             Some(log) => {
                 total_bytes(&log.batches[..(tail.base.clamp(log.base, tail.after) - log.base) as usize])

@@ -107,8 +107,8 @@ impl<M: Machine> Startup<'_, M> {
         let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
         let (sealer, mirrored) = (Sealer::new(&self.settings.key, epoch), self.copies.mirrors.exist());
         let log = match choice {
-            Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new() },
-            Choice::Adopt(log) => Log { epoch, mirrored, ..log },
+            Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new(), adopted: None },
+            Choice::Adopt(log) => Log { epoch, mirrored, adopted: Some(log.mark()), ..log },
         };
         let replayed =
             read_log(&sealer, &log, |records| records.iter().try_for_each(|it| self.machine.replay(it)))?;

@@ -75,12 +75,20 @@ impl Replica {
 
     /// Adds the batches that are new, or starts again from `tail` if it does not join the log.
     pub fn extend(&mut self, tail: Tail<'_>) {
+        let joined = self.log.as_mut().filter(|log| log.is_joined_by(&tail));
         let Tail { epoch, mirrored, base, after, batches } = tail;
-        match self.log.as_ref().filter(|log| log.reaches(epoch, after)).map(|log| log.mark().tip - after) {
-            Some(known) => {
-                batches.into_owned().into_iter().skip(known as usize).for_each(|batch| self.append(batch));
+        if let Some(log) = joined {
+            let held = log.mark();
+            if epoch != held.epoch {
+                (log.epoch, log.mirrored, log.adopted) = (epoch, mirrored, Some(held));
             }
-            None => self.install(Log { epoch, mirrored, base: after, batches: batches.into_owned() }),
+            batches
+                .into_owned()
+                .into_iter()
+                .skip((held.tip - after) as usize)
+                .for_each(|batch| self.append(batch));
+        } else {
+            self.install(Log { epoch, mirrored, base: after, batches: batches.into_owned(), adopted: None });
         }
         self.trim(base);
     }

@@ -18,6 +18,11 @@ fn change(store: &mut Store, random: &mut ChaCha8Rng) {
     match (replica.summary().log, random.random_range(0..100)) {
         (Some(_), 15..) => replica.append(bytes),
         (Some(mark), 3..) => replica.trim(random.random_range(mark.base..=mark.tip)),
+        (Some(mark), 2) => {
+            let log = replica.log().unwrap().clone();
+            let epoch = Epoch { number: mark.epoch.number + 1, entropy: 0 };
+            replica.install(Log { epoch, adopted: Some(mark), ..log });
+        }
         (mark, _) => {
             let epoch = Epoch { number: mark.map_or(0, |mark| mark.epoch.number + 1), entropy: 0 };
             replica.install(Log {
@@ -25,6 +30,7 @@ fn change(store: &mut Store, random: &mut ChaCha8Rng) {
                 mirrored: true,
                 base: random.random_range(0..9),
                 batches: vec![bytes],
+                adopted: None,
             });
         }
     }

@@ -82,6 +82,40 @@ fn an_archive_that_cannot_be_written_stops_no_mirror() {
 }
 
 #[test]
+fn a_start_does_not_write_again_what_the_copies_hold() {
+    const LOG_BYTES: usize = 1 << 20;
+    let mut world = World::new(7, 1, 2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(SECOND);
+    world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = LOG_BYTES;
+    world.hosts[0].with(world.now, |process, io| process.call(io, |chain, cx| chain.pad(cx, 64 << 10)));
+    world.run(10 * SECOND);
+    let disks = |world: &World| {
+        let disks = world.mirrors.iter().map(|mirror| &mirror.disk).chain([&world.hosts[0].disk]);
+        let in_use = disks.map(|disk| disk.files.values().flatten().filter(|byte| **byte != 0).count());
+        in_use.collect::<Vec<_>>()
+    };
+    let before = disks(&world);
+    assert!(before.iter().all(|bytes| *bytes > LOG_BYTES * 9 / 10), "{before:?}");
+    for _ in 0..2 {
+        world.kill(0);
+        world.boot(0);
+        world.run(5 * SECOND);
+        assert!(world.is_ready(0));
+    }
+    assert!(disks(&world).iter().zip(before).all(|(after, before)| *after < before + LOG_BYTES / 100));
+
+    // Each copy reads back as the whole log.
+    for mirror in 0..2 {
+        world.kill_mirror(mirror);
+        world.boot_mirror(mirror);
+    }
+    world.load = 0.2;
+    restart_empty(&mut world);
+    world.expect_progress();
+}
+
+#[test]
 #[ignore = "takes 13 GiB of memory, and a minute"]
 fn a_log_of_over_a_gibibyte_commits_restarts_and_is_restored() {
     let mut world = World::new(7, 1, 2, Eager::Mirrors);
