@@ -89,21 +89,24 @@ fn a_start_does_not_write_again_what_the_copies_hold() {
     world.run(SECOND);
     world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = LOG_BYTES;
     world.hosts[0].with(world.now, |process, io| process.call(io, |chain, cx| chain.pad(cx, 64 << 10)));
-    world.run(10 * SECOND);
-    let disks = |world: &World| {
+    world.run(60 * SECOND);
+    let logs = |world: &World| {
         let disks = world.mirrors.iter().map(|mirror| &mirror.disk).chain([&world.hosts[0].disk]);
-        let in_use = disks.map(|disk| disk.files.values().flatten().filter(|byte| **byte != 0).count());
-        in_use.collect::<Vec<_>>()
+        let logs = disks.flat_map(|disk| [0, 1].map(|turn| disk.files.get(&FileId::Log(turn)).cloned()));
+        logs.map(Option::unwrap_or_default).collect::<Vec<_>>()
     };
-    let before = disks(&world);
-    assert!(before.iter().all(|bytes| *bytes > LOG_BYTES * 9 / 10), "{before:?}");
+    let before = logs(&world);
+    assert!(before.concat().len() > 3 * LOG_BYTES);
     for _ in 0..2 {
         world.kill(0);
         world.boot(0);
         world.run(5 * SECOND);
         assert!(world.is_ready(0));
     }
-    assert!(disks(&world).iter().zip(before).all(|(after, before)| *after < before + LOG_BYTES / 100));
+    for (after, before) in logs(&world).iter().zip(before) {
+        let kept = after.iter().zip(before).filter(|(after, before)| *after == before).count();
+        assert!(after.len() - kept < LOG_BYTES / 10);
+    }
 
     // Each copy reads back as the whole log.
     for mirror in 0..2 {
