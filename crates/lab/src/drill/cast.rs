@@ -34,6 +34,8 @@ use crate::witness::Witness;
 const LAST_WRITES: Duration = Duration::from_millis(20);
 /// How often a process that has faults to come looks for the run's start.
 const LOOK_FOR_START: Duration = Duration::from_millis(250);
+/// How far a process's idea of the run's time may be from its launcher's.
+const CLOCK_ERROR: Duration = Duration::from_millis(100);
 
 /// All that one process needs of the plan.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +46,7 @@ pub struct Script {
     delays: BTreeMap<PublicKey, Duration>,
     brief: Brief,
     shortage: Option<Terms>,
+    traffic_ends: Duration,
 }
 
 pub fn arguments(_: Process, folder: &ProcessFolder) -> Vec<OsString> {
@@ -91,6 +94,7 @@ impl Script {
             delays: delays.filter(|(_, delay)| !delay.is_zero()).collect(),
             brief,
             shortage,
+            traffic_ends: plan.end(),
         }
     }
 
@@ -103,7 +107,7 @@ impl Script {
 pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let (notes, folder) = (Notes::in_run(&folder.join("..")), ProcessFolder(folder.into()));
     let script = fs::read(script_file(&folder)).context("this is not the folder of a drilled process")?;
-    let Script { process, episodes, delays, brief, shortage } = decode(&script)?;
+    let Script { process, episodes, delays, brief, shortage, traffic_ends } = decode(&script)?;
     let cues = Arc::new(Cues { episodes, notes, clock: RunClock::default() });
     let (config, harness) = (folder.config(), Drilled { cues: cues.clone(), delays });
     match process {
@@ -113,6 +117,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
             let NodeConfig { process, node: settings, .. } = NodeConfig::read(&config)?;
             let stage = Rc::new(ShortStage { cues: cues.clone(), file: split_file(&folder) });
             let node = shortage::wrap(Box::new(node), shortage.as_ref(), &settings, stage);
+            let may_be_killed = cues.clone().may_be_killed(traffic_ends);
             let cue = Arc::new(move |act| Episode::performs(&cues.episodes, cues.now(), act));
             let witness = Witness::new(&settings, &brief);
             let (key, tries) = (read_key(&process.key_file)?, witness.new_tries.clone());
@@ -120,7 +125,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
                 node,
                 &hostile::Part { key: &key, settings: &settings, brief: &brief, cue, tries },
             );
-            let witness = witness.kept_in(&witness_file(&folder))?;
+            let witness = witness.kept_in(&witness_file(&folder), may_be_killed)?;
             Ok(Layered::new(Metered::new(witness, &meter_file(&folder))?, node))
         }),
     }
@@ -144,9 +149,18 @@ impl Cues {
         Some(if self.clock.is_set() { next - now } else { LOOK_FOR_START })
     }
 
+    /// A process with no fault of its own is killed only after the traffic, when the drill is over.
+    fn may_be_killed(self: Arc<Self>, traffic_ends: Duration) -> impl Fn() -> bool {
+        move || !self.episodes.is_empty() || self.run_time() + CLOCK_ERROR >= traffic_ends
+    }
+
+    /// Only faults depend on it, so a process that has none does not look.
     fn now(&self) -> Duration {
-        if !self.episodes.is_empty()
-            && !self.clock.is_set()
+        if self.episodes.is_empty() { Duration::ZERO } else { self.run_time() }
+    }
+
+    fn run_time(&self) -> Duration {
+        if !self.clock.is_set()
             && let Some(start) = self.notes.start()
         {
             self.clock.start_at(start);

@@ -1,10 +1,11 @@
 //! Follows each bundle from its Prepare to its answer.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
-use std::collections::{BinaryHeap, HashMap};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tallow_engine::Limits;
 use tallow_engine::frame::{Bundle, Proof};
 use tallow_money::{Amount, Method, Ppm, Total};
@@ -19,6 +20,8 @@ use super::record::{Key, Mark, Record, Way};
 const GRACE: Duration = Duration::from_millis(100);
 /// A bundle that nothing has been said about for this long is no longer followed.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How far ahead expiries are listed. Nearly every bundle has ended before it comes this near to its own.
+const HORIZON: Duration = Duration::from_secs(1);
 
 pub struct Lane {
     pub peer: PublicKey,
@@ -40,10 +43,11 @@ pub struct Bundles {
     fee: Ppm,
     /// Honest peers pass on a hostile node's replays, so with one anywhere, no `Forget` can be believed.
     expects_replays: bool,
-    received: HashMap<Key, Received>,
-    sent: HashMap<Key, Sent>,
-    /// Every expiry that a sent bundle has had. An overspender breaches with each one, so no scan will do.
+    received: FxHashMap<Key, Received>,
+    sent: FxHashMap<Key, Sent>,
+    /// Those of flying bundles, up to `listed_until`. An overspender breaches with each bundle, so no scan will do.
     expiries: BinaryHeap<Reverse<(Time, Key)>>,
+    listed_until: Time,
     /// A forward does not wait, so it can only be of the bundle that the node is dealing with.
     last_received: Option<(Key, Received)>,
     /// The node has fired every timer up to here.
@@ -117,6 +121,10 @@ impl Sent {
         self.cause.filter(|(lane, value)| lanes[*lane].method != lanes[self.lane].method && value.0 > 0)
     }
 
+    fn is_due(&self, by: Time) -> bool {
+        self.stage == Stage::Flying && self.expiry.earliest <= by
+    }
+
     fn leave_flight(&mut self, lanes: &mut [Lane], stage: Stage) {
         if std::mem::replace(&mut self.stage, stage) == Stage::Flying {
             lanes[self.lane].flying_out -= self.value;
@@ -135,9 +143,10 @@ impl Bundles {
             prices,
             fee,
             expects_replays,
-            received: HashMap::new(),
-            sent: HashMap::new(),
+            received: FxHashMap::default(),
+            sent: FxHashMap::default(),
             expiries: BinaryHeap::new(),
+            listed_until: Time(0),
             last_received: None,
             last_round: Now::default(),
             next_sweep: Time(0),
@@ -168,7 +177,9 @@ impl Bundles {
         let Ok(value) = bundle.value() else { return };
         let conditions = Conditions::of(bundle);
         self.doubt(now - GRACE);
-        self.expiries.push(Reverse((expiry.earliest, key)));
+        if expiry.earliest <= self.listed_until {
+            self.expiries.push(Reverse((expiry.earliest, key)));
+        }
         if let Some(first) = self.sent.get_mut(&key) {
             if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
                 first.expiry = expiry;
@@ -212,12 +223,16 @@ impl Bundles {
 
     /// Takes out of flight whatever expires by `until`.
     fn doubt(&mut self, until: Time) {
+        if until > self.listed_until {
+            self.listed_until = until + HORIZON;
+            let near = self.sent.iter().filter(|(_, sent)| sent.is_due(self.listed_until));
+            self.expiries = near.map(|(key, sent)| Reverse((sent.expiry.earliest, *key))).collect();
+        }
         while let Some(&Reverse((expiry, key))) = self.expiries.peek()
             && expiry <= until
         {
             self.expiries.pop();
-            let is_due = |sent: &&mut Sent| sent.stage == Stage::Flying && sent.expiry.earliest <= until;
-            if let Some(sent) = self.sent.get_mut(&key).filter(is_due) {
+            if let Some(sent) = self.sent.get_mut(&key).filter(|sent| sent.is_due(until)) {
                 sent.leave_flight(&mut self.lanes, Stage::Doubtful);
             }
         }

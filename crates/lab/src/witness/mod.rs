@@ -11,7 +11,7 @@ mod record;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bundles::{Bundles, Lane};
 use clock::PeerClock;
@@ -39,6 +39,13 @@ pub struct Witness {
     parties: BTreeMap<PublicKey, Party>,
     conns: BTreeMap<Conn, Party>,
     bundles: Bundles,
+    unopened: Option<Unopened>,
+}
+
+/// A file that need not be written yet.
+struct Unopened {
+    path: PathBuf,
+    is_needed: Box<dyn Fn() -> bool>,
 }
 
 struct Peer {
@@ -86,6 +93,7 @@ impl Witness {
                 settings.fee_ppm,
                 !brief.hostile.is_empty(),
             ),
+            unopened: None,
         }
     }
 
@@ -94,10 +102,11 @@ impl Witness {
         self.bundles.record.load(path).map(|()| self)
     }
 
-    /// Carries on from the file, and keeps it up to date. It belongs outside the node's data folder.
-    pub fn kept_in(self, path: &Path) -> io::Result<Self> {
-        let mut witness = self.read(path)?;
-        witness.bundles.record.keep_in(path.into()).map(|()| witness)
+    /// Carries on from the file, and keeps it up to date from the first round in which it `is_needed`. It belongs
+    /// outside the node's data folder.
+    pub fn kept_in(self, path: &Path, is_needed: impl Fn() -> bool + 'static) -> io::Result<Self> {
+        let unopened = Some(Unopened { path: path.into(), is_needed: Box::new(is_needed) });
+        Ok(Self { unopened, ..self.read(path)? })
     }
 
     /// Carries on from the witness of the node's last life, with only what its file would hold.
@@ -141,7 +150,11 @@ impl Witness {
     }
 
     fn write_record(&mut self) {
-        self.bundles.record.write().expect("a witness that cannot write would falsify the audit");
+        let written = match self.unopened.take_if(|file| (file.is_needed)()) {
+            Some(Unopened { path, .. }) => self.bundles.record.keep_in(path),
+            None => self.bundles.record.write(),
+        };
+        written.expect("a witness that cannot write would falsify the audit");
     }
 
     fn on_up(&mut self, conn: Conn, key: PublicKey) {
@@ -191,7 +204,8 @@ impl Witness {
 
     fn lane_at(&mut self, peer: PublicKey, asset: Name, hub: Name) -> Option<&mut Lane> {
         let Party::Peer(peer) = *self.parties.get(&peer)? else { return None };
-        let lane = self.peers[peer].lanes.get(&Method::new(asset.as_str(), hub.as_str()).ok()?)?;
+        let mut lanes = self.peers[peer].lanes.iter();
+        let (_, lane) = lanes.find(|(method, _)| (method.asset(), method.hub()) == (asset, hub))?;
         Some(&mut self.bundles.lanes[*lane])
     }
 

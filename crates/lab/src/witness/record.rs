@@ -3,12 +3,13 @@
 //! The file is a version byte and a list of [`Changes`]. A round's changes are written before its frames
 //! leave, and never synced: they survive SIGKILL, and cost one system call.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::BundleId;
 use tallow_money::{Amount, Total};
@@ -78,7 +79,7 @@ pub enum Mark {
 pub struct Record {
     tallies: Vec<LaneTally>,
     /// Bundles that are in a tally, and may yet be sent again.
-    marks: HashMap<Key, Mark>,
+    marks: FxHashMap<Key, Mark>,
     pub prices: PriceTally,
     /// The highest that the node could have used from each maker.
     sequences: BTreeMap<NodeId, u64>,
@@ -250,7 +251,7 @@ impl Record {
     }
 }
 
-fn apply(marks: &mut HashMap<Key, Mark>, key: Key, mark: Option<Mark>) -> Option<Mark> {
+fn apply(marks: &mut FxHashMap<Key, Mark>, key: Key, mark: Option<Mark>) -> Option<Mark> {
     match mark {
         Some(mark) => marks.insert(key, mark),
         None => marks.remove(&key),
@@ -295,6 +296,6 @@ mod tests {
         let mut read = Record::new(2);
         read.load(&path).unwrap();
         assert_eq!(read.tally(1).answered, Total(50_000));
-        assert_eq!(read.marks, HashMap::from([(key(50_000), Mark::Fulfilled)]));
+        assert_eq!(read.marks, FxHashMap::from_iter([(key(50_000), Mark::Fulfilled)]));
     }
 }
