@@ -1,6 +1,8 @@
 //! The `tallow` command.
 
 mod exit;
+#[cfg(all(target_os = "linux", target_env = "gnu", target_arch = "x86_64"))]
+mod huge_pages;
 mod key;
 #[cfg(feature = "lab")]
 mod lab;
@@ -71,6 +73,10 @@ impl Command {
     fn run(self) -> anyhow::Result<()> {
         #[cfg(feature = "lab")]
         tallow_lab::mesh::tether()?;
+        #[cfg(all(target_os = "linux", target_env = "gnu", target_arch = "x86_64"))]
+        if !matches!(self, Self::Operate(_) | Self::Ledger(_)) {
+            huge_pages::map_code();
+        }
         match self {
             #[cfg(feature = "lab")]
             Self::Lab(command) => command.run(),
