@@ -25,6 +25,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The hub account cannot top up every {{ $labels.method }} lane: deposit more"
+      - alert: TallowBalancesUnbacked
+        expr: tallow_books_unbacked > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Customers are owed more {{ $labels.method }} than the node has: see `tallow books`"
       - alert: TallowPayoutsStuck
         expr: tallow_pending_payouts > 0
         for: 15m

@@ -11,6 +11,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
 use crate::books::Load;
+use crate::business::Policies;
 use crate::frame::Rejection;
 use crate::settings::{Account, OpenAccounts, twins};
 use crate::snapshot::{OrdMap, snapshot};
@@ -43,6 +44,7 @@ type Key = (Name, Method);
 
 #[derive(Debug, Default)]
 pub(crate) struct Accounts {
+    pub policies: Policies,
     balances: OrdMap<Key, Balance>,
     under_way: BTreeMap<Key, UnderWay>,
     /// How many of those were not idle when the others were last dropped.
@@ -162,6 +164,11 @@ impl Accounts {
     fn busy_methods(&self, account: Name) -> impl Iterator<Item = Method> {
         let entries = entries_of(account, self.under_way.range((account, Method::FIRST)..));
         entries.filter(|(_, under_way)| !under_way.is_idle()).map(|(method, _)| method)
+    }
+
+    /// Those in which any account has had a balance.
+    pub fn methods(&self) -> impl Iterator<Item = Method> {
+        self.owed.keys().copied()
     }
 
     /// What all customers hold in a method, closed accounts included.

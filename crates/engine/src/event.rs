@@ -37,6 +37,11 @@ pub enum Event {
         balance: Total,
         wanted: Total,
     },
+    /// Customers are owed this much more than the node has.
+    Unbacked {
+        method: Method,
+        amount: Total,
+    },
     /// This node's own price has expired, so it converts nothing.
     StalePrice,
     /// This node has stopped converting one asset.

@@ -14,6 +14,8 @@ pub enum Activity {
     Received(Receipt),
     Credit(Credit),
     Payout(Payout),
+    /// The operator took back the credit with this key.
+    Reversal(Credit),
 }
 
 /// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.
@@ -124,6 +126,25 @@ pub enum PayoutState {
     Paid,
     /// The hub refused for good, or the payee sent it back, for this reason, and the account has the money back.
     Returned(String),
+}
+
+/// No hub's name has a colon, so these keys are apart from those of refunds.
+const CAPITAL_MARK: &str = "capital:";
+
+impl Payout {
+    pub(crate) fn capital_key(key: &str) -> String {
+        format!("{CAPITAL_MARK}{key}")
+    }
+
+    /// It is paid from the operator's equity, and from no balance.
+    pub(crate) fn is_capital(&self) -> bool {
+        self.key.starts_with(CAPITAL_MARK) && self.account == own_account()
+    }
+
+    /// It sends back a deposit that the node could not credit.
+    pub(crate) fn is_refund(&self) -> bool {
+        self.account == own_account() && !self.is_capital()
+    }
 }
 
 /// Stands in the history for the node itself. No customer can have this name.

@@ -8,6 +8,7 @@ mod address;
 mod allowance;
 mod announcer;
 pub mod books;
+pub mod business;
 mod event;
 pub mod frame;
 pub mod funding;

@@ -12,6 +12,7 @@ use tallow_wire::{NodeId, PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
+use crate::business::{self, BalanceSheet};
 use crate::event::Event;
 use crate::frame::BundleId;
 use crate::history::{Credit, Payment};
@@ -116,6 +117,8 @@ pub enum Request {
         answer: Result<Fulfill, Reject>,
     },
 
+    Business(business::Request),
+
     Change(Change),
     /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.
     Reopen(Name, Account),
@@ -157,6 +160,7 @@ pub enum Reply {
     /// With the cursor of the next page, if there is one.
     Pending(Vec<Payment>, Option<PendingCursor>),
     Credit(Credit),
+    Books(Vec<BalanceSheet>),
     Payout(Box<PayoutView>),
     Packet(Result<Fulfill, Reject>),
     Status(Box<Status>),
@@ -198,6 +202,12 @@ pub enum Refusal {
     KeyReused(String),
     #[error("the account has {available} {method} available, and needs {needed}")]
     Insufficient { method: Method, available: Total, needed: Total },
+    #[error(
+        "only {available} {method} is the operator's own and free, not {needed}: the rest backs customers' balances"
+    )]
+    NoEquity { method: Method, available: Total, needed: Total },
+    #[error("the account {0} is frozen: ask the node's operator")]
+    Frozen(Name),
     /// A quote found no route or no price.
     #[error("{0}")]
     Unreachable(String),
@@ -221,6 +231,12 @@ pub enum Output {
     /// An account that has changed since.
     Account(Name, Option<Arc<Account>>),
     Event(Event),
+}
+
+impl From<business::Request> for Request {
+    fn from(request: business::Request) -> Self {
+        Self::Business(request)
+    }
 }
 
 impl Order {

@@ -127,6 +127,8 @@ pub struct AccountView {
     pub address: Address,
     /// It takes no money and pays none. It is listed until its balances are zero and its payments have ended.
     pub closed: bool,
+    /// Nothing leaves it until the operator says so.
+    pub frozen: bool,
     pub balances: Vec<BalanceView>,
 }
 

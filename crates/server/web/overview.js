@@ -18,6 +18,7 @@ const NOTICES = {
   hub_went_back: ["Hub went back", "bad"],
   hold_low: ["Hold low", "warn"],
   account_short: ["Account short", "warn"],
+  unbacked: ["Unbacked balances", "bad"],
   stale_price: ["Stale price", "warn"],
   asset_halted: ["Asset halted", "warn"],
   loss_limit: ["Loss limit", "bad"],

@@ -128,7 +128,7 @@ field("account").addEventListener("change", () => showAccount().catch(() => {}))
 confirmation.addEventListener("click", () => locked(pay, "Refused"));
 
 /** @param {Api.Activity} activity */
-function historyRow({ sent, received, credit, payout }) {
+function historyRow({ sent, received, credit, payout, reversal }) {
   /** @param {{ at: number, method: string }} what @param {string} kind @param {string} amount @param {string} state @param {string} text */
   const row = ({ at, method }, kind, amount, state, text) => [
     el("span.note", when(at)),
@@ -141,6 +141,7 @@ function historyRow({ sent, received, credit, payout }) {
     return row({ at: sent.at, method: sent.order.from }, "Sent", sent.sent, sent.state, sent.order.memo);
   if (received) return row(received, "Received", received.delivered, "paid", received.memo);
   if (credit) return row(credit, "Credit", credit.amount, "paid", credit.key);
+  if (reversal) return row(reversal, "Reversal", reversal.amount, "paid", reversal.key);
   if (!payout) return [];
   return row(
     payout,

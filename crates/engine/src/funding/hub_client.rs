@@ -100,6 +100,14 @@ impl HubClient {
         matches!(self.trust, Trust::Sound)
     }
 
+    pub fn has_read_statement(&self) -> bool {
+        self.progress.line >= self.deposits.last_line
+    }
+
+    pub fn has_planned(&self) -> bool {
+        !self.planned.is_empty()
+    }
+
     pub fn knows_all_holds(&self) -> bool {
         let is_current = self.subscribed
             && self.connection.as_ref().is_some_and(|connection| connection.is_idle(Channel::Orders));
@@ -397,7 +405,7 @@ impl HubClient {
             owner == Owner::Node
         } else {
             line.posting.to == Some(own)
-                || !matches!(Activity::find(cx, &line.key), Some(Activity::Payout(_)))
+                || !matches!(Activity::find(cx, &line.key), Some(Activity::Payout(it)) if !it.is_capital())
         };
         if is_own_money {
             let sign = if line.posting.to == Some(own) { 1 } else { -1 };

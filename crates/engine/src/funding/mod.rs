@@ -17,6 +17,7 @@ mod outbox;
 mod refunds;
 mod reserve;
 mod rollback;
+mod sheet;
 mod supply;
 mod targets;
 #[cfg(test)]
@@ -182,11 +183,11 @@ impl Funding {
         payout: Payout,
     ) -> Result<Payout, Refusal> {
         check_key(&payout.key)?;
-        let Payout { account, method, amount, to, memo, .. } = payout;
-        if let Some(Activity::Payout(known)) = Activity::find(cx, &outbox::key_of(&payout)) {
-            let same = (known.method, known.amount, known.to, known.memo) == (method, amount, to, memo);
-            return if same { Ok(known) } else { Err(Refusal::KeyReused(payout.key)) };
+        if let Some(known) = self.known_payout(cx, &payout)? {
+            return Ok(known);
         }
+        let Payout { account, method, amount, .. } = payout;
+        parts.accounts.policies.check_not_frozen(account)?;
         self.check_payout(account, method, amount)?;
         let available = parts.accounts.available(account, method);
         if amount > available {
@@ -194,11 +195,22 @@ impl Funding {
         }
         let payout = Payout { state: PayoutState::Pending, ..payout };
         parts.accounts.debit(cx, account, method, amount);
-        self.client(method.hub()).with_account(method, |account| {
-            account.outbox.write(cx, &payout);
+        self.queue_payout(cx, &payout);
+        Ok(payout)
+    }
+
+    /// The payout that `new` repeats, if its key has been used.
+    pub fn known_payout(&self, cx: &mut Context<'_>, new: &Payout) -> Result<Option<Payout>, Refusal> {
+        let Some(Activity::Payout(known)) = Activity::find(cx, &outbox::key_of(new)) else { return Ok(None) };
+        let terms = |payout: &Payout| (payout.method, payout.amount, payout.to, payout.memo);
+        if terms(&known) == terms(new) { Ok(Some(known)) } else { Err(Refusal::KeyReused(new.key.clone())) }
+    }
+
+    pub fn queue_payout(&mut self, cx: &mut Context<'_>, payout: &Payout) {
+        self.client(payout.method.hub()).with_account(payout.method, |account| {
+            account.outbox.write(cx, payout);
             account.reconsider(cx.now.time);
         });
-        Ok(payout)
     }
 
     /// The decimals to which the method's hub keeps it, once the hub has said.
@@ -211,7 +223,7 @@ impl Funding {
         client.decimals.as_ref().map(|kept| kept.get(&asset).copied().ok_or_else(not_kept)).transpose()
     }
 
-    fn check_payout(&self, account: Name, method: Method, amount: Total) -> Result<(), Refusal> {
+    pub fn check_payout(&self, account: Name, method: Method, amount: Total) -> Result<(), Refusal> {
         let (hub, asset, decimals) = (method.hub(), method.asset(), self.decimals_of(method)?);
         if self.account(method).is_some_and(|at_hub| !at_hub.outbox.has_room_for(account)) {
             return Err(Refusal::Busy("too many payouts are waiting for the hub"));

@@ -13,7 +13,7 @@ use tallow_wire::PublicKey;
 
 use super::refunds::{self, Refunds};
 use super::{Parts, Record};
-use crate::history::{Activity, Payout, PayoutState, own_account};
+use crate::history::{Activity, Payout, PayoutState};
 use crate::store::entry_key;
 use crate::view::PayoutWait;
 
@@ -65,8 +65,7 @@ impl Outbox {
 
     /// The statement lines that have yet to go back to this sender.
     pub fn lines_owed_to(&self, sender: PublicKey) -> impl Iterator<Item = u64> {
-        let begun =
-            self.iter().filter(move |payout| (payout.account, payout.to) == (own_account(), Some(sender)));
+        let begun = self.iter().filter(move |payout| payout.is_refund() && payout.to == Some(sender));
         begun.chain(self.refunds.to(sender)).map(refunds::line_of)
     }
 
@@ -201,7 +200,7 @@ impl Outbox {
             Ok(_) => PayoutState::Paid,
             Err(refusal) if refusal.is_temporary() => return,
             Err(refusal) => {
-                parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
+                give_back(cx, parts, payout);
                 PayoutState::Returned(refusal.to_string())
             }
         };
@@ -210,7 +209,8 @@ impl Outbox {
         self.take_refund(cx);
     }
 
-    /// The payee has sent back the payout with this key, by `posting`. Returns whether that is so: anyone can claim it.
+    /// The payee has sent back the payout with this key, by `posting`. Returns whether that is so, since anyone can
+    /// claim it, and a customer has the money again.
     pub fn came_back(
         &mut self,
         cx: &mut Context<'_>,
@@ -224,10 +224,18 @@ impl Outbox {
         if !fits || payout.memo.is_none() || matches!(payout.state, PayoutState::Returned(_)) {
             return false;
         }
-        parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
+        give_back(cx, parts, &payout);
+        let is_customers = !payout.is_capital();
         let cause = "the payee sent it back: it has no account of that name, or none with room for it";
         self.write(cx, &Payout { state: PayoutState::Returned(cause.into()), ..payout });
-        true
+        is_customers
+    }
+}
+
+/// Capital was taken from no balance, and is equity again as soon as it is not owed.
+fn give_back(cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: &Payout) {
+    if !payout.is_capital() {
+        parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
     }
 }
 
@@ -246,7 +254,7 @@ impl Batch {
         let (asset, amount) = (payout.method.asset(), payout.amount);
         let movement = match (payout.to, payout.memo) {
             // It has no memo, and a node never refunds such a transfer. So two cannot pass money back and forth.
-            (Some(to), _) if payout.account == own_account() => {
+            (Some(to), _) if payout.is_refund() => {
                 let movement = Movement::Refund { to, asset, amount, line: refunds::line_of(payout) };
                 return Order::Move { key, movement };
             }

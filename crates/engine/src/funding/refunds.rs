@@ -1,6 +1,6 @@
 //! Deposits that the node cannot credit, on their way back to the hub accounts that sent them.
 //!
-//! A refund is a payout of [`own_account`], so it is paid exactly once. Only a few are in the outbox at a time.
+//! A refund is a payout of the node's own account, so it is paid exactly once. Only a few are in the outbox at a time.
 //! The rest wait here, and their senders take turns, so that a flood of them neither grows the node without bound
 //! nor crowds out customers' payouts.
 
@@ -10,7 +10,7 @@ use std::ops::Bound;
 use tallow_money::{Name, Total};
 use tallow_wire::PublicKey;
 
-use crate::history::{Payout, PayoutState, own_account};
+use crate::history::{Payout, PayoutState};
 
 const MAX_IN_OUTBOX: usize = 16;
 pub const MAX_SENDERS: usize = 4_096;
@@ -95,7 +95,7 @@ impl Refunds {
 
     /// Notes a payout that enters or leaves the outbox.
     pub fn follow(&mut self, payout: &Payout) {
-        if payout.account != own_account() {
+        if !payout.is_refund() {
             return;
         }
         if payout.state != PayoutState::Pending {

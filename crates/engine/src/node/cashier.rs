@@ -25,7 +25,7 @@ impl Node {
             let same = (first.method, first.amount) == (method, amount);
             return if same { Ok(Reply::Credit(first)) } else { Err(Refusal::KeyReused(key)) };
         }
-        // Nothing takes a credit back, and one in a misspelt method could never be spent or paid out.
+        // A credit in a misspelt method could never be spent or paid out.
         if method != self.account(account)?.method {
             self.funding.decimals_of(method)?;
         }
@@ -40,6 +40,7 @@ impl Node {
             return Err(Refusal::Invalid(format!("the account's ceiling leaves room for only {room}")));
         }
         self.accounts.credit(cx, account, method, amount);
+        self.auditor.hurry();
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
         Activity::Credit(credit.clone()).archive(cx, entry);
         Ok(Reply::Credit(credit))

@@ -3,6 +3,7 @@
 //! This file routes what comes in to the part that handles it, and lets out what has become durable.
 
 mod agreement;
+mod business;
 mod cashier;
 mod operator;
 mod ports;
@@ -18,6 +19,7 @@ use self::operator::RemovedPeers;
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::books::Books;
+use crate::business::Auditor;
 use crate::event::Event;
 use crate::frame::Frame;
 use crate::funding::Funding;
@@ -74,6 +76,7 @@ pub struct Node {
     prices: Prices,
     routes: Routes,
     announcer: Announcer,
+    auditor: Auditor,
 
     gate: Gate,
     /// This round's, which go into the gate at its end.
@@ -104,6 +107,7 @@ impl Node {
             prices: Prices::new(&key),
             routes: Routes::new(&key),
             announcer: Announcer::default(),
+            auditor: Auditor::default(),
             gate: Gate::default(),
             events: Vec::new(),
 
@@ -250,6 +254,7 @@ impl Engine for Node {
             Request::Payout { account, key, method, amount, to, memo } => {
                 self.payout(cx, account, key, method, amount, (to, memo)).map(Some)
             }
+            Request::Business(request) => self.on_business(cx, request).map(Some),
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
             Request::Reload(settings) => self.reload(cx, &settings).map(done),
@@ -353,6 +358,7 @@ impl Machine for Node {
         self.poll_routes(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
         self.accounts.end_round(cx, &self.settings.accounts);
+        self.audit(cx);
 
         for event in std::mem::take(&mut self.events) {
             self.gate.output(cx, Output::Event(event));

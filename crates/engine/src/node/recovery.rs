@@ -35,6 +35,7 @@ impl Node {
                 self.accounts.replay(account, method, Total(credited), Total(debited));
             }
             Record::AccountArchived(account) => self.accounts.forget(account),
+            Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
@@ -90,5 +91,6 @@ impl Node {
         (opened(&self.settings).map(Record::Change))
             .chain(opened(&self.filed).map(Record::Filed))
             .chain(self.accounts.checkpoint())
+            .chain(self.accounts.policies.checkpoint())
     }
 }

@@ -66,7 +66,8 @@ impl Node {
             Err(_) if self.accounts.has_books(cx, name) => balances[0].method,
             Err(missing) => return Err(missing),
         };
-        Ok(AccountView { name, address: Address { node: self.id, method, account: name }, closed, balances })
+        let address = Address { node: self.id, method, account: name };
+        Ok(AccountView { name, address, closed, frozen: self.accounts.policies.is_frozen(name), balances })
     }
 
     pub(super) fn account_views(&self, cx: &mut Context<'_>, after: Option<Name>) -> Vec<AccountView> {

@@ -63,6 +63,7 @@ impl Payments {
 
     fn check_new(&self, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
         host.parts.account(order.account)?;
+        host.parts.accounts.policies.check_not_frozen(order.account)?;
         let (available, needed) = (host.parts.accounts.available(order.account, order.from), order.amount);
         if available < needed {
             return Err(Refusal::Insufficient { method: order.from, available, needed });

@@ -160,9 +160,11 @@ impl Payments {
                 sending.record(cx);
             }
         }
-        // Nothing more leaves a closed account. Its payment still asks the receiver what has arrived.
-        if now < sending.give_up_at && host.parts.account(sending.progress.payment.order.account).is_err() {
-            sending.set_back(now, None, &Rejection::new(Code::F00_BAD_REQUEST, "the account was closed"));
+        // Nothing more leaves a closed or frozen account. Its payment still asks the receiver what has arrived.
+        if now < sending.give_up_at
+            && let Some(cause) = host.parts.obstacle_to_paying(sending.progress.payment.order.account)
+        {
+            sending.set_back(now, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
             sending.give_up(now);
         }
         if !self.review_outside(cx, host, key, &mut sending) {

@@ -43,7 +43,7 @@ impl Activity {
             // A payment that was closed before anything arrived is in nobody's history.
             Self::Received(receipt) if receipt.delivered == Total::ZERO => ("", receipt.at),
             Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
-            Self::Credit(credit) => (credit.account.as_str(), credit.at),
+            Self::Credit(credit) | Self::Reversal(credit) => (credit.account.as_str(), credit.at),
             Self::Payout(payout) => (payout.account.as_str(), payout.at),
         };
         cx.journal.archive(Entry { key, owner: owner.into(), at, value: with_written(self, <[u8]>::to_vec) })

@@ -47,6 +47,9 @@ impl Switch {
     ) -> Result<Option<Delivery<'b>>, Rejection> {
         let (account, amount) = (&parts.settings.accounts[&name], Amount(prepare.amount));
         let method = account.method;
+        if parts.accounts.policies.is_frozen(name) {
+            return Err(Rejection::new(Code::F00_BAD_REQUEST, "the account is frozen"));
+        }
         let available = parts.accounts.available_with(name, method, account.overdraft);
         let flying_in = parts.accounts.under_way(name, method).flying_in;
         // Senders probe with packets side by side, so those in flight do not lower the limit that they learn.

@@ -32,4 +32,12 @@ impl<'a> Parts<'a> {
     pub fn account(&self, name: Name) -> Result<&'a Account, Refusal> {
         self.settings.accounts.get(&name).ok_or_else(|| Refusal::no_account(name))
     }
+
+    /// Why nothing may leave the account, if that is so.
+    pub fn obstacle_to_paying(&self, name: Name) -> Option<&'static str> {
+        if !self.settings.accounts.contains_key(&name) {
+            return Some("the account was closed");
+        }
+        self.accounts.policies.is_frozen(name).then_some("the account is frozen")
+    }
 }

@@ -247,8 +247,8 @@ impl Ask {
 fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::Busy(_) => "T03",
-        Refusal::Insufficient { .. } => "T04",
+        Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => "T04",
         Refusal::Unreachable(_) => "F02",
-        Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) => "F00",
+        Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) | Refusal::Frozen(_) => "F00",
     }
 }

@@ -16,6 +16,7 @@ pub enum Cause {
     Invalid,
     Unauthorized,
     Forbidden,
+    AccountFrozen,
     NotFound,
     WrongMethod,
     TooSlow,
@@ -47,7 +48,7 @@ impl Cause {
         match self {
             Self::Invalid => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::Forbidden | Self::AccountFrozen => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
@@ -76,7 +77,8 @@ impl From<Refusal> for ApiError {
             Refusal::Invalid(_) => Cause::Invalid,
             Refusal::NotFound(_) => Cause::NotFound,
             Refusal::KeyReused(_) => Cause::KeyReused,
-            Refusal::Insufficient { .. } => Cause::InsufficientBalance,
+            Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => Cause::InsufficientBalance,
+            Refusal::Frozen(_) => Cause::AccountFrozen,
             Refusal::Unreachable(_) => Cause::Unreachable,
             Refusal::Busy(_) => Cause::Busy,
         };

@@ -139,6 +139,7 @@ fn only_reads(request: &Request) -> bool {
     use Request::{Account, Accounts, Payment, Peers, Pending, Prices, Quote, Routes, Settings, Status};
     matches!(request, Status | Peers | Prices | Settings | Routes | Account(_) | Accounts { .. })
         || matches!(request, Payment { .. } | Pending { .. } | Quote { .. })
+        || matches!(request, Request::Business(request) if request.only_reads())
 }
 
 /// Why the journal cannot commit, if it cannot. It can do without one copy.

@@ -15,6 +15,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+use tallow_engine::business::{self, BalanceSheet};
 use tallow_engine::prices::PricesView;
 use tallow_engine::{LaneView, PeerView, Request, Status};
 use tallow_journal::JournalStatus;
@@ -62,17 +63,19 @@ struct Views {
     status: Box<Status>,
     peers: Vec<PeerView>,
     prices: Box<PricesView>,
+    sheets: Vec<BalanceSheet>,
 }
 
 impl Views {
     async fn of(api: &Api) -> Result<Self, ApiError> {
         api.check_ready().await?;
-        let (status, peers, prices) = tokio::try_join!(
+        let (status, peers, prices, sheets) = tokio::try_join!(
             async { Ok::<_, ApiError>(ask!(api, Request::Status => Status)) },
             async { Ok(ask!(api, Request::Peers => Peers)) },
             async { Ok(ask!(api, Request::Prices => Prices)) },
+            async { Ok(ask!(api, business::Request::Books.into() => Books)) },
         )?;
-        Ok(Self { status, peers, prices })
+        Ok(Self { status, peers, prices, sheets })
     }
 }
 
@@ -82,9 +85,10 @@ impl Collector for Scrape {
         out.one(Gauge, "ready", "Whether the node takes requests", flag(self.node.is_some()))?;
         journal(out, &self.journal)?;
         webhooks(out, &self.webhooks)?;
-        let Some(Views { status, peers, prices: view }) = &self.node else { return Ok(()) };
+        let Some(Views { status, peers, prices: view, sheets }) = &self.node else { return Ok(()) };
         traffic(out, status)?;
         hub_accounts(out, status)?;
+        books(out, sheets)?;
         links(out, peers)?;
         lanes(out, peers)?;
         prices(out, status, view)?;
@@ -166,6 +170,17 @@ fn hub_accounts(out: &mut Out, status: &Status) -> fmt::Result {
     )?;
     let short = all().map(|(labels, account)| (labels, flag(account.short)));
     out.each(Gauge, "hub_account_short", "Whether some lane goes without its top-up", short)
+}
+
+fn books(out: &mut Out, sheets: &[BalanceSheet]) -> fmt::Result {
+    let mut each = |name, help, read: fn(&BalanceSheet) -> Option<Total>| {
+        let sample =
+            |sheet: &BalanceSheet| Some(([("method", sheet.method.to_string())], read(sheet)?.to_f64()));
+        out.each(Gauge, name, help, sheets.iter().filter_map(sample))
+    };
+    each("books_owed_to_customers", "The sum of the balances", |sheet| Some(sheet.owed_to_customers))?;
+    each("books_equity", "What the node has beyond what it owes", |sheet| sheet.equity)?;
+    each("books_unbacked", "What the node owes beyond what it has", |sheet| sheet.unbacked)
 }
 
 fn links(out: &mut Out, peers: &[PeerView]) -> fmt::Result {

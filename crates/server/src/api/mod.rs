@@ -3,6 +3,7 @@
 mod accounts;
 mod auth;
 mod batch;
+mod books;
 mod client;
 mod error;
 mod events;
@@ -40,6 +41,7 @@ use utoipa_axum::router::OpenApiRouter;
 pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
 pub use auth::bearer;
 pub use batch::Outcome;
+pub use books::NewWithdrawal;
 pub use client::{Client, ClientError};
 pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
@@ -126,6 +128,7 @@ fn routes() -> Routes {
         .merge(payments::routes())
         .merge(batch::routes())
         .merge(accounts::routes())
+        .merge(books::routes())
         .merge(history::routes())
         .merge(events::routes())
         .merge(metrics::routes())

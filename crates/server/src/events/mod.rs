@@ -53,6 +53,7 @@ pub enum Body {
     PaymentFinished(Box<Payment>),
     PaymentReceived(Receipt),
     Credit(Credit),
+    CreditReversed(Credit),
     Payout(Payout),
     #[serde(untagged)]
     Notice(tallow_engine::Event),
@@ -173,6 +174,7 @@ impl Event {
             Activity::Sent(payment) => Body::PaymentFinished(payment),
             Activity::Received(receipt) => Body::PaymentReceived(receipt),
             Activity::Credit(credit) => Body::Credit(credit),
+            Activity::Reversal(credit) => Body::CreditReversed(credit),
             Activity::Payout(payout) => Body::Payout(payout),
         };
         let subject = Some(HEXLOWER.encode(&entry.key));

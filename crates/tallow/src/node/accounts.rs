@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use futures_util::{Stream, stream};
+use serde::Serialize;
 use tallow_engine::{Account, AccountView, BalanceView, Credit, PayoutState, PayoutView, PayoutWait};
 use tallow_money::{Name, Total};
 use tallow_server::api::{
-    AccountPage, AccountTerms, Cause, ClientError, NewCredit, NewPayout, OpenedAccount,
+    AccountPage, AccountTerms, Cause, ClientError, Freeze, NewCredit, NewPayout, OpenedAccount,
 };
 use tallow_server::config::Token;
 use tallow_wire::PublicKey;
@@ -34,6 +35,10 @@ pub enum AccountAction {
     },
     /// Replace an account's token
     Token { name: Name },
+    /// Stop all money from leaving an account
+    Freeze { name: Name },
+    /// Let a frozen account pay again
+    Unfreeze { name: Name },
     /// Close an account. Nothing more leaves it, and it stays listed while it holds money
     Remove { name: Name },
 }
@@ -82,6 +87,8 @@ impl AccountAction {
                 };
                 (name, terms)
             }
+            Self::Freeze { name } => return freeze(node, name, true).await,
+            Self::Unfreeze { name } => return freeze(node, name, false).await,
             Self::Remove { name } => {
                 return remove(node, name).await;
             }
@@ -99,6 +106,11 @@ async fn terms_of(node: &Node, name: Name) -> anyhow::Result<Option<Account>> {
         Err(ClientError::Refused(problem)) if problem.code == Cause::NotFound => Ok(None),
         answer => answer.map(Some).map_err(explain),
     }
+}
+
+async fn freeze(node: &Node, name: Name, frozen: bool) -> anyhow::Result<()> {
+    let done = format!("The account {name} is {}", if frozen { "frozen" } else { "not frozen" });
+    node.put(&format!("/v1/accounts/{name}/freeze"), &Freeze { frozen }, done).await
 }
 
 async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
@@ -151,25 +163,31 @@ impl Payout {
             to: self.to,
             memo: self.memo,
         };
-        let waiting = spinner_with_key("Paying out", &new.key);
-        let give_up = Instant::now() + PAYOUT_TIMEOUT;
-        let view = loop {
-            let asked = node.client.post(&node.account_path("/payouts"), &new).await;
-            let view: PayoutView = asked.map_err(|error| explain_with_key(error, &new.key))?;
-            if view.payout.state != PayoutState::Pending || Instant::now() >= give_up {
-                break view;
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        };
-        drop(waiting);
-        node.format.show(&view, |PayoutView { payout, .. }| {
-            format!("{:?}: {} {method} to {}", payout.state, payout.amount, new.to)
-        })?;
-        match view.payout.state {
-            PayoutState::Paid => Ok(()),
-            PayoutState::Pending => Err(Exit::unknown(explain_wait(view.waits_for), &new.key)),
-            PayoutState::Returned(_) => Err(Exit::Refused.because("the money is back in the account")),
+        pay_out(node, &node.account_path("/payouts"), &new.key, &new).await
+    }
+}
+
+/// Repeats the request until the hub has answered.
+pub async fn pay_out(node: &Node, path: &str, key: &str, new: &impl Serialize) -> anyhow::Result<()> {
+    let waiting = spinner_with_key("Paying out", key);
+    let give_up = Instant::now() + PAYOUT_TIMEOUT;
+    let view = loop {
+        let asked = node.client.post(path, new).await;
+        let view: PayoutView = asked.map_err(|error| explain_with_key(error, key))?;
+        if view.payout.state != PayoutState::Pending || Instant::now() >= give_up {
+            break view;
         }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    };
+    drop(waiting);
+    node.format.show(&view, |PayoutView { payout, .. }| {
+        let to = payout.to.map_or_else(|| "out of the hub".into(), |to| format!("to {to}"));
+        format!("{:?}: {} {} {to}", payout.state, payout.amount, payout.method)
+    })?;
+    match view.payout.state {
+        PayoutState::Paid => Ok(()),
+        PayoutState::Pending => Err(Exit::unknown(explain_wait(view.waits_for), key)),
+        PayoutState::Returned(_) => Err(Exit::Refused.because("the money is back in the account")),
     }
 }
 
@@ -202,6 +220,7 @@ pub fn rows(account: &AccountView) -> impl Iterator<Item = [String; 5]> {
     let rows = account.balances.iter().map(|view| {
         let address = tallow_engine::Address { method: view.method, ..account.address };
         let address = if account.closed { "closed".into() } else { address.to_string() };
+        let address = if account.frozen { address + " (frozen)" } else { address };
         row![account.name, view.method, signed(view), view.reserved, address]
     });
     rows.chain(empty)

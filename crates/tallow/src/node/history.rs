@@ -148,6 +148,9 @@ pub fn cells(activity: &Activity) -> [String; 10] {
         Activity::Credit(Credit { at, amount, method, key, .. }) => {
             row![timestamp(*at), "deposit", "complete", amount, method, "", "", "", key, ""]
         }
+        Activity::Reversal(Credit { at, amount, method, key, .. }) => {
+            row![timestamp(*at), "reversal", "complete", amount, method, "", "", "", key, ""]
+        }
         Activity::Payout(payout) => payout_cells(payout),
     }
 }

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod batch;
+mod books;
 mod capital;
 mod closing;
 mod export;
@@ -38,11 +39,17 @@ pub enum NodeCommand {
     Payment(At<history::OnePayment>),
     /// Credit an account with money that its owner gave you
     Deposit(At<accounts::Deposit>),
+    /// Take back a mistaken deposit
+    Reverse(At<books::Reverse>),
     /// Move a balance to an account at its hub
     Payout(At<accounts::Payout>),
+    /// Show what customers are owed, what backs it, and your equity
+    Books(Remote),
+    /// Withdraw or transfer your own capital
+    Withdraw(At<books::Withdraw>),
     /// List customers' accounts
     Accounts(Remote),
-    /// Open or close a customer's account, or replace its token
+    /// Open, freeze or close a customer's account, or replace its token
     Account(Do<accounts::AccountAction>),
     /// List peers
     Peers(Remote),
@@ -104,6 +111,8 @@ impl NodeCommand {
             Self::Swap(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Deposit(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payout(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Reverse(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Withdraw(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),
@@ -118,6 +127,7 @@ impl NodeCommand {
             Self::Handover(remote) => remote.handover(),
             Self::Balance(remote) => remote.run(views::balance),
             Self::Accounts(remote) => remote.run(views::accounts),
+            Self::Books(remote) => remote.run(books::show),
             Self::Peers(remote) => remote.run(views::peers),
             Self::Exposure(remote) => remote.run(views::exposure),
             Self::Prices(remote) => remote.run(views::prices),

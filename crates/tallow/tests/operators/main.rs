@@ -1,5 +1,6 @@
 //! The installed binary, used as its operators use it.
 
+mod business;
 mod crowds;
 mod holds;
 mod hubs;

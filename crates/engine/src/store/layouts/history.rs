@@ -9,6 +9,7 @@ layout!(enum Activity {
     1 => Received(receipt: Receipt),
     2 => Credit(credit: Credit),
     3 => Payout(payout: Payout),
+    4 => Reversal(credit: Credit),
 });
 layout!(
     struct Receipt {

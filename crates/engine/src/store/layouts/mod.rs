@@ -5,6 +5,7 @@
 //! such change after a release raises `VERSION`.
 
 mod books;
+mod business;
 mod funding;
 mod history;
 mod payments;
@@ -19,6 +20,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{Counters, FundingRecord, KeptFulfill, LaneId, Progress, Record, Transfer};
+use crate::business::Policy;
 use crate::frame::BundleId;
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::Change;
@@ -42,6 +44,7 @@ layout!(enum<'a> Record<'a> {
     13 => ClosedUntil(until: WallTime),
     14 => LaneForgotten(lane: LaneId),
     15 => AccountArchived(account: Name),
+    16 => Policy(account: Name, policy: Policy),
 });
 
 layout!(

@@ -1,0 +1,81 @@
+//! One method's balance sheet, and the watch for balances that nothing backs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Method, Total};
+use tallow_wire::Time;
+use utoipa::ToSchema;
+
+use crate::event::Event;
+
+const AUDIT_EVERY: Duration = Duration::from_secs(1);
+
+/// `at_hub + in_holds + uncaptured + unbacked = owed_to_customers + owed_in_payouts + equity`, exactly.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BalanceSheet {
+    pub method: Method,
+    /// The sum of the balances above zero, closed accounts included.
+    pub owed_to_customers: Total,
+    /// Payouts, withdrawals and refunds of deposits that the hub has not made yet.
+    pub owed_in_payouts: Total,
+    /// In no hold. Unknown while the hub is down, and so are `equity` and `unbacked`.
+    pub at_hub: Option<Total>,
+    /// Prepaid to peers, and neither spent nor stranded.
+    pub in_holds: Total,
+    /// Earned from peers, and still in their holds.
+    pub uncaptured: Total,
+    /// What peers have taken beyond their due, or do not release. It backs nothing.
+    pub stranded: Total,
+    /// What is left when all that is owed has been paid.
+    pub equity: Option<Total>,
+    /// What is owed beyond all that backs it.
+    pub unbacked: Option<Total>,
+    /// The hub has answered every payout that was sent, and the node has read all of its deposits.
+    pub reconciled: bool,
+}
+
+impl BalanceSheet {
+    /// Fills in `equity` and `unbacked` from the rest.
+    pub(crate) fn balanced(self) -> Self {
+        let owed = self.owed_to_customers + self.owed_in_payouts;
+        let backing = self.at_hub.map(|at_hub| at_hub + self.in_holds + self.uncaptured);
+        Self {
+            equity: backing.map(|backing| backing.saturating_sub(owed)),
+            unbacked: backing.map(|backing| owed.saturating_sub(backing)),
+            ..self
+        }
+    }
+}
+
+/// Gives one notice each time that a method's balances stop being backed. It rides on rounds that happen anyway.
+#[derive(Debug, Default)]
+pub(crate) struct Auditor {
+    next: Time,
+    unbacked: BTreeSet<Method>,
+}
+
+impl Auditor {
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.next
+    }
+
+    pub fn hurry(&mut self) {
+        self.next = Time(0);
+    }
+
+    pub fn audit(&mut self, now: Time, sheets: &[BalanceSheet], events: &mut Vec<Event>) {
+        self.next = now + AUDIT_EVERY;
+        for &BalanceSheet { method, unbacked, .. } in sheets.iter().filter(|sheet| sheet.reconciled) {
+            match unbacked.filter(|amount| *amount > Total::ZERO) {
+                Some(amount) if self.unbacked.insert(method) => {
+                    tracing::warn!(%method, %amount, "nothing backs some of the customers' balances");
+                    events.push(Event::Unbacked { method, amount });
+                }
+                Some(_) => {}
+                None => _ = self.unbacked.remove(&method),
+            }
+        }
+    }
+}

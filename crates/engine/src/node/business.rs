@@ -1,0 +1,97 @@
+//! Answers [`business::Request`](Request)s from the node's parts.
+
+use std::collections::BTreeSet;
+
+use tallow_journal::Context;
+use tallow_money::{Method, Name, Total};
+
+use super::Node;
+use crate::business::{BalanceSheet, Request};
+use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
+use crate::request::{Refusal, Reply, check_key};
+use crate::store::entry_key;
+use crate::view::PayoutView;
+
+impl Node {
+    pub(super) fn on_business(&mut self, cx: &mut Context<'_>, request: Request) -> Result<Reply, Refusal> {
+        match request {
+            Request::Books => Ok(Reply::Books(self.balance_sheets())),
+            Request::WithdrawCapital { key, method, amount, to, memo } => {
+                check_key(&key)?;
+                let (account, key, memo) = (own_account(), Payout::capital_key(&key), to.and(memo));
+                let (at, state) = (cx.now.wall, PayoutState::Pending);
+                self.withdraw_capital(cx, Payout { account, key, method, amount, to, memo, at, state })
+            }
+            Request::Freeze { account, frozen } => {
+                self.account_view(cx, account)?;
+                self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);
+                Ok(Reply::Done)
+            }
+            Request::Reverse { account, key } => self.reverse(cx, account, key).map(Reply::Credit),
+        }
+    }
+
+    pub(super) fn audit(&mut self, cx: &Context<'_>) {
+        if self.auditor.is_due(cx.now.time) {
+            let sheets = self.balance_sheets();
+            self.auditor.audit(cx.now.time, &sheets, &mut self.events);
+        }
+    }
+
+    /// It reads each lane once, and no account: their sums are kept as they change.
+    fn balance_sheets(&self) -> Vec<BalanceSheet> {
+        let methods: BTreeSet<_> = self.funding.methods().chain(self.accounts.methods()).collect();
+        methods.into_iter().map(|method| self.balance_sheet(method)).collect()
+    }
+
+    fn balance_sheet(&self, method: Method) -> BalanceSheet {
+        self.funding.balance_sheet(&self.books, method, self.accounts.owed_to_customers(method))
+    }
+
+    fn withdraw_capital(&mut self, cx: &mut Context<'_>, new: Payout) -> Result<Reply, Refusal> {
+        let payout = match self.funding.known_payout(cx, &new)? {
+            Some(known) => known,
+            None => {
+                self.funding.check_payout(new.account, new.method, new.amount)?;
+                self.check_equity(new.method, new.amount)?;
+                self.funding.queue_payout(cx, &new);
+                new
+            }
+        };
+        Ok(Reply::Payout(Box::new(PayoutView { waits_for: self.funding.wait_of(&payout), payout })))
+    }
+
+    fn check_equity(&self, method: Method, needed: Total) -> Result<(), Refusal> {
+        // A deposit that the node has not read yet looks like equity, and may be a customer's.
+        let Some(equity) =
+            self.balance_sheet(method).equity.filter(|_| self.funding.has_read_deposits(method))
+        else {
+            return Err(Refusal::Busy("the node's equity is unknown until it has caught up with the hub"));
+        };
+        // A conversion that is in flight will be paid from the equity.
+        let lanes = self.books.iter().map(|(_, lane)| lane).filter(|lane| lane.method == method);
+        let available = equity.saturating_sub(lanes.map(|lane| lane.flying_out.value).sum());
+        if needed > available { Err(Refusal::NoEquity { method, available, needed }) } else { Ok(()) }
+    }
+
+    fn reverse(&mut self, cx: &mut Context<'_>, account: Name, key: String) -> Result<Credit, Refusal> {
+        let entry = entry_key("reversal", account, &key);
+        if let Some(Activity::Reversal(first)) = Activity::find(cx, &entry) {
+            return Ok(first);
+        }
+        let Some(Activity::Credit(credit)) = Activity::find(cx, &entry_key("credit", account, &key)) else {
+            return Err(Refusal::NotFound(format!(
+                "you gave account {account} no credit with the key {key:?}"
+            )));
+        };
+        let (method, needed) = (credit.method, credit.amount);
+        let available = self.accounts.available(account, method);
+        if needed > available {
+            return Err(Refusal::Insufficient { method, available, needed });
+        }
+        self.accounts.debit(cx, account, method, needed);
+        let reversal = Credit { at: cx.now.wall, ..credit };
+        Activity::Reversal(reversal.clone()).archive(cx, entry);
+        Ok(reversal)
+    }
+}

@@ -1,0 +1,7 @@
+use super::*;
+
+layout!(
+    struct Policy {
+        frozen: bool,
+    }
+);

@@ -1,0 +1,87 @@
+//! The operator's routes for the node's own money, and for control over an account's.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallow_engine::business::{BalanceSheet, Request};
+use tallow_engine::{Credit, PayoutView};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::PublicKey;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::auth::Operator;
+use super::extract::{Json, KeyHeader, Path};
+use super::{ApiError, Freeze, Routes, Shared, ask};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(books))
+        .routes(routes!(withdraw_capital))
+        .routes(routes!(freeze_account))
+        .routes(routes!(reverse_credit))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewWithdrawal {
+    /// The idempotency key, unless it is in the header.
+    #[serde(default)]
+    pub key: String,
+    pub amount: Total,
+    /// An account at the method's hub. Without one, the money leaves the hub.
+    pub to: Option<PublicKey>,
+    /// If `to` is another node: the account there to credit.
+    pub memo: Option<Name>,
+}
+
+/// For each method: what is owed, what backs it, and the operator's equity
+#[utoipa::path(get, path = "/v1/books", responses((status = OK, body = Vec<BalanceSheet>)))]
+async fn books(_: Operator, State(api): Shared) -> Result<Json<Vec<BalanceSheet>>, ApiError> {
+    Ok(Json(ask!(api, Request::Books.into() => Books)))
+}
+
+/// Withdraw or transfer some of the operator's equity, once for each key
+///
+/// The answer comes once it is durable. The same request again gives its state then.
+#[utoipa::path(
+    post,
+    path = "/v1/capital/{method}/withdrawals",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    request_body = NewWithdrawal,
+    responses((status = OK, body = PayoutView)),
+)]
+async fn withdraw_capital(
+    _: Operator,
+    State(api): Shared,
+    Path(method): Path<Method>,
+    header: KeyHeader,
+    Json(NewWithdrawal { key, amount, to, memo }): Json<NewWithdrawal>,
+) -> Result<Json<PayoutView>, ApiError> {
+    if to.is_none() && memo.is_some() {
+        return Err(ApiError::invalid("a memo needs a `to`: without one, the money would leave the hub"));
+    }
+    let request = Request::WithdrawCapital { key: header.or_field(key)?, method, amount, to, memo };
+    Ok(Json(*ask!(api, request.into() => Payout)))
+}
+
+/// Stop all money from leaving an account, or let it go on
+#[utoipa::path(put, path = "/v1/accounts/{account}/freeze", request_body = Freeze, responses((status = NO_CONTENT)))]
+async fn freeze_account(
+    _: Operator,
+    State(api): Shared,
+    Path(account): Path<Name>,
+    Json(Freeze { frozen }): Json<Freeze>,
+) -> Result<StatusCode, ApiError> {
+    api.order(Request::Freeze { account, frozen }.into()).await
+}
+
+/// Take back a mistaken credit. It happens once, however often it is asked for
+#[utoipa::path(post, path = "/v1/accounts/{account}/credits/{key}/reversal", responses((status = OK, body = Credit)))]
+async fn reverse_credit(
+    _: Operator,
+    State(api): Shared,
+    Path((account, key)): Path<(Name, String)>,
+) -> Result<Json<Credit>, ApiError> {
+    Ok(Json(ask!(api, Request::Reverse { account, key }.into() => Credit)))
+}

@@ -1,0 +1,175 @@
+//! An operator who serves customers, by the commands of docs/business.md.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tallow_money::Total;
+
+use crate::world::{World, eventually};
+
+fn total(amount: &Value) -> Total {
+    amount.as_str().unwrap().parse().unwrap()
+}
+
+fn balance(world: &World, operator: &str, account: &str) -> Value {
+    world.json(operator, &format!("tallow balance --account {account}"))["balances"][0]["balance"].take()
+}
+
+fn restart(world: &mut World, operator: &str) {
+    world.stop_node(operator, Signal::KILL);
+    world.start(operator, "tallow node");
+}
+
+/// The operator's sheet, once the node has caught up with the hub. It must add up.
+fn books(world: &World, operator: &str) -> Value {
+    let mut sheet = Value::Null;
+    eventually("the books are reconciled", || {
+        sheet = world.json(operator, "tallow books")[0].take();
+        sheet["reconciled"] == true
+    });
+    let sum = |fields: &[&str]| fields.iter().map(|field| total(&sheet[field])).sum::<Total>();
+    assert_eq!(
+        sum(&["owed_to_customers", "owed_in_payouts", "equity"]),
+        sum(&["at_hub", "in_holds", "uncaptured", "unbacked"])
+    );
+    sheet
+}
+
+/// All that has come into the hub and not left it is some node's equity, or is owed to its customers.
+fn assert_books_match_the_hub(world: &World) {
+    eventually("the books agree with the hub's ledger", || {
+        let rows = world.json("hub", "tallow ledger balances");
+        let sum = |field| rows.as_array().unwrap().iter().map(|row| total(&row[1][field])).sum::<Total>();
+        let claims = ["alice", "bob"].map(|operator| books(world, operator));
+        let claims = claims.iter().map(|sheet| total(&sheet["owed_to_customers"]) + total(&sheet["equity"]));
+        claims.sum::<Total>() == sum("deposited") - sum("withdrawn")
+    });
+}
+
+/// Follows the page until the heading `until`. With `kills`, a node is killed after each of its commands, and those
+/// that name a key are then run again.
+fn follow_the_page(until: &str, kills: bool) -> World {
+    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/business.md");
+    let page = fs::read_to_string(page).unwrap();
+    let mut world = World::after_the_guide();
+    for block in page.split_once(&format!("## {until}")).unwrap().0.split("```sh\n# ").skip(1) {
+        let mut lines = block.lines().take_while(|line| *line != "```");
+        let operator = lines.next().unwrap().to_lowercase();
+        for line in lines {
+            world.run(&operator, line);
+            if kills && operator != "hub" {
+                restart(&mut world, &operator);
+                books(&world, &operator);
+                if line.contains("--key") {
+                    world.run(&operator, line);
+                }
+            }
+        }
+    }
+    world
+}
+
+fn after_opening() -> World {
+    let world = follow_the_page("Read the books", false);
+    eventually("the deposits show", || books(&world, "alice")["owed_to_customers"] == "5772.50");
+    world
+}
+
+#[test]
+fn a_business_day_ends_with_books_that_match_the_hub_whatever_is_killed() {
+    for kills in [false, true] {
+        let world = follow_the_page("Routes", kills);
+        assert_books_match_the_hub(&world);
+        assert_eq!(books(&world, "alice")["equity"], "1500.00");
+        assert_eq!(balance(&world, "alice", "amina"), "800.00");
+        assert_eq!(world.balance("bob"), "5227.50");
+    }
+}
+
+#[test]
+fn the_operator_can_withdraw_all_of_the_equity_and_none_of_the_backing() {
+    let mut world = after_opening();
+    assert!(world.fail("alice", "tallow withdraw 2000.01 KES", 3).contains("2000.00"));
+
+    // What the payee sends back is equity again, and nobody's balance.
+    world.signal_node("bob", Signal::STOP);
+    world.run("alice", "tallow withdraw 70 KES --to $BOB_KEY --memo nobody --key slip");
+    assert_eq!(books(&world, "alice")["equity"], "1930.00");
+    world.signal_node("bob", Signal::CONT);
+    eventually("it comes back", || books(&world, "alice")["equity"] == "2000.00");
+
+    // The node dies with the withdrawal accepted and unanswered.
+    let withdraw = "tallow withdraw 2000 KES --key all";
+    world.signal("hub", "tallow hub", Signal::STOP);
+    world.start("alice", withdraw);
+    eventually("it is accepted", || world.json("alice", "tallow books")[0]["owed_in_payouts"] == "2000.00");
+    world.kill("alice", withdraw);
+    restart(&mut world, "alice");
+    assert_eq!(world.json("alice", "tallow books")[0]["equity"], Value::Null);
+    world.fail("alice", "tallow withdraw 1 KES", 4);
+    world.signal("hub", "tallow hub", Signal::CONT);
+    books(&world, "alice");
+    world.run("alice", withdraw);
+
+    world.fail("alice", "tallow withdraw 5 KES --key all", 3);
+    world.fail("alice", "tallow withdraw 0.01 KES", 3);
+    let sheet = books(&world, "alice");
+    assert_eq!(
+        [&sheet["equity"], &sheet["unbacked"], &sheet["owed_to_customers"]],
+        ["0.00", "0.00", "5772.50"]
+    );
+    assert_books_match_the_hub(&world);
+}
+
+#[test]
+fn an_unbacked_credit_shows_in_the_books_until_it_is_reversed_once() {
+    let mut world = after_opening();
+    world.run("alice", "tallow deposit 1000000000 KES --account amina --key slip");
+    assert_eq!(books(&world, "alice")["unbacked"], "999998000.00");
+    assert!(world.run("alice", "tallow books").contains("Nothing backs 999998000.00"));
+    eventually("there is a notice", || world.log("alice").contains("nothing backs"));
+    for _ in 0..2 {
+        world.run("alice", "tallow reverse slip --account amina");
+        restart(&mut world, "alice");
+        world.run("alice", "tallow deposit 1000000000 KES --account amina --key slip");
+        assert_eq!(balance(&world, "alice", "amina"), "800.00");
+    }
+    assert_eq!(books(&world, "alice")["unbacked"], "0.00");
+    assert!(world.run("alice", "tallow payments --account amina").contains("reversal"));
+
+    world.fail("alice", "tallow reverse slip --account main", 3);
+    world.run("alice", "tallow deposit 100 KES --account amina --key spent");
+    world.run("alice", "tallow payout $BOB_KEY 850 KES --memo main --account amina");
+    assert!(world.fail("alice", "tallow reverse spent --account amina", 3).contains("50.00"));
+}
+
+#[test]
+fn nothing_leaves_a_frozen_account_even_after_a_kill() {
+    let mut world = after_opening();
+    world.run("alice", "tallow pay $BOB_ADDRESS 10 KES --key before");
+    world.run("alice", "tallow account freeze main");
+    world.run("alice", "tallow account token main");
+    restart(&mut world, "alice");
+    for line in ["tallow pay $BOB_ADDRESS 1 KES", "tallow payout $BOB_KEY 1 KES"] {
+        assert!(world.fail("alice", line, 3).contains("frozen"));
+    }
+    world.run("alice", "tallow pay $BOB_ADDRESS 10 KES --key before");
+    world.run("bob", "tallow pay $ALICE_ADDRESS 2 KES");
+    assert_eq!(world.balance("alice"), "4964.50");
+    assert_eq!(world.json("alice", "tallow balance")["frozen"], true);
+    world.fail("alice", "tallow account freeze mian", 3);
+    world.run("alice", "tallow account unfreeze main");
+
+    // A payment that waits for its route is stopped too.
+    let pay = "tallow pay $BOB_ADDRESS 5 KES --key waiting --timeout 600";
+    world.stop_node("bob", Signal::KILL);
+    eventually("the link is down", || world.json("alice", "tallow peers")[0]["up"] == false);
+    world.start("alice", pay);
+    eventually("it is pending", || world.json("alice", "tallow status")["pending_payments"] == 1);
+    world.run("alice", "tallow account freeze main");
+    world.start("bob", "tallow node");
+    assert_eq!(world.wait_for("alice", pay).code(), Some(3));
+    assert_eq!(world.balance("alice"), "4964.50");
+}
