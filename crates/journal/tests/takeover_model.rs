@@ -1,0 +1,326 @@
+//! An exhaustive check, with stateright, of takeovers together with a swap of mirrors and one emptied disk.
+//!
+//! Two instances share a journal on mirrors 0 and 1, and mirror 2 is the spare. There is no clock and no notion of a
+//! failed primary: either instance may start at any moment, and a pause or a cut is a step that has not been taken.
+//! Checkpoints, archives and disks that are put back from a backup are left out.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const SPARE: usize = 2;
+/// In a run's tables, the own disk follows the mirrors.
+const OWN: usize = 3;
+const MAX_BATCHES: usize = 5;
+const MAX_EPOCHS: usize = 4;
+
+/// A rule of the implementation, which a test can take out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Guard {
+    /// A mirror takes no write from an epoch before the one that it has promised (`mirror/client.rs`).
+    Fencing,
+    /// A swap needs a quorum of both lists until its first record is committed (`process/members.rs`).
+    TwoRecords,
+    /// The others confirm the epoch before a mirror that has not promised it is filled (`process/mirrors.rs`).
+    ConfirmBeforeFilling,
+    /// A start asks again after its last promise (`process/recovery.rs`).
+    AskAgain,
+    /// The own disk vouches only if it has the latest epoch (`process/recovery.rs`).
+    OwnEpoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Batch {
+    /// Told apart by the epoch that made it.
+    Payment(u8),
+    /// Mirror 1 is leaving, and the spare is joining.
+    Open,
+    Close,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Log {
+    epoch: u8,
+    batches: [Option<Batch>; MAX_BATCHES],
+}
+
+impl Log {
+    fn tip(&self) -> u8 {
+        self.batches.iter().flatten().count() as u8
+    }
+
+    fn number_of(&self, batch: Batch) -> Option<u8> {
+        self.batches.iter().position(|it| *it == Some(batch)).map(|place| place as u8 + 1)
+    }
+
+    fn lists(&self) -> &'static [[usize; 2]] {
+        match (self.number_of(Batch::Open), self.number_of(Batch::Close)) {
+            (_, Some(_)) => &[[0, SPARE]],
+            (Some(_), None) => &[[0, 1], [0, SPARE]],
+            (None, None) => &[[0, 1]],
+        }
+    }
+
+    fn votes(&self, mirror: usize) -> bool {
+        self.lists().as_flattened().contains(&mirror)
+    }
+
+    fn payments(&self, up_to: u8) -> Vec<Batch> {
+        let batches = self.batches[..up_to.into()].iter().flatten().copied();
+        batches.filter(|batch| matches!(batch, Batch::Payment(_))).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Mirror {
+    promised: u8,
+    log: Option<Log>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Run {
+    Down,
+    Starting {
+        epoch: u8,
+        /// The latest promise that it has seen before its own.
+        previous: u8,
+        /// What each mirror held when it promised.
+        heard: [Option<Option<Log>>; OWN],
+    },
+    Running {
+        log: Log,
+        /// The last batch that each copy is known to have synced.
+        synced: [Option<u8>; OWN + 1],
+        /// The others have confirmed the epoch for this mirror, on its present connection.
+        may_fill: [bool; OWN],
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    mirrors: [Mirror; OWN],
+    disks: [Option<Log>; 2],
+    runs: [Run; 2],
+    /// By epoch: the log that it has confirmed, and up to which batch.
+    confirmed: [Option<(Log, u8)>; MAX_EPOCHS + 1],
+    last_epoch: u8,
+    payments: u8,
+    has_lost_a_disk: bool,
+}
+
+/// Most name an instance, and then a copy.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Start(usize),
+    Promise(usize, usize),
+    Adopt(usize),
+    Append(usize, Batch),
+    Write(usize, usize),
+    Confirm(usize, usize),
+    Claim(usize, usize),
+    EmptyMirror(usize),
+    EmptyDisk(usize),
+}
+
+#[derive(Clone, Copy)]
+struct Takeovers {
+    starts: u8,
+    payments: u8,
+    without: Option<Guard>,
+}
+
+impl Takeovers {
+    fn has(&self, guard: Guard) -> bool {
+        self.without != Some(guard)
+    }
+
+    fn adopt(&self, state: &State, instance: usize) -> Option<Run> {
+        let Run::Starting { epoch, previous, heard } = state.runs[instance] else { return None };
+        let own = state.disks[instance];
+        let furthest = heard.into_iter().flatten().chain([own]).flatten().max_by_key(|log| (log.epoch, log.tip()))?;
+        let own_vouches = own.is_some_and(|own| own.epoch >= previous || !self.has(Guard::OwnEpoch));
+        let has_quorum = |list: &[usize; 2]| {
+            let sound = list.iter().filter(|mirror| heard[**mirror].flatten().is_some()).count();
+            list.iter().all(|mirror| heard[*mirror].is_some()) && sound + usize::from(own_vouches) >= 2
+        };
+        let still_promised = (0..OWN).all(|mirror| heard[mirror].is_none() || state.mirrors[mirror].promised == epoch);
+        (furthest.lists().iter().all(has_quorum) && (still_promised || !self.has(Guard::AskAgain)))
+            .then_some(Run::Running { log: Log { epoch, ..furthest }, synced: [None; OWN + 1], may_fill: [false; OWN] })
+    }
+
+    fn running_steps(&self, state: &State, instance: usize, steps: &mut Vec<Step>) {
+        let Run::Running { log, synced, may_fill } = state.runs[instance] else { return };
+        let is_closed = log.number_of(Batch::Close).is_some();
+        steps.extend((synced[OWN] != Some(log.tip())).then_some(Step::Write(instance, OWN)));
+        for mirror in (0..OWN).filter(|mirror| log.votes(*mirror) || !is_closed) {
+            let promised = state.mirrors[mirror].promised;
+            if promised == log.epoch || (promised > log.epoch && !self.has(Guard::Fencing)) {
+                steps.extend((synced[mirror] != Some(log.tip())).then_some(Step::Write(instance, mirror)));
+            } else if promised < log.epoch && (may_fill[mirror] || !self.has(Guard::ConfirmBeforeFilling)) {
+                steps.push(Step::Claim(instance, mirror));
+            } else if promised < log.epoch {
+                let is_fenced_at = |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
+                let missing = (0..OWN).filter(is_fenced_at).count();
+                steps.extend((missing <= usize::from(!log.votes(mirror))).then_some(Step::Confirm(instance, mirror)));
+            }
+        }
+        let Some((_, committed)) = state.confirmed[usize::from(log.epoch)] else { return };
+        steps.extend((state.payments < self.payments).then_some(Step::Append(instance, Batch::Payment(log.epoch))));
+        let swap = match log.number_of(Batch::Open) {
+            _ if is_closed => None,
+            Some(open) => (committed >= open).then_some(Batch::Close),
+            None => synced[SPARE].map(|_| if self.has(Guard::TwoRecords) { Batch::Open } else { Batch::Close }),
+        };
+        steps.extend(swap.map(|batch| Step::Append(instance, batch)));
+    }
+}
+
+impl State {
+    /// A batch is committed once two of each list and the own disk have synced it.
+    fn commit(&mut self, instance: usize) {
+        let Run::Running { log, synced, .. } = self.runs[instance] else { return };
+        let in_list = |[one, two]: [usize; 2]| {
+            let mut tips = [synced[one], synced[two], synced[OWN]];
+            tips.sort_unstable();
+            tips[1]
+        };
+        let Some(safe) = log.lists().iter().copied().map(in_list).min().flatten() else { return };
+        let confirmed = &mut self.confirmed[usize::from(log.epoch)];
+        if confirmed.is_none_or(|(_, before)| before < safe) {
+            let mut kept = log;
+            kept.batches[safe.into()..].fill(None);
+            *confirmed = Some((kept, safe));
+        }
+    }
+
+    /// Every later epoch has all the payments that an earlier one ever confirms, before any of its own.
+    fn is_one_history(&self) -> bool {
+        let histories: Vec<_> = self.confirmed.iter().flatten().map(|(log, tip)| log.payments(*tip)).collect();
+        histories.windows(2).all(|pair| pair[1].starts_with(&pair[0]))
+    }
+}
+
+impl Model for Takeovers {
+    type State = State;
+    type Action = Step;
+
+    /// Instance 0 is the primary. Instance 1 has an empty disk, or that of an earlier primary.
+    fn init_states(&self) -> Vec<State> {
+        let log = Log { epoch: 1, ..Log::default() };
+        let member = Mirror { promised: 1, log: Some(log) };
+        let primary = Run::Running { log, synced: [Some(0), Some(0), None, Some(0)], may_fill: [false; OWN] };
+        let state = |standbys_disk| State {
+            mirrors: [member, member, Mirror::default()],
+            disks: [Some(log), standbys_disk],
+            runs: [primary, Run::Down],
+            confirmed: std::array::from_fn(|epoch| (epoch == 1).then_some((log, 0))),
+            last_epoch: 1,
+            payments: 0,
+            has_lost_a_disk: false,
+        };
+        vec![state(None), state(Some(Log::default()))]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        for instance in 0..2 {
+            steps.extend((state.last_epoch <= self.starts).then_some(Step::Start(instance)));
+            if let Run::Starting { epoch, heard, .. } = state.runs[instance] {
+                let may_promise = |mirror: &usize| heard[*mirror].is_none() && state.mirrors[*mirror].promised <= epoch;
+                steps.extend((0..OWN).filter(may_promise).map(|mirror| Step::Promise(instance, mirror)));
+                steps.push(Step::Adopt(instance));
+            }
+            self.running_steps(state, instance, steps);
+        }
+        if !state.has_lost_a_disk {
+            steps.extend((0..OWN).map(Step::EmptyMirror).chain((0..2).map(Step::EmptyDisk)));
+        }
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        match step {
+            Step::Start(instance) => {
+                state.last_epoch += 1;
+                state.runs[instance] = Run::Starting { epoch: state.last_epoch, previous: 0, heard: [None; OWN] };
+            }
+            Step::Promise(instance, mirror) => {
+                let Run::Starting { epoch, previous, heard } = &mut state.runs[instance] else { return None };
+                let promised = std::mem::replace(&mut state.mirrors[mirror].promised, *epoch);
+                *previous = if promised < *epoch { promised.max(*previous) } else { *previous };
+                heard[mirror] = Some(state.mirrors[mirror].log);
+            }
+            Step::Adopt(instance) => state.runs[instance] = self.adopt(before, instance)?,
+            Step::Append(instance, batch) => {
+                let Run::Running { log, .. } = &mut state.runs[instance] else { return None };
+                log.batches[usize::from(log.tip())] = Some(batch);
+                state.payments += u8::from(matches!(batch, Batch::Payment(_)));
+                state.commit(instance);
+            }
+            Step::Write(instance, copy) => {
+                let Run::Running { log, synced, .. } = &mut state.runs[instance] else { return None };
+                synced[copy] = Some(log.tip());
+                *(if copy == OWN { &mut state.disks[instance] } else { &mut state.mirrors[copy].log }) = Some(*log);
+                state.commit(instance);
+            }
+            Step::Confirm(instance, mirror) | Step::Claim(instance, mirror) => {
+                let Run::Running { log, synced, may_fill } = &mut state.runs[instance] else { return None };
+                (synced[mirror], may_fill[mirror]) = (None, matches!(step, Step::Confirm(..)));
+                if !may_fill[mirror] {
+                    state.mirrors[mirror].promised = log.epoch;
+                }
+            }
+            Step::EmptyMirror(mirror) => {
+                (state.mirrors[mirror], state.has_lost_a_disk) = (Mirror::default(), true);
+                // A run may go on believing what the mirror said, but cannot use the connection again.
+                for run in &mut state.runs {
+                    match run {
+                        Run::Running { may_fill, .. } => may_fill[mirror] = false,
+                        Run::Starting { heard, .. } if self.has(Guard::AskAgain) => heard[mirror] = None,
+                        _ => {}
+                    }
+                }
+            }
+            Step::EmptyDisk(instance) => {
+                (state.disks[instance], state.runs[instance], state.has_lost_a_disk) = (None, Run::Down, true);
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let takes_over_and_pays = |_: &Self, state: &State| {
+            let pays_on_the_spare = |(log, _): &(Log, u8)| {
+                log.number_of(Batch::Close).is_some() && log.number_of(Batch::Payment(log.epoch)).is_some()
+            };
+            state.has_lost_a_disk && state.confirmed[2..].iter().flatten().any(pays_on_the_spare)
+        };
+        vec![
+            Property::always("one history", |_, state: &State| state.is_one_history()),
+            Property::sometimes("a successor pays after a swap and a lost disk", takes_over_and_pays),
+        ]
+    }
+}
+
+fn check(model: Takeovers) -> impl Checker<Takeovers> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let checker = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    println!("without {:?}: {} states", model.without, checker.unique_state_count());
+    checker
+}
+
+#[test]
+fn two_instances_never_both_confirm() {
+    check(Takeovers { starts: 1, payments: 2, without: None }).assert_properties();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_instances_never_both_confirm_over_two_starts() {
+    check(Takeovers { starts: 2, payments: 2, without: None }).assert_properties();
+}
+
+#[test]
+fn without_any_one_guard_the_history_splits_or_a_payment_is_lost() {
+    for guard in [Guard::Fencing, Guard::TwoRecords, Guard::ConfirmBeforeFilling, Guard::AskAgain, Guard::OwnEpoch] {
+        let path = check(Takeovers { starts: 1, payments: 2, without: Some(guard) }).discovery("one history");
+        println!("{:?}", path.unwrap_or_else(|| panic!("{guard:?} is not needed")).into_actions());
+    }
+}
