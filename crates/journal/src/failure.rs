@@ -24,7 +24,7 @@ pub fn is_damage(error: &io::Error) -> bool {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    #[error("a journal needs no mirrors, or two or three different ones")]
+    #[error("a journal needs no mirrors, or two or three different ones, and no mirror can be a spare too")]
     MirrorCount,
     #[error("a standby follows the journal at its mirrors, so it needs two or three")]
     StandbyWithoutMirrors,

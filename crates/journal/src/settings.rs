@@ -35,6 +35,8 @@ pub struct JournalSettings {
     pub key: SecretKey,
     /// None, two or three.
     pub mirrors: Vec<Endpoint>,
+    /// Mirrors that may take the place of a lost one.
+    pub spares: Vec<Endpoint>,
     /// Random, and new at every start. It tells twins apart, and keeps their sealing keys apart.
     pub entropy: u64,
     pub eager: Eager,
@@ -55,6 +57,12 @@ pub struct StandbySettings {
 }
 
 impl JournalSettings {
+    /// Whether the log must say who its mirrors are. A config cannot, if they change by themselves, or if another
+    /// instance has a config of its own.
+    pub(crate) fn records_members(&self) -> bool {
+        self.standby.is_some() || !self.spares.is_empty()
+    }
+
     pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, entropy: u64) -> Self {
         Self {
             key,
@@ -64,6 +72,7 @@ impl JournalSettings {
             sizes: Sizes::REAL,
             accept_loss: false,
             standby: None,
+            spares: Vec::new(),
         }
     }
 }

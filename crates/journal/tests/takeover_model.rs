@@ -135,15 +135,18 @@ impl Takeovers {
     fn adopt(&self, state: &State, instance: usize) -> Option<Run> {
         let Run::Starting { epoch, previous, heard } = state.runs[instance] else { return None };
         let own = state.disks[instance];
-        let furthest = heard.into_iter().flatten().chain([own]).flatten().max_by_key(|log| (log.epoch, log.tip()))?;
+        let furthest =
+            heard.into_iter().flatten().chain([own]).flatten().max_by_key(|log| (log.epoch, log.tip()))?;
         let own_vouches = own.is_some_and(|own| own.epoch >= previous || !self.has(Guard::OwnEpoch));
         let has_quorum = |list: &[usize; 2]| {
             let sound = list.iter().filter(|mirror| heard[**mirror].flatten().is_some()).count();
             list.iter().all(|mirror| heard[*mirror].is_some()) && sound + usize::from(own_vouches) >= 2
         };
-        let still_promised = (0..OWN).all(|mirror| heard[mirror].is_none() || state.mirrors[mirror].promised == epoch);
-        (furthest.lists().iter().all(has_quorum) && (still_promised || !self.has(Guard::AskAgain)))
-            .then_some(Run::Running { log: Log { epoch, ..furthest }, synced: [None; OWN + 1], may_fill: [false; OWN] })
+        let still_promised =
+            (0..OWN).all(|mirror| heard[mirror].is_none() || state.mirrors[mirror].promised == epoch);
+        (furthest.lists().iter().all(has_quorum) && (still_promised || !self.has(Guard::AskAgain))).then_some(
+            Run::Running { log: Log { epoch, ..furthest }, synced: [None; OWN + 1], may_fill: [false; OWN] },
+        )
     }
 
     fn running_steps(&self, state: &State, instance: usize, steps: &mut Vec<Step>) {
@@ -157,17 +160,24 @@ impl Takeovers {
             } else if promised < log.epoch && (may_fill[mirror] || !self.has(Guard::ConfirmBeforeFilling)) {
                 steps.push(Step::Claim(instance, mirror));
             } else if promised < log.epoch {
-                let is_fenced_at = |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
+                let is_fenced_at =
+                    |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
                 let missing = (0..OWN).filter(is_fenced_at).count();
-                steps.extend((missing <= usize::from(!log.votes(mirror))).then_some(Step::Confirm(instance, mirror)));
+                steps.extend(
+                    (missing <= usize::from(!log.votes(mirror))).then_some(Step::Confirm(instance, mirror)),
+                );
             }
         }
         let Some((_, committed)) = state.confirmed[usize::from(log.epoch)] else { return };
-        steps.extend((state.payments < self.payments).then_some(Step::Append(instance, Batch::Payment(log.epoch))));
+        steps.extend(
+            (state.payments < self.payments).then_some(Step::Append(instance, Batch::Payment(log.epoch))),
+        );
         let swap = match log.number_of(Batch::Open) {
             _ if is_closed => None,
             Some(open) => (committed >= open).then_some(Batch::Close),
-            None => synced[SPARE].map(|_| if self.has(Guard::TwoRecords) { Batch::Open } else { Batch::Close }),
+            None => {
+                synced[SPARE].map(|_| if self.has(Guard::TwoRecords) { Batch::Open } else { Batch::Close })
+            }
         };
         steps.extend(swap.map(|batch| Step::Append(instance, batch)));
     }
@@ -193,7 +203,8 @@ impl State {
 
     /// Every later epoch has all the payments that an earlier one ever confirms, before any of its own.
     fn is_one_history(&self) -> bool {
-        let histories: Vec<_> = self.confirmed.iter().flatten().map(|(log, tip)| log.payments(*tip)).collect();
+        let histories: Vec<_> =
+            self.confirmed.iter().flatten().map(|(log, tip)| log.payments(*tip)).collect();
         histories.windows(2).all(|pair| pair[1].starts_with(&pair[0]))
     }
 }
@@ -223,7 +234,8 @@ impl Model for Takeovers {
         for instance in 0..2 {
             steps.extend((state.last_epoch <= self.starts).then_some(Step::Start(instance)));
             if let Run::Starting { epoch, heard, .. } = state.runs[instance] {
-                let may_promise = |mirror: &usize| heard[*mirror].is_none() && state.mirrors[*mirror].promised <= epoch;
+                let may_promise =
+                    |mirror: &usize| heard[*mirror].is_none() && state.mirrors[*mirror].promised <= epoch;
                 steps.extend((0..OWN).filter(may_promise).map(|mirror| Step::Promise(instance, mirror)));
                 steps.push(Step::Adopt(instance));
             }
@@ -239,7 +251,8 @@ impl Model for Takeovers {
         match step {
             Step::Start(instance) => {
                 state.last_epoch += 1;
-                state.runs[instance] = Run::Starting { epoch: state.last_epoch, previous: 0, heard: [None; OWN] };
+                state.runs[instance] =
+                    Run::Starting { epoch: state.last_epoch, previous: 0, heard: [None; OWN] };
             }
             Step::Promise(instance, mirror) => {
                 let Run::Starting { epoch, previous, heard } = &mut state.runs[instance] else { return None };
@@ -257,7 +270,8 @@ impl Model for Takeovers {
             Step::Write(instance, copy) => {
                 let Run::Running { log, synced, .. } = &mut state.runs[instance] else { return None };
                 synced[copy] = Some(log.tip());
-                *(if copy == OWN { &mut state.disks[instance] } else { &mut state.mirrors[copy].log }) = Some(*log);
+                *(if copy == OWN { &mut state.disks[instance] } else { &mut state.mirrors[copy].log }) =
+                    Some(*log);
                 state.commit(instance);
             }
             Step::Confirm(instance, mirror) | Step::Claim(instance, mirror) => {
@@ -279,7 +293,8 @@ impl Model for Takeovers {
                 }
             }
             Step::EmptyDisk(instance) => {
-                (state.disks[instance], state.runs[instance], state.has_lost_a_disk) = (None, Run::Down, true);
+                (state.disks[instance], state.runs[instance], state.has_lost_a_disk) =
+                    (None, Run::Down, true);
             }
         }
         Some(state)
@@ -301,7 +316,8 @@ impl Model for Takeovers {
 
 fn check(model: Takeovers) -> impl Checker<Takeovers> {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let checker = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    let checker =
+        model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("without {:?}: {} states", model.without, checker.unique_state_count());
     checker
 }
@@ -319,7 +335,9 @@ fn two_instances_never_both_confirm_over_two_starts() {
 
 #[test]
 fn without_any_one_guard_the_history_splits_or_a_payment_is_lost() {
-    for guard in [Guard::Fencing, Guard::TwoRecords, Guard::ConfirmBeforeFilling, Guard::AskAgain, Guard::OwnEpoch] {
+    for guard in
+        [Guard::Fencing, Guard::TwoRecords, Guard::ConfirmBeforeFilling, Guard::AskAgain, Guard::OwnEpoch]
+    {
         let path = check(Takeovers { starts: 1, payments: 2, without: Some(guard) }).discovery("one history");
         println!("{:?}", path.unwrap_or_else(|| panic!("{guard:?} is not needed")).into_actions());
     }

@@ -12,13 +12,17 @@ pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 pub const HANDOVER_POLL: Duration = Duration::from_millis(50);
 
 pub fn rows(journal: &JournalStatus) -> Vec<[String; 2]> {
-    let Some(standby) = journal.standby else { return Vec::new() };
+    let connected = journal.spares.iter().filter(|spare| spare.connected).count();
+    let spares = ["Spares".into(), format!("{connected} of {} connected", journal.spares.len())];
+    let mut rows = Vec::from_iter((!journal.spares.is_empty()).then_some(spares));
+    let Some(standby) = journal.standby else { return rows };
     let role = if standby.is_standby { "a standby" } else { "the primary" };
     let takeover = if standby.can_take_over { "possible" } else { "not possible" };
-    vec![
+    rows.extend([
         ["Instance".into(), format!("{}, {role}", standby.instance)],
         ["Standbys".into(), format!("{} ready, so a takeover is {takeover}", standby.warm_standbys)],
-    ]
+    ]);
+    rows
 }
 
 /// The instance that is to step down.

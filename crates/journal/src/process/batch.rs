@@ -7,9 +7,10 @@ use std::iter::Peekable;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tallow_wire::{Malformed, decode, encode};
+use tallow_wire::{Malformed, decode, encode, encode_into, take};
 
 use super::archive::Archive;
+use super::members::Members;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::seal::{Place, Sealer};
@@ -19,7 +20,7 @@ use crate::{LaterRecords, Machine};
 #[derive(Default)]
 pub struct Records(Vec<u8>);
 
-/// A batch's last record, which is the journal's own.
+/// A batch's last record, which is the journal's own. The [`Members`] may follow it in the same record.
 #[derive(Serialize, Deserialize)]
 pub struct Trailer<'a> {
     /// The last batch that every copy is known to have synced.
@@ -76,8 +77,15 @@ impl Records {
         self.0.len()
     }
 
-    pub fn seal(self, sealer: &mut Sealer, number: u64, trailer: &Trailer<'_>, group: &[u8]) -> ByteBuf {
-        let trailer = encode(trailer);
+    pub fn seal(
+        self,
+        sealer: &mut Sealer,
+        number: u64,
+        (trailer, members): (&Trailer<'_>, Option<Members>),
+        group: &[u8],
+    ) -> ByteBuf {
+        let mut trailer = encode(trailer);
+        members.iter().for_each(|members| encode_into(members, &mut trailer));
         let mut bytes = Vec::with_capacity(self.0.len() + trailer.len() + group.len() + 64);
         sealer.seal(Place::Batch { number }, &[&self.0, &length_of(&trailer), &trailer], &mut bytes);
         bytes.extend_from_slice(group);
@@ -121,11 +129,11 @@ impl Draft {
     }
 }
 
-/// Gives `replay` the machine's records.
+/// Gives `replay` the machine's records, and the mirrors that the log last named.
 pub fn read_log(
     sealer: &Sealer,
     log: &Log,
-    replay: impl FnOnce(&[&[u8]]) -> Result<(), Malformed>,
+    replay: impl FnOnce(&[&[u8]], Option<Members>) -> Result<(), Malformed>,
 ) -> Result<Replayed, Failure> {
     let numbers = (1..).map(|count| log.base.saturating_add(count));
     let opened = numbers.zip(&log.batches).map(|(number, batch)| sealer.open(Place::Batch { number }, batch));
@@ -136,12 +144,17 @@ pub fn read_log(
 fn read_batches(
     base: u64,
     batches: &[(Vec<u8>, &[u8])],
-    replay: impl FnOnce(&[&[u8]]) -> Result<(), Malformed>,
+    replay: impl FnOnce(&[&[u8]], Option<Members>) -> Result<(), Malformed>,
 ) -> Result<Replayed, Malformed> {
     let (mut checkpoint, mut later, mut everywhere) = (Vec::new(), Vec::new(), 0);
+    let mut members = None;
     for (plain, _) in batches {
         later.extend(split_records(plain));
-        let trailer: Trailer<'_> = decode(later.pop().unwrap_or_default())?;
+        let mut last = later.pop().unwrap_or_default();
+        let trailer: Trailer<'_> = take(&mut last)?;
+        if !last.is_empty() {
+            members = Some(decode(last)?);
+        }
         everywhere = trailer.everywhere;
         // A piece of any other checkpoint is of one that was never finished.
         checkpoint.extend_from_slice(
@@ -151,7 +164,7 @@ fn read_batches(
     let mut records = split_records(&checkpoint);
     let head =
         if base == 0 { Head { settled: 0, tail: &[] } } else { decode(records.next().unwrap_or_default())? };
-    replay(&records.chain(later).collect::<Vec<_>>())?;
+    replay(&records.chain(later).collect::<Vec<_>>(), members)?;
     let groups: Vec<_> = [head.tail].into_iter().chain(batches.iter().map(|(_, group)| *group)).collect();
     Ok(Replayed {
         archive: Archive::new(head.settled, groups.concat()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_bytes::ByteBuf;
 use tallow_wire::{PublicKey, Time, earliest};
 
-use super::mirrors::Mirrors;
+use super::mirrors::{Link, Mirrors};
 use super::pace::{Health, Pace};
 use crate::log::Mark;
 use crate::store::{Replica, Store, Summary};
@@ -40,22 +40,20 @@ impl Copies {
     /// and, of three mirrors, another is down.
     pub fn safe<T: Ord + Copy>(&self, value: impl Fn(Summary) -> Option<T>) -> Option<T> {
         let own = value(self.own().durable);
-        let mut mirrors: Vec<_> = self.mirrors.links.iter().map(|link| value(link.granted()?)).collect();
-        mirrors.sort_unstable();
-        match mirrors[..] {
-            [] => own,
-            [lowest, next, ..] => lowest.max(own.min(next)),
-            [_] => unreachable!("one mirror is refused"),
-        }
+        let safe_in = |mut mirrors: Vec<Option<T>>| {
+            mirrors.sort_unstable();
+            match mirrors[..] {
+                [] => own,
+                [lowest, next, ..] => lowest.max(own.min(next)),
+                [_] => unreachable!("one mirror is refused"),
+            }
+        };
+        self.mirrors.lists().map(|list| safe_in(list.map(|link| value(link.granted()?)).collect())).min()?
     }
 
     /// The highest value that is on every copy.
     pub fn everywhere<T: Ord>(&self, value: impl Fn(Summary) -> Option<T>) -> Option<T> {
-        self.mirrors
-            .links
-            .iter()
-            .map(|link| value(link.granted()?))
-            .fold(value(self.own().durable), Option::min)
+        self.mirrors.voters().map(|link| value(link.granted()?)).fold(value(self.own().durable), Option::min)
     }
 
     /// Writes the log to the copies that a commit waits for, and to the others when their turn comes.
@@ -98,15 +96,18 @@ impl Copies {
 
     /// The healthiest copies that make a commit safe: the own disk or not, and mirrors by index.
     fn choose_eager(&self, now: Time) -> (bool, Vec<usize>) {
-        let connections =
-            self.mirrors.links.iter().map(|link| link.connection.as_ref().filter(|to| to.takes_writes()));
+        let connections = (self.mirrors.links.iter())
+            .map(|link| link.connection.as_ref().filter(|to| link.seat.votes() && to.takes_writes()));
         let mut ranked: Vec<(Health, usize)> = connections
             .enumerate()
             .filter_map(|(index, connection)| Some((connection?.pace.health(now), index)))
             .collect();
         ranked.sort_unstable();
         let (own, prefers_own) = (self.own_pace.health(now), self.eager == Eager::OwnDisk);
-        let needed = self.mirrors.links.len();
+        if self.mirrors.is_swapping() {
+            return (true, ranked.into_iter().map(|(_, index)| index).collect());
+        }
+        let needed = self.mirrors.voters().count();
         let own_is_eager = match ranked[..] {
             _ if ranked.len() < needed => true,
             [.., (worst, _)] if prefers_own => own <= worst,
@@ -120,7 +121,8 @@ impl Copies {
 
     /// Whether too few copies take writes for anything to commit.
     pub fn are_too_few(&self) -> bool {
-        self.mirrors.in_use().count() + 1 < self.mirrors.links.len()
+        let is_out = |link: &&Link| link.connection.as_ref().is_none_or(|to| !to.takes_writes());
+        self.mirrors.lists().any(|list| list.filter(is_out).count() > 1)
     }
 
     /// The round trip to the furthest mirror that a commit must wait for.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest};
 
 use super::connection::{Connection, Standing};
+use super::members::Seat;
 use crate::failure::Failure;
 use crate::log::Epoch;
 use crate::protocol::{HEARTBEAT, Report, Request};
@@ -15,7 +16,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Mirrors {
+    /// Spares too.
     pub links: Vec<Link>,
+    /// The log says who votes, and the config only who may.
+    pub are_recorded: bool,
     /// None until enough mirrors have said which epochs are taken.
     pub epoch: Option<Epoch>,
     /// Set once this run has chosen its log. See [`Standing::Doubted`].
@@ -30,9 +34,17 @@ pub struct Mirrors {
 pub struct Link {
     pub endpoint: Endpoint,
     pub connection: Option<Connection>,
+    pub seat: Seat,
+    /// The config names it, as a mirror or as a spare.
+    pub is_listed: bool,
+    pub failing_since: Option<Time>,
 }
 
 impl Link {
+    pub fn new(endpoint: Endpoint, seat: Seat, is_listed: bool) -> Self {
+        Self { endpoint, connection: None, seat, is_listed, failing_since: None }
+    }
+
     pub fn granted(&self) -> Option<Summary> {
         self.connection.as_ref()?.granted()
     }
@@ -53,25 +65,53 @@ impl Link {
 }
 
 impl Mirrors {
-    /// Keeps the connection to each mirror that stays.
-    pub fn set(&mut self, net: &mut dyn Network, endpoints: &[Endpoint]) -> Result<(), Failure> {
-        let repeats =
-            |(index, one): (usize, &Endpoint)| endpoints[..index].iter().any(|two| two.key == one.key);
-        if !matches!(endpoints.len(), 0 | 2 | 3) || endpoints.iter().enumerate().any(repeats) {
+    /// Takes the config's lists, and keeps the connection to each mirror that stays.
+    pub fn set(
+        &mut self,
+        net: &mut dyn Network,
+        mirrors: &[Endpoint],
+        spares: &[Endpoint],
+    ) -> Result<(), Failure> {
+        let listed = [mirrors, spares].concat();
+        let repeats = |(index, one): (usize, &Endpoint)| listed[..index].iter().any(|two| two.key == one.key);
+        let is_counted = matches!(mirrors.len(), 2 | 3) || listed.is_empty();
+        if !is_counted || listed.iter().enumerate().any(repeats) {
             return Err(Failure::MirrorCount);
         }
         let mut old = std::mem::take(&mut self.links);
-        for endpoint in endpoints {
+        for (index, endpoint) in listed.into_iter().enumerate() {
+            net.keep(&endpoint);
+            let seat = if index < mirrors.len() && !self.are_recorded { Seat::Member } else { Seat::Spare };
             let kept = old.extract_if(.., |link| link.endpoint.key == endpoint.key).next();
-            self.links
-                .push(Link { endpoint: endpoint.clone(), connection: kept.and_then(|link| link.connection) });
-            net.keep(endpoint);
+            self.links.push(match kept {
+                Some(link) if self.are_recorded => Link { endpoint, is_listed: true, ..link },
+                kept => Link {
+                    connection: kept.and_then(|link| link.connection),
+                    ..Link::new(endpoint, seat, true)
+                },
+            });
         }
-        for mut link in old {
-            net.forget(link.endpoint.key);
-            link.close(net);
+        for link in old {
+            let seat = if self.are_recorded { link.seat } else { Seat::Spare };
+            self.links.push(Link { seat, is_listed: false, ..link });
         }
+        self.release_spares(net);
         Ok(())
+    }
+
+    /// Ends this run's claims at mirrors that it no longer writes to, and forgets those that are not listed.
+    pub fn release_spares(&mut self, net: &mut dyn Network) {
+        for link in self.links.iter_mut().filter(|link| link.seat == Seat::Spare) {
+            let is_claimed =
+                |to: &Connection| !matches!(to.standing, Standing::Unclaimed | Standing::Following);
+            if !link.is_listed {
+                net.forget(link.endpoint.key);
+            }
+            if !link.is_listed || link.connection.as_ref().is_some_and(is_claimed) {
+                link.close(net);
+            }
+        }
+        self.links.retain(|link| link.is_listed || link.seat != Seat::Spare);
     }
 
     /// Returns false if the event is not about a mirror.
@@ -121,7 +161,7 @@ impl Mirrors {
         self.connections().find(|connection| connection.conn() == conn)
     }
 
-    /// Those that a commit can count on.
+    /// Those that are written to.
     pub fn in_use(&self) -> impl Iterator<Item = &Connection> {
         self.links.iter().flat_map(|link| &link.connection).filter(|connection| connection.takes_writes())
     }
@@ -140,11 +180,12 @@ impl Mirrors {
                 return Err(Failure::Fenced(link.endpoint.key));
             }
             let standing = match connection.standing {
+                _ if link.seat == Seat::Spare => continue,
                 Standing::Unclaimed if self.committed_to_log && report.claimed < epoch => {
                     Standing::Doubted(self.ask_again())
                 }
                 Standing::Unclaimed => Standing::Claimed,
-                Standing::Doubted(token) if self.all_answered(token) => Standing::Claimed,
+                Standing::Doubted(token) if self.confirm_epoch(token, link.seat) => Standing::Claimed,
                 _ => continue,
             };
             if let Some(connection) = &mut self.links[index].connection {
@@ -165,9 +206,13 @@ impl Mirrors {
         token
     }
 
-    fn all_answered(&self, token: u64) -> bool {
+    /// Whether enough mirrors have shown that this epoch is still the latest, for a mirror that has not promised it
+    /// to be given the log. Any later run has the promises of two. A forgetful member may be one of those, so it
+    /// takes all the others. A spare is none of them, so one may be missing.
+    fn confirm_epoch(&self, token: u64, seat: Seat) -> bool {
         let current = |report: Report| report.token >= token && Some(report.claimed) <= self.epoch;
-        self.links.iter().all(|link| link.report().is_some_and(current))
+        let missing = self.voters().filter(|link| !link.report().is_some_and(current)).count();
+        missing <= usize::from(seat == Seat::Filling)
     }
 
     /// Sends what is queued, and deals with silence.

@@ -9,6 +9,7 @@ mod connection;
 mod copies;
 mod download;
 mod lobby;
+mod members;
 mod mirrors;
 mod pace;
 mod recovery;
@@ -27,7 +28,7 @@ use crate::store::Store;
 use crate::{Context, History, Io, Journal, JournalSettings, Machine, Service};
 use copies::Copies;
 use lobby::Lobby;
-use mirrors::Mirrors;
+use mirrors::{Link, Mirrors};
 use recovery::Hearing;
 use standby::Standby;
 use startup::{Stage, Startup};
@@ -74,34 +75,41 @@ impl<M: Machine> Process<M> {
         self.is_ready().then(|| call(&mut self.machine, &mut context(io, &mut self.writer)))
     }
 
-    /// Replaces a mirror, or changes its address, while the process runs. The number of mirrors stays.
-    pub fn set_mirrors(&mut self, io: &mut Io<'_>, mirrors: Vec<Endpoint>) -> Result<(), String> {
+    /// Replaces a mirror, or changes its address or the spares, while the process runs. The number of mirrors stays.
+    pub fn set_mirrors(
+        &mut self,
+        io: &mut Io<'_>,
+        mirrors: Vec<Endpoint>,
+        spares: Vec<Endpoint>,
+    ) -> Result<(), String> {
         let is_new = |new: &&Endpoint| self.settings.mirrors.iter().all(|old| old.key != new.key);
         if mirrors.len() != self.settings.mirrors.len() || mirrors.iter().filter(is_new).count() > 1 {
             return Err("while a process runs, its mirrors can only be replaced, and one at a time".into());
         }
-        if let Some(live) = &mut self.live {
-            live.copies.mirrors.set(io.net, &mirrors).map_err(|failure| failure.to_string())?;
+        if let Some(Live { copies, .. }) = &mut self.live {
+            copies.mirrors.set(io.net, &mirrors, &spares).map_err(|failure| failure.to_string())?;
+            copies.mirrors.are_recorded |= !spares.is_empty();
         }
-        self.settings.mirrors = mirrors;
+        (self.settings.mirrors, self.settings.spares) = (mirrors, spares);
         Ok(())
     }
 
     pub fn status(&self, now: Time) -> JournalStatus {
         let Some(Live { copies, stage }) = &self.live else { return JournalStatus::default() };
-        let mirrors = copies.mirrors.links.iter().map(|link| MirrorStatus {
+        let status = |link: &Link| MirrorStatus {
             key: link.endpoint.key,
             connected: link.connection.is_some(),
             caught_up: link.connection.as_ref().is_some_and(|connection| connection.is_caught_up(now)),
             refusal: link.connection.as_ref().and_then(|connection| connection.refusal.clone()),
-        });
+        };
         JournalStatus {
             waiting_for: stage.waiting_for().map(String::from),
             epoch: copies.mirrors.epoch.map_or(0, |epoch| epoch.number),
             commits: self.writer.commits as u64,
             lag: self.writer.waited(now),
             stalled: self.writer.is_stalled(now),
-            mirrors: mirrors.collect(),
+            mirrors: copies.mirrors.voters().map(status).collect(),
+            spares: copies.mirrors.links.iter().filter(|link| !link.seat.votes()).map(status).collect(),
             standby: self.settings.standby.as_ref().map(|standby| {
                 StandbyStatus::of(
                     standby.instance,
@@ -116,7 +124,8 @@ impl<M: Machine> Process<M> {
     fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
         let (key, mut mirrors) = (self.settings.key.public(), Mirrors::default());
         self.announce(io.net, None);
-        mirrors.set(io.net, &self.settings.mirrors)?;
+        mirrors.set(io.net, &self.settings.mirrors, &self.settings.spares)?;
+        mirrors.are_recorded = self.settings.records_members();
         let stage = match &self.settings.standby {
             Some(_) if !mirrors.exist() => return Err(Failure::StandbyWithoutMirrors),
             // An operator who accepts a loss has chosen this instance.

@@ -5,17 +5,18 @@
 
 use std::time::Duration;
 
-use tallow_wire::{Conn, Now, Time, WallTime};
+use tallow_wire::{Conn, Network, Time, WallTime};
 
 use super::batch::read_log;
 use super::copies::Copies;
 use super::download::Download;
+use super::members::{Members, Seat};
 use super::mirrors::{Link, Mirrors};
 use crate::failure::Failure;
 use crate::log::{Epoch, Log, Mark};
 use crate::seal::Sealer;
 use crate::store::Summary;
-use crate::{JournalSettings, Machine};
+use crate::{Io, JournalSettings, Machine};
 
 pub enum Choice {
     /// No copy has a log: this is the first start.
@@ -33,6 +34,10 @@ pub struct Hearing {
     grace_is_over: bool,
     download: Download,
     is_checked: bool,
+    /// How far the last log that was checked reached.
+    checked: Option<(Epoch, u64)>,
+    /// Enough mirrors had answered when the download began, so it brings a log that is recent.
+    had_quorum: bool,
     /// The latest epoch that a mirror had promised before this run's.
     pub previous: Epoch,
     /// The connections that had granted the epoch when they were asked again, and the token of that question.
@@ -46,9 +51,10 @@ impl Hearing {
         copies: &mut Copies,
         settings: &JournalSettings,
         machine: &impl Machine,
-        now: Now,
+        io: &mut Io<'_>,
     ) -> Result<Option<Vec<Summary>>, Failure> {
-        self.is_checked = self.is_checked || self.check(copies, settings, machine)?;
+        let now = io.now;
+        self.is_checked = self.is_checked || self.check(io.net, copies, settings, machine)?;
         if self.is_checked && copies.mirrors.epoch.is_none() {
             copies.mirrors.epoch = choose_epoch(copies, settings.entropy, now.wall);
         }
@@ -57,8 +63,8 @@ impl Hearing {
             claims.filter(|claim| Some(*claim) != copies.mirrors.epoch).fold(self.previous, Epoch::max);
         copies.mirrors.claim()?;
         self.grace_is_over |= self.deadline.take_if(|deadline| now.time >= *deadline).is_some();
-        let Some(heard) = quorum(&copies.mirrors.links, Link::granted) else { return Ok(None) };
-        if heard.len() == copies.mirrors.links.len() || self.grace_is_over {
+        let Some(heard) = quorum(&copies.mirrors, Link::granted) else { return Ok(None) };
+        if copies.mirrors.voters().all(|link| link.granted().is_some()) || self.grace_is_over {
             return Ok(self.recheck(&mut copies.mirrors).then_some(heard));
         }
         self.deadline.get_or_insert(now.time + GRACE);
@@ -80,30 +86,56 @@ impl Hearing {
         }
     }
 
-    /// Reads the furthest log before any claim. Otherwise an older program, or one with the wrong settings, would
-    /// fence a run that works and then stop. Returns whether that is done.
+    /// Reads the furthest log before any claim, and takes its list of mirrors. Otherwise an older program, or one with
+    /// the wrong settings, would fence a run that works and then stop. Returns whether that is done.
     pub fn check(
         &mut self,
+        net: &mut dyn Network,
         copies: &mut Copies,
         settings: &JournalSettings,
         machine: &impl Machine,
     ) -> Result<bool, Failure> {
-        let log = if self.download.receive(&mut copies.mirrors) {
-            self.download.log()
-        } else {
-            let Some(heard) = quorum(&copies.mirrors.links, reported) else { return Ok(false) };
-            match further_than_own(copies, &heard) {
-                Some(mark) => {
-                    self.fetch(copies, mark);
-                    return Ok(false);
-                }
-                None => copies.own().log().filter(|_| copies.mirrors.exist()),
+        let has_quorum = |copies: &Copies| quorum(&copies.mirrors, reported).is_some();
+        if self.download.receive(&mut copies.mirrors) {
+            let log = self.download.log().expect("a download ends with a log");
+            self.checked = self.checked.max(Some(end(log.mark())));
+            check_log(net, &mut copies.mirrors, log, settings, machine)?;
+            if self.had_quorum && has_quorum(copies) {
+                return Ok(true);
             }
-        };
-        if let Some(log) = log {
-            read_log(&Sealer::new(&settings.key, log.epoch), log, |records| machine.check(records))?;
         }
-        Ok(true)
+        if self.download.is_running() {
+            return Ok(false);
+        }
+        // The mirrors that the config names may have been replaced, and only a log can say so.
+        if has_quorum(copies) || settings.records_members() {
+            let heard: Vec<_> = copies.mirrors.links.iter().filter_map(reported).collect();
+            if let Some(mark) = further_than_own(copies, &heard).filter(|mark| self.is_news(*mark)) {
+                self.had_quorum = has_quorum(copies);
+                self.fetch(copies, mark);
+                return Ok(false);
+            }
+            let own = copies.store.replica(copies.key).and_then(|own| own.log());
+            if let Some(log) = own.filter(|own| copies.mirrors.exist() && self.is_news(own.mark())) {
+                self.checked = Some(end(log.mark()));
+                check_log(net, &mut copies.mirrors, log, settings, machine)?;
+            }
+        }
+        Ok(has_quorum(copies))
+    }
+
+    /// Whether a log that reaches so far holds anything that has not been checked.
+    pub fn is_news(&self, mark: Mark) -> bool {
+        Some(end(mark)) > self.checked
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        self.download.is_running()
+    }
+
+    /// Frees the log that was checked.
+    pub fn discard(&mut self) {
+        self.download.take_log();
     }
 
     /// None while the log is being fetched.
@@ -127,9 +159,43 @@ impl Hearing {
     }
 }
 
+fn check_log(
+    net: &mut dyn Network,
+    mirrors: &mut Mirrors,
+    log: &Log,
+    settings: &JournalSettings,
+    machine: &impl Machine,
+) -> Result<(), Failure> {
+    let read = read_log(&Sealer::new(&settings.key, log.epoch), log, |records, members| {
+        take_members(net, mirrors, members, settings);
+        machine.check(records)
+    });
+    read.map(drop)
+}
+
+/// Returns whether the log's list is another than the one in use. An operator who accepts a loss names the mirrors anew.
+pub fn take_members(
+    net: &mut dyn Network,
+    mirrors: &mut Mirrors,
+    members: Option<Members>,
+    settings: &JournalSettings,
+) -> bool {
+    let configured =
+        || Members(settings.mirrors.iter().map(|mirror| (mirror.clone(), Seat::Member)).collect());
+    match members {
+        Some(members) if !settings.accept_loss => mirrors.set_members(net, &members),
+        None if !mirrors.are_recorded => false,
+        _ => mirrors.set_members(net, &configured()),
+    }
+}
+
+fn end(mark: Mark) -> (Epoch, u64) {
+    (mark.epoch, mark.tip)
+}
+
 /// The furthest of the mirrors' logs, if it has what the own log lacks.
 fn further_than_own(copies: &Copies, heard: &[Summary]) -> Option<Mark> {
-    let (own, end) = (copies.own().summary().log, |mark: Mark| (mark.epoch, mark.tip));
+    let own = copies.own().summary().log;
     heard.iter().filter_map(|copy| copy.log).max().filter(|furthest| Some(end(*furthest)) > own.map(end))
 }
 
@@ -140,24 +206,19 @@ fn further_than_own(copies: &Copies, heard: &[Summary]) -> Option<Mark> {
 /// batch exists, a copy without a log has lost it.
 ///
 /// The own disk vouches for nothing if its epoch is before `since`: other instances have committed without it.
-pub fn is_last_copy(
-    copies: &Copies,
-    heard: &[Summary],
-    adopted: &Log,
-    everywhere: u64,
-    since: Epoch,
-) -> bool {
+pub fn is_last_copy(copies: &Copies, adopted: &Log, everywhere: u64, since: Epoch) -> bool {
     let own = copies.own().summary().log.filter(|own| own.epoch >= since);
-    let marks = heard.iter().map(|copy| copy.log).chain([own]);
-    let sound = marks.flatten().filter(|mark| mark.tip >= everywhere).count();
+    let is_alone = copies.mirrors.lists().any(|list| {
+        let marks = list.filter_map(Link::granted).map(|copy| copy.log).chain([own]);
+        marks.flatten().filter(|mark| mark.tip >= everywhere).count() < 2
+    });
     let had_others = copies.own().log().is_none_or(|log| log.mirrored);
-    had_others && sound < 2 && adopted.mark().tip > 0
+    had_others && is_alone && adopted.mark().tip > 0
 }
 
 fn choose_epoch(copies: &Copies, entropy: u64, wall: WallTime) -> Option<Epoch> {
     let own = copies.own().summary().log.map(|log| log.epoch).unwrap_or_default();
-    let latest =
-        quorum(&copies.mirrors.links, reported)?.iter().map(|copy| copy.promised).fold(own, Epoch::max);
+    let latest = quorum(&copies.mirrors, reported)?.iter().map(|copy| copy.promised).fold(own, Epoch::max);
     // The clock only helps to outbid a failed start that reached nothing but an absent third mirror.
     Some(Epoch { number: latest.number.saturating_add(1).max(wall.0), entropy })
 }
@@ -167,9 +228,11 @@ pub fn reported(link: &Link) -> Option<Summary> {
     link.report().map(|report| Summary { promised: report.claimed, ..report.durable })
 }
 
-/// What the mirrors say, once all have, or two that have not lost their disks.
-pub fn quorum(links: &[Link], summary: impl Fn(&Link) -> Option<Summary>) -> Option<Vec<Summary>> {
-    let heard: Vec<_> = links.iter().filter_map(summary).collect();
-    let with_logs = heard.iter().filter(|copy| copy.log.is_some()).count();
-    (heard.len() == links.len() || with_logs >= 2).then_some(heard)
+/// What the mirrors say, once all of each list have, or two that have not lost their disks.
+pub fn quorum(mirrors: &Mirrors, summary: impl Fn(&Link) -> Option<Summary>) -> Option<Vec<Summary>> {
+    let is_enough = mirrors.lists().all(|mut list| {
+        let with_logs = list.clone().filter_map(&summary).filter(|copy| copy.log.is_some()).count();
+        with_logs >= 2 || list.all(|link| summary(link).is_some())
+    });
+    is_enough.then(|| mirrors.links.iter().filter_map(summary).collect())
 }

@@ -7,6 +7,7 @@ use tallow_wire::{Time, earliest};
 use super::archive::{Archive, Upkeep};
 use super::batch::{Draft, Replayed, Trailer};
 use super::copies::Copies;
+use super::members::{Progress, Swaps};
 use super::writer::Writer;
 use crate::failure::Failure;
 use crate::seal::Sealer;
@@ -28,6 +29,7 @@ pub struct Running {
     pub sealer: Sealer,
     pub archive: Archive,
     upkeep: Upkeep,
+    swaps: Swaps,
     sizes: Sizes,
     checkpointing: Checkpointing,
     checkpointed_at: Time,
@@ -50,6 +52,7 @@ impl Running {
             sealer,
             archive,
             upkeep,
+            swaps: Swaps::default(),
             sizes,
             checkpointing,
             checkpointed_at: now,
@@ -96,6 +99,7 @@ impl Running {
     ) -> Result<(), Failure> {
         let now = io.now.time;
         writer.awaits_round_end = false;
+        self.swap_mirrors(io, copies, writer);
         self.commit_if_due(now, copies, writer);
         self.plan_checkpoint(now, copies, writer, machine);
         self.upkeep.step(io, copies, &self.archive, &self.sealer)?;
@@ -106,6 +110,25 @@ impl Running {
             connection.backlog.observe(now, held, wanted);
         }
         Ok(())
+    }
+
+    fn swap_mirrors(&mut self, io: &mut Io<'_>, copies: &mut Copies, writer: &mut Writer) {
+        if !copies.mirrors.are_recorded {
+            return;
+        }
+        let (epoch, everywhere, settled) = (self.sealer.epoch(), self.everywhere, self.archive.settled);
+        let is_filled = |copy: Summary| {
+            copy.log.is_some_and(|log| log.epoch == epoch && log.tip >= everywhere)
+                && copy.archived >= settled
+        };
+        let progress = Progress { safe_tip: self.safe_tip(copies), is_filled };
+        self.swaps.step(io.now.time, io.net, &mut copies.mirrors, progress);
+        if self.swaps.is_unrecorded {
+            // At once, whatever is in flight: no commit may count on a list that its log does not name.
+            writer.now = io.now.time;
+            writer.demand_commit();
+            self.begin_commit(io.now.time, copies, writer);
+        }
     }
 
     pub fn commit_early(&mut self, io: &mut Io<'_>, copies: &mut Copies, writer: &mut Writer) {
@@ -151,9 +174,17 @@ impl Running {
             }
             _ => None,
         };
+        if self.swaps.is_unrecorded {
+            self.swaps.recorded_in = Some(number);
+        }
+        // A checkpoint carries them too, since the batches before it are dropped.
+        let names_members = std::mem::take(&mut self.swaps.is_unrecorded) || piece.is_some();
+        let members = (names_members && copies.mirrors.are_recorded).then(|| copies.mirrors.members());
         let trailer = Trailer { everywhere: self.everywhere, piece };
-        copies
-            .append(now, records.seal(&mut self.sealer, number, &trailer, &self.archive.tail[group_start..]));
+        copies.append(
+            now,
+            records.seal(&mut self.sealer, number, (&trailer, members), &self.archive.tail[group_start..]),
+        );
         if let Checkpointing::Writing(draft) = &mut self.checkpointing
             && draft.is_all_taken()
         {
@@ -179,8 +210,9 @@ impl Running {
     }
 
     pub fn deadline(&self, copies: &Copies, writer: &Writer) -> Option<Time> {
+        let swap = copies.mirrors.swap_deadline().filter(|_| self.safe_tip(copies) >= self.swaps.recorded_in);
         let upkeep = self.upkeep.deadline(copies, &self.archive);
-        earliest([self.commit_at(copies, writer), copies.deadline(writer.is_committing()), upkeep])
+        earliest([self.commit_at(copies, writer), copies.deadline(writer.is_committing()), upkeep, swap])
     }
 }
 

@@ -25,8 +25,10 @@ const YIELD: Duration = Duration::from_secs(3);
 pub struct Standby {
     /// It only opens groups.
     sealer: Sealer,
-    /// Until the log has been read once, so that a program or a config that could not take over stops at once.
-    trial: Option<Hearing>,
+    /// It checks the log at once, so that a program or a config that could not take over stops. It does so again
+    /// before it starts, since the log says whose word counts.
+    pub hearing: Hearing,
+    has_checked: bool,
     /// The way to that length of the archive.
     catching_up: Option<(Restore, u64)>,
     /// The last attempt failed where the own file ends.
@@ -44,7 +46,8 @@ impl Standby {
     pub fn new(now: Time, sealer: Sealer, settings: &StandbySettings) -> Self {
         Self {
             sealer,
-            trial: Some(Hearing::default()),
+            hearing: Hearing::default(),
+            has_checked: false,
             catching_up: None,
             is_misaligned: false,
             is_warm: false,
@@ -60,13 +63,16 @@ impl Standby {
     pub fn step(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<bool, Failure> {
         let now = io.now.time;
         self.yields_until.take_if(|until| now >= *until);
-        if let Some(trial) = &mut self.trial
-            && trial.check(parts.copies, parts.settings, parts.machine)?
-        {
-            self.trial = None;
+        let has_news = |report: Report| {
+            report.presence.is_vacant && report.durable.log.is_some_and(|mark| self.hearing.is_news(mark))
+        };
+        let has_news = parts.copies.mirrors.links.iter().filter_map(Link::report).any(has_news);
+        if !self.has_checked || has_news || self.hearing.is_downloading() {
+            self.has_checked |= self.hearing.check(io.net, parts.copies, parts.settings, parts.machine)?;
+        } else if now >= self.poll_at && self.asked.is_none() {
+            self.hearing.discard();
         }
-        // The trial's download must not run into that of the start.
-        if self.trial.is_none() && self.should_start(parts.copies) {
+        if self.has_checked && !self.hearing.is_downloading() && self.should_start(parts.copies) {
             for connection in parts.copies.mirrors.connections() {
                 connection.standing = Standing::Unclaimed;
                 connection.cancel_archive_reads();
@@ -80,7 +86,7 @@ impl Standby {
 
     fn poll(&mut self, now: Time, copies: &mut Copies) {
         let archived = furthest_archive(copies);
-        let is_warm = self.trial.is_none() && copies.own().archived + MAX_WINDOW_BYTES >= archived;
+        let is_warm = self.has_checked && copies.own().archived + MAX_WINDOW_BYTES >= archived;
         let is_due = now >= self.poll_at || is_warm != self.is_warm;
         if is_due {
             (self.poll_at, self.is_warm) = (now + STANDBY_POLL, is_warm);
@@ -126,7 +132,7 @@ impl Standby {
         if self.yields_until.is_some() {
             return false;
         }
-        let Some(heard) = quorum(&copies.mirrors.links, reported) else { return false };
+        let Some(heard) = quorum(&copies.mirrors, reported) else { return false };
         let latest = heard.iter().map(|copy| copy.promised).fold(Epoch::default(), Epoch::max);
         if copies.own().log().is_some_and(|own| own.epoch >= latest) {
             // It was the last primary, so no other can be running.
@@ -134,12 +140,11 @@ impl Standby {
         }
         let is_new = self.is_first_instance && heard.iter().flat_map(|copy| copy.log).all(|log| log.tip == 0);
         let is_vacant = |since: u64| {
-            let reports = copies.mirrors.links.iter().filter_map(Link::report);
             let agrees = |report: &Report| {
                 report.token >= since && report.presence.is_vacant && (is_new || report.durable.log.is_some())
             };
             // Without any two of its mirrors a primary cannot commit, even if it runs.
-            reports.filter(agrees).count() >= 2
+            copies.mirrors.lists().all(|list| list.filter_map(Link::report).filter(agrees).count() >= 2)
         };
         match self.asked {
             _ if !is_vacant(0) => self.asked = None,

@@ -5,7 +5,7 @@ use tallow_wire::Time;
 use super::archive::{Restore, index_groups};
 use super::batch::read_log;
 use super::copies::Copies;
-use super::recovery::{Choice, Hearing, is_last_copy};
+use super::recovery::{Choice, Hearing, is_last_copy, take_members};
 use super::running::Running;
 use super::standby::Standby;
 use crate::failure::Failure;
@@ -63,14 +63,14 @@ impl<M: Machine> Startup<'_, M> {
                     return Ok(Stage::StandingBy(standby));
                 }
                 tracing::info!("no other instance has the journal: starting as the primary");
-                self.advance(io, Stage::Choosing(Hearing::default()))
+                self.advance(io, Stage::Choosing(standby.hearing))
             }
             Stage::Choosing(mut hearing) => {
-                if let Some(heard) = hearing.hear(self.copies, self.settings, self.machine, io.now)?
+                if let Some(heard) = hearing.hear(self.copies, self.settings, self.machine, io)?
                     && let Some(choice) = hearing.choose_log(self.copies, &heard)
                 {
-                    let next = self.adopt(io.now.time, choice, &heard, hearing.previous)?;
-                    return self.advance(io, next);
+                    let next = self.adopt(io, choice, &heard, hearing.previous)?;
+                    return self.advance(io, next.unwrap_or(Stage::Choosing(hearing)));
                 }
                 Ok(Stage::Choosing(hearing))
             }
@@ -97,24 +97,31 @@ impl<M: Machine> Startup<'_, M> {
         }
     }
 
+    /// None if the log names other mirrors, whose promises are needed too.
     fn adopt(
         &mut self,
-        now: Time,
+        io: &mut Io<'_>,
         choice: Choice,
         heard: &[Summary],
         previous: Epoch,
-    ) -> Result<Stage, Failure> {
+    ) -> Result<Option<Stage>, Failure> {
         let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
         let (sealer, mirrored) = (Sealer::new(&self.settings.key, epoch), self.copies.mirrors.exist());
         let log = match choice {
             Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new(), adopted: None },
             Choice::Adopt(log) => Log { epoch, mirrored, adopted: Some(log.mark()), ..log },
         };
-        let replayed =
-            read_log(&sealer, &log, |records| records.iter().try_for_each(|it| self.machine.replay(it)))?;
+        let mut has_other_mirrors = false;
+        let replayed = read_log(&sealer, &log, |records, members| {
+            has_other_mirrors = take_members(io.net, &mut self.copies.mirrors, members, self.settings);
+            records.iter().filter(|_| !has_other_mirrors).try_for_each(|record| self.machine.replay(record))
+        })?;
+        if has_other_mirrors {
+            return Ok(None);
+        }
         // With one instance, a later promise than the own log's is only that of a start which failed.
         let since = if self.settings.standby.is_some() { previous } else { Epoch::default() };
-        if is_last_copy(self.copies, heard, &log, replayed.everywhere, since) && !self.settings.accept_loss {
+        if is_last_copy(self.copies, &log, replayed.everywhere, since) && !self.settings.accept_loss {
             return Err(Failure::TwoCopiesLost);
         }
         let archived = heard.iter().map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
@@ -122,16 +129,20 @@ impl<M: Machine> Startup<'_, M> {
             return Err(Failure::HistoryAhead);
         }
         self.copies.mirrors.committed_to_log = true;
+        self.copies.mirrors.release_spares(io.net);
         let archived = self.copies.store.archive_end(self.copies.key);
         let restore = Restore::new(self.history.indexed(), archived, replayed.archive.settled);
-        Ok(Stage::Restoring(Running::new(sealer, replayed, self.settings.sizes, now), log, restore))
+        Ok(Some(Stage::Restoring(
+            Running::new(sealer, replayed, self.settings.sizes, io.now.time),
+            log,
+            restore,
+        )))
     }
 
     /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it.
     fn is_installed(&self, running: &Running) -> bool {
         let mark = self.copies.own().summary().log;
-        let mut mirrors =
-            self.copies.mirrors.links.iter().map(|link| link.granted().and_then(|copy| copy.log));
+        let mut mirrors = self.copies.mirrors.voters().map(|link| link.granted().and_then(|copy| copy.log));
         let everywhere = self.copies.own().durable.log == mark && mirrors.all(|log| log.is_some());
         let tip = mark.map_or(0, |mark| mark.tip);
         running.safe_tip(self.copies) == Some(tip) && (everywhere || tip > 0)

@@ -19,6 +19,9 @@ pub struct JournalStatus {
     /// Commits have stopped, so the process refuses new work.
     pub stalled: bool,
     pub mirrors: Vec<MirrorStatus>,
+    /// The listed mirrors that commits do not count on. One that is being filled becomes `caught_up`.
+    #[serde(default)]
+    pub spares: Vec<MirrorStatus>,
     /// None for a process that has no standbys and is none.
     #[serde(default)]
     pub standby: Option<StandbyStatus>,
@@ -39,14 +42,16 @@ pub struct StandbyStatus {
 
 impl StandbyStatus {
     pub(super) fn of(instance: u8, is_standby: bool, mirrors: &Mirrors, now: Time) -> Self {
+        // A standby does not follow changes of mirrors, but only those in use hear the primary.
         let is_sound = |to: &&Connection| {
             if is_standby {
-                to.readable().is_some_and(|copy| copy.log.is_some())
+                to.report.is_some_and(|it| it.presence.is_served && it.durable.log.is_some())
             } else {
                 to.is_caught_up(now)
             }
         };
-        let sound = mirrors.links.iter().flat_map(|link| &link.connection).filter(is_sound);
+        let sound = mirrors.links.iter().filter(|link| is_standby || link.seat.votes());
+        let sound = sound.flat_map(|link| &link.connection).filter(is_sound);
         let mut counts: Vec<_> = sound.filter_map(|to| Some(to.report?.presence.warm_standbys)).collect();
         counts.sort_unstable();
         let warm_standbys = counts.iter().nth_back(1).copied().unwrap_or(0);

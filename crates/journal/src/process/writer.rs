@@ -141,6 +141,11 @@ impl Writer {
         Ok(Some(commit.archive_end))
     }
 
+    /// Makes a batch due, even one with no records.
+    pub fn demand_commit(&mut self) -> Position {
+        if self.is_all_sealed() { self.advance(Urgency::Now) } else { self.flush() }
+    }
+
     fn advance(&mut self, urgency: Urgency) -> Position {
         self.appended.0 += 1;
         self.gathering.begun_at.get_or_insert(self.now);
@@ -191,7 +196,7 @@ impl Journal for Writer {
     }
 
     fn read_barrier(&mut self) -> Position {
-        if self.has_standbys && self.is_all_sealed() { self.advance(Urgency::Now) } else { self.flush() }
+        if self.has_standbys { self.demand_commit() } else { self.flush() }
     }
 
     fn committed(&self) -> Position {

@@ -6,6 +6,7 @@ mod distance;
 mod host;
 mod limits;
 mod random;
+mod spares;
 mod standbys;
 mod upgrades;
 mod world;
@@ -277,7 +278,7 @@ fn both_mirrors_can_be_replaced_while_commits_go_on() {
         world.kill_mirror(old);
         world.journals[0].settings.mirrors[old] = world.add_mirror();
         let mirrors = world.journals[0].settings.mirrors.clone();
-        world.hosts[0].with(world.now, |process, io| process.set_mirrors(io, mirrors).unwrap());
+        world.hosts[0].with(world.now, |process, io| process.set_mirrors(io, mirrors, Vec::new()).unwrap());
         world.expect_progress();
     }
     restart_empty(&mut world);

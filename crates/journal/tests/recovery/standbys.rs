@@ -12,7 +12,12 @@ use crate::{FOR_EVER, SECOND, wipe_mirror};
 
 /// Host 0 is the primary, and host 1 its warm standby.
 pub fn pair(seed: u64, mirrors: usize) -> World {
+    pair_with_spares(seed, mirrors, 0)
+}
+
+pub fn pair_with_spares(seed: u64, mirrors: usize, spares: usize) -> World {
     let mut world = World::new(seed, 1, mirrors, Eager::Mirrors);
+    world.journals[0].settings.spares = (0..spares).map(|_| world.add_mirror()).collect();
     world.kill(0);
     world.add_host(0);
     world.instances = [(0, 1), (1, 2)].into();
@@ -163,11 +168,11 @@ fn nothing_confirmed_is_lost_under_random_takeovers() {
 }
 
 fn run(seed: u64) {
-    let mut world = pair(seed, [2, 2, 3][seed as usize % 3]);
+    let mut world = pair_with_spares(seed, [2, 2, 3][seed as usize % 3], seed as usize % 4);
     for _ in 0..5 {
         for _ in 0..world.random.random_range(1..10) {
             strike(&mut world);
-            let longest = [30, 300, 2_000][world.random.random_range(0..3)];
+            let longest = [30, 300, 2_000, 9_000][world.random.random_range(0..4)];
             let span = world.random.random_range(0..longest);
             world.run(Duration::from_millis(span));
             restart_fenced(&mut world);

@@ -104,6 +104,10 @@ fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
         "Age of the oldest write that is not committed",
         journal.lag.as_secs_f64(),
     )?;
+    if !journal.spares.is_empty() {
+        let connected = journal.spares.iter().filter(|spare| spare.connected).count();
+        out.one(Gauge, "spares_up", "Spare mirrors that are connected", connected as f64)?;
+    }
     if let Some(standby) = journal.standby {
         out.one(Gauge, "standby", "Whether this instance is a standby", flag(standby.is_standby))?;
         let help = "Whether a standby would take over if the primary were lost now";

@@ -74,6 +74,9 @@ pub struct ProcessConfig {
     pub instance: Option<u8>,
     /// Has no default, so that nobody runs on one disk without having said so.
     pub mirrors: Vec<Endpoint>,
+    /// Mirrors that take the place of a lost one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<Endpoint>,
     #[serde(default)]
     pub eager: Eager,
     /// Starts from the one copy of the journal that is left, though it may lack the last commits.
@@ -95,6 +98,7 @@ impl ProcessConfig {
             public_address: None,
             instance: None,
             mirrors,
+            spares: Vec::new(),
             eager,
             accept_loss: false,
             longest_round_ms,

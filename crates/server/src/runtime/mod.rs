@@ -124,6 +124,7 @@ fn journalled<M: Machine>(
     let settings = JournalSettings {
         eager: config.eager,
         accept_loss,
+        spares: config.spares.clone(),
         standby: standby_settings(config),
         ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
     };
@@ -131,7 +132,7 @@ fn journalled<M: Machine>(
 }
 
 fn set_mirrors<M: Machine>(process: &mut Process<M>, driver: &mut Driver<'_>, config: ProcessConfig) {
-    if let Err(cause) = process.set_mirrors(&mut driver.io(), config.mirrors) {
+    if let Err(cause) = process.set_mirrors(&mut driver.io(), config.mirrors, config.spares) {
         tracing::error!(cause, "the mirrors stay as they were");
     }
 }

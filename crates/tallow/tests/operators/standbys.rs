@@ -103,3 +103,27 @@ fn a_standby_is_refused_where_it_could_not_follow() {
     assert!(world.fail("hub", "tallow init-standby --address 127.0.0.1:7700", 1).contains("already"));
     assert!(!world.path("hub/standby").exists());
 }
+
+#[test]
+fn p7_a_spare_replaces_a_lost_mirror_so_that_a_takeover_is_possible_again() {
+    let mut world = World::after_the_guide();
+    let init = format!(
+        "tallow init-mirror --address 127.0.0.1:{} --client $ALICE_KEY --dir spare",
+        four_free_ports()
+    );
+    let entry = world.run("alice", &init).lines().last().unwrap().to_owned();
+    world.edit("alice/tallow.toml", |text| {
+        text.replace("mirrors = [", &format!("spares = [{entry}]\nmirrors = ["))
+    });
+    world.start("alice", "tallow mirror -c spare/tallow.toml");
+    let pair = Pair::set_up(&mut world, "alice", "node");
+    assert!(world.run("alice", "tallow status").contains("1 of 1 connected"));
+
+    world.kill("alice", "tallow mirror -c mirror-1/tallow.toml");
+    pay_both_ways(&world, "one-mirror");
+    eventually("the spare is a mirror", || world.run("alice", "tallow status").contains("0 of 1 connected"));
+    pair.await_standby(&world);
+    world.kill("alice", &pair.lines[0]);
+    pay_both_ways(&world, "taken-over");
+    assert_eq!([world.balance("alice"), world.balance("bob")], ["4972.50", "5029.50"]);
+}

@@ -1,0 +1,102 @@
+//! Mirrors that are replaced while their journal runs, with and without a standby.
+
+use tallow_journal::Eager;
+use tallow_wire::{PublicKey, Time};
+
+use crate::standbys::{can_take_over, pair, pair_with_spares, time_until_ready};
+use crate::world::World;
+use crate::{FOR_EVER, SECOND, busy, restart_empty};
+
+fn members(world: &World, host: usize) -> Vec<usize> {
+    let place = |key: PublicKey| world.mirrors.iter().position(|mirror| mirror.key == key).unwrap();
+    let mut places: Vec<_> = world.status(host).mirrors.iter().map(|mirror| place(mirror.key)).collect();
+    places.sort_unstable();
+    places
+}
+
+fn configure(world: &mut World, host: usize) {
+    let settings = world.journals[0].settings.clone();
+    world.hosts[host]
+        .with(world.now, |process, io| process.set_mirrors(io, settings.mirrors, settings.spares).unwrap());
+}
+
+#[test]
+fn a_spare_replaces_a_lost_mirror_under_load_and_a_start_from_nothing_finds_it() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.journals[0].settings.spares = vec![world.add_mirror(), world.add_mirror()];
+    configure(&mut world, 0);
+    world.run(8 * SECOND);
+    assert!(members(&world, 0) == [0, 1] && world.mirrors[2].disk.files.is_empty());
+
+    for (lost, left) in [(1, [0, 2]), (0, [2, 3])] {
+        world.kill_mirror(lost);
+        for _ in 0..8 {
+            let confirmed = world.confirmed();
+            world.run(SECOND);
+            assert!(world.confirmed() > confirmed + 50);
+        }
+        assert_eq!(members(&world, 0), left);
+        restart_empty(&mut world);
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn a_mirror_that_is_soon_back_keeps_its_place() {
+    let mut world = pair_with_spares(1, 2, 1);
+    world.kill_mirror(1);
+    world.run(3 * SECOND);
+    world.boot_mirror(1);
+    world.run(10 * SECOND);
+    assert_eq!(members(&world, 0), [0, 1]);
+}
+
+#[test]
+fn a_standby_takes_over_after_an_idle_primary_has_replaced_a_silent_mirror() {
+    let mut world = pair_with_spares(2, 2, 1);
+    world.load = 0.0;
+    world.mirrors[0].paused_until = FOR_EVER;
+    world.run(20 * SECOND);
+    assert!(members(&world, 0) == [1, 2] && can_take_over(&world, 0) && can_take_over(&world, 1));
+    world.hosts[0].paused_until = FOR_EVER;
+    assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
+    assert_eq!(members(&world, 1), [1, 2]);
+}
+
+#[test]
+fn mirrors_that_were_replaced_and_come_back_give_a_standby_nothing() {
+    let mut world = pair_with_spares(3, 2, 2);
+    world.kill(1);
+    for lost in 0..2 {
+        world.cut(0, lost);
+        world.run(10 * SECOND);
+    }
+    assert_eq!(members(&world, 0), [2, 3]);
+    let epoch = world.status(0).epoch;
+    // The standby's config and disk know only the first two, and it can reach no others.
+    (2..4).for_each(|mirror| world.cut(1, mirror));
+    world.boot(1);
+    world.run(10 * SECOND);
+    assert!(!world.is_ready(1) && world.is_ready(0) && world.status(0).epoch == epoch);
+}
+
+/// The old mirror and the standby could otherwise commit on one side, and the primary and the new one on the other.
+#[test]
+fn a_mirror_that_only_the_primarys_config_replaces_does_not_split_the_journal() {
+    let mut world = pair(4, 2);
+    let old = world.journals[0].settings.mirrors.clone();
+    world.journals[0].settings.mirrors[1] = world.add_mirror();
+    configure(&mut world, 0);
+    world.run(5 * SECOND);
+    assert_eq!(members(&world, 0), [0, 2]);
+    world.journals[0].settings.mirrors = old;
+
+    world.cut(0, 0);
+    world.run(10 * SECOND);
+    assert!(world.is_ready(0) && !world.is_ready(1));
+    world.hosts[0].paused_until = FOR_EVER;
+    time_until_ready(&mut world, 1);
+    world.hosts[0].paused_until = Time(0);
+    world.run(3 * SECOND);
+    assert!(!world.is_ready(0));
+}
