@@ -44,7 +44,7 @@ that drifted honestly, and forgiving all of it would top a thief up to its hold 
 
 ## What each part gains
 
-`remittances-small.toml` in the simulator, 12 to 14 s, one run each. Each row differs from its neighbour in one thing.
+`remittances-small.toml` in the simulator, 12 to 14 s, one run each. Compare only rows with the same seed.
 
 | Change | Seed | p99, ms | p99.9, ms | Locked, s |
 |---|---|---|---|---|

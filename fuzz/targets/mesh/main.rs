@@ -95,7 +95,9 @@ fn request(at: Place, ask: Ask, wall: WallTime) -> Request {
             let details = Invitations::new(&key(to.node())).invite(&to.address(), [name; 16]).into();
             Request::PayOutside { order: Order { to: Payee::Outside("shop".into()), ..order }, details, wait }
         }
-        Ask::Quote(to, amount) => Request::Quote { from: own, to: to.address(), amount: amount.total(), mode: Mode::Streamed },
+        Ask::Quote(to, amount) => {
+            Request::Quote { from: own, to: to.address(), amount: amount.total(), mode: Mode::Streamed }
+        }
         Ask::Send { to, amount, seconds, data_bytes } => {
             let prepare = Prepare {
                 amount: amount.amount().0,
