@@ -6,6 +6,7 @@ mod reply_cache;
 use std::collections::HashMap;
 use std::ops::{Index, IndexMut};
 
+use rustc_hash::FxHashMap;
 use tallow_ilp::Code;
 use tallow_journal::Context;
 use tallow_money::Method;
@@ -56,7 +57,7 @@ pub(crate) struct Link {
 pub(crate) struct Links {
     links: Slots<Link>,
     by_node: HashMap<NodeId, LinkId>,
-    by_conn: HashMap<Conn, LinkId>,
+    by_conn: FxHashMap<Conn, LinkId>,
     duties: Timers<LinkId>,
     /// Those that have fallen silent or spoken again, until the node has told its other parts.
     pub turned: Vec<LinkId>,

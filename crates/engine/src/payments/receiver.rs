@@ -162,16 +162,17 @@ fn open_probe(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<[u8; 32]> {
 
 /// A hop can drop, repeat or mix parts, or change their conditions, and none of that gets past here.
 fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
-    let packets: Vec<_> =
-        bundle.parts.iter().map(|part| envelope.open_part(part.data)).collect::<Option<_>>()?;
-    let (terms, sequence): (Terms, _) = (terms_of(packets.first()?)?, packets[0].sequence);
+    let mut packets = bundle.parts.iter().map(|part| envelope.open_part(part.data));
+    let first = packets.next()??;
+    let (terms, sequence, mut parts_suffice) = (terms_of(&first)?, first.sequence, true);
+    for ((index, part), packet) in (0..).zip(&bundle.parts).zip([Some(first)].into_iter().chain(packets)) {
+        let packet = packet.filter(|packet| sequence.checked_add(index) == Some(packet.sequence))?;
+        parts_suffice &= part.amount.0 >= packet.amount;
+    }
     let preimages: Vec<_> = bundle.parts.iter().map(|part| envelope.preimage(part.data)).collect();
-    let whole = usize::from(terms.parts) == packets.len()
+    let whole = usize::from(terms.parts) == bundle.parts.len()
         && terms.memo.len() <= LONGEST_MEMO
-        && (0..).zip(&packets).all(|(index, packet)| sequence.checked_add(index) == Some(packet.sequence))
         && bundle.parts.iter().zip(&preimages).all(|(part, preimage)| sha256(preimage) == part.condition);
-    let parts_suffice =
-        bundle.parts.iter().zip(&packets).all(|(part, packet)| part.amount.0 >= packet.amount);
     whole.then_some(Opened { terms, sequence, parts_suffice, preimages })
 }
 

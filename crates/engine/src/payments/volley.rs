@@ -207,6 +207,8 @@ impl Payments {
         sending.began_at.get_or_insert(now);
         sending.largest_piece = sending.largest_piece.max(attempt.value);
         plan.iter().for_each(|plan| host.parts.routes.occupy(&plan.path, &plan.amounts));
+        // Most payments have one bundle, and a vector's first growth is to four.
+        sending.flights.reserve_exact(1);
         sending.flights.push(Flight { number, since: now, plan });
         Ok(())
     }

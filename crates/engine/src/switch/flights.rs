@@ -2,10 +2,10 @@
 //!
 //! Nearly all are answered seconds before their deadlines, so none has a timer of its own until it is nearly due.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tallow_wire::{Time, earliest};
 
 use super::Flight;
@@ -17,8 +17,8 @@ const NEARLY_DUE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(super) struct Flights {
-    /// By outgoing id. Boxed, so that a busy node's table fits in the processor's cache.
-    by_id: HashMap<BundleId, Box<Flight>>,
+    /// By outgoing id, which is a keyed hash already. Boxed, so that a busy node's table fits in the processor's cache.
+    by_id: FxHashMap<BundleId, Box<Flight>>,
     expiries: Expiries,
 }
 

@@ -203,9 +203,10 @@ impl Client {
         }
         let (turn, unanswered) = (self.instances.turn(), Arc::new(AtomicUsize::new(0)));
         let sent = unanswered.clone();
-        let body = payments.ready_chunks(LINES_AT_ONCE).map(move |burst| {
+        // Each burst gets room for the most lines, so they are boxed.
+        let body = payments.map(Box::new).ready_chunks(LINES_AT_ONCE).map(move |burst| {
             sent.fetch_add(burst.len(), Relaxed);
-            let mut text = Vec::with_capacity(256 * burst.len());
+            let mut text = Vec::new();
             burst.iter().for_each(|payment| write_line(&mut text, payment));
             Ok::<_, Infallible>(text)
         });

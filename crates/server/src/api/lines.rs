@@ -3,6 +3,8 @@
 use bytes::{Bytes, BytesMut};
 use serde::Serialize;
 
+const USUAL_LINE_BYTES: usize = 640;
+
 #[derive(Default)]
 pub struct Lines(BytesMut);
 
@@ -28,6 +30,8 @@ impl Lines {
 }
 
 pub fn write_line(out: &mut Vec<u8>, value: &impl Serialize) {
+    // From empty, a buffer would grow seven times for one line.
+    out.reserve(USUAL_LINE_BYTES);
     serde_json::to_writer(&mut *out, value).expect("our own types have string keys");
     out.push(b'\n');
 }

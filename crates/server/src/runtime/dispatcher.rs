@@ -1,10 +1,10 @@
 //! Where requests reach a node's logic, and its replies find those who asked.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 use std::vec;
 
+use rustc_hash::FxHashMap;
 use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Status, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
 use tallow_wire::SecretKey;
@@ -66,7 +66,7 @@ pub struct Dispatcher {
     outputs: Vec<Output>,
     /// The process's own requests, which wait for the node to be ready.
     own: Vec<(Request, Waiter)>,
-    waiting: HashMap<Ticket, Waiter>,
+    waiting: FxHashMap<Ticket, Waiter>,
     last_ticket: Ticket,
 }
 

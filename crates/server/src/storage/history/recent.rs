@@ -1,6 +1,6 @@
 //! The end of the index, which is not on disk yet.
 
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
 
 use super::row::Name;
 
@@ -8,14 +8,15 @@ pub struct Recent {
     /// Where `rows` will lie in the file of rows.
     pub start: u64,
     pub rows: Vec<u8>,
-    pub names: HashMap<Name, u64>,
+    /// A name is a salted hash already.
+    pub names: FxHashMap<Name, u64>,
     /// How far into the archive the rows reach.
     pub indexed: u64,
 }
 
 impl Recent {
     pub fn new(start: u64, indexed: u64) -> Self {
-        Self { start, rows: Vec::new(), names: HashMap::new(), indexed }
+        Self { start, rows: Vec::new(), names: FxHashMap::default(), indexed }
     }
 
     pub fn end(&self) -> u64 {
