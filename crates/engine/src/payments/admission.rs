@@ -27,7 +27,7 @@ use crate::store::Party;
 /// From one line, in one round.
 const MAX_BATCH: usize = 256;
 /// In the retry budget. Another route may have room, but a busy hop means that there are too many tries already.
-const RETRY_COST: u32 = 1;
+pub(super) const RETRY_COST: u32 = 1;
 pub(super) const BUSY_RETRY_COST: u32 = 8;
 const EARNED_BY_DELIVERY: u32 = 2;
 /// How long the payment at the front of a line sleeps, unless room comes sooner.

@@ -134,6 +134,9 @@ impl Payments {
             match outcome.rejection().filter(|rejection| rejection.reject.code != Code::F07_CANNOT_RECEIVE) {
                 Some(rejection) => {
                     sending.set_back(now, Some(path), rejection);
+                    if is_busy(rejection.reject.code) {
+                        self.end_try(now, &mut sending, Some(rejection));
+                    }
                     self.carry_on(cx, host, waiter, sending);
                 }
                 None => {

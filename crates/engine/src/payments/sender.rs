@@ -10,6 +10,7 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{NodeId, Time};
 
+use super::admission::RETRY_COST;
 use super::line::MAX_DELAY;
 use super::plan::Stuck;
 use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
@@ -50,7 +51,7 @@ impl Payments {
                     Some(path),
                     &Rejection::new(Code::T01_PEER_UNREACHABLE, "the route did not answer a probe"),
                 );
-                sending.phase = Phase::Ready;
+                (sending.phase, sending.retry_cost) = (Phase::Ready, RETRY_COST);
                 self.carry_on(cx, host, key, sending);
             } else {
                 self.advance(cx, host, key, sending);

@@ -83,8 +83,6 @@ pub(super) struct Sending {
     pub window: Amount,
     pub packet: Amount,
     narrowest: Amount,
-    /// What the routes beyond this node have left an `auto` payment.
-    widest: Amount,
 }
 
 /// What a line of payments waits for.
@@ -155,7 +153,6 @@ impl Sending {
             proven: None,
             window: Amount::MAX,
             narrowest: Amount::ZERO,
-            widest: Amount::MAX,
         }
     }
 
@@ -224,7 +221,6 @@ impl Sending {
         let is_full = matches!(lesson(rejection), Outcome::Refused { kind: Refusal::Full, .. });
         if is_full {
             self.halve(value);
-            self.widest = self.window;
         }
     }
 
@@ -235,16 +231,14 @@ impl Sending {
         }
     }
 
-    /// A bundle has arrived. The pieces of an `auto` payment only shrink, since larger ones would be refused again.
+    /// A bundle has arrived.  Under shortage, pieces that grow again have half the tail of those that only shrink.
     pub fn widen(&mut self) {
-        let widest = if self.progress.payment.order.mode == Mode::Auto { self.widest } else { Amount::MAX };
-        self.window = Amount(self.window.0.saturating_mul(2)).min(widest);
+        self.window = Amount(self.window.0.saturating_mul(2));
     }
 
     /// An avoided route may be the only one that is good enough, and a narrow bundle may lose too much to
     /// rounding. Returns whether there was either to forget.
     pub fn start_afresh(&mut self) -> bool {
-        self.widest = Amount::MAX;
         let was_narrow =
             std::mem::replace(&mut self.window, Amount::MAX) < self.progress.remaining().saturating_amount();
         !std::mem::take(&mut self.avoid).is_empty() || was_narrow
