@@ -5,6 +5,7 @@
 mod outcome;
 mod pace;
 mod sender;
+mod tries;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -12,33 +13,40 @@ use std::time::Instant;
 
 use anyhow::Context;
 use clap::Args;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
+use serde::Serialize;
 use tallow_engine::PaymentState;
 use tallow_money::Total;
+use tallow_server::api::NewPayment;
 use tallow_wire::WallTime;
 use tokio::sync::mpsc;
 
 use self::outcome::{Outcome, Tally};
 use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
+use self::tries::Tries;
 use super::pay::Terms;
-use super::remote::Node;
+use super::remote::{Node, explain};
 use super::sheet::{self, Decimal, Row, Sheet};
 use crate::output::row;
 
 /// Rows that may wait to be printed, behind one that has not ended or for a slow reader.
 const MAX_UNPRINTED: usize = 65_536;
+const LOOKUPS_AT_ONCE: usize = 16;
 
 #[derive(Args)]
 pub struct FileOptions {
     /// The decimal mark in the file's amounts, where they leave it in doubt
     #[arg(long, requires = "file", conflicts_with = "to")]
     decimal: Option<Decimal>,
-    /// Check the file and show what it would pay
+    /// Check the file and show what it would pay and what is already paid
     #[arg(long, requires = "file", conflicts_with = "to")]
     dry_run: bool,
+    /// Pay again the rows that failed in an earlier run
+    #[arg(long, requires = "file", conflicts_with = "to")]
+    retry_failed: bool,
 }
 
 pub async fn pay(
@@ -53,7 +61,7 @@ pub async fn pay(
     let sheet = Sheet::check(&bytes, &methods, batch_key, options.decimal)
         .with_context(|| format!("nothing was paid from {}", file.display()))?;
     if options.dry_run {
-        return preview(node, sheet.rows());
+        return preview(node, sheet.rows(), options.retry_failed).await;
     }
     let progress = ProgressBar::new(sheet.count);
     let mut listing = node.format.listing(Outcome::HEADER).above(progress.clone());
@@ -70,7 +78,7 @@ pub async fn pay(
         listing.finish([])?;
         tally.verdict()
     });
-    send_all(&Sender::new(node, terms), sheet.rows(), printer).await;
+    send_all(&Sender::new(node, terms, options.retry_failed), sheet.rows(), printer).await;
     printing.await?
 }
 
@@ -104,12 +112,32 @@ async fn send_all(sender: &Sender<'_>, rows: impl Iterator<Item = Row>, printer:
     }
 }
 
-fn preview(node: &Node, rows: impl Iterator<Item = Row>) -> anyhow::Result<()> {
-    let mut listing = node.format.listing(["line", "to", "amount", "method", "memo"]);
-    let mut totals = BTreeMap::<_, Total>::new();
-    for Row { line, from, payment } in rows {
-        *totals.entry(from).or_default() += payment.amount;
-        listing.add(&payment, || [row![line, payment.to, payment.amount, from, payment.memo]])?;
+#[derive(Serialize)]
+struct Preview {
+    #[serde(flatten)]
+    payment: NewPayment,
+    /// Of the row's latest try, if it has had one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<PaymentState>,
+}
+
+async fn preview(node: &Node, rows: impl Iterator<Item = Row>, retries: bool) -> anyhow::Result<()> {
+    let mut listing = node.format.listing(["line", "to", "amount", "method", "memo", "so far"]);
+    let mut totals = BTreeMap::<_, (Total, Total)>::new();
+    let look_up = async |row: Row| (Tries::of(node, &row.payment.key).await, row);
+    let mut rows = stream::iter(rows).map(look_up).buffered(LOOKUPS_AT_ONCE);
+    while let Some((tries, Row { line, from, payment })) = rows.next().await {
+        let state = tries.map_err(explain)?.latest.map(|latest| latest.state);
+        let (all, to_pay) = totals.entry(from).or_default();
+        *all += payment.amount;
+        if state.is_none_or(|state| retries && state == PaymentState::Failed) {
+            *to_pay += payment.amount;
+        }
+        let so_far = state.map_or_else(|| "not sent".into(), |state| format!("{state:?}").to_lowercase());
+        let cells = row![line, payment.to, payment.amount, from, payment.memo, so_far];
+        listing.add(&Preview { payment, state }, || [cells])?;
     }
-    listing.finish(totals.iter().map(|(method, total)| row!["", "in all", total, method, ""]))
+    listing.finish(totals.iter().flat_map(|(method, (all, to_pay))| {
+        [row!["", "in all", all, method, "", ""], row!["", "to pay", to_pay, method, "", ""]]
+    }))
 }

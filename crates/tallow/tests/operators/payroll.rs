@@ -44,3 +44,31 @@ fn a_long_file_is_paid_once_and_listed_in_its_own_order() {
     assert_eq!([0, 1000, 1001, 1_000_000].map(listed), [0, 1000, 1001, 2543]);
     assert_eq!(world.run("alice", "tallow export history").lines().count(), 2544);
 }
+
+#[test]
+fn failed_rows_are_retried_once_and_a_dry_run_says_what_is_paid() {
+    let mut world = World::after_the_guide();
+    let bob = world.variable("BOB_ADDRESS");
+    let file = format!("to,amount\n{bob},10 KES\n{},7 KES\n", bob.replace(".main", ".carol"));
+    fs::write(world.path("alice/may.csv"), file).unwrap();
+    let pay = "tallow pay --file may.csv --key may";
+    let retry = format!("{pay} --retry-failed");
+    let states = |world: &World| {
+        let rows = world.json("alice", &format!("{pay} --dry-run"));
+        [0, 1].map(|row| rows[row]["state"].as_str().map(String::from).unwrap_or_default())
+    };
+    assert_eq!(states(&world), ["", ""]);
+    assert!(world.fail("alice", pay, 5).contains("--retry-failed"));
+    world.fail("alice", &retry, 5);
+    assert_eq!(states(&world), ["complete", "failed"]);
+
+    world.run("bob", "tallow account add carol KES");
+    world.fail("alice", pay, 5);
+    for line in [&retry, &retry, pay] {
+        world.run("alice", line);
+        world.stop_node("alice", rustix::process::Signal::KILL);
+        world.start("alice", "tallow node");
+    }
+    assert_eq!(states(&world), ["complete", "complete"]);
+    assert_eq!(world.balance("alice"), "4955.50");
+}

@@ -83,4 +83,4 @@ impl Tally {
     }
 }
 
-const RETRY: &str = "running it again retries the refused rows, and a row that failed needs a new key";
+const RETRY: &str = "running it again retries the refused rows, and --retry-failed also those that failed";

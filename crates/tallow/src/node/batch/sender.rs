@@ -4,9 +4,11 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
+use tallow_engine::PaymentState;
 use tallow_server::api::{Cause, ClientError, Problem};
 
 use super::outcome::Outcome;
+use super::tries::Tries;
 use crate::exit::Exit;
 use crate::node::pay::{Sent, Terms};
 use crate::node::remote::Node;
@@ -18,20 +20,33 @@ const PAUSE: Duration = Duration::from_millis(100);
 pub struct Sender<'a> {
     node: &'a Node,
     terms: &'a Terms,
+    retries_failed: bool,
     /// A paused node would otherwise cost a whole timeout for every few rows.
     is_silent: Cell<bool>,
 }
 
 impl<'a> Sender<'a> {
-    pub fn new(node: &'a Node, terms: &'a Terms) -> Self {
-        Self { node, terms, is_silent: Cell::new(false) }
+    pub fn new(node: &'a Node, terms: &'a Terms, retries_failed: bool) -> Self {
+        Self { node, terms, retries_failed, is_silent: Cell::new(false) }
     }
 
     /// Gives one outcome for each row, in their order.
     pub async fn send(&self, rows: Vec<Row>) -> Vec<Outcome> {
-        let mut rows: Vec<_> =
-            rows.into_iter().map(|row| Some(Row { payment: self.terms.apply(row.payment), ..row })).collect();
-        let (mut outcomes, give_up) = (Vec::with_capacity(rows.len()), Instant::now() + self.terms.timeout());
+        let (mut outcomes, mut ready) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
+        for mut row in rows {
+            if self.retries_failed && !self.is_silent.get() {
+                match Tries::of(self.node, &row.payment.key).await {
+                    Ok(tries) => row.payment.key = tries.key,
+                    Err(error) => {
+                        self.note_silence(&error);
+                        outcomes.push(Outcome::new(row.line, Err(error)));
+                        continue;
+                    }
+                }
+            }
+            ready.push(Some(Row { payment: self.terms.apply(row.payment), ..row }));
+        }
+        let (mut rows, give_up) = (ready, Instant::now() + self.terms.timeout());
         let cause = loop {
             if self.is_silent.get() {
                 break "not tried: the node stopped answering".to_owned();
@@ -47,8 +62,7 @@ impl<'a> Sender<'a> {
                     break String::new();
                 }
                 Err(error) => {
-                    self.is_silent
-                        .update(|was| was || matches!(&error, ClientError::Network(it) if it.is_timeout()));
+                    self.note_silence(&error);
                     break error.to_string();
                 }
             }
@@ -58,6 +72,19 @@ impl<'a> Sender<'a> {
         );
         outcomes.sort_by_key(|outcome| outcome.line);
         outcomes
+    }
+
+    fn note_silence(&self, error: &ClientError) {
+        self.is_silent.update(|was| was || matches!(error, ClientError::Network(it) if it.is_timeout()));
+    }
+
+    /// Another run may have paid a failed row since. To call it failed would invite a second payment.
+    async fn with_later_tries(&self, sent: Sent) -> Result<Sent, ClientError> {
+        if self.retries_failed || sent.payment.state != PaymentState::Failed {
+            return Ok(sent);
+        }
+        let latest = Tries::of(self.node, &sent.payment.order.key).await?.latest;
+        Ok(Sent { payment: latest.unwrap_or(sent.payment), ..sent })
     }
 
     /// Takes out each row that gets an outcome.
@@ -81,7 +108,9 @@ impl<'a> Sender<'a> {
                 (None, None) => continue,
             };
             if let Some(row) = rows.get_mut(answer.line as usize).and_then(Option::take) {
-                outcomes.push(Outcome::new(row.line, Sent::of(self.node, &row.payment, result).await));
+                let sent =
+                    async { self.with_later_tries(Sent::of(self.node, &row.payment, result).await?).await };
+                outcomes.push(Outcome::new(row.line, sent.await));
             }
         }
         Ok(())
