@@ -15,7 +15,7 @@ use crate::business::Policies;
 use crate::frame::Rejection;
 use crate::settings::{Account, OpenAccounts, twins};
 use crate::snapshot::{OrdMap, snapshot};
-use crate::store::{ClosedAccounts, Record};
+use crate::store::{ClosedAccounts, Record, group};
 use crate::view::BalanceView;
 
 /// So many idle entries may stay in [`Accounts::under_way`], and spare a busy account a new one for each payment.
@@ -228,7 +228,16 @@ impl Accounts {
     }
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> + use<> {
-        snapshot(&self.balances).map(|((account, method), balance)| record(account, method, balance))
+        let split =
+            |((account, method), Balance { credited, debited })| (method, (account, (credited.0, debited.0)));
+        group(snapshot(&self.balances).map(split))
+            .map(|(method, counters)| Record::Balances(method, counters))
+    }
+
+    pub fn replay_all(&mut self, method: Method, counters: Vec<(Name, (u128, u128))>) {
+        for (account, (credited, debited)) in counters {
+            self.replay(account, method, Total(credited), Total(debited));
+        }
     }
 
     /// Finds the closed accounts that were still in memory when the last run ended.

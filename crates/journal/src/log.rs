@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 use crate::seal::sealed_length;
 
@@ -26,7 +26,7 @@ pub struct Log {
     pub mirrored: bool,
     /// How many batches were dropped. The rest hold, among their records, a checkpoint that stands for those.
     pub base: u64,
-    pub batches: Vec<ByteBuf>,
+    pub batches: Vec<Bytes>,
     /// The log that its epoch adopted, where that is known. It is not stored.
     #[serde(skip)]
     pub adopted: Option<Mark>,
@@ -40,7 +40,7 @@ pub struct Tail<'a> {
     pub mirrored: bool,
     pub base: u64,
     pub after: u64,
-    pub batches: Cow<'a, [ByteBuf]>,
+    pub batches: Cow<'a, [Bytes]>,
 }
 
 /// How far a log reaches. Of any two logs, the one with the greater mark holds all that the other committed.
@@ -68,7 +68,7 @@ impl Log {
     pub fn tail_up_to(&self, mark: Option<Mark>, max_bytes: usize) -> Tail<'_> {
         let (tail, mut taken) = (self.tail(mark), 0);
         let rest = &self.batches[(tail.after - self.base) as usize..];
-        let fills = |batch: &ByteBuf| {
+        let fills = |batch: &Bytes| {
             taken += batch.len();
             taken >= max_bytes
         };
@@ -120,6 +120,6 @@ impl Tail<'_> {
     }
 }
 
-pub fn total_bytes(batches: &[ByteBuf]) -> usize {
+pub fn total_bytes(batches: &[Bytes]) -> usize {
     batches.iter().map(|batch| batch.len()).sum()
 }

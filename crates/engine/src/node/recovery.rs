@@ -7,7 +7,7 @@ use tallow_money::Total;
 
 use crate::node::Node;
 use crate::settings::{Account, Change, OpenAccounts, Settings};
-use crate::store::{Party, Record};
+use crate::store::{Party, Record, pack_accounts};
 
 impl Node {
     pub(super) fn replay_record(&mut self, record: Record<'_>) {
@@ -33,6 +33,13 @@ impl Node {
             Record::Counters(lane, counters) => self.books.replay(lane, counters),
             Record::Balance { account, method, credited, debited } => {
                 self.accounts.replay(account, method, Total(credited), Total(debited));
+            }
+            Record::Balances(method, counters) => self.accounts.replay_all(method, counters),
+            Record::Accounts(terms, tokens) => {
+                for (name, token_sha256) in tokens {
+                    let opening = Change::Account(name, Some(Account { token_sha256, ..terms.clone() }));
+                    self.replay_record(Record::Change(Cow::Owned(opening)));
+                }
             }
             Record::AccountArchived(account) => self.accounts.forget(account),
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
@@ -84,12 +91,10 @@ impl Node {
 
     /// There may be millions, so they are made from a snapshot, as the journal has room for them.
     pub(super) fn account_records(&self) -> impl Iterator<Item = Record<'static>> + use<> {
-        let opened = |settings: &Settings| {
-            let accounts = settings.accounts.snapshot();
-            accounts.map(|(name, account)| Cow::Owned(Change::Account(name, Some(Account::clone(&account)))))
-        };
-        (opened(&self.settings).map(Record::Change))
-            .chain(opened(&self.filed).map(Record::Filed))
+        let filed = self.filed.accounts.snapshot();
+        let filed = filed.map(|(name, account)| Change::Account(name, Some(Account::clone(&account))));
+        pack_accounts(self.settings.accounts.snapshot())
+            .chain(filed.map(Cow::Owned).map(Record::Filed))
             .chain(self.accounts.checkpoint())
             .chain(self.accounts.policies.checkpoint())
     }

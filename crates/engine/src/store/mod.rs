@@ -8,6 +8,7 @@ mod codec;
 mod closed;
 mod layouts;
 mod outside;
+mod packed;
 mod record;
 mod rows;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod tests;
 
 pub(crate) use self::closed::ClosedAccounts;
 pub(crate) use self::outside::{Outside, Stage};
+pub(crate) use self::packed::{group, pack_accounts};
 pub(crate) use self::record::{
     Attempt, FundingRecord, HubProgress, KeptFulfill, Party, Progress, Record, Stripe, Transfer,
 };

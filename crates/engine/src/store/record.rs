@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_ledger::Hold;
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{ExchangeKey, Malformed, PublicKey, WallTime};
+use tallow_wire::{ExchangeKey, Malformed, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
 use super::Outside;
@@ -16,7 +16,7 @@ use crate::frame::{BundleId, Hop};
 use crate::history::{Payment, Payout};
 use crate::prices::{self, Fill};
 use crate::routes::Profile;
-use crate::settings::Change;
+use crate::settings::{Account, Change};
 
 #[derive(Debug)]
 #[expect(
@@ -40,6 +40,10 @@ pub(crate) enum Record<'a> {
         credited: u128,
         debited: u128,
     },
+    /// Only in checkpoints: accounts with these terms, each with its own token.
+    Accounts(Account, Vec<(Name, TokenHash)>),
+    /// Only in checkpoints: what each account has been credited and debited in one method.
+    Balances(Method, Vec<(Name, (u128, u128))>),
     /// A closed account with nothing in it has left memory.
     AccountArchived(Name),
     Policy(Name, Policy),

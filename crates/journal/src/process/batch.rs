@@ -5,8 +5,8 @@
 
 use std::iter::Peekable;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use tallow_wire::{Malformed, decode, encode, encode_into, take};
 
 use super::archive::Archive;
@@ -83,7 +83,7 @@ impl Records {
         number: u64,
         (trailer, members): (&Trailer<'_>, Option<Members>),
         group: &[u8],
-    ) -> ByteBuf {
+    ) -> Bytes {
         let mut trailer = encode(trailer);
         members.iter().for_each(|members| encode_into(members, &mut trailer));
         let mut bytes = Vec::with_capacity(self.0.len() + trailer.len() + group.len() + 64);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde_bytes::ByteBuf;
+use bytes::Bytes;
 use tallow_wire::{PublicKey, Time, earliest};
 
 use super::mirrors::{Link, Mirrors};
@@ -30,7 +30,7 @@ impl Copies {
         self.store.replica(self.key).expect("made in `new`")
     }
 
-    pub fn append(&mut self, now: Time, batch: ByteBuf) {
+    pub fn append(&mut self, now: Time, batch: Bytes) {
         self.own_pace.fall_behind(now, batch.len());
         self.mirrors.connections().for_each(|connection| connection.pace.fall_behind(now, batch.len()));
         self.store.change(self.key).append(batch);

@@ -1,7 +1,7 @@
 //! One journal as one disk holds it.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 use crate::Sizes;
 use crate::log::{Epoch, Log, Mark, Tail, total_bytes};
@@ -57,7 +57,7 @@ impl Replica {
         self.log = Some(log);
     }
 
-    pub fn append(&mut self, batch: ByteBuf) {
+    pub fn append(&mut self, batch: Bytes) {
         if let Some(log) = &mut self.log {
             self.log_bytes += batch.len();
             log.batches.push(batch);

@@ -2,7 +2,7 @@
 
 use tallow_engine::{
     Account, AccountView, Change, Invitations, Limits, Mode, Order, Payee, PaymentState, Refusal, Reply,
-    Request,
+    Request, Settings,
 };
 use tallow_journal::Machine;
 use tallow_lab::plan::{Process, customer};
@@ -150,6 +150,49 @@ fn an_emptied_and_closed_account_leaves_memory_and_keeps_its_name_and_keys() {
         assert!(!remembers(&rig, amina), "a repeated key credits nothing");
         assert_invalid(change(&mut rig, Change::Account(amina, Some(terms()))), "reopen");
     }
+}
+
+/// The simulator's checkpoints are frequent and their pieces small, so each spans many of these changes.
+#[test]
+fn accounts_that_change_during_a_checkpoint_are_right_after_a_restart() {
+    let mut rig = Rig::line(2).start(8);
+    let numbered = |number: u64| name(&format!("c{}", number * 7919 % 2500));
+    for step in 0..5000 {
+        let (account, method, amount) = (numbered(step), Rig::method(), Total::whole(step + 1));
+        rig.send(0, Request::Reopen(account, Account { count: step as u32 % 7 + 1, ..terms() }));
+        if step % 5 != 0 {
+            rig.send(0, Request::Credit { account, key: step.to_string(), method, amount });
+        }
+        let order = Order { account: numbered(step / 2), ..rig.order(1, units(1)) };
+        rig.send(0, Request::Pay { order, wait: SECOND });
+        if step % 3 == 0 {
+            rig.send(0, Request::Change(Change::Account(numbered(step / 3), None)));
+        }
+        rig.run(SECOND / 100);
+        if step % 500 == 499 {
+            rig.run(SECOND * 2);
+            let before = state(&mut rig);
+            rig.kill(Process::Node(0), Disk::UnsyncedLost);
+            rig.heal(Process::Node(0));
+            rig.run(SECOND * 5);
+            assert!(state(&mut rig) == before, "after {step} steps");
+        }
+    }
+    let (settings, listed) = state(&mut rig);
+    assert!(listed.len() > 2000 && listed.is_sorted_by(|one, next| one.name < next.name));
+    assert_eq!(listed.iter().filter(|view| !view.closed).count(), settings.accounts.len());
+}
+
+fn state(rig: &mut Rig) -> (Box<Settings>, Vec<AccountView>) {
+    let Ok(Reply::Settings(settings)) = rig.ask(0, Request::Settings) else { panic!("no settings") };
+    let mut all = Vec::<AccountView>::new();
+    while let Ok(Reply::Accounts(page)) =
+        rig.ask(0, Request::Accounts { after: all.last().map(|last| last.name) })
+        && !page.is_empty()
+    {
+        all.extend(page);
+    }
+    (settings, all)
 }
 
 #[test]

@@ -39,6 +39,7 @@ enum Caller {
 /// The same, except that the operator may also name an account that is closed.
 pub struct Viewer {
     pub name: Name,
+    pub is_owner: bool,
 }
 
 /// Older ILP clients leave out the word `Bearer`.
@@ -117,7 +118,7 @@ impl FromRequestParts<Arc<Api>> for Viewer {
             // Only the engine knows a closed account from one that never was.
             ask!(api, Request::Account(name) => Account);
         }
-        Ok(Self { name })
+        Ok(Self { name, is_owner: matches!(customer, Some(Customer { caller: Caller::Owner(_), .. })) })
     }
 }
 

@@ -21,7 +21,9 @@ use crate::events::Veil;
 use crate::storage::PageCursor;
 
 const DEFAULT_PAGE: usize = 100;
-const MAX_PAGE: usize = 1000;
+const MAX_PAGE: usize = 10_000;
+/// Customers are many, and each page stays in memory until it has been read.
+const MAX_CUSTOMER_PAGE: usize = 1000;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(history))
@@ -41,7 +43,7 @@ pub struct HistoryPage {
 struct Paging {
     /// The `next` of the page before.
     before: Option<String>,
-    /// From 1 to 1,000. Defaults to 100.
+    /// From 1 to 10,000. Defaults to 100. An account's own token gets at most 1,000.
     limit: Option<usize>,
 }
 
@@ -55,7 +57,7 @@ struct Paging {
     responses((status = OK, body = HistoryPage)),
 )]
 async fn history(
-    Viewer { name }: Viewer,
+    Viewer { name, is_owner }: Viewer,
     State(api): Shared,
     Query(Paging { before, limit }): Query<Paging>,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -63,6 +65,7 @@ async fn history(
     if !(1..=MAX_PAGE).contains(&limit) {
         return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_PAGE}")));
     }
+    let limit = if is_owner { limit.min(MAX_CUSTOMER_PAGE) } else { limit };
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;

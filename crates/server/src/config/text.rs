@@ -22,8 +22,8 @@ fn read_within(path: &Path, memory_bytes: u64) -> anyhow::Result<String> {
     ensure!(is_small, "it is over {} MiB: {ADVICE}", MAX_BYTES >> 20);
     let needed = text.bytes().map(parsing_bytes).sum::<u64>();
     ensure!(
-        needed <= memory_bytes / 2,
-        "it may take {} MiB to parse, which is over half of this process's limit: raise that, or {ADVICE}",
+        needed <= memory_bytes / 4 * 3,
+        "it may take {} MiB to parse, which is too near this process's limit on memory: raise that, or {ADVICE}",
         needed >> 20
     );
     Ok(text)
@@ -47,7 +47,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "[node.accounts.amina]\nmethod = \"KES@nairobi\"\n".repeat(10_000)).unwrap();
         assert!(read_within(file.path(), 1 << 30).is_ok());
-        let error = read_within(file.path(), 64 << 20).unwrap_err().to_string();
+        let error = read_within(file.path(), 32 << 20).unwrap_err().to_string();
         assert!(error.contains("MiB to parse") && error.contains("tallow account add"), "{error}");
 
         file.as_file().set_len(MAX_BYTES + 1).unwrap();

@@ -39,6 +39,10 @@ fn to_csv<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> anyhow
 /// Strangers write memos, and a spreadsheet runs a cell that looks like a formula. One set to split at semicolons
 /// or tabs would start a cell after those too.
 fn inert(cell: String) -> String {
+    let is_plain = |byte| matches!(byte, b' '..=b'~') && byte != b';';
+    if cell.bytes().take(1).all(|first| first.is_ascii_alphanumeric()) && cell.bytes().all(is_plain) {
+        return cell;
+    }
     let mut safe = String::with_capacity(cell.len());
     let mut at_start = true;
     for c in cell.chars() {

@@ -17,8 +17,8 @@ use crate::output::{row, timestamp};
 
 pub const HEADER: [&str; 10] =
     ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo"];
-const MAX_PAGE: usize = 1000;
-const PAGES_AHEAD: usize = 8;
+const MAX_PAGE: usize = 10_000;
+const PAGES_AHEAD: usize = 6;
 
 #[derive(Args)]
 pub struct Payments {

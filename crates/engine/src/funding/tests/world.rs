@@ -89,6 +89,7 @@ impl Machine for Node {
             Record::Balance { account, method, credited, debited } => {
                 self.accounts.replay(account, method, Total(credited), Total(debited));
             }
+            Record::Balances(method, counters) => self.accounts.replay_all(method, counters),
             _ => unreachable!("funding writes no other record"),
         }
         Ok(())

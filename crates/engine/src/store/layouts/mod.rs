@@ -23,7 +23,7 @@ use super::{Counters, FundingRecord, KeptFulfill, LaneId, Progress, Record, Tran
 use crate::business::Policy;
 use crate::frame::BundleId;
 use crate::routes::{Conversions, Offer, Profile};
-use crate::settings::Change;
+use crate::settings::{Account, Change};
 
 scalars!(Amount, Total, Ppm, Name, Method, WallTime, PublicKey, ExchangeKey, NodeId, TokenHash, BundleId);
 
@@ -45,6 +45,8 @@ layout!(enum<'a> Record<'a> {
     14 => LaneForgotten(lane: LaneId),
     15 => AccountArchived(account: Name),
     16 => Policy(account: Name, policy: Policy),
+    17 => Accounts(terms: Account, tokens: Vec<(Name, TokenHash)>),
+    18 => Balances(method: Method, counters: Vec<(Name, (u128, u128))>),
 });
 
 layout!(
