@@ -37,6 +37,11 @@ pub trait Service {
     /// Whether it has caught up, and answers.
     fn is_ready(&self) -> bool;
 
+    /// Whether it has committed anything since it became ready.
+    fn has_committed(&self) -> bool {
+        false
+    }
+
     /// Why the process must exit, if it must. The driver checks this before it writes to its sockets.
     fn halted(&self) -> Option<&str>;
 }

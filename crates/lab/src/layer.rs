@@ -20,6 +20,9 @@ pub trait Layer {
         Verdict::Pass
     }
 
+    /// Comes before the node starts, which a standby may never do.
+    fn start(&mut self) {}
+
     /// Comes after the node has taken an event that [`Layer::inbound`] passed.
     fn handled(&mut self, _now: Now, _node: &dyn Engine) {}
 
@@ -132,6 +135,7 @@ impl<L: Layer> Machine for Layered<L> {
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
+        self.layer.start();
         self.inside(cx, |node, cx| node.start(cx));
     }
 

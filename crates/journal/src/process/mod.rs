@@ -255,6 +255,10 @@ impl<M: Machine> Service for Process<M> {
         matches!(self.live, Some(Live { stage: Stage::Ready(_), .. }))
     }
 
+    fn has_committed(&self) -> bool {
+        self.writer.commits > 0
+    }
+
     fn halted(&self) -> Option<&str> {
         self.halted.as_deref().or(self.machine.halted())
     }

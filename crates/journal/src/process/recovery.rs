@@ -34,6 +34,7 @@ pub struct Hearing {
     grace_is_over: bool,
     download: Download,
     is_checked: bool,
+    has_tried_disk: bool,
     /// How far the last log that was checked reached.
     checked: Option<(Epoch, u64)>,
     /// Enough mirrors had answered when the download began, so it brings a log that is recent.
@@ -55,7 +56,13 @@ impl Hearing {
     ) -> Result<Option<Vec<Summary>>, Failure> {
         let now = io.now;
         self.is_checked = self.is_checked || self.check(io.net, copies, settings, machine)?;
-        if self.is_checked && copies.mirrors.epoch.is_none() {
+        // A start that claims an epoch and then fails leaves no instance whose disk can vouch for the journal.
+        let tries_disk = settings.standby.is_some();
+        if tries_disk && self.is_checked && !std::mem::replace(&mut self.has_tried_disk, true) {
+            copies.store.change(copies.key);
+            copies.store.flush(io.disk);
+        }
+        if self.is_checked && copies.mirrors.epoch.is_none() && !(tries_disk && copies.store.is_writing()) {
             copies.mirrors.epoch = choose_epoch(copies, settings.entropy, now.wall);
         }
         let claims = copies.mirrors.links.iter().filter_map(|link| Some(link.report()?.claimed));

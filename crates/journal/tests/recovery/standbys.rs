@@ -161,6 +161,18 @@ fn a_standby_that_could_not_read_the_log_stops_at_once_and_fences_nothing() {
 }
 
 #[test]
+fn a_standby_whose_disk_is_full_fences_nothing() {
+    let mut world = pair(9, 2);
+    world.load = 0.0;
+    world.run(3 * SECOND);
+    world.hosts[1].disk_full = true;
+    world.hosts[0].paused_until = world.now.time + 2 * SECOND;
+    world.run(3 * SECOND);
+    assert!(world.hosts[1].halted.as_deref().is_some_and(|cause| cause.contains("cannot write")));
+    assert!(world.is_ready(0));
+}
+
+#[test]
 fn nothing_confirmed_is_lost_under_random_takeovers() {
     for seed in seeds() {
         assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::io::Write as _;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,15 +18,15 @@ use tallow_net::{Sockets, Transport};
 use tallow_server::config::{Config, NodeConfig, read_key};
 use tallow_server::storage::{Device, Files};
 use tallow_server::{Harness, run_hub, run_mirror, run_node};
-use tallow_wire::{Now, PublicKey, decode, encode};
+use tallow_wire::{Now, PublicKey, WallTime, decode, encode};
 
 use super::distance::Distant;
 use super::meter::Metered;
 use super::notes::Notes;
 use crate::hostile::{self, Brief};
 use crate::layer::Layered;
-use crate::mesh::{ProcessFolder, RunClock};
-use crate::plan::{Condition, Episode, Plan, Process, Target};
+use crate::mesh::{Mesh, ProcessFolder, RunClock, wall_time};
+use crate::plan::{Condition, Episode, Instance, Plan, Process};
 use crate::scenario::Disk;
 use crate::shortage::{self, Split, Terms};
 use crate::witness::Witness;
@@ -71,8 +72,23 @@ pub fn split_file(folder: &ProcessFolder) -> PathBuf {
     folder.0.join("split")
 }
 
+/// A line for each time that the instance began to commit as the primary: the wall time in milliseconds.
+fn starts_file(folder: &ProcessFolder) -> PathBuf {
+    folder.0.join("starts")
+}
+
+/// Those of this machine's instances that have standbys.
+pub fn starts(mesh: &Mesh) -> Vec<(WallTime, Instance)> {
+    let of = |instance| {
+        let text = fs::read_to_string(starts_file(&mesh.folder.of(instance))).unwrap_or_default();
+        Vec::from_iter(text.lines().filter_map(|line| Some((WallTime(line.parse().ok()?), instance))))
+    };
+    mesh.instances().filter(|it| mesh.plan.has_standby(it.process)).flat_map(of).collect()
+}
+
 impl Script {
-    pub fn new(plan: &Plan, process: Process) -> Self {
+    pub fn new(plan: &Plan, instance: Instance) -> Self {
+        let process = instance.process;
         let (others, brief): (Vec<_>, _) = match process {
             Process::Mirror(_) => Default::default(),
             Process::Hub(_) => ((0..plan.nodes.len()).map(Process::Node).collect(), Brief::default()),
@@ -87,7 +103,7 @@ impl Script {
         let delays =
             others.into_iter().map(|other| (plan.public_key(other), plan.round_trip(process, other) / 2));
         let shortage = if let Process::Node(node) = process { Terms::new(plan, node) } else { None };
-        let episodes = plan.schedule.episodes(Target::Process(process)).to_vec();
+        let episodes = plan.schedule.episodes_of(instance);
         Self {
             process,
             episodes,
@@ -109,7 +125,10 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let script = fs::read(script_file(&folder)).context("this is not the folder of a drilled process")?;
     let Script { process, episodes, delays, brief, shortage, traffic_ends } = decode(&script)?;
     let cues = Arc::new(Cues { episodes, notes, clock: RunClock::default() });
-    let (config, harness) = (folder.config(), Drilled { cues: cues.clone(), delays });
+    let (config, harness) =
+        (folder.config(), Drilled { cues: cues.clone(), delays, starts: starts_file(&folder) });
+    // What is told of a node is kept in its first instance's folder.
+    let folder = ProcessFolder(folder.0.join("..").join(process.to_string()));
     match process {
         Process::Mirror(_) => run_mirror(&config, &harness),
         Process::Hub(_) => run_hub(&config, &harness),
@@ -117,7 +136,8 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
             let NodeConfig { process, node: settings, .. } = NodeConfig::read(&config)?;
             let stage = Rc::new(ShortStage { cues: cues.clone(), file: split_file(&folder) });
             let node = shortage::wrap(Box::new(node), shortage.as_ref(), &settings, stage);
-            let may_be_killed = cues.clone().may_be_killed(traffic_ends);
+            let (has_standby, may_be_killed) =
+                (process.instance.is_some(), cues.clone().may_be_killed(traffic_ends));
             let cue = Arc::new(move |act| Episode::performs(&cues.episodes, cues.now(), act));
             let witness = Witness::new(&settings, &brief);
             let (key, tries) = (read_key(&process.key_file)?, witness.new_tries.clone());
@@ -125,7 +145,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
                 node,
                 &hostile::Part { key: &key, settings: &settings, brief: &brief, cue, tries },
             );
-            let witness = witness.kept_in(&witness_file(&folder), may_be_killed)?;
+            let witness = witness.kept_in(&witness_file(&folder), move || has_standby || may_be_killed());
             Ok(Layered::new(Metered::new(witness, &meter_file(&folder))?, node))
         }),
     }
@@ -189,9 +209,16 @@ impl shortage::Stage for ShortStage {
 struct Drilled {
     cues: Arc<Cues>,
     delays: BTreeMap<PublicKey, Duration>,
+    starts: PathBuf,
 }
 
 impl Harness for Drilled {
+    fn note_first_commit(&self) {
+        let file = fs::File::options().create(true).append(true).open(&self.starts);
+        let written = file.and_then(|mut file| file.write_all(format!("{}\n", wall_time().0).as_bytes()));
+        written.expect("a start that cannot be noted would falsify the report");
+    }
+
     fn transport(&self, sockets: Sockets) -> Box<dyn Transport> {
         if self.cues.episodes.is_empty() && self.delays.is_empty() {
             return Box::new(sockets);

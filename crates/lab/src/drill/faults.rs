@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use tallow_journal::FileId;
 
 use crate::mesh::{Mesh, ProcessFolder};
-use crate::plan::{Process, Target};
+use crate::plan::{Instance, Target};
 use crate::scenario::{Disk, Fault};
 
 /// How much older than its kill an `old` disk is.
@@ -27,12 +27,12 @@ const MAX_NOTED: usize = 20;
 
 pub struct Faults<'a> {
     mesh: &'a Mesh,
-    changes: VecDeque<(Duration, Process)>,
+    changes: VecDeque<(Duration, Instance)>,
     /// When to copy whose disk, and for the kill at which time.
-    copies: VecDeque<(Duration, Process, Duration)>,
-    killed: BTreeSet<Process>,
+    copies: VecDeque<(Duration, Instance, Duration)>,
+    killed: BTreeSet<Instance>,
     /// When each process that has been restarted last started.
-    started: BTreeMap<Process, Duration>,
+    started: BTreeMap<Instance, Duration>,
     /// The processes that stopped by themselves. Only a full disk excuses that, and nothing excuses a crash.
     violations: Vec<String>,
 }
@@ -40,15 +40,18 @@ pub struct Faults<'a> {
 impl<'a> Faults<'a> {
     pub fn new(mesh: &'a Mesh) -> Self {
         let (schedule, mut copies) = (&mesh.plan.schedule, BTreeSet::new());
-        for process in mesh.processes() {
+        for process in mesh.instances() {
             let old = schedule
-                .episodes(Target::Process(process))
+                .episodes(Target::Process(process.process))
                 .iter()
                 .filter(|e| e.fault == Fault::Kill(Disk::Old));
             copies.extend(old.map(|kill| (kill.from.saturating_sub(OLD), process, kill.from)));
         }
         let is_here = |&(_, process): &(_, _)| mesh.plan.placement.machine_of(process) == mesh.machine;
-        let changes = schedule.changes().into_iter().filter(is_here).collect();
+        let changes = (schedule.changes().into_iter())
+            .flat_map(|(at, process)| mesh.plan.instances_of(process).map(move |it| (at, it)))
+            .filter(is_here)
+            .collect();
         let (killed, started, violations) = Default::default();
         Self { mesh, changes, copies: copies.into_iter().collect(), killed, started, violations }
     }
@@ -80,11 +83,11 @@ impl<'a> Faults<'a> {
         self.violations
     }
 
-    fn exited(&mut self) -> BTreeSet<Process> {
+    fn exited(&mut self) -> BTreeSet<Instance> {
         let (exited, now) = (self.mesh.children().reap(), self.mesh.clock.now());
         for &(process, status) in &exited {
             let started = self.started.get(&process).copied().unwrap_or_default();
-            let mut episodes = self.mesh.plan.schedule.episodes(Target::Process(process)).iter();
+            let mut episodes = self.mesh.plan.schedule.episodes(Target::Process(process.process)).iter();
             let had_full_disk = episodes.any(|episode| {
                 episode.fault == Fault::DiskFull && episode.from <= now && started < episode.until
             });
@@ -98,9 +101,9 @@ impl<'a> Faults<'a> {
     }
 
     /// Kills, starts, pauses and resumes these processes as the schedule has them at `at`.
-    fn bring_into_line(&mut self, processes: &BTreeSet<Process>, at: Duration) -> anyhow::Result<()> {
+    fn bring_into_line(&mut self, processes: &BTreeSet<Instance>, at: Duration) -> anyhow::Result<()> {
         let mesh = self.mesh;
-        let condition = |process| mesh.plan.schedule.condition(process, at);
+        let condition = |process| mesh.plan.schedule.condition_of(process, at);
         let dying = processes.iter().copied().filter(|&process| condition(process).dead.is_some());
         let dying: Vec<_> = dying.filter(|&process| self.killed.insert(process)).collect();
         mesh.children().kill(&dying);
@@ -124,7 +127,7 @@ impl<'a> Faults<'a> {
     }
 
     /// Leaves the process paused.
-    fn copy_disk(&self, process: Process, kill: Duration) -> io::Result<()> {
+    fn copy_disk(&self, process: Instance, kill: Duration) -> io::Result<()> {
         let folder = self.mesh.folder.of(process);
         self.mesh.children().signal(process, Signal::STOP);
         copy_tree(&folder.data(), &old_data(&folder, kill))

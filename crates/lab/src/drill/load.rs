@@ -107,8 +107,7 @@ impl Load {
             self.catch_up(&mut traffic, rejoined);
         }
         for &node in self.senders.keys() {
-            let api =
-                Client::new(&format!("http://{}", mesh.layout.api(node)), &mesh.folder.customer_token(node))?;
+            let api = Client::new(&mesh.layout.api_urls(node), &mesh.folder.customer_token(node))?;
             spawn_local(self.clone().stay_connected(node, api));
         }
         spawn_local(self.clone().retry());

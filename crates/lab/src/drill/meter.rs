@@ -49,6 +49,10 @@ pub fn spent(path: &Path, within: &Range<WallTime>) -> Option<Duration> {
 }
 
 impl<L: Layer> Layer for Metered<L> {
+    fn start(&mut self) {
+        self.layer.start();
+    }
+
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         self.timed(|layer| layer.inbound(wire, event))
     }

@@ -120,7 +120,9 @@ impl Drill {
         }
         self.say("collecting the evidence");
         self.record.violations.extend(faults.violations());
-        mesh.children().kill(&Vec::from_iter(mesh.nodes().map(Process::Node)));
+        mesh.children()
+            .kill(&Vec::from_iter(mesh.instances().filter(|it| matches!(it.process, Process::Node(_)))));
+        self.record.starts = cast::starts(&mesh);
         if rejoined.is_none() {
             closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
             let measured = self.record.run.start + WARM_UP..self.record.run.start + mesh.plan.end();
@@ -160,10 +162,10 @@ impl Drill {
 
     async fn launch(&mut self) -> anyhow::Result<()> {
         let mesh = &self.mesh;
-        self.say(&format!("starting {} processes", mesh.processes().count()));
+        self.say(&format!("starting {} processes", mesh.instances().count()));
         mesh.configure()?;
-        for process in mesh.processes() {
-            Script::new(&mesh.plan, process).write(&mesh.folder.of(process))?;
+        for instance in mesh.instances() {
+            Script::new(&mesh.plan, instance).write(&mesh.folder.of(instance))?;
         }
         self.treasurers = mesh.hubs().map(|hub| Treasurer::spawn(mesh, hub)).collect::<Result<_, _>>()?;
         mesh.launch(until(|| mesh.clock.is_set() || self.treasurers.iter().all(Treasurer::has_opened))).await

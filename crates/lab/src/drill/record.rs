@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use tallow_wire::{WallTime, decode, encode};
 
 use crate::audit::{Evidence, conclude};
-use crate::plan::Plan;
-use crate::report::{Cpu, Histogram, Memory, Report, Tally};
+use crate::plan::{Instance, Plan};
+use crate::report::{Cpu, Histogram, Memory, Report, Tally, judge_takeovers};
 
-const HEADER: &[u8] = b"tallow drill record 2\n";
+const HEADER: &[u8] = b"tallow drill record 3\n";
 const COMPRESSION: u8 = 6;
 const LARGEST: usize = 1 << 30;
 
@@ -26,6 +26,8 @@ pub struct Record {
     pub evidence: Evidence,
     /// What went wrong that the evidence does not show.
     pub violations: Vec<String>,
+    /// When each instance first committed as a primary.
+    pub starts: Vec<(WallTime, Instance)>,
     pub cores: usize,
     /// Neither is known on a machine that rejoined. The CPU time covers the measured time.
     pub start_up: Option<Duration>,
@@ -89,13 +91,15 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         all.evidence.merge(record.evidence);
         all.violations.extend(record.violations);
         all.cores += record.cores;
+        all.starts.extend(record.starts);
+        all.run.start = record.run.start;
         all.node_rss_kib.merge(&record.node_rss_kib);
         all.node_own_kib.merge(&record.node_own_kib);
     }
 
     let hops = Some(all.tally.hops()).filter(|&hops| hops > 0);
     let mut report = Report {
-        processes: Some(plan.processes().count()),
+        processes: Some(plan.instances().count()),
         cores: Some(all.cores),
         start_up_s: start_up.map(|time| time.as_secs_f64()),
         cpu_us_per_hop: cpu_time.zip(hops).map(|(time, hops)| time.as_secs_f64() * 1e6 / hops as f64),
@@ -108,6 +112,9 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         [cpu_time, load_time, witness_time].map(|time| Some(time?.as_secs_f64() * 1e6 / complete? as f64));
     let mesh = cpu.zip(load).zip(witness).map(|((cpu, load), witness)| cpu - load - witness);
     report.cpu_us_per_payment = Cpu { all: cpu, mesh, load, witness };
+    all.starts.sort_unstable();
+    let starts = Vec::from_iter(all.starts.iter().map(|(at, instance)| (at.since(all.run.start), *instance)));
+    (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
     conclude(plan, &all.evidence, &mut report);
     report.audit.violations.extend(all.violations);
     report.judge(&plan.scenario.expect);

@@ -12,14 +12,14 @@ use anyhow::{Context, ensure};
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, Signal, getppid, kill_process};
 
-use crate::plan::Process;
+use crate::plan::Instance;
 
 /// Gives a child the id of its launcher.
 const LAUNCHER: &str = "TALLOW_LAUNCHER";
 
 /// A child stays in here until it is reaped, so its id cannot have gone to another process.
 #[derive(Default)]
-pub struct Children(BTreeMap<Process, Child>);
+pub struct Children(BTreeMap<Instance, Child>);
 
 #[derive(Clone, Copy, Debug)]
 pub struct CpuTime {
@@ -39,7 +39,7 @@ pub fn tether() -> anyhow::Result<()> {
 
 impl Children {
     /// Runs this program again. The child is tied to the calling thread, so call it on one that lasts.
-    pub fn start(&mut self, process: Process, arguments: &[OsString], log: &Path) -> anyhow::Result<()> {
+    pub fn start(&mut self, process: Instance, arguments: &[OsString], log: &Path) -> anyhow::Result<()> {
         let log = File::options().create(true).append(true).open(log)?;
         let child = Command::new(std::env::current_exe()?)
             .args(arguments)
@@ -55,19 +55,19 @@ impl Children {
         Ok(())
     }
 
-    pub fn id(&self, process: Process) -> Option<u32> {
-        self.0.get(&process).map(Child::id)
+    pub fn id(&self, process: impl Into<Instance>) -> Option<u32> {
+        self.0.get(&process.into()).map(Child::id)
     }
 
-    pub fn signal(&self, process: Process, signal: Signal) {
-        if let Some(child) = self.0.get(&process) {
+    pub fn signal(&self, process: impl Into<Instance>, signal: Signal) {
+        if let Some(child) = self.0.get(&process.into()) {
             // It can only fail for a child that has just exited.
             kill_process(Pid::from_child(child), signal).ok();
         }
     }
 
     /// Kills them all at once, and returns when they are gone.
-    pub fn kill(&mut self, processes: &[Process]) {
+    pub fn kill(&mut self, processes: &[Instance]) {
         processes.iter().for_each(|&process| self.signal(process, Signal::KILL));
         for mut child in processes.iter().filter_map(|process| self.0.remove(process)) {
             child.wait().ok();
@@ -79,7 +79,7 @@ impl Children {
     }
 
     /// Those that have exited by themselves since the last call.
-    pub fn reap(&mut self) -> Vec<(Process, ExitStatus)> {
+    pub fn reap(&mut self) -> Vec<(Instance, ExitStatus)> {
         let exited =
             self.0.iter_mut().filter_map(|(&process, child)| Some((process, child.try_wait().ok()??)));
         let exited: Vec<_> = exited.collect();
@@ -102,7 +102,7 @@ impl Children {
     }
 
     /// All of a child's resident memory, and the part of it that is not shared with other processes.
-    pub fn resident_kib(&self, process: Process) -> Option<(u64, u64)> {
+    pub fn resident_kib(&self, process: impl Into<Instance>) -> Option<(u64, u64)> {
         let statm = fs::read_to_string(format!("/proc/{}/statm", self.id(process)?)).ok()?;
         let kib = |field| {
             Some(statm.split_whitespace().nth(field)?.parse::<u64>().ok()? * page_size() as u64 / 1024)

@@ -12,7 +12,7 @@ use tallow_server::config::{
 use tallow_wire::hmac;
 
 use super::Layout;
-use crate::plan::{Plan, Process};
+use crate::plan::{Instance, Plan, Process};
 
 /// Holds the id of the process that uses the folder, and marks the folder as Tallow's.
 const LOCK: &str = "launcher.lock";
@@ -64,7 +64,9 @@ impl Folder {
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            if ["mirror", "hub", "node", "drill"].contains(&name.trim_end_matches(char::is_numeric)) {
+            if ["mirror", "hub", "node", "drill"]
+                .contains(&name.trim_end_matches(|c: char| c.is_numeric() || c == '-'))
+            {
                 fs::remove_dir_all(&path).with_context(|| format!("cannot delete {}", path.display()))?;
             }
         }
@@ -75,8 +77,8 @@ impl Folder {
         &self.path
     }
 
-    pub fn of(&self, process: Process) -> ProcessFolder {
-        ProcessFolder(self.path.join(process.to_string()))
+    pub fn of(&self, instance: impl Into<Instance>) -> ProcessFolder {
+        ProcessFolder(self.path.join(instance.into().to_string()))
     }
 
     /// The key that deposits at every hub.
@@ -102,12 +104,17 @@ impl Folder {
     }
 
     /// Writes a process's key and config, as its operator would.
-    pub fn configure(&self, plan: &Plan, layout: &Layout, process: Process) -> anyhow::Result<()> {
-        let folder = self.of(process);
-        let (key_file, data, listen) = (PathBuf::from("key"), PathBuf::from("data"), layout.listen(process));
+    pub fn configure(&self, plan: &Plan, layout: &Layout, instance: Instance) -> anyhow::Result<()> {
+        let (folder, process) = (self.of(instance), instance.process);
+        let (key_file, data, listen) = (PathBuf::from("key"), PathBuf::from("data"), layout.listen(instance));
         write_key(&folder.0.join(&key_file), &plan.secret_key(process))?;
         let addresses = |process| layout.address(process);
-        let common = ProcessConfig::new(key_file, data, listen, plan.mirror_endpoints(process, &addresses));
+        let common = ProcessConfig {
+            spares: plan.spare_endpoints(process, &addresses),
+            instance: plan.has_standby(process).then_some(instance.number),
+            public_address: plan.has_standby(process).then(|| layout.address(process)),
+            ..ProcessConfig::new(key_file, data, listen, plan.mirror_endpoints(process, &addresses))
+        };
         match process {
             Process::Mirror(mirror) => {
                 let ProcessConfig { key_file, data, .. } = common;
@@ -119,7 +126,7 @@ impl Folder {
             }
             Process::Node(node) => {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
-                let api = ApiConfig::new(layout.api(node), admin_token);
+                let api = ApiConfig::new(layout.apis(node)[usize::from(instance.number) - 1], admin_token);
                 let node = plan.node_settings(node, &addresses, &self.customer_token(node));
                 NodeConfig { process: common, api, feed: None, webhooks: Default::default(), node }
                     .write(&folder.config())

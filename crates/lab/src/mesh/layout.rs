@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use anyhow::{Context, ensure};
 
-use crate::plan::{Plan, Process};
+use crate::plan::{Instance, Plan, Process};
 use crate::scenario::Scenario;
 
 /// With several machines, each one's ports count up from here unless it is told otherwise.
@@ -87,19 +87,25 @@ impl Site {
 }
 
 pub struct Layout {
-    /// Each process's host, its port, and the port of its API if it has one.
-    places: BTreeMap<Process, (String, u16, Option<u16>)>,
+    /// Each instance's host, its port, and the port of its API if it has one.
+    places: BTreeMap<Instance, (String, u16, Option<u16>)>,
     listen_on: IpAddr,
     _claims: Vec<TcpListener>,
 }
 
 impl Layout {
     pub fn new(plan: &Plan, site: &Site) -> anyhow::Result<Self> {
+        ensure!(
+            site.machines() == 1 || !plan.has_standby(Process::Node(0)),
+            "on several hosts only hubs can have standbys: a node's customer and witness stay on its first host"
+        );
         let (mut places, mut claims) = (BTreeMap::new(), Vec::new());
         for (machine, (host, first)) in site.bases()?.into_iter().enumerate() {
-            let processes: Vec<_> = plan.processes_on(machine).collect();
-            let count =
-                processes.iter().map(|process| 1 + usize::from(matches!(process, Process::Node(_)))).sum();
+            let processes: Vec<_> = plan.instances_on(machine).collect();
+            let count = processes
+                .iter()
+                .map(|process| 1 + usize::from(matches!(process.process, Process::Node(_))))
+                .sum();
             let ports = if site.hosts.is_empty() && site.port.is_none() {
                 claim_free(count, &mut claims)
             } else {
@@ -109,25 +115,41 @@ impl Layout {
             let mut ports = ports.into_iter();
             for process in processes {
                 let port = ports.next().expect("they were counted");
-                let api = if let Process::Node(_) = process { ports.next() } else { None };
+                let api = if let Process::Node(_) = process.process { ports.next() } else { None };
                 places.insert(process, (host.to_string(), port, api));
             }
         }
         Ok(Self { places, listen_on: site.listen_on()?, _claims: claims })
     }
 
+    fn places_of(&self, process: Process) -> impl Iterator<Item = &(String, u16, Option<u16>)> {
+        self.places
+            .range(Instance::from(process)..Instance { process, number: u8::MAX })
+            .map(|(_, place)| place)
+    }
+
+    /// That of each instance, with commas between them.
     pub fn address(&self, process: Process) -> String {
-        let (host, port, _) = &self.places[&process];
-        format!("{host}:{port}")
+        Vec::from_iter(self.places_of(process).map(|(host, port, _)| format!("{host}:{port}"))).join(",")
     }
 
-    pub fn listen(&self, process: Process) -> SocketAddr {
-        SocketAddr::new(self.listen_on, self.places[&process].1)
+    pub fn listen(&self, instance: Instance) -> SocketAddr {
+        SocketAddr::new(self.listen_on, self.places[&instance].1)
     }
 
-    /// Always on loopback: each machine drives only its own nodes.
+    /// By instance, and always on loopback: each machine drives only its own nodes.
+    pub fn apis(&self, node: usize) -> Vec<SocketAddr> {
+        let ports = self.places_of(Process::Node(node)).map(|(.., api)| api.expect("a node has an API"));
+        ports.map(|port| (Ipv4Addr::LOCALHOST, port).into()).collect()
+    }
+
     pub fn api(&self, node: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.places[&Process::Node(node)].2.expect("a node has an API")).into()
+        self.apis(node)[0]
+    }
+
+    /// As a client takes them.
+    pub fn api_urls(&self, node: usize) -> String {
+        Vec::from_iter(self.apis(node).iter().map(|api| format!("http://{api}"))).join(",")
     }
 }
 

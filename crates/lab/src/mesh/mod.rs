@@ -33,7 +33,7 @@ pub use up::{Listing, down, up};
 
 use crate::audit::Payouts;
 use crate::market::Market;
-use crate::plan::{Plan, Process, customer};
+use crate::plan::{Instance, Plan, Process, customer};
 
 /// A paused or overloaded process is asked again later.
 const SLOWEST_ANSWER: Duration = Duration::from_secs(5);
@@ -70,10 +70,7 @@ impl Mesh {
         let (layout, clock) = (Layout::new(&plan, site)?, RunClock::default());
         let mut apis = BTreeMap::new();
         for node in plan.nodes_on(site.index) {
-            apis.insert(
-                node,
-                Client::new(&format!("http://{}", layout.api(node)), &folder.admin_token(node))?,
-            );
+            apis.insert(node, Client::new(&layout.api_urls(node), &folder.admin_token(node))?);
         }
         Ok(Self {
             market: Market::new(&plan),
@@ -93,7 +90,7 @@ impl Mesh {
     pub fn configure(&self) -> anyhow::Result<()> {
         std::fs::remove_file(self.folder.operator_key()).ok();
         write_key(&self.folder.operator_key(), &self.plan.treasury_key())?;
-        let processes: Vec<_> = self.processes().collect();
+        let processes: Vec<_> = self.instances().collect();
         processes
             .into_par_iter()
             .try_for_each(|process| self.folder.configure(&self.plan, &self.layout, process))
@@ -102,6 +99,11 @@ impl Mesh {
     /// This machine's, in the order to start them in.
     pub fn processes(&self) -> impl Iterator<Item = Process> {
         self.plan.processes_on(self.machine)
+    }
+
+    /// The same, with the standbys.
+    pub fn instances(&self) -> impl Iterator<Item = Instance> {
+        self.plan.instances_on(self.machine)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = usize> {
@@ -117,16 +119,17 @@ impl Mesh {
         self.children.lock().expect("no holder panics")
     }
 
-    pub fn start(&self, process: Process) -> anyhow::Result<()> {
-        let folder = self.folder.of(process);
-        self.children().start(process, &(self.arguments)(process, &folder), &folder.log())
+    pub fn start(&self, instance: Instance) -> anyhow::Result<()> {
+        let folder = self.folder.of(instance);
+        self.children().start(instance, &(self.arguments)(instance.process, &folder), &folder.log())
     }
 
     /// Starts every process, and the makers' feeds. Nodes wait for `accounts_open`, but only a little:
     /// they cope with a hub that is late.
     pub async fn launch(self: &Arc<Self>, accounts_open: impl Future) -> anyhow::Result<()> {
-        let (nodes, others): (Vec<_>, Vec<_>) =
-            self.processes().partition(|process| matches!(process, Process::Node(_)));
+        // Further standbys wait for a machine to be lost.
+        let first = self.instances().filter(|instance| instance.number <= 2);
+        let (nodes, others): (Vec<_>, Vec<_>) = first.partition(|it| matches!(it.process, Process::Node(_)));
         others.into_iter().try_for_each(|process| self.start(process))?;
         timeout(SLOWEST_ANSWER, accounts_open).await.ok();
         for node in nodes {

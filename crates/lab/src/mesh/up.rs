@@ -216,7 +216,7 @@ async fn serve(mesh: &Arc<Mesh>, on_ready: impl FnOnce(&Listing)) -> anyhow::Res
         for (process, status) in mesh.children().reap() {
             let (log, config) = (mesh.folder.of(process).log(), mesh.folder.of(process).config());
             eprintln!("{process} stopped ({status}): see {}", log.display());
-            eprintln!("  to start it again: tallow {} --config {}", process.role(), config.display());
+            eprintln!("  to start it again: tallow {} --config {}", process.process.role(), config.display());
         }
     }
 }
@@ -235,7 +235,7 @@ fn open_accounts(mesh: &Mesh, hub: usize) -> anyhow::Result<()> {
 /// Nodes drain first, while their hubs and mirrors are still there.
 fn stop(mesh: &Mesh) {
     let (mut children, deadline) = (mesh.children(), Instant::now() + LONGEST_DRAIN);
-    let nodes = || mesh.nodes().map(Process::Node);
+    let nodes = || mesh.instances().filter(|it| matches!(it.process, Process::Node(_)));
     nodes().for_each(|node| children.signal(node, Signal::TERM));
     while nodes().any(|node| children.id(node).is_some()) && Instant::now() < deadline {
         thread::sleep(POLL);

@@ -7,7 +7,9 @@ mod capital;
 mod demand;
 mod flows;
 mod grown;
+mod instances;
 mod lanes;
+mod machine_events;
 mod placement;
 mod schedule;
 mod settings;
@@ -22,6 +24,7 @@ use std::time::Duration;
 
 pub use demand::Demand;
 pub use flows::{Flow, Flows, profile};
+pub use instances::Instance;
 pub use lanes::Lane;
 pub use placement::Placement;
 pub(crate) use placement::deal;
@@ -130,8 +133,8 @@ impl PlannedNode {
 }
 
 impl Plan {
-    /// `machines` decides only where processes run, and how many mirrors there are.
-    pub fn new(scenario: Scenario, machines: usize) -> Self {
+    /// `hosts` decides only where processes run, and how many mirrors there are.
+    pub fn new(scenario: Scenario, hosts: usize) -> Self {
         let methods = world::methods(&scenario.network);
         let mut nodes = world::nodes(&scenario);
         match scenario.network.topology {
@@ -151,7 +154,7 @@ impl Plan {
         };
         world::choose_followers(&mut plan);
         flows::estimate(&mut plan);
-        plan.placement = Placement::new(&plan, machines, 1);
+        plan.placement = Placement::new(&plan, hosts, 1);
         plan.schedule = Schedule::new(&plan);
         capital::size_holds(&mut plan);
         plan
@@ -227,7 +230,8 @@ impl Plan {
 
     /// Divides the machines, in their order, into equal groups that are really far apart.
     pub fn in_regions(self, regions: usize) -> Self {
-        Self { placement: Placement::new(&self, self.placement.machines(), regions), ..self }
+        let placed = Self { placement: Placement::new(&self, self.placement.machines(), regions), ..self };
+        Self { schedule: Schedule::new(&placed), ..placed }
     }
 
     /// The delay added to a round trip between two processes. Between regions the real one takes its place.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Lane, Plan, Process, ranked};
+use super::{Instance, Lane, Plan, Process, ranked};
 
 /// About this many journals share a mirror.
 const JOURNALS_PER_MIRROR: usize = 200;
@@ -13,19 +13,28 @@ const SENT_PER_UNIT: f64 = 120.0;
 const HUB_COST: f64 = 0.2;
 /// What a process costs at rest.
 const BASE_COST: f64 = 1.0;
+/// A primary, two mirrors, a standby and a spare.
+const MACHINES_FOR_LOSSES: usize = 5;
+const SPARES: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct Placement {
-    machines: usize,
+    /// Real ones. On a single host the machines are only groups of processes.
+    hosts: usize,
+    groups: usize,
     /// How many machines in a row are near each other.
     per_region: usize,
     mirrors: usize,
     machine_of: BTreeMap<Process, usize>,
     mirrors_of: BTreeMap<Process, Vec<usize>>,
+    spares_of: BTreeMap<Process, Vec<usize>>,
 }
 
 impl Placement {
-    pub(super) fn new(plan: &Plan, machines: usize, regions: usize) -> Self {
+    pub(super) fn new(plan: &Plan, hosts: usize, regions: usize) -> Self {
+        let strikes_machines = plan.scenario.strikes_machines();
+        let least = if strikes_machines { MACHINES_FOR_LOSSES } else { 1 };
+        let machines = if hosts > 1 { hosts } else { plan.scenario.network.machines.unwrap_or(1).max(least) };
         // A journal has no mirrors, two or three.
         let asked = plan.scenario.network.mirrors;
         let copies = if asked == 0 { 0 } else { asked.clamp(2, 3) };
@@ -34,23 +43,64 @@ impl Placement {
         let per_region = machines / regions;
         let for_distance = copies.div_ceil(per_region.saturating_sub(1).max(1));
         let mirrors = machines * for_room.max(for_distance);
-        let mut placement = Self { machines, per_region, mirrors, ..Self::default() };
+        let mut placement = Self { hosts, groups: machines, per_region, mirrors, ..Self::default() };
         placement.spread(plan);
         placement.assign_mirrors(copies);
+        if strikes_machines && copies > 0 {
+            placement.assign_spares();
+        }
         placement.machine_of.extend((0..mirrors).map(|mirror| (Process::Mirror(mirror), mirror % machines)));
         placement
     }
 
+    /// How many launchers there are.
     pub fn machines(&self) -> usize {
-        self.machines
+        self.hosts
+    }
+
+    /// How many machines an event can strike.
+    pub fn groups(&self) -> usize {
+        self.groups
     }
 
     pub fn mirrors(&self) -> usize {
         self.mirrors
     }
 
-    pub fn machine_of(&self, process: Process) -> usize {
-        self.machine_of[&process]
+    /// The launcher that runs it.
+    pub fn machine_of(&self, instance: impl Into<Instance>) -> usize {
+        if self.hosts > 1 { self.group_of(instance) } else { 0 }
+    }
+
+    pub fn group_of(&self, instance: impl Into<Instance>) -> usize {
+        match instance.into() {
+            Instance { process, number: 1 } => self.machine_of[&process],
+            Instance { process, number } => self.further_machine(process, 2 * (usize::from(number) - 2)),
+        }
+    }
+
+    /// Standbys and spares take turns at the machines beyond a journal's mirrors. Each journal begins at another, so
+    /// that a lost machine's load is spread.
+    fn further_machine(&self, process: Process, turn: usize) -> usize {
+        let (Process::Mirror(index) | Process::Hub(index) | Process::Node(index)) = process;
+        let (home, near, taken) =
+            (self.machine_of[&process], self.per_region, 1 + self.mirrors_of(process).len());
+        let offset = if near > taken { taken + (index + turn) % (near - taken) } else { near - 1 };
+        home - home % near + (home + offset) % near
+    }
+
+    pub fn spares_of(&self, process: Process) -> &[usize] {
+        self.spares_of.get(&process).map_or(&[], Vec::as_slice)
+    }
+
+    fn assign_spares(&mut self) {
+        for (place, (&owner, mirrors)) in self.mirrors_of.iter().enumerate() {
+            let layer = place % (self.mirrors / self.groups) * self.groups;
+            let spares = (0..SPARES).map(|spare| layer + self.further_machine(owner, 2 * spare + 1));
+            let mut spares: Vec<_> = spares.filter(|spare| !mirrors.contains(spare)).collect();
+            spares.dedup();
+            self.spares_of.insert(owner, spares);
+        }
     }
 
     pub fn region_of(&self, process: Process) -> usize {
@@ -79,8 +129,8 @@ impl Placement {
         let mut left: f64 = queue.iter().map(|(.., cost)| cost).sum();
         let (mut machine, mut filled) = (0, 0.0);
         for (_, process, cost) in queue {
-            if filled > 0.0 && filled + cost / 2.0 > left / (self.machines - machine) as f64 {
-                (machine, left, filled) = ((machine + 1).min(self.machines - 1), left - filled, 0.0);
+            if filled > 0.0 && filled + cost / 2.0 > left / (self.groups - machine) as f64 {
+                (machine, left, filled) = ((machine + 1).min(self.groups - 1), left - filled, 0.0);
             }
             filled += cost;
             self.machine_of.insert(process, machine);
@@ -89,7 +139,7 @@ impl Placement {
 
     /// A machine's journals go to the machines that follow it in its region, whose mirrors take turns.
     fn assign_mirrors(&mut self, copies: usize) {
-        let (machines, near, others) = (self.machines, self.per_region, (self.per_region - 1).max(1));
+        let (machines, near, others) = (self.groups, self.per_region, (self.per_region - 1).max(1));
         let mut turns = vec![0; machines];
         for (&owner, &home) in &self.machine_of {
             let mirror = |copy| {

@@ -7,12 +7,16 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tallow_wire::WallTime;
 
-use super::{DOLLAR, HEALING, Placement, Plan, Process, WARM_UP, ranked};
+use super::machine_events::MachineEvents;
+use super::{DOLLAR, HEALING, Instance, Placement, Plan, Process, WARM_UP, ranked};
 use crate::scenario::{Act, Disk, Event, Fault, Pick, Role};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Target {
+    /// With all its standbys.
     Process(Process),
+    /// One instance of a process that has standbys.
+    Instance(Instance),
     /// The price of one method's asset.
     Price(usize),
     Traffic,
@@ -100,11 +104,13 @@ fn in_force(episodes: &[Episode], at: Duration) -> impl Iterator<Item = &Fault> 
 #[derive(Clone, Debug, Default)]
 pub struct Schedule {
     episodes: BTreeMap<Target, Vec<Episode>>,
+    replacements: BTreeMap<Process, u8>,
 }
 
 impl Schedule {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut episodes = BTreeMap::<_, Vec<_>>::new();
+        let mut of_machines = Vec::new();
         for (index, event) in plan.scenario.events.iter().enumerate() {
             let from = WARM_UP + Duration::from_secs_f64(event.at_s);
             // Even the shortest kill is a kill.
@@ -115,12 +121,38 @@ impl Schedule {
             if from >= plan.end() + HEALING {
                 continue;
             }
+            let episode = Episode { from, until, fault: event.fault.clone() };
             for target in targets(plan, event, index) {
-                episodes.entry(target).or_default().push(Episode { from, until, fault: event.fault.clone() });
+                episodes.entry(target).or_default().push(episode.clone());
             }
+            of_machines.extend((event.role == Role::WholeMachine).then_some((event, index, episode)));
+        }
+        of_machines.sort_by_key(|(.., episode)| episode.from);
+        let mut machines = MachineEvents::new(plan);
+        of_machines.into_iter().for_each(|(event, index, episode)| machines.strike(event, index, episode));
+        for (target, episode) in machines.episodes {
+            episodes.entry(target).or_default().push(episode);
         }
         episodes.values_mut().for_each(|episodes| episodes.sort_by_key(|episode| episode.from));
-        Self { episodes }
+        Self { episodes, replacements: machines.replacements }
+    }
+
+    /// How many more standbys are started for it as machines are lost.
+    pub fn replacements(&self, process: Process) -> u8 {
+        self.replacements.get(&process).copied().unwrap_or(0)
+    }
+
+    /// Its process's and its own, earliest first.
+    pub fn episodes_of(&self, instance: Instance) -> Vec<Episode> {
+        let mut episodes = [Target::Process(instance.process), Target::Instance(instance)]
+            .map(|it| self.episodes(it))
+            .concat();
+        episodes.sort_by_key(|episode| episode.from);
+        episodes
+    }
+
+    pub fn condition_of(&self, instance: Instance, at: Duration) -> Condition {
+        Condition::at(&self.episodes_of(instance), at)
     }
 
     /// Earliest first.
@@ -132,11 +164,13 @@ impl Schedule {
         Condition::at(self.episodes(Target::Process(process)), at)
     }
 
-    /// Every moment at which a process's condition may change, in order.
+    /// Every moment at which the condition of a process, or of one of its instances, may change, in order.
     pub fn changes(&self) -> BTreeSet<(Duration, Process)> {
         let mut changes = BTreeSet::new();
         for (target, episodes) in &self.episodes {
-            let Target::Process(process) = *target else { continue };
+            let (Target::Process(process) | Target::Instance(Instance { process, .. })) = *target else {
+                continue;
+            };
             let edges = episodes.iter().flat_map(|episode| [episode.from, episode.until]);
             changes.extend(edges.map(|at| (at, process)));
         }
@@ -180,6 +214,7 @@ fn targets(plan: &Plan, event: &Event, index: usize) -> Vec<Target> {
         (Fault::PriceJump { .. }, _) => {
             return busiest_assets(plan).take(event.count).map(Target::Price).collect();
         }
+        (_, Role::WholeMachine) => return Vec::new(),
         (_, Role::Machine { index, of }) => return tenants(plan, index, of),
         (_, Role::Node) => (nodes(plan, event.pick, index), |node| Target::Process(Process::Node(node))),
         (_, Role::Hub) => (busiest_hubs(plan), |hub| Target::Process(Process::Hub(hub))),
@@ -202,7 +237,7 @@ fn nodes(plan: &Plan, pick: Pick, event: usize) -> Vec<usize> {
     let mut nodes = Vec::from_iter(0..plan.nodes.len());
     nodes.shuffle(&mut plan.rng("event", event));
     match pick {
-        Pick::Random => {}
+        Pick::Random | Pick::BusiestHub => {}
         Pick::Busiest => nodes = ranked(plan.nodes.iter().map(|node| node.load)),
         Pick::Widest => nodes = ranked(plan.nodes.iter().map(|node| node.peers.len() as f64)),
         Pick::Makers => nodes.retain(|&node| plan.nodes[node].is_maker()),
@@ -217,7 +252,7 @@ fn nodes(plan: &Plan, pick: Pick, event: usize) -> Vec<usize> {
     nodes
 }
 
-fn busiest_hubs(plan: &Plan) -> Vec<usize> {
+pub(super) fn busiest_hubs(plan: &Plan) -> Vec<usize> {
     ranked(plan.hubs.iter().map(|hub| hub.load))
 }
 

@@ -77,9 +77,15 @@ impl Plan {
         mirrors.map(|&mirror| self.endpoint(Process::Mirror(mirror), addresses)).collect()
     }
 
+    pub fn spare_endpoints(&self, process: Process, addresses: &Addresses<'_>) -> Vec<Endpoint> {
+        let spares = self.placement.spares_of(process).iter();
+        spares.map(|&mirror| self.endpoint(Process::Mirror(mirror), addresses)).collect()
+    }
+
     pub fn mirror_clients(&self, mirror: usize) -> Vec<PublicKey> {
+        let lists = |process| [self.placement.mirrors_of(process), self.placement.spares_of(process)];
         let clients =
-            self.processes().filter(|&process| self.placement.mirrors_of(process).contains(&mirror));
+            self.processes().filter(|&process| lists(process).iter().any(|list| list.contains(&mirror)));
         clients.map(|process| self.public_key(process)).collect()
     }
 

@@ -2,6 +2,7 @@
 
 mod histogram;
 mod page;
+mod takeovers;
 mod tally;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::fmt;
 pub use histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+pub use takeovers::{Failover, Start, judge_takeovers};
 pub use tally::{Answer, Tally};
 
 use crate::scenario::{Act, Bounds};
@@ -28,6 +30,11 @@ pub struct Report {
     pub latency_ms: Latency,
     /// Without the packets that were refused, which are quick.
     pub fulfilled_latency_ms: Latency,
+    /// From a machine's loss until each of its nodes and hubs that has a standby commits again.
+    #[serde(default)]
+    pub failover_ms: Failover,
+    #[serde(default)]
+    pub needless_takeovers: u64,
     pub payments: Payments,
     pub senders_served_share: Option<f64>,
     pub capital: Capital,
@@ -243,6 +250,14 @@ impl fmt::Display for Report {
         let (usd, seconds) = (figure(locked_usd, 0), figure(locked_s, 1));
         let wait = figure(longest_payout_wait_ms.map(|ms| ms / 1e3), 1);
         writeln!(f, "capital   {usd} USD locked, {seconds} s of the offered value; longest payout {wait} s")?;
+        if self.failover_ms.max.is_some() || self.needless_takeovers > 0 {
+            let [p50, max] = [self.failover_ms.p50, self.failover_ms.max].map(|ms| figure(ms, 0));
+            writeln!(
+                f,
+                "failover  p50 {p50} ms, max {max} ms; {} needless takeovers",
+                self.needless_takeovers
+            )?;
+        }
         if self.hubs_up.offered < self.offered {
             let HubsUp { offered, fulfilled_share, p99_ms } = self.hubs_up;
             let (share, p99) = (percent(fulfilled_share), figure(p99_ms, 1));

@@ -26,6 +26,8 @@ pub enum Role {
         index: usize,
         of: usize,
     },
+    /// All that runs on one machine, which leaves the standbys on others standing.
+    WholeMachine,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -34,6 +36,7 @@ pub enum Pick {
     #[default]
     Random,
     Busiest,
+    BusiestHub,
     Widest,
     Makers,
     OnHub,
@@ -103,6 +106,8 @@ enum Kind {
     MirrorKill,
     MirrorPause,
     MachineCut,
+    MachineLoss,
+    MachinePause,
     DiskSlow,
     DiskFull,
     Short,
@@ -150,6 +155,7 @@ impl Table {
                 index: needed(&mut self.machine, "machine")?,
                 of: needed(&mut self.machines, "machines")?,
             },
+            Kind::MachineLoss | Kind::MachinePause => Role::WholeMachine,
             _ => Role::Node,
         })
     }
@@ -159,7 +165,8 @@ impl Table {
             Kind::Kill | Kind::HubKill | Kind::MirrorKill => {
                 Fault::Kill(self.disk.take().unwrap_or_default())
             }
-            Kind::Pause | Kind::HubPause | Kind::MirrorPause => Fault::Pause,
+            Kind::MachineLoss => Fault::Kill(Disk::Empty),
+            Kind::Pause | Kind::HubPause | Kind::MirrorPause | Kind::MachinePause => Fault::Pause,
             Kind::Cut | Kind::HubCut | Kind::MachineCut => {
                 Fault::Cut { one_way: self.one_way.take().unwrap_or_default() }
             }
@@ -202,8 +209,14 @@ impl TryFrom<Table> for Event {
             return Err(format!("this kind of event has no key `{key}`"));
         }
         let Table { at_s, for_s, pick, count, .. } = table;
-        if role != Role::Node && !matches!(pick, Pick::Random | Pick::Busiest) {
-            return Err("for hubs and mirrors, `pick` is \"random\" or \"busiest\"".into());
+        match (role, pick) {
+            (_, Pick::Random | Pick::Busiest) | (Role::WholeMachine, Pick::BusiestHub) => {}
+            (Role::WholeMachine, _) => {
+                return Err("for machines, `pick` is \"random\", \"busiest\" or \"busiest-hub\"".into());
+            }
+            (Role::Node, Pick::BusiestHub) => return Err("\"busiest-hub\" picks a machine".into()),
+            (Role::Node, _) => {}
+            _ => return Err("for hubs and mirrors, `pick` is \"random\" or \"busiest\"".into()),
         }
         Ok(Self { at_s, for_s, role, pick, count: count.unwrap_or(1), fault })
     }

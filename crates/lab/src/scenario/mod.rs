@@ -67,6 +67,20 @@ pub struct Network {
     pub wan_ms: [f64; 2],
     #[serde(default)]
     pub topology: Topology,
+    #[serde(default)]
+    pub standbys: Standbys,
+    /// How many machines the processes are grouped into, on one host or in the simulator.
+    pub machines: Option<usize>,
+}
+
+/// Which processes have a standby. Without mirrors none can.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standbys {
+    #[default]
+    None,
+    Hubs,
+    All,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -192,6 +206,10 @@ impl FromStr for Scenario {
 
 impl Scenario {
     /// Reading a file does this. Call it again after changing a field.
+    pub fn strikes_machines(&self) -> bool {
+        self.events.iter().any(|event| event.role == Role::WholeMachine)
+    }
+
     pub fn check(&self) -> Result<(), ScenarioError> {
         self.network.check()?;
         self.traffic.check()?;
@@ -239,6 +257,7 @@ impl Network {
         within("follower_share", self.follower_share, 0.0..=1.0)?;
         within("funding", self.funding, 0.0..=1e6)?;
         within("treasury_s", self.treasury_s, 0.0..=f64::INFINITY)?;
+        within("machines", self.machines.unwrap_or(1) as f64, 1.0..=1e3)?;
         within("mirrors", self.mirrors as f64, 0.0..=8.0)?;
         ordered("wan_ms", self.wan_ms, 0.0..=60_000.0)
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use super::mesh::{Hardware, Mesh};
 use super::program::{Program, Role};
 use crate::hostile::{self, Brief, Part};
-use crate::plan::{Plan, Process};
+use crate::plan::{Instance, Plan, Process};
 use crate::scenario::Act;
 use crate::shortage::{self, Split, Terms};
 
@@ -34,7 +34,7 @@ impl shortage::Stage for Short {
 
 pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]) -> Result<Mesh, String> {
     let addresses = |process: Process| format!("{process}:7700");
-    let program = |process| {
+    let program = |Instance { process, number }| {
         let role = match process {
             Process::Mirror(mirror) => Role::Mirror { clients: plan.mirror_clients(mirror) },
             Process::Hub(hub) => Role::Hub(plan.hub_settings(hub)),
@@ -43,11 +43,13 @@ pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]
             }
         };
         let mirrors = plan.mirror_endpoints(process, &addresses);
-        (process, Program { key: plan.secret_key(process), mirrors, role })
+        let (spares, instance) =
+            (plan.spare_endpoints(process, &addresses), plan.has_standby(process).then_some(number));
+        (process, Program { key: plan.secret_key(process), mirrors, spares, instance, role })
     };
     let planned = plan.clone();
     let round_trip = move |a, b| planned.round_trip(a, b);
-    let programs = plan.processes().map(program).collect();
+    let programs = plan.instances().map(program).collect();
     Mesh::new(programs, plan.treasury_key(), round_trip, hardware, plan.rng("simulator", 0))
 }
 

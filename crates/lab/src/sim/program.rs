@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Settings};
 use tallow_journal::memory::MemoryHistory;
-use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service};
+use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service, StandbySettings};
 use tallow_ledger::Hub;
 use tallow_server::config::ProcessConfig;
 use tallow_server::pacing::MIRROR_ROUND;
@@ -23,6 +23,9 @@ pub type Wrap = Rc<dyn Fn(Box<dyn Engine>, Tries) -> Box<dyn Engine>>;
 pub struct Program {
     pub key: SecretKey,
     pub mirrors: Vec<Endpoint>,
+    pub spares: Vec<Endpoint>,
+    /// Its number, if it has standbys or is one.
+    pub instance: Option<u8>,
     pub role: Role,
 }
 
@@ -41,6 +44,10 @@ pub enum Running {
 }
 
 impl Program {
+    pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, role: Role) -> Self {
+        Self { key, mirrors, spares: Vec::new(), instance: None, role }
+    }
+
     pub fn longest_round(&self) -> Duration {
         match self.role {
             Role::Node { .. } | Role::Hub(_) => {
@@ -55,6 +62,12 @@ impl Program {
         let journal = || JournalSettings {
             sizes,
             eager,
+            spares: self.spares.clone(),
+            standby: self.instance.map(|instance| StandbySettings {
+                instance,
+                addresses: String::new(),
+                yields: false,
+            }),
             ..JournalSettings::new(self.key.clone(), self.mirrors.clone(), entropy)
         };
         Ok(match &self.role {
@@ -92,7 +105,7 @@ impl Running {
         }
     }
 
-    /// Takes over the witness of the life before.
+    /// Takes over the witness of the life or the instance before.
     pub fn succeed(&mut self, earlier: &mut Self) {
         if let (Self::Node(new), Self::Node(old)) = (self, earlier) {
             new.machine_mut().layer.succeed(&mut old.machine_mut().layer);

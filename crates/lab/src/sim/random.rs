@@ -75,6 +75,10 @@ impl Draw {
                 .replace("[limits]", "[limits]\nsizing = \"operator\"")
                 .replace("\"dust\"", "\"dust\", \"pump-and-capture\"");
         }
+        // A fifth have standbys. They draw nothing more from the dice, so the other runs stay as they are.
+        if seed % 5 == 2 && mirrors > 0 {
+            scenario = with_standbys(&scenario, &mut Dice(ChaCha8Rng::seed_from_u64(!seed)), seconds, storm);
+        }
         let mut hardware = Hardware {
             delay: dice.micros(&[50, 200, 2_000, 10_000]),
             sync: dice.micros(&[100, 500, 5_000, 20_000]),
@@ -98,6 +102,19 @@ impl Draw {
         let plan = Plan::new(self.scenario.parse().expect("a drawn scenario is valid"), 1);
         run(&plan, self.options).expect("a drawn scenario's settings are valid")
     }
+}
+
+/// Adds a machine that is lost or frozen, which takes mirrors with it as well as primaries.
+fn with_standbys(scenario: &str, dice: &mut Dice, seconds: f64, storm: f64) -> String {
+    let scenario = scenario.replace("[network]", "[network]\nstandbys = \"all\"");
+    // A lost machine is the one bad copy that a journal allows.
+    let has_bad_disks =
+        ["old", "empty", "corrupt"].iter().any(|disk| scenario.contains(&format!("{disk:?}")));
+    let kind = if has_bad_disks { "machine-pause" } else { dice.one_of(&["machine-loss", "machine-pause"]) };
+    let at_s = if dice.0.random() { storm } else { dice.0.random_range(0.0..seconds) };
+    let (for_s, pick) =
+        (dice.one_of(&[0.9, 1.1, 3.0, 20.0, 20.0]), dice.one_of(&["random", "busiest", "busiest-hub"]));
+    format!("{scenario}\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\nkind = {kind:?}\npick = {pick:?}\n")
 }
 
 fn network(dice: &mut Dice, seconds: f64, mirrors: usize) -> String {

@@ -128,8 +128,7 @@ impl Layout {
         let clients: Vec<_> = roles.iter().map(|(process, _)| Rig::endpoint(*process).key).collect();
         roles.extend(MIRRORS.map(|mirror| (mirror, Role::Mirror { clients: clients.clone() })));
         let mirrors = MIRRORS.map(Rig::endpoint);
-        let program =
-            |(process, role)| (process, Program { key: key(process), mirrors: mirrors.to_vec(), role });
+        let program = |(process, role)| (process, Program::new(key(process), mirrors.to_vec(), role));
         roles.into_iter().map(program).collect()
     }
 }

@@ -102,16 +102,16 @@ impl Witness {
         self.bundles.record.load(path).map(|()| self)
     }
 
-    /// Carries on from the file, and keeps it up to date from the first round in which it `is_needed`. It belongs
-    /// outside the node's data folder.
-    pub fn kept_in(self, path: &Path, is_needed: impl Fn() -> bool + 'static) -> io::Result<Self> {
+    /// Carries on from the file as it is when the node starts, so it passes from a primary to its standby. Keeps it
+    /// up to date from the first round in which it `is_needed`. It belongs outside the node's data folder.
+    pub fn kept_in(self, path: &Path, is_needed: impl Fn() -> bool + 'static) -> Self {
         let unopened = Some(Unopened { path: path.into(), is_needed: Box::new(is_needed) });
-        Ok(Self { unopened, ..self.read(path)? })
+        Self { unopened, ..self }
     }
 
     /// Carries on from the witness of the node's last life, with only what its file would hold.
     pub fn succeed(&mut self, earlier: &mut Self) {
-        self.bundles.record = std::mem::take(&mut earlier.bundles.record);
+        std::mem::swap(&mut self.bundles.record, &mut earlier.bundles.record);
     }
 
     pub fn tallies(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
@@ -240,6 +240,12 @@ impl Witness {
 }
 
 impl Layer for Witness {
+    fn start(&mut self) {
+        if let Some(Unopened { path, .. }) = &self.unopened {
+            self.bundles.record.load(path).expect("a witness without its file would falsify the audit");
+        }
+    }
+
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         match event {
             NetEvent::Up(conn, key) => self.on_up(conn, key),

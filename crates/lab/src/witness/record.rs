@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -174,6 +175,11 @@ impl Record {
         unwritten.tries.clear();
         unwritten.lags_ms = Histogram::default();
         let Some(left) = room.checked_sub(buffer.len()) else {
+            // A successor has put its own file there, and nothing that this instance does now counts.
+            if fs::metadata(&*path)?.ino() != file.metadata()?.ino() {
+                self.log = None;
+                return Ok(());
+            }
             let path = path.clone();
             return self.keep_in(path);
         };

@@ -6,4 +6,5 @@ mod overload;
 mod prices;
 mod seeds;
 mod shortage;
+mod standbys;
 mod thieves;

@@ -35,6 +35,7 @@ pub struct Driver<'a> {
     /// When the next full round may begin. It is not known until the last has ended.
     rest_until: Option<Time>,
     ready: bool,
+    has_committed: bool,
 }
 
 impl<'a> Driver<'a> {
@@ -59,6 +60,7 @@ impl<'a> Driver<'a> {
             pace: Pace::new(longest_round),
             rest_until: None,
             ready: false,
+            has_committed: false,
         })
     }
 
@@ -148,6 +150,10 @@ impl<'a> Driver<'a> {
             bail!("{cause}");
         }
         self.net.flush();
+        if !self.has_committed && service.has_committed() {
+            self.has_committed = true;
+            self.harness.note_first_commit();
+        }
         if !self.ready && service.is_ready() {
             self.ready = true;
             tracing::info!(after = ?self.started.elapsed(), "ready");

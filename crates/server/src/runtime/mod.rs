@@ -43,6 +43,9 @@ pub trait Harness {
     fn clock(&self, now: Now) -> Now {
         now
     }
+
+    /// Called once, when the process has committed something since it became ready.
+    fn note_first_commit(&self) {}
 }
 
 /// Changes nothing.

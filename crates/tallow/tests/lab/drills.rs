@@ -135,3 +135,18 @@ fn rejoin_after(harm: fn(&Path)) {
     assert!(refusal(dir, "merge 0.record 0.record").contains("from machine 0"));
     assert!(refusal(dir, "merge scenario.toml").contains("not a drill record"));
 }
+
+#[test]
+fn standbys_take_over_from_a_lost_machine_and_from_a_frozen_one() {
+    let _turn = turn();
+    let events = "event = [
+      { at_s = 1, for_s = 3, kind = 'machine-pause', pick = 'busiest' },
+      { at_s = 7, kind = 'machine-loss', pick = 'busiest-hub' },
+    ]";
+    let folder =
+        folder_with(&format!("{events}{}", NETWORK.replace("[network]", "[network]\nstandbys = 'all'")));
+    run(folder.path(), "drill scenario.toml --report report.json");
+    let report = report(folder.path());
+    assert_eq!((report.excluded, report.unanswered), (0, 0));
+    assert!(report.failover_ms.max.is_some() && report.fulfilled_share > Some(0.99), "{report}");
+}

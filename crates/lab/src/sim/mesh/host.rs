@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tallow_engine::Engine;
-use tallow_journal::{FileId, Io};
+use tallow_journal::{FileId, Io, is_fenced};
 use tallow_wire::{Now, Time, WallTime};
 
 use super::round::{Rounds, Step};
 use super::{FIRST_WALL, Mesh, Notice};
-use crate::plan::Condition;
+use crate::plan::{Condition, Instance};
 use crate::scenario::Disk as Damage;
 use crate::sim::disk::Disk;
 use crate::sim::network::{Conns, HostId, Reach};
@@ -32,6 +32,7 @@ pub(super) struct Host {
 pub(super) struct Life {
     pub born: Time,
     pub ready: bool,
+    has_committed: bool,
     pub rounds: Rounds,
     /// The earliest [`Task::Alarm`] on the agenda.
     alarm: Option<Time>,
@@ -77,7 +78,7 @@ impl Mesh {
     pub(super) fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
         let rounds = Rounds::new(host.program.longest_round());
-        host.life = Some(Life { born: self.now, ready: false, rounds, alarm: None });
+        host.life = Some(Life { born: self.now, ready: false, has_committed: false, rounds, alarm: None });
         let now = Now { time: Time(0), wall: host.wall(self.now) };
         host.running.service().start(&mut Io {
             now,
@@ -96,7 +97,10 @@ impl Mesh {
         host.disk.crash(damage, &mut self.rng);
         self.net.kill(id, damage == Damage::UnsyncedLost && self.rng.random());
         self.update_reach(id);
-        self.notices.push_back((self.processes[id], notice));
+        let process = self.processes[id];
+        if self.ids[&process] == id || matches!(notice, Notice::Halted { .. }) {
+            self.notices.push_back((process, notice));
+        }
     }
 
     pub(super) fn update_reach(&mut self, id: HostId) {
@@ -124,24 +128,42 @@ impl Mesh {
     }
 
     pub(super) fn stop_if_halted(&mut self, id: HostId) -> bool {
-        let Host { running, disk, .. } = &mut self.hosts[id];
+        let Host { running, disk, program, .. } = &mut self.hosts[id];
         let Some(cause) = running.service().halted().map(String::from) else { return false };
         let disk_failed = disk.failed;
-        self.kill(id, Damage::Kept, Notice::Halted { cause, disk_failed });
+        let is_replaced = program.instance.is_some() && is_fenced(&cause);
+        self.kill(
+            id,
+            Damage::Kept,
+            if is_replaced { Notice::Killed } else { Notice::Halted { cause, disk_failed } },
+        );
         self.schedule(id, self.now + RESTART, Task::Start);
         true
     }
 
     pub(super) fn post_notices(&mut self, id: HostId) {
-        let Host { running, life: Some(life), .. } = &mut self.hosts[id] else { return };
+        let Host { running, program, life: Some(life), .. } = &mut self.hosts[id] else { return };
         let Some(&process) = self.processes.get(id) else { return };
+        if let Some(number) = program
+            .instance
+            .filter(|_| life.ready && !life.has_committed && running.service().has_committed())
+        {
+            life.has_committed = true;
+            self.starts.push((self.now, Instance { process, number }));
+        }
         if !life.ready && running.service().is_ready() {
             life.ready = true;
             self.notices.push_back((process, Notice::Ready));
+            let earlier = self.ids.insert(process, id).unwrap_or(id);
+            if let Ok([new, old]) = self.hosts.get_disjoint_mut([id, earlier]) {
+                new.running.succeed(&mut old.running);
+            }
         }
-        if let Running::Node(node) = running {
+        if let Running::Node(node) = &mut self.hosts[id].running {
             node.machine_mut().take_outputs(&mut self.outputs);
-            self.notices.extend(self.outputs.drain(..).map(|output| (process, Notice::Output(output))));
+            // A client that has moved to the successor no longer listens to the old primary.
+            let outputs = self.outputs.drain(..).filter(|_| self.ids[&process] == id);
+            self.notices.extend(outputs.map(|output| (process, Notice::Output(output))));
         }
     }
 

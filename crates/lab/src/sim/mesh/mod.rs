@@ -21,7 +21,7 @@ use super::network::{HostId, Net};
 use super::operator::Operator;
 use super::program::{Program, Role, Running};
 use crate::layer::Layered;
-use crate::plan::{Condition, Process};
+use crate::plan::{Condition, Instance, Process};
 use crate::witness::Witness;
 
 /// The start of 2027.
@@ -95,8 +95,12 @@ pub struct Mesh {
     net: Net,
     /// The hubs' operator comes last.
     hosts: Vec<Host>,
+    /// By host. A process's instances are neighbours, in the order of their numbers.
     processes: Vec<Process>,
+    /// The instance that was last ready, which has the witness.
     ids: BTreeMap<Process, HostId>,
+    /// When each instance first committed as a primary.
+    pub starts: Vec<(Time, Instance)>,
     agenda: Agenda<(HostId, u32, Task)>,
     hardware: Hardware,
     cores: Cores,
@@ -118,7 +122,7 @@ impl Mesh {
         let (processes, mut programs): (Vec<_>, Vec<_>) = programs.into_iter().unzip();
         let hubs = programs.iter().filter(|program| matches!(program.role, Role::Hub(_)));
         let hubs = hubs.map(|hub| Endpoint { key: hub.key.public(), address: String::new() }).collect();
-        programs.push(Program { key: operator, mirrors: Vec::new(), role: Role::Operator { hubs } });
+        programs.push(Program::new(operator, Vec::new(), Role::Operator { hubs }));
 
         let keys: Vec<_> = programs.iter().map(|program| program.key.public()).collect();
         let placed = processes.clone();
@@ -126,12 +130,14 @@ impl Mesh {
             hardware.delay
                 + placed.get(a).zip(placed.get(b)).map_or(Duration::ZERO, |(a, b)| round_trip(*a, *b) / 2)
         };
+        let is_first = |id: &usize| programs[*id].instance.is_none_or(|number| number == 1);
         let mut mesh = Self {
             now: Time(0),
             net: Net::new(&keys, Box::new(distance), hardware.delay, ChaCha8Rng::from_rng(&mut rng)),
             hosts: Vec::new(),
-            cores: Cores::new(hardware.cores_for(processes.len())),
-            ids: processes.iter().copied().zip(0..).collect(),
+            cores: Cores::new(hardware.cores_for(processes.chunk_by(PartialEq::eq).count())),
+            ids: (0..processes.len()).filter(is_first).map(|id| (processes[id], id)).collect(),
+            starts: Vec::new(),
             processes,
             agenda: Agenda::default(),
             hardware,
@@ -227,8 +233,8 @@ impl Mesh {
         &self.host(process).condition
     }
 
-    pub fn set_condition(&mut self, process: Process, condition: Condition) {
-        let id = self.ids[&process];
+    pub fn set_condition(&mut self, instance: impl Into<Instance>, condition: Condition) {
+        let id = self.id_of(instance.into());
         let was_dead = self.hosts[id].condition.dead.is_some();
         let dead = condition.dead;
         self.hosts[id].condition = condition;
@@ -241,8 +247,9 @@ impl Mesh {
     }
 
     /// Takes the copy that a later kill with an old disk brings back.
-    pub fn copy_disk(&mut self, process: Process) {
-        self.hosts[self.ids[&process]].disk.take_copy();
+    pub fn copy_disk(&mut self, instance: Instance) {
+        let id = self.id_of(instance);
+        self.hosts[id].disk.take_copy();
     }
 
     pub fn reset_a_connection(&mut self, process: Process) {
@@ -261,6 +268,11 @@ impl Mesh {
     /// Stands for every byte that was sent, and when.
     pub fn fingerprint(&self) -> u32 {
         self.net.fingerprint()
+    }
+
+    fn id_of(&self, Instance { process, number }: Instance) -> HostId {
+        let last_ready = self.ids[&process];
+        last_ready + usize::from(number) - usize::from(self.hosts[last_ready].program.instance.unwrap_or(1))
     }
 
     fn host(&self, process: Process) -> &Host {

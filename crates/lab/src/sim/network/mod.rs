@@ -3,12 +3,14 @@
 //! A cut behaves as it does under TCP. Nothing is dropped and nobody is told: bytes wait, and arrive once the
 //! cut heals, unless an end has given up by then.
 
+mod instances;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tallow_wire::{Conn, Endpoint, LARGEST_FRAME, NetEvent, Network, PublicKey, Time};
+use tallow_wire::{Conn, Endpoint, Instance, LARGEST_FRAME, NetEvent, Network, PublicKey, Time};
 
 use super::agenda::Agenda;
 
@@ -48,7 +50,8 @@ pub enum Conns {
 
 pub struct Net {
     hosts: Vec<Host>,
-    by_key: BTreeMap<PublicKey, HostId>,
+    /// A key has one host for each of its instances.
+    by_key: BTreeMap<PublicKey, Vec<HostId>>,
     /// A connection is two neighbours here, so a [`Conn`] is an index and `^ 1` is the far end.
     ends: Vec<End>,
     agenda: Agenda<Task>,
@@ -62,6 +65,8 @@ pub struct Net {
 
 struct Host {
     key: PublicKey,
+    instance: Option<Instance>,
+    tells_instances_apart: bool,
     reach: Reach,
     open: BTreeMap<HostId, usize>,
     dials: BTreeMap<HostId, Dial>,
@@ -99,6 +104,8 @@ impl Net {
     pub fn new(keys: &[PublicKey], distance: Distance, jitter: Duration, rng: ChaCha8Rng) -> Self {
         let host = |&key| Host {
             key,
+            instance: None,
+            tells_instances_apart: false,
             reach: Reach { still: true, ..Reach::default() },
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
@@ -106,9 +113,11 @@ impl Net {
             written: Vec::new(),
             held_up: Vec::new(),
         };
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        keys.iter().enumerate().for_each(|(host, key)| by_key.entry(*key).or_default().push(host));
         Self {
             hosts: keys.iter().map(host).collect(),
-            by_key: keys.iter().copied().zip(0..).collect(),
+            by_key,
             ends: Vec::new(),
             agenda: Agenda::default(),
             distance,
@@ -296,7 +305,7 @@ impl Net {
         self.ends[end].open = false;
         self.hosts[host].open.remove(&other);
         self.deliver(host, Arrival::Down(Conn(end as u64)));
-        self.redial(host, other);
+        self.instances_of(other).into_iter().for_each(|other| self.redial(host, other));
     }
 
     fn redial(&mut self, from: HostId, to: HostId) {
@@ -310,9 +319,14 @@ impl Net {
 
     fn dial(&mut self, from: HostId, to: HostId) {
         let reachable = [from, to].iter().all(|&host| self.hosts[host].reach == Reach::default());
+        let (reachable, is_wanted) =
+            (reachable && !self.is_replaced(from, to), self.is_worth_dialling(from, to));
         let Host { dials, open, .. } = &mut self.hosts[from];
         let Some(dial) = dials.get_mut(&to).filter(|dial| dial.due == Some(self.now)) else { return };
         dial.due = None;
+        if !is_wanted {
+            return;
+        }
         if !reachable && !open.contains_key(&to) {
             return self.redial(from, to);
         }
@@ -326,11 +340,13 @@ impl Net {
         if let Some(&replaced) = self.hosts[to].open.get(&from) {
             self.shut(replaced);
         }
+        self.leave_other_instances(from, to);
+        self.leave_other_instances(to, from);
         for (host, other) in [(from, to), (to, from)] {
             let end = self.ends.len();
             self.ends.push(End { host, open: true, ..End::default() });
             self.hosts[host].open.insert(other, end);
-            self.deliver(host, Arrival::Up(Conn(end as u64), self.hosts[other].key));
+            self.deliver(host, Arrival::Up(Conn(end as u64), self.name_of(other, host)));
         }
     }
 }
@@ -370,13 +386,14 @@ pub struct Socket<'a> {
 
 impl Network for Socket<'_> {
     fn keep(&mut self, endpoint: &Endpoint) {
-        let Some(&to) = self.net.by_key.get(&endpoint.key) else { return };
-        self.net.hosts[self.host].dials.entry(to).or_insert(Dial { pause: Duration::ZERO, due: None });
-        self.net.redial(self.host, to);
+        for to in self.net.by_key.get(&endpoint.key).cloned().unwrap_or_default() {
+            self.net.hosts[self.host].dials.entry(to).or_insert(Dial { pause: Duration::ZERO, due: None });
+            self.net.redial(self.host, to);
+        }
     }
 
     fn forget(&mut self, key: PublicKey) {
-        if let Some(to) = self.net.by_key.get(&key) {
+        for to in self.net.by_key.get(&key).into_iter().flatten() {
             self.net.hosts[self.host].dials.remove(to);
         }
     }
@@ -402,6 +419,14 @@ impl Network for Socket<'_> {
 
     fn expedite(&mut self, conn: Conn) {
         self.net.ends[conn.0 as usize].expedited = true;
+    }
+
+    fn announce(&mut self, instance: &Instance) {
+        self.net.announce(self.host, instance);
+    }
+
+    fn tell_instances_apart(&mut self) {
+        self.net.hosts[self.host].tells_instances_apart = true;
     }
 
     fn unsent(&self, conn: Conn) -> usize {

@@ -132,7 +132,9 @@ impl Run<'_> {
             }
             Chore::Check => self.check(),
             Chore::Change(process) => self.change(process),
-            Chore::CopyDisk(process) => self.mesh.copy_disk(process),
+            Chore::CopyDisk(process) => {
+                self.plan.instances_of(process).for_each(|it| self.mesh.copy_disk(it))
+            }
             Chore::Reset if self.clock() < self.plan.end() => {
                 let process = self.plan.processes().choose(&mut self.rng).expect("a plan has nodes");
                 self.mesh.reset_a_connection(process);
@@ -154,7 +156,9 @@ impl Run<'_> {
             self.acts[node].lock().expect("the simulator has one thread").clone_from(&condition.acts);
             self.shorts[node].funding.set(condition.short);
         }
-        self.mesh.set_condition(process, condition);
+        for instance in self.plan.instances_of(process) {
+            self.mesh.set_condition(instance, self.plan.schedule.condition_of(instance, self.clock()));
+        }
     }
 
     fn tinker(&mut self) {

@@ -18,7 +18,7 @@ use super::mesh::{FIRST_WALL, Hardware, Mesh};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
 use crate::plan::{HEALING, Plan, Process, WARM_UP};
-use crate::report::Report;
+use crate::report::{Report, judge_takeovers};
 use crate::traffic::Traffic;
 use crate::treasury::Treasury;
 
@@ -210,7 +210,10 @@ impl Run<'_> {
         let mut report = self.clients.tally.report(plan.scenario.traffic.seconds);
         conclude(plan, &evidence, &mut report);
         report.audit.violations.splice(..0, self.violations);
-        report.processes = Some(plan.processes().count());
+        report.processes = Some(plan.instances().count());
+        let starts =
+            Vec::from_iter(self.mesh.starts.iter().map(|(at, instance)| (at.since(origin), *instance)));
+        (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
         report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
         report.judge(&plan.scenario.expect);
         let (fingerprint, rounds) = (self.mesh.fingerprint(), self.mesh.rounds());
