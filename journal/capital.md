@@ -60,6 +60,10 @@ that drifted honestly, and forgiving all of it would top a thief up to its hold 
 So targets halve the money and gain no time by themselves, as the trials said. Early top-ups were a quarter of all batches and added only 5% to
 their number, since they replace later ones. 5 ms is kept for a single lane, which turns over once for each top-up.
 
+Counted on 3,000 real nodes at 400,000 packets a second, hubs sent 79,000 frames a second against 110,000 Prepares and Fulfills. Topping up at half
+of the target, in place of a quarter, cut batches from 14,800 to 11,200 and top-ups from 22,400 to 16,200 in 8 simulated seconds, with a p99 of 81 ms
+against 78. Letting lanes run down to a quarter before the early top-up saved nothing more, and a third more bundles were refused.
+
 **Wrong guess: the rule of 15 s costs little.** One drill of 300 nodes had said so. On 3,000 nodes the p99 was 450 ms for exactly the seconds
 until the nodes were 15 s old, and 215 ms after. The capital had been spread evenly at the start, and could not be had back. Dropping the rule
 would make drift after a crash. Not handing out what cannot be asked back costs nothing, and cut releases in the simulator from 1,622 to 172.
@@ -93,6 +97,8 @@ The plan was that one computation would replace loans, reserves and idle reclaim
 drained to zero and nothing was gained for good. Floors should yield when that *ends* the shortage. With no income, all of a hold still goes to a
 payout. The estimate of income first decayed exponentially, and so never reached zero: the last cent of a payout was never asked for. It is now a
 sliding window.
+
+A lender now keeps one large packet, where with loans it kept four, or eight while it was refusing bundles itself.
 
 Reserves stay because no division of money can help a lane that is alone in its account and was emptied by one burst.
 

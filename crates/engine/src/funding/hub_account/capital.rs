@@ -39,7 +39,7 @@ impl HubAccount {
             usage.target = target.min(demand.through(Tier::Spare));
             let spare_from = usage.spare_from().filter(|from| now < *from && self.capital.is_some());
             self.top_up_all_at = earliest([self.top_up_all_at, spare_from]);
-            let is_due = all || (!usage.refused && is_low(usage, &books[id]));
+            let is_due = all || (!usage.refused && is_low(usage, &books[id], self.capital));
             let most = if is_due { usage.target } else { usage.target.min(demand.through(Tier::Floor)) };
             *demand = Demand { held: books[id].committed(), ..demand.at_most(most) };
             rows.push(Row { id, is_due, want: Total::ZERO, grant: Total::ZERO, lack: Total::ZERO });

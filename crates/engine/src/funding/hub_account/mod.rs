@@ -30,7 +30,7 @@ use crate::view::{HubAccountView, PayoutWait};
 
 /// How long earnings stay in a hold while the account has money enough.
 const CAPTURE_AFTER: Duration = Duration::from_secs(2);
-/// How long a top-up of under a quarter of the target waits. Each one wakes the peer.
+/// How long a small top-up waits. Each one wakes the peer.
 const TOP_UP_AFTER: Duration = Duration::from_secs(10);
 /// The first wait after the hub refuses a top-up. It doubles up to [`TOP_UP_AFTER`].
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -174,7 +174,7 @@ impl HubAccount {
         } else {
             now + CAPTURE_AFTER
         };
-        let is_low = !usage.refused && is_low(usage, lane) && lane.room() >= unit;
+        let is_low = !usage.refused && is_low(usage, lane, self.capital) && lane.room() >= unit;
         let has_news = is_low || released > Total::ZERO;
         let is_overfunded = excess(lane) >= unit;
         self.due = earliest([
@@ -291,8 +291,10 @@ impl HubAccount {
     }
 }
 
-/// Whether a lane has used a quarter of its target, or has refused a bundle.
-fn is_low(usage: &Usage, lane: &Lane) -> bool {
-    let full = usage.full(lane);
-    usage.starved || (full > Total::ZERO && usage.credit.0 <= full.0 - full.0 / 4)
+/// Whether a lane has refused a bundle, or has used enough of its target to be worth a batch and a wake-up of its peer.
+/// That is a quarter of a hold limit, but half of a share of the capital, which is smaller and is used up more often.
+fn is_low(usage: &Usage, lane: &Lane, capital: Option<Total>) -> bool {
+    let full = usage.full(lane).0;
+    let step = if capital.is_some() { full / 2 } else { full / 4 };
+    usage.starved || (full > 0 && usage.credit.0 <= full - step)
 }
