@@ -1,7 +1,7 @@
 //! How much searching a node may do, counted in edges looked at.
 //!
 //! When an outage leaves no path, or every hop is busy, every node's every retry would search the whole graph, just
-//! when the machines have least to spare. So a node gets a few thousandths of a core for nothing, and earns the rest
+//! when the machines have least to spare. So a node gets under a hundredth of a core for nothing, and earns the rest
 //! by delivering. While its tries meet busy hops it gets far less. Beyond that it offers only its trees' branches.
 
 use tallow_wire::{Budget, Time};
@@ -14,7 +14,7 @@ const FREE_AT_ONCE: u32 = 250_000;
 const MAX_EARNED: u32 = 2_000_000;
 /// By [`Need`]: the edges that are free each second, and those that a delivery earns. A second choice takes about
 /// a thousand among 3,000 nodes.
-const RATES: [(u32, u32); 3] = [(5_000, 100), (50_000, 300), (10_000, 50)];
+const RATES: [(u32, u32); 3] = [(5_000, 100), (100_000, 300), (10_000, 50)];
 /// While every try meets a busy hop, an edge counts this many times.
 const BUSY_PRICE: u32 = 64;
 /// About how many of the last tries that is judged by.

@@ -100,7 +100,10 @@ impl Finder {
 
     pub fn report(&mut self, now: Time, path: &Path, outcome: Outcome) {
         match outcome {
-            Outcome::Delivered { took, .. } => self.effort.note_load(took > self.patience()),
+            // Among stallers, a search is what gets a payment through, however late other deliveries are.
+            Outcome::Delivered { took, .. } => {
+                self.effort.note_load(took > self.patience() && !self.view.reputation.is_wary(now))
+            }
             Outcome::Refused { kind, .. } => self.effort.note_load(kind == Refusal::Busy),
             Outcome::Overdue | Outcome::TimedOut { .. } | Outcome::Short => {}
         }

@@ -23,6 +23,9 @@ const LINK_REFUSAL: Cost = 4 * HOP_PRICE;
 /// About half a second.
 const REFUSAL_HALF_LIFE: HalfLife = HalfLife(19);
 
+/// About eight seconds, for the same toll on a node that may be sitting on a bundle. Any delivery lifts it.
+const OVERDUE_HALF_LIFE: HalfLife = HalfLife(23);
+
 /// The toll on a node that takes all the blame for a stall or a short delivery.
 const HARM: Cost = 20 * HOP_PRICE;
 /// The same for a refusal, which may be a lie about who refused, or the end of a false route.
@@ -65,6 +68,7 @@ pub(super) struct Reputation {
 #[derive(Default)]
 struct Record {
     refusals: Fading,
+    overdue: Fading,
     /// Refusals on the links that leave this node.
     links: Vec<(NodeIndex, Fading)>,
     harm: Fading,
@@ -115,6 +119,12 @@ impl Record {
         (unproven + self.harm.get(now, self.half_life()) + self.suspected.map_or(0, |_| UNPROVEN)).into()
     }
 
+    fn toll(&self, now: Time) -> Cost {
+        self.refusals.get(now, REFUSAL_HALF_LIFE)
+            + self.overdue.get(now, OVERDUE_HALF_LIFE)
+            + self.harm.get(now, self.half_life())
+    }
+
     fn has_delivered_after(&self, time: Time) -> bool {
         self.delivered_at.is_some_and(|at| at > time)
     }
@@ -150,22 +160,18 @@ impl Reputation {
 
     /// The toll for leaving `from` on its link to `to`.
     pub fn toll(&self, now: Time, from: NodeIndex, to: NodeIndex) -> Cost {
-        let unproven = if now < self.wary_until { UNPROVEN } else { 0 };
+        let unproven = if self.is_wary(now) { UNPROVEN } else { 0 };
         let Some(record) = &self.records[from as usize] else { return unproven };
         let link = record.links.iter().find(|(peer, _)| *peer == to);
         let toll = record.delivered_at.filter(|_| record.suspected.is_none()).map_or(unproven, |_| 0)
-            + record.refusals.get(now, REFUSAL_HALF_LIFE)
-            + record.harm.get(now, record.half_life())
+            + record.toll(now)
             + link.map_or(0, |(_, refusals)| refusals.get(now, REFUSAL_HALF_LIFE));
         if toll < LEAST_TOLL { 0 } else { toll }
     }
 
     /// Whether nothing of weight is held against the node itself.
     pub fn is_reliable(&self, now: Time, node: NodeIndex) -> bool {
-        let toll = |record: &Record| {
-            record.refusals.get(now, REFUSAL_HALF_LIFE) + record.harm.get(now, record.half_life())
-        };
-        self.records[node as usize].as_deref().map_or(0, toll) < REFUSAL_HARM
+        self.records[node as usize].as_ref().is_none_or(|record| record.toll(now) < REFUSAL_HARM)
     }
 
     pub fn patience(&self) -> Duration {
@@ -176,9 +182,13 @@ impl Reputation {
         SLOW.max(self.usual_delay.unwrap_or_default() * 8)
     }
 
+    pub fn is_wary(&self, now: Time) -> bool {
+        now < self.wary_until
+    }
+
     /// If not, no path is doubtful.
     pub fn has_doubts(&self, now: Time) -> bool {
-        self.suspects > 0 || now < self.wary_until
+        self.suspects > 0 || self.is_wary(now)
     }
 
     /// Whether a path should be probed before it carries value. `nodes` is as for [`Reputation::learn`].
@@ -188,7 +198,7 @@ impl Reputation {
             |node| record(node).is_some_and(|record| record.has_delivered_after(now - PROOF_LASTS));
         let relays = nodes.get(1..nodes.len() - 1).unwrap_or_default();
         nodes.iter().filter_map(record).any(|record| record.suspected.is_some())
-            || (now < self.wary_until && !relays.iter().all(is_proven))
+            || (self.is_wary(now) && !relays.iter().all(is_proven))
     }
 
     /// `nodes` is this node and then each step's, so that an outcome's `by` is a place in it.
@@ -222,7 +232,7 @@ impl Reputation {
         // However slow, or a path that is merely long would never carry value.
         for node in nodes {
             let record = self.record(*node);
-            record.delivered_at = Some(now);
+            (record.delivered_at, record.overdue) = (Some(now), Fading::default());
             self.suspects -= usize::from(record.suspected.take().is_some());
         }
         if shortfall > FAIR_SHORTFALL {
@@ -248,7 +258,7 @@ impl Reputation {
         for node in others() {
             let record = self.record(node);
             if !record.has_delivered_after(since) && (longest.is_none() || suspected(record).is_some()) {
-                record.refusals.refuse(now, NODE_REFUSAL);
+                record.overdue = Fading { toll: NODE_REFUSAL, at: now };
                 record.deliveries /= 2;
                 let is_new = record.suspected.is_none();
                 record.suspected.get_or_insert(now);
