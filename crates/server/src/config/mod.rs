@@ -135,7 +135,7 @@ impl ProcessConfig {
     }
 
     pub const fn default_longest_round_ms() -> u8 {
-        20
+        40
     }
 }
 

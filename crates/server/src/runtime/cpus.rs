@@ -20,12 +20,13 @@ fn allowed_cpus() -> Option<fn(usize) -> bool> {
     None
 }
 
-/// The format is that of proc_stat(5), whose columns after the eighth count some time twice.
+/// The format is that of proc_stat(5), whose columns after the eighth count some time twice. The eighth is time that
+/// the host took. Fewer rounds would not bring that back, so it counts for neither side.
 fn add_up(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Ticks {
     let mut sum = Ticks::default();
     for (cpu, columns) in stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' ')) {
         if cpu.parse().is_ok_and(&is_allowed) {
-            let ticks = || columns.split(' ').take(8).filter_map(|column| column.parse::<u64>().ok());
+            let ticks = || columns.split(' ').take(7).filter_map(|column| column.parse::<u64>().ok());
             sum.idle += ticks().nth(3).unwrap_or(0);
             sum.all += ticks().sum::<u64>();
         }
@@ -41,7 +42,7 @@ mod tests {
     fn only_the_cpus_that_the_process_may_use_count() {
         let stat =
             "cpu  91 0 5 103 1 0 0 2 7 0\ncpu0 1 0 0 100 0 0 0 0 0 0\ncpu1 90 0 5 3 1 0 0 2 7 0\nctxt 9\n";
-        assert_eq!(add_up(stat, |cpu| cpu == 1), Ticks { idle: 3, all: 101 });
-        assert_eq!(add_up(stat, |_| true), Ticks { idle: 103, all: 202 });
+        assert_eq!(add_up(stat, |cpu| cpu == 1), Ticks { idle: 3, all: 99 });
+        assert_eq!(add_up(stat, |_| true), Ticks { idle: 103, all: 200 });
     }
 }

@@ -25,7 +25,7 @@ pub struct Ticks {
 }
 
 impl Crowding {
-    /// The share of the CPUs' time that lately went to work, to waiting for a disk, or to the host. It is 0 on a
+    /// The share of the CPUs' time that lately went to work, or to waiting for a disk. It is 0 on a
     /// system that does not say. Call it once a round.
     pub fn share(&mut self, now: Time, read: impl FnOnce() -> Option<Ticks>) -> f64 {
         self.rounds += 1;

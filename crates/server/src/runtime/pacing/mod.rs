@@ -23,10 +23,13 @@ pub const MIRROR_ROUND: Duration = Duration::from_millis(1);
 const EARLY_COMMIT: Duration = Duration::from_millis(4);
 /// On a crowded machine, rounds are this far apart, over the square root of the inputs a second.
 const SPACING: Duration = Duration::from_millis(450);
-/// The share of its cores at which a machine is crowded. Spacing goes by the square of its share over this one.
-const CROWDED: f64 = 0.6;
-/// Below this share, time on a core costs nobody anything.
-const QUIET: f64 = 0.15;
+/// This is added to that rate, so that a quiet process does not wait long for inputs that are not coming.
+const BASE_INPUTS_PER_S: f64 = 200.0;
+/// The share of its cores at which a machine is crowded.
+const CROWDED: f64 = 0.65;
+/// Spacing goes by this power of the machine's share over that one. A wait buys little until cores run short, and
+/// then a great deal: see `journal/rounds.md`.
+const STEEPNESS: i32 = 6;
 /// Rounds that take under one part in this many of the time are not worth spacing.
 const SHARE: u32 = 200;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
@@ -37,8 +40,6 @@ const SAVED: Duration = Duration::from_millis(50);
 const PER_WAIT: u32 = 32;
 /// A machine that is busy but keeps up has waits of up to this long.
 const FAIR_WAIT: Duration = Duration::from_micros(500);
-/// That spacing is at most this many times the setting.
-const MAX_STARVED: u32 = 2;
 /// The wait is an average of about this many samples, each cut to the length below, so one stall changes little.
 const RECENT: u32 = 16;
 const LONGEST_SAMPLE: Duration = Duration::from_millis(5);
@@ -61,7 +62,7 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// No round is held back further than `longest` from the start of the one before, unless cores are short.
+    /// No round is held back further than `longest` from the start of the one before.
     pub fn new(longest: Duration) -> Self {
         let (wait, paused_at, began, committed_at, crowding, inputs, paid_at) = Default::default();
         Self { longest, wait, paused_at, began, committed_at, crowding, inputs, paid_at }
@@ -105,12 +106,13 @@ impl Pace {
     }
 
     fn pause(&mut self, now: Time, crowding: f64) -> Duration {
-        let stretch = if crowding < QUIET { 0.0 } else { crowding / CROWDED };
-        let spacing = SPACING.mul_f64(stretch.powi(2) / self.inputs.per_second(now).max(1.0).sqrt());
+        let stretch = crowding / CROWDED;
+        let inputs_per_s = BASE_INPUTS_PER_S + self.inputs.per_second(now);
+        let spacing = SPACING.mul_f64(stretch.powi(STEEPNESS) / inputs_per_s.sqrt());
         let cost = spacing.min(now.since(self.began) * SHARE).min(self.longest);
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
-        let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MAX_STARVED);
+        let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest);
         self.paid_at.max(self.began + starved.mul_f64(stretch.min(1.0))).since(now)
     }
 
@@ -164,19 +166,19 @@ mod tests {
     }
 
     #[test]
-    fn four_times_the_traffic_halves_the_spacing() {
-        assert_eq!([900.0, 3_600.0].map(|rate| spacing_ms(rate, CROWDED)), [15.0, 7.5]);
+    fn a_busier_process_gets_shorter_rounds() {
+        assert_eq!([700.0, 3_400.0].map(|rate| spacing_ms(rate, CROWDED)), [15.0, 7.5]);
     }
 
     #[test]
     fn a_quiet_machine_holds_no_round_back() {
-        assert_eq!([0.1, 0.2, 0.6].map(|crowding| spacing_ms(2_500.0, crowding)), [0.5, 1.0, 9.0]);
-        assert_eq!(pauses(Duration::from_micros(200), 1, 0.1)[999], Duration::ZERO);
+        assert_eq!([0.3, 0.5, 0.65].map(|crowding| spacing_ms(2_300.0, crowding)), [0.5, 2.0, 9.0]);
+        assert_eq!(pauses(Duration::from_micros(200), 1, 0.25)[999], Duration::ZERO);
     }
 
     #[test]
     fn even_the_lightest_rounds_go_further_apart_while_the_process_waits_for_a_core() {
-        let (mut pace, mut now) = (Pace::new(Duration::from_millis(10)), Time(0));
+        let (mut pace, mut now) = (Pace::new(Duration::from_millis(20)), Time(0));
         let mut spacing_ms = |late| {
             let round = |_| {
                 pace.woke_late(Duration::from_micros(late));
