@@ -12,14 +12,15 @@ from pathlib import Path
 from doctor import catches_doctored_records
 from evidence import Evidence
 from machine import Machine
-from plan import Plan
+from plan import PLAIN, STANDBYS, TRIALS, UPGRADE, Plan
+from programs import Programs
 from record import Record, read_events
 from run import Load, Run
 from trials import TRIAL_NODES, Trials
 from verdict import judge
 
 FIRST_PORT = 9000
-PORTS_PER_NODE = 25
+PORTS_PER_NODE = 50
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -27,6 +28,9 @@ def _parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="drive a network; on one machine, check it too")
     run.add_argument("--tallow", type=Path, default=Path("target/release/tallow"))
+    forms = run.add_mutually_exclusive_group()
+    forms.add_argument("--upgrade-from", type=Path, help="an older program to begin with")
+    forms.add_argument("--standbys", action="store_true", help="give every hub and honest node a standby")
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--nodes", type=int, default=8, help="honest nodes, 6 or more")
     run.add_argument("--seconds", type=float, default=60, help="of traffic and faults")
@@ -68,18 +72,22 @@ def _hosts(options: argparse.Namespace) -> list[str]:
 
 def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     record = Record(path)
-    network = {"seed": options.seed, "nodes": options.nodes, "hosts": _hosts(options)}
+    form = UPGRADE if options.upgrade_from else STANDBYS if options.standbys else PLAIN
+    network = {"seed": options.seed, "nodes": options.nodes, "hosts": _hosts(options), "form": form}
     if any(not network.items() <= start.items() for start in record.earlier_of("start")):
         sys.exit(f"{path} is the record of another run")
     if not record.earlier and (root / "operator.key").exists():
         sys.exit(f"{root} holds the books of another run")
     record.add("start", index=options.index, **network)
-    machine = Machine(Plan(**network), options.index, options.tallow.resolve(), root, record)
+    programs = Programs(options.tallow.resolve())
+    if form == UPGRADE and not record.earlier_of("upgrade"):
+        programs.old = options.upgrade_from.resolve()
+    machine = Machine(Plan(**network), options.index, programs, root, record)
     asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap)).run())
-    if options.index == 0:
+    if options.index == 0 and form == PLAIN:
         shutil.rmtree(root / "trials", ignore_errors=True)
-        plan = Plan(options.seed, TRIAL_NODES, _loopback(TRIAL_NODES))
-        asyncio.run(Trials(Machine(plan, 0, options.tallow.resolve(), root / "trials", record)).run())
+        plan = Plan(options.seed, TRIAL_NODES, _loopback(TRIAL_NODES), TRIALS)
+        asyncio.run(Trials(Machine(plan, 0, programs, root / "trials", record)).run())
 
 
 def _check(paths: list[Path], doctor: bool) -> bool:

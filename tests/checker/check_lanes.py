@@ -89,6 +89,22 @@ def a_peer_can_never_take_more_than_the_hold(evidence: Evidence) -> Iterator[str
                 break
 
 
+def capital_at_risk(evidence: Evidence) -> Iterator[tuple[Node, str, float, Decimal]]:
+    """At each sample of a hub, what all peers of a node with a capital could take beyond their due."""
+    series, exposed = holds(evidence), defaultdict[tuple[Node, str, float], Decimal](Decimal)
+    for lane in lanes(evidence):
+        for when, hold in series[lane.node.key.public, lane.peer.key.public, lane.method] if lane.node.capital else []:
+            exposure = hold["funded"] - hold["released"] - lane.owed_after(when)
+            exposed[lane.node, lane.method, when] += max(exposure, Decimal(0))
+    return ((*name, amount) for name, amount in exposed.items())
+
+
+def all_peers_together_can_never_take_more_than_the_capital(evidence: Evidence) -> Iterator[str]:
+    for node, method, when, amount in capital_at_risk(evidence):
+        if amount > node.capital[method]:
+            yield f"{node.name} exposed {amount} {method} at {when}, over its capital of {node.capital[method]}"
+
+
 def a_peer_never_runs_up_a_debt(evidence: Evidence) -> Iterator[str]:
     for lane in lanes(evidence):
         for sample in lane.samples:

@@ -4,14 +4,14 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from decimal import Decimal
 
-from evidence import ZERO, Evidence, decimals
+from evidence import ZERO, Case, Evidence, decimals
 from plan import (
-    ACCOUNT,
+    ACCOUNTS,
     CENT,
     LOSS_BUDGET,
     METHODS,
-    NOBODY,
     POSITION_LIMIT,
+    STEADY,
     USD_PRICE,
     Node,
     asset_of,
@@ -24,86 +24,122 @@ def _total(rows: Iterable[Event], field: str = "amount") -> Decimal:
     return sum((Decimal(row[field]) for row in rows), ZERO)
 
 
-def _deposits(evidence: Evidence, node: Node, method: str, memo: str = ACCOUNT) -> list[Event]:
-    return [p for p in evidence.postings(node.key.public, method) if p["memo"] == memo]
-
-
-def _deposits_asked(evidence: Evidence, node: Node, method: str, memo: str) -> list[Event]:
-    bodies = [case.body for case in evidence.cases_of("deposit") if case.node is node]
-    return [body for body in bodies if (body["method"], body["memo"]) == (method, memo)]
-
-
-def _payouts(evidence: Evidence, node: Node, method: str) -> list[Event]:
-    return [p for p in evidence.postings(node.wallet.public, method) if p["from"]]
-
-
-def _balance(evidence: Evidence, node: Node, method: str) -> Decimal:
-    rows = [r for r in evidence.books[node.name]["balances"] if r["method"] == method]
+def _balance(evidence: Evidence, node: Node, method: str, account: str) -> Decimal:
+    rows = [r for r in evidence.account(node.name, account)["balances"] if r["method"] == method]
     return _total(rows, "balance") - _total(rows, "overdrawn")
 
 
-def _accounts(evidence: Evidence) -> Iterator[tuple[Node, str]]:
+def _methods(evidence: Evidence) -> Iterator[tuple[Node, str]]:
     return ((node, method) for node in evidence.plan.honest for method in METHODS)
 
 
+def _tally(rows: Iterable[Event]) -> Counter[tuple[Decimal, str | None]]:
+    return Counter((Decimal(row["amount"]), row.get("memo")) for row in rows)
+
+
 def _mismatch(ours: Iterable[Event], theirs: Iterable[Event]) -> dict[str, int]:
-    """How many more times each amount is in `theirs` than in `ours`."""
-    counts = Counter(Decimal(row["amount"]) for row in theirs)
-    counts.subtract(Decimal(row["amount"]) for row in ours)
-    return {str(amount): count for amount, count in counts.items() if count}
+    """How many more times each amount and memo is in `theirs` than in `ours`."""
+    counts = _tally(theirs)
+    counts.subtract(_tally(ours))
+    return {f"{amount} for {memo}": count for (amount, memo), count in counts.items() if count}
+
+
+def _orders(evidence: Evidence, kind: str, node: Node, method: str) -> list[Case]:
+    return [case for case in evidence.cases_of(kind) if case.node is node and case.body["method"] == method]
+
+
+def _credits(evidence: Evidence, node: Node, method: str, account: str) -> list[Event]:
+    return [credit for credit in evidence.history(node.name, "credit", account) if credit["method"] == method]
+
+
+def _arrivals(evidence: Evidence, node: Node, method: str) -> list[Event]:
+    """What the hub says came in with a memo. Each has the `key` of its credit, and whether one was `made`."""
+    made = {credit["key"] for account in ACCOUNTS for credit in _credits(evidence, node, method, account)}
+    lines = [line for line in evidence.postings(node.key.public, method) if line["to"] == node.key.public]
+    keyed = (line | {"key": f"{hub_of(method)}/{line['number']}"} for line in lines if line["memo"])
+    return [line | {"made": line["key"] in made} for line in keyed]
+
+
+def _paid_out(evidence: Evidence, node: Node, method: str) -> list[Case]:
+    return [case for case in _orders(evidence, "payout", node, method) if case.last_state == "paid"]
 
 
 def a_deposit_is_credited_once(evidence: Evidence) -> Iterator[str]:
-    for node, method in _accounts(evidence):
-        asked = _deposits_asked(evidence, node, method, ACCOUNT)
-        credits = [c for c in evidence.history(node.name, "credit") if c["method"] == method]
-        for where, rows in (
-            ("hub", _deposits(evidence, node, method)),
-            ("node", credits),
-        ):
-            if wrong := _mismatch(asked, rows):
-                yield f"deposits of {method} for {node.name}: the {where} is out by {wrong}"
+    """Each credit is one line of the hub's statement, and goes to the account that the line names."""
+    for node, method in _methods(evidence):
+        arrivals = _arrivals(evidence, node, method)
+        asked = [case.body for case in _orders(evidence, "deposit", node, method)]
+        if wrong := _mismatch(asked, (line for line in arrivals if line["from"] == evidence.plan.operator.public)):
+            yield f"deposits of {method} at {node.name}: the hub is out by {wrong}"
+        for account in ACCOUNTS:
+            lines = [line for line in arrivals if line["memo"] == account and (line["made"] or account in STEADY)]
+            due = Counter((line["key"], line["amount"]) for line in lines)
+            made = Counter((c["key"], Decimal(c["amount"])) for c in _credits(evidence, node, method, account))
+            if due != made:
+                yield f"{account} at {node.name} lacks the credits {list(due - made)}, and has extra {list(made - due)}"
 
 
-def a_deposit_for_nobody_goes_back_once(evidence: Evidence) -> Iterator[str]:
-    """The hub's operator sent each. Refunds may be added up, but never split."""
-    for node, method in _accounts(evidence):
-        asked = _deposits_asked(evidence, node, method, NOBODY)
-        if wrong := _mismatch(asked, _deposits(evidence, node, method, NOBODY)):
-            yield f"deposits of {method} for nobody at {node.name}: the hub is out by {wrong}"
+def the_deposit_command_tells_the_truth(evidence: Evidence) -> Iterator[str]:
+    for node, method in _methods(evidence):
+        lines = [line for line in _arrivals(evidence, node, method) if line["from"] == evidence.plan.operator.public]
+        cases = _orders(evidence, "deposit", node, method)
+        for state, made in (("credited", True), ("returned", False)):
+            told = _tally(case.body for case in cases if any(e["answer"]["state"] == state for e in case.accepted))
+            if wrong := told - _tally(line for line in lines if line["made"] == made):
+                yield f"deposits of {method} at {node.name} were said to be {state}, and were not: {list(wrong)}"
+
+
+def what_is_not_credited_goes_back_once(evidence: Evidence) -> Iterator[str]:
+    """It was for no account, a closed one or a full one. Refunds may be added up, but never split."""
+    senders = [evidence.plan.operator, *(node.key for node in evidence.plan.honest)]
+    for node, method in _methods(evidence):
+        due = [line for line in _arrivals(evidence, node, method) if not line["made"]]
         lines = evidence.postings(node.key.public, method)
-        refunds = [line for line in lines if line["to"] == evidence.plan.operator.public]
-        if _total(refunds) != _total(asked) or len(refunds) > len(asked):
-            yield f"refunds of {method} by {node.name} are out by {_mismatch(asked, refunds)}"
-        if any(refund["memo"] for refund in refunds):
-            yield f"a refund of {method} by {node.name} has a memo, so a node could send it back"
+        out = [line for line in lines if line["from"] == node.key.public and not line["memo"]]
+        for sender in senders:
+            owed = [line for line in due if line["from"] == sender.public]
+            refunds = [line for line in out if line["to"] == sender.public]
+            if _total(refunds) != _total(owed) or len(refunds) > len(owed):
+                yield f"{node.name} owed '{sender.label}' {_total(owed)} {method}, and sent back {_total(refunds)}"
 
 
 def a_payout_is_paid_once(evidence: Evidence) -> Iterator[str]:
-    for node, method in _accounts(evidence):
-        paid = [
-            case.body
-            for case in evidence.cases_of("payout")
-            if case.node is node and case.body["method"] == method
-            if case.result and case.result["state"] == "paid"
-        ]
-        if wrong := _mismatch(paid, _payouts(evidence, node, method)):
+    for node, method in _methods(evidence):
+        paid = [case.body for case in _paid_out(evidence, node, method) if "memo" not in case.body]
+        lines = [line for line in evidence.postings(node.wallet.public, method) if line["from"]]
+        if wrong := _mismatch(paid, lines):
             yield f"payouts of {method} by {node.name}: the hub is out by {wrong}"
 
 
+def a_payout_with_a_memo_is_credited_or_returned(evidence: Evidence) -> Iterator[str]:
+    """It ends as paid just if the other node credited it, and as returned just if that sent it back."""
+    for node, method in _methods(evidence):
+        arrivals = _arrivals(evidence, node, method)
+        for payer in evidence.plan.honest:
+            cases = [case for case in _orders(evidence, "payout", payer, method) if case.body["to"] == node.key.public]
+            for state, made in (("paid", True), ("returned", False)):
+                told = [case.body for case in cases if case.last_state == state]
+                lines = [line for line in arrivals if line["from"] == payer.key.public and line["made"] == made]
+                if wrong := _mismatch(told, lines):
+                    yield f"payouts of {method} from {payer.name} to {node.name} that are {state} are out by {wrong}"
+
+
 def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
-    """Deposits and receipts, less what was said to be sent, are in the wallet or the balance."""
-    for node, method in _accounts(evidence):
-        sent = [r for c, r in evidence.payments() if (c.node, c.node.home) == (node, method)]
-        received = [r for r in evidence.history(node.name, "received") if r["method"] == method]
-        due = _total(_deposits(evidence, node, method))
-        due += _total(received, "delivered") - _total(sent, "sent")
-        has = _total(_payouts(evidence, node, method)) + _balance(evidence, node, method)
-        if has != due:
-            yield f"the customer of {node.name} has {has} {method}, and is due {due}"
-    for name, books in evidence.books.items():
-        if _total(books["balances"], "reserved") or _total(books["balances"], "overdrawn"):
-            yield f"the customer of {name} ends with {books['balances']}"
+    """Each account's credits and receipts, less what it was told it had sent, are paid out or in its balance."""
+    for node, method in _methods(evidence):
+        payments = [(case, result) for case, result in evidence.payments() if (case.node, node.home) == (node, method)]
+        for account in ACCOUNTS:
+            sent = [result for case, result in payments if case.order["account"] == account]
+            received = [r for r in evidence.history(node.name, "received", account) if r["method"] == method]
+            due = _total(_credits(evidence, node, method, account))
+            due += _total(received, "delivered") - _total(sent, "sent")
+            has = _total(case.body for case in _paid_out(evidence, node, method) if case.order["account"] == account)
+            if (has := has + _balance(evidence, node, method, account)) != due:
+                yield f"{account} at {node.name} has {has} {method}, and is due {due}"
+    for name, account in evidence.accounts():
+        balances = evidence.account(name, account)["balances"]
+        if _total(balances, "reserved") or _total(balances, "overdrawn"):
+            yield f"{account} at {name} ends with {balances}"
 
 
 def hubs_conserve_money(evidence: Evidence) -> Iterator[str]:
@@ -128,13 +164,14 @@ def hubs_conserve_money(evidence: Evidence) -> Iterator[str]:
 def _margin(evidence: Evidence, node: Node, method: str) -> Decimal:
     """What a node has gained, were each of its lanes settled for exactly what it counted."""
     lanes = [lane for lane in evidence.books[node.name]["lanes"] if lane["method"] == method]
-    customer = _total(_payouts(evidence, node, method)) + _balance(evidence, node, method)
-    customer -= _total(_deposits(evidence, node, method))
-    return _total(lanes, "earned") - _total(lanes, "owed") - customer
+    customers = _total(case.body for case in _paid_out(evidence, node, method))
+    for account in ACCOUNTS:
+        customers += _balance(evidence, node, method, account) - _total(_credits(evidence, node, method, account))
+    return _total(lanes, "earned") - _total(lanes, "owed") - customers
 
 
 def nodes_lose_only_on_their_lanes(evidence: Evidence) -> Iterator[str]:
-    """Every packet that a node owes for was paid for, by a peer or by its customer."""
+    """Every packet that a node owes for was paid for, by a peer or by a customer."""
     for node in evidence.plan.honest:
         margins = {method: _margin(evidence, node, method) for method in METHODS}
         if node.maker:

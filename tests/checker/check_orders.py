@@ -4,10 +4,10 @@ from collections.abc import Iterator
 from decimal import Decimal
 
 from check_lanes import CLOCK_SLACK_S
-from customers import is_final, is_unknown
+from customers import SHUT, error_code, is_final, is_unknown, state_of, stated
 from evidence import Case, Evidence
-from orders import BILLIONTH, NO_ACCOUNT
-from plan import hub_of
+from orders import BILLIONTH, NO_ACCOUNT, order_id
+from plan import LEAVER, hub_of
 from record import Event
 from web import NO_ANSWER
 
@@ -48,9 +48,13 @@ def _asked_after(case: Case, earlier: list[Event]) -> list[Event]:
     return [e for e in case.answers if earlier and e["asked"] > earlier[0]["t"]]
 
 
-def _stated(result: Event) -> Event:
-    """A field that is null says the same as one that is left out."""
-    return {field: value for field, value in result.items() if value is not None}
+def _agree(case: Case, first: Event, other: Event) -> bool:
+    """Only a payout to another node may end twice: as paid, and then as returned."""
+    if case.order["type"] == "deposit":
+        return {first["state"], other["state"]} != {"credited", "returned"}
+    if case.order["type"] == "payout" and "memo" in case.body and case.last_state == "returned":
+        first, other = (result | {"state": None} for result in (first, other))
+    return stated(first) == stated(other)
 
 
 def a_key_has_one_result(evidence: Evidence) -> Iterator[str]:
@@ -59,19 +63,22 @@ def a_key_has_one_result(evidence: Evidence) -> Iterator[str]:
             yield f"{case.label} is in the history {len(case.entries)} times"
         finals = [e for e in case.accepted if is_final(e["answer"])]
         for other in [event["answer"] for event in finals] + case.entries:
-            if _stated(other) != _stated(case.result or {}):
+            if not _agree(case, case.result or {}, other):
                 yield f"{case.label} ended as {case.result}, and also as {other}"
         for event in _asked_after(case, case.accepted):
-            code = event["answer"].get("error", {}).get("code")
-            if code not in (None, "busy", "unavailable"):
+            code = error_code(event["answer"])
+            if code not in (None, "busy", "unavailable", *(SHUT if case.order["account"] == LEAVER else ())):
                 yield f"{case.label} was accepted, and later refused as {code}"
         for event in _asked_after(case, finals):
             if event["answer"].get("state") == "pending":
                 yield f"{case.label} ended, and was later pending again"
+        for event in _asked_after(case, [e for e in finals if state_of(e["answer"]) == "returned"]):
+            if event["answer"].get("state") == "paid":
+                yield f"{case.label} came back, and was later shown as paid"
     for event in evidence.of("reuse"):
         hostile = evidence.nodes[event["node"]].hostile
         if not hostile and event["status"] not in (409, 429, 503, NO_ANSWER):
-            yield f"another amount under the key {event['key']} got {event['status']}"
+            yield f"another amount under the key {event['id']} got {event['status']}"
 
 
 def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
@@ -79,9 +86,9 @@ def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
         unknown = any(is_unknown(event["answer"]) for event in case.answers)
         if not (case.accepted or unknown) and (case.entries or case.receipts):
             yield f"{case.label} was refused, and was made all the same"
-    for name in evidence.books:
-        for entry in evidence.history(name, "sent") + evidence.history(name, "payout"):
-            if entry.get("order", entry)["key"] not in evidence.cases:
+    for name, account in evidence.accounts():
+        for entry in evidence.history(name, "sent", account) + evidence.history(name, "payout", account):
+            if order_id(name, account, entry.get("order", entry)["key"]) not in evidence.cases:
                 yield f"{name} made {entry}, which nobody asked for"
 
 
@@ -90,7 +97,7 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
         amount, sent = Decimal(case.body["amount"]), Decimal(result["sent"])
         sound = {
             "complete": sent == amount,
-            "partial": 0 < sent < amount and case.body.get("mode") == "streamed",
+            "partial": 0 < sent < amount and "mode" in case.body,
             "failed": sent == 0 == Decimal(result["delivered"]),
         }
         explained = (result["state"] == "complete") == (result["failure"] is None)
@@ -117,8 +124,8 @@ def the_receiver_has_what_the_sender_was_told(evidence: Evidence) -> Iterator[st
         result = case.result or {"state": "refused", "delivered": 0}
         told = Decimal(result["delivered"])
         paid = [r for r in case.receipts if Decimal(r["delivered"])]
-        found = [(r["node"], r["method"], Decimal(r["delivered"])) for r in paid]
-        expected = [(case.order["receiver"], case.order["into"], told)] if told else []
+        found = [(r["node"], r["account"], r["method"], Decimal(r["delivered"])) for r in paid]
+        expected = [(case.order["receiver"], case.order["payee"], case.order["into"], told)] if told else []
         if found != expected:
             yield f"{case.label} is {result['state']} with {told}, but receipts are {found}"
 
@@ -126,8 +133,8 @@ def the_receiver_has_what_the_sender_was_told(evidence: Evidence) -> Iterator[st
 def payouts_are_paid_or_returned(evidence: Evidence) -> Iterator[str]:
     for case in evidence.cases_of("payout"):
         payable = case.body["to"] != NO_ACCOUNT.public
-        if case.result and (case.result["state"] == "paid") != payable:
-            yield f"{case.label} ended as {case.result}"
+        if case.result and "memo" not in case.body and (case.last_state == "paid") != payable:
+            yield f"{case.label} ended as {case.entries}"
 
 
 def the_network_recovers(evidence: Evidence) -> Iterator[str]:
@@ -137,6 +144,14 @@ def the_network_recovers(evidence: Evidence) -> Iterator[str]:
             yield f"after the faults, {case.label} got {case.answers[-1:]}"
     for event in evidence.of("stuck"):
         yield event["what"]
+
+
+def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
+    if not evidence.of("takeover"):
+        yield "no instance was lost"
+    for event in evidence.of("takeover"):
+        if not event["served"]:
+            yield f"nothing served for {event['seconds']:.0f} s without {event['lost']}"
 
 
 def _gave_up_early(evidence: Evidence, code: str) -> Iterator[tuple[Case, str]]:
@@ -152,7 +167,7 @@ def _gave_up_early(evidence: Evidence, code: str) -> Iterator[tuple[Case, str]]:
 
 def faults_never_make_a_receiver_unknown(evidence: Evidence) -> Iterator[str]:
     """Every honest receiver has lanes, so a node that knows of none must keep trying."""
-    return (what for _, what in _gave_up_early(evidence, "F02"))
+    return (what for case, what in _gave_up_early(evidence, "F02") if case.order["payee"] != LEAVER)
 
 
 def faults_never_make_a_maker_alone(evidence: Evidence) -> Iterator[str]:

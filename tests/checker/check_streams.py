@@ -3,8 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from customers import state_of
 from evidence import Evidence
+from plan import ACCOUNT
 from record import Event
+from streams import ending
 
 # So many ids are in order by chance once in 10^18 runs.
 ENOUGH_IDS = 20
@@ -20,11 +23,15 @@ def events_are_never_skipped_or_changed(evidence: Evidence) -> Iterator[str]:
     for batch in evidence.of("events"):
         followed[batch["node"], batch["life"]] += batch["events"]
     for name in evidence.books:
-        entries = evidence.history(name, "sent") + evidence.history(name, "payout")
-        due = Counter(entry.get("order", entry)["key"] for entry in entries)
+        entries = evidence.history(name, "sent", ACCOUNT) + evidence.history(name, "payout", ACCOUNT)
+        due = Counter(map(ending, entries))
         ended = Counter(event["ends"] for event in replays.get(name, []) if event["ends"])
-        if wrong := (due - ended) + (ended - due):
+        # One that its payee sent back was paid first.
+        paid = Counter(f"{e['key']} paid" for e in entries if e.get("memo") and state_of(e) == "returned")
+        if wrong := (due - ended) + (ended - due - paid):
             yield f"the stream and the history of {name} differ on {len(wrong)} orders, such as {min(wrong)}"
+        if any(event["account"] != ACCOUNT for event in replays.get(name, [])):
+            yield f"a customer's stream at {name} shows another account"
         if not any(node == name for node, _ in followed):
             yield f"the stream of {name} gave nothing during the run"
     for (name, _), events in followed.items():

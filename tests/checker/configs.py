@@ -4,7 +4,9 @@ import hashlib
 
 from keys import base32
 from plan import (
-    ACCOUNT,
+    ACCOUNTS,
+    CAPPED,
+    CEILING_STEP,
     LARGEST_PACKET,
     LOSS_BUDGET,
     METHODS,
@@ -24,28 +26,36 @@ def config_text(plan: Plan, process: Process) -> str:
     lines = ['key_file = "key"', 'data = "data"']
     lines.append(f'listen = "{process.host}:{process.port}"')
     if process.role == "mirror":
-        clients = [p.key.public for p in plan.processes if process in p.mirrors]
+        clients = sorted({p.key.public for p in plan.processes if process in p.mirrors})
         return "\n".join([*lines, f"clients = {clients}", ""])
     mirrors = [_endpoint(plan, process, mirror) for mirror in process.mirrors]
     lines = ["[process]", *lines]
     lines.append(f"mirrors = [{', '.join('{' + ', '.join(m) + '}' for m in mirrors)}]")
+    if process.pair:
+        lines.append(f"instance = {process.pair.index(process) + 1}")
     if isinstance(process, Node):
         lines += _node(plan, process)
     else:
+        if process.pair:
+            # For `tallow ledger`. Nodes announce none, so that their peers cannot pass by the proxies.
+            addresses = ",".join(f"{p.host}:{p.port}" for p in process.pair)
+            lines.append(f'public_address = "{addresses}"')
         lines += ["[hub]", f'operator = "{plan.operator.public}"', "[hub.assets]"]
-        lines += [f"{asset_of(m)} = 2" for m in METHODS if hub_of(m) == process.name]
+        lines += [f"{asset_of(m)} = 2" for m in METHODS if hub_of(m) == process.instances[0].name]
     return "\n".join([*lines, ""])
 
 
 def _endpoint(plan: Plan, dialler: Process, target: Process) -> list[str]:
-    port = plan.proxy_ports[dialler, target]
-    return [f'key = "{target.key.public}"', f'address = "127.0.0.1:{port}"']
+    addresses = ",".join(f"127.0.0.1:{plan.proxy_ports[dialler, instance]}" for instance in target.instances)
+    return [f'key = "{target.key.public}"', f'address = "{addresses}"']
 
 
 def _node(plan: Plan, node: Node) -> list[str]:
     lines = ["[api]", f'listen = "127.0.0.1:{node.api_port}"']
     lines.append(f'admin_token = "{node.token("admin")}"')
     lines.append(f'read_token = "{node.token("reader")}"')
+    if node.pair:
+        lines.append(f"other_urls = {[f'http://127.0.0.1:{port}' for port in node.api_ports if port != node.api_port]}")
     for hub in dict.fromkeys(map(hub_of, node.methods)):
         lines += [f"[node.hubs.{hub}]", *_endpoint(plan, node, plan.hubs[hub])]
     for peer in dict.fromkeys(peer for peer, _ in node.lanes):
@@ -58,7 +68,13 @@ def _node(plan: Plan, node: Node) -> list[str]:
             f'cap = "{cap}"',
             f'largest_packet = "{worth(LARGEST_PACKET, method)}"',
         ]
-    lines += _account(node, ACCOUNT) + _account(node, SINK)
+    if node.capital:
+        lines += ["[node.capital]", *(f'"{method}" = "{amount}"' for method, amount in node.capital.items())]
+    for name in ACCOUNTS:
+        lines += _account(node, name)
+        if name == CAPPED:
+            lines.append(f'ceiling = "{worth(CEILING_STEP, node.home)}"')
+    lines += _account(node, SINK)
     sink = f"{node.host}:{plan.sink_ports[node.machine]}"
     lines.append(f'interledger = {{ url = "http://{sink}/" }}')
     return lines + (_maker(node) if node.maker else [])

@@ -7,26 +7,46 @@ from decimal import Decimal
 
 from machine import Machine
 from orders import Orders
-from plan import ACCOUNT, CENT, NOBODY
+from plan import CENT, STEADY
 from record import Event
-from web import CUSTOMER, NO_ANSWER, RETRY_S, call, json_line
+from web import NO_ANSWER, RETRY_S, call, json_line, path_of
 
 TICK_S = 0.05
 LONGEST_PAUSE_S = 8
-REQUESTS = {
-    "payment": f"POST {CUSTOMER}/payments?wait_s=2",
-    "payout": f"POST {CUSTOMER}/payouts",
-}
+ROUTES = {"payment": "payments?wait_s=2", "payout": "payouts"}
+# What an account that is closed or frozen is told. Its customer asks until it may pay again.
+SHUT = ("unauthorized", "not_found", "account_frozen")
 UNKNOWN = {"error": {"code": "unavailable"}}
+
+
+def error_code(answer: Event) -> str | None:
+    return str(answer["error"]["code"]) if "error" in answer else None
+
+
+def state_of(result: Event) -> str:
+    """A returned payout's state is an object, which holds the cause."""
+    return str(result["state"] if isinstance(result["state"], str) else next(iter(result["state"])))
+
+
+def stated(value: object) -> object:
+    """Leaves out the fields that say nothing, since an older release lacks some of them."""
+    if not isinstance(value, dict):
+        return value
+    nothing = (("in_doubt", "0.00"), ("written_off", "0.00"))
+    return {field: stated(part) for field, part in value.items() if part is not None and (field, part) not in nothing}
 
 
 def is_unknown(answer: Event) -> bool:
     """Whether the request may or may not have been taken."""
-    return bool(answer.get("error", {}).get("code") == "unavailable")
+    return error_code(answer) == "unavailable"
 
 
 def is_final(answer: Event) -> bool:
-    return not is_unknown(answer) and answer.get("state") != "pending"
+    return error_code(answer) not in ("unavailable", *SHUT) and answer.get("state") != "pending"
+
+
+def _request(order: Event) -> str:
+    return f"POST {path_of(order['account'])}/{ROUTES[order['type']]}"
 
 
 class Customers:
@@ -41,9 +61,9 @@ class Customers:
     def resume(self) -> None:
         """Takes up the orders that had no final answer when the machine lost power."""
         record = self._machine.record
-        done = {e["key"] for e in record.earlier_of("answer") if is_final(e["answer"])}
+        done = {e["id"] for e in record.earlier_of("answer") if is_final(e["answer"])}
         for order in record.earlier_of("order"):
-            if order["body"]["key"] not in done:
+            if order["id"] not in done:
                 self._note(order, order["t"], UNKNOWN)
                 self._begin([order])
 
@@ -95,7 +115,7 @@ class Customers:
         if habit > 0.8:
             await asyncio.sleep(self._rng.uniform(0, 3))
             await self.until_final(order)
-        if habit > 0.95 and order["type"] != "deposit":
+        if habit > 0.95 and order["type"] != "deposit" and order["account"] in STEADY:
             await self._reuse_key(order)
 
     async def until_final(self, order: Event) -> Event:
@@ -109,20 +129,17 @@ class Customers:
     async def _ask(self, order: Event, patience: float = 5) -> Event:
         asked, node, body = time.time(), self._nodes[order["node"]], order["body"]
         if order["type"] == "deposit":
-            deposit = (node.key.public, body["amount"], body["method"], body["key"])
-            if body["memo"] == NOBODY:
-                await self._machine.ledger.deposit_for_nobody(*deposit)
-            else:
-                await self._machine.ledger.deposit(*deposit, "--customer", body["memo"])
-            return self._note(order, asked, {"state": "deposited"})
-        reply = await call(node, REQUESTS[order["type"]], body, ACCOUNT, patience)
+            deposit = (node.key.public, body["amount"], body["method"], order["id"])
+            return self._note(order, asked, {"state": await self._machine.ledger.deposit_for(body["memo"], *deposit)})
+        reply = await call(node, _request(order), body, order["account"], patience)
         answer = UNKNOWN if reply.status == NO_ANSWER else reply.json()
         return self._note(order, asked, answer)
 
     async def _batch(self, orders: list[Event]) -> None:
         asked, node = time.time(), self._nodes[orders[0]["node"]]
         lines = b"".join(json_line(order["body"]) for order in orders)
-        reply = await call(node, f"POST {CUSTOMER}/batches", lines, ACCOUNT)
+        account = orders[0]["account"]
+        reply = await call(node, f"POST {path_of(account)}/batches", lines, account)
         outcomes = reply.content.split(b"\n")[:-1] if reply.status == 200 else []
         unanswered = dict(enumerate(orders))
         for outcome in map(json.loads, outcomes):
@@ -137,10 +154,9 @@ class Customers:
         """Asks for a cent more under a key that is taken."""
         body = order["body"] | {"amount": Decimal(order["body"]["amount"]) + CENT}
         node = self._nodes[order["node"]]
-        reply = await call(node, REQUESTS[order["type"]], body, ACCOUNT)
-        self._machine.record.add("reuse", node=node.name, key=body["key"], status=reply.status)
+        reply = await call(node, _request(order), body, order["account"])
+        self._machine.record.add("reuse", node=node.name, id=order["id"], status=reply.status)
 
     def _note(self, order: Event, asked: float, answer: Event) -> Event:
-        key = order["body"]["key"]
-        self._machine.record.add("answer", key=key, asked=asked, answer=answer)
+        self._machine.record.add("answer", id=order["id"], asked=asked, answer=answer)
         return answer

@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable
 from decimal import Decimal
 
+import check_accounts
 import check_lanes
 import check_money
 import check_orders
@@ -12,7 +13,7 @@ import check_streams
 import check_trials
 from evidence import Case, Evidence
 from orders import BILLIONTH
-from plan import CENT, asset_of, hub_of
+from plan import ACCOUNT, CENT, LEAVER, NOBODY, PLAIN, SECOND, STANDBYS, UPGRADE, asset_of, hub_of
 from record import Event
 from slips import DONE, REFUSED
 from trials import DUST_ALLOWANCE
@@ -30,8 +31,8 @@ def _swap(evidence: Evidence) -> Case:
 
 
 def _receipt(evidence: Evidence, case: Case) -> tuple[list[Event], Event]:
-    history = evidence.books[case.order["receiver"]]["history"]
-    key = case.body["key"]
+    history = evidence.account(case.order["receiver"], case.order["payee"])["history"]
+    key = case.order["id"]
     return history, next(e for e in history if e.get("received", {}).get("memo") == key)
 
 
@@ -50,7 +51,7 @@ def a_payment_that_never_arrived(evidence: Evidence) -> Check:
 
 def a_payment_that_its_node_forgot(evidence: Evidence) -> Check:
     case = _swap(evidence)
-    evidence.books[case.node.name]["history"].remove({"sent": case.entries[0]})
+    evidence.account(case.node.name, case.order["account"])["history"].remove({"sent": case.entries[0]})
     return check_orders.nothing_confirmed_is_lost
 
 
@@ -62,7 +63,7 @@ def a_payment_that_arrived_twice(evidence: Evidence) -> Check:
 
 def a_payment_that_was_charged_twice(evidence: Evidence) -> Check:
     case = _swap(evidence)
-    rows = evidence.books[case.node.name]["balances"]
+    rows = evidence.account(case.node.name, case.order["account"])["balances"]
     row = next(row for row in rows if row["method"] == case.node.home)
     row["balance"] = str(Decimal(row["balance"]) - Decimal(case.body["amount"]))
     return check_money.customers_have_what_they_are_due
@@ -80,11 +81,16 @@ def a_swap_with_no_live_price(evidence: Evidence) -> Check:
     return check_prices.swaps_use_only_live_prices
 
 
-def a_loss_just_over_the_bound(evidence: Evidence) -> Check:
-    lane = next(lane for lane in check_lanes.lanes(evidence) if lane.peer.hostile)
+def _hold(evidence: Evidence, lane: check_lanes.Lane) -> Event:
     name = {"payer": lane.node.key.public, "payee": lane.peer.key.public}
     holds = evidence.ledgers[hub_of(lane.method)]["holds"]
-    hold = next(hold for n, hold in holds if n == name | {"asset": asset_of(lane.method)})
+    hold: Event = next(hold for n, hold in holds if n == name | {"asset": asset_of(lane.method)})
+    return hold
+
+
+def a_loss_just_over_the_bound(evidence: Evidence) -> Check:
+    lane = next(lane for lane in check_lanes.lanes(evidence) if lane.peer.hostile)
+    hold = _hold(evidence, lane)
     bound = sum(lane.node.limits(lane.peer, lane.method))
     hold["captured"] = str(Decimal(lane.samples[-1]["owed"]) + bound + BILLIONTH)
     return check_lanes.losses_stay_within_the_bound
@@ -119,13 +125,13 @@ def _refund(evidence: Evidence) -> tuple[list[Event], Event]:
 def a_deposit_for_nobody_that_was_kept(evidence: Evidence) -> Check:
     lines, refund = _refund(evidence)
     lines.remove(refund)
-    return check_money.a_deposit_for_nobody_goes_back_once
+    return check_money.what_is_not_credited_goes_back_once
 
 
 def a_refund_that_was_paid_twice(evidence: Evidence) -> Check:
     lines, refund = _refund(evidence)
     lines.append(refund)
-    return check_money.a_deposit_for_nobody_goes_back_once
+    return check_money.what_is_not_credited_goes_back_once
 
 
 def a_swap_on_the_word_of_one_maker(evidence: Evidence) -> Check:
@@ -199,6 +205,90 @@ def event_ids_that_count_up(evidence: Evidence) -> Check:
     return check_streams.event_ids_are_distinct_and_in_no_order
 
 
+def a_receipt_for_each_piece(evidence: Evidence) -> Check:
+    case = next(case for case, result in evidence.payments() if case.receipts and result["packets"] > 1)
+    history, receipt = _receipt(evidence, case)
+    total = Decimal(receipt["received"]["delivered"])
+    receipt["received"]["delivered"] = str(total - BILLIONTH)
+    history.append({"received": receipt["received"] | {"delivered": str(BILLIONTH)}})
+    return check_orders.the_receiver_has_what_the_sender_was_told
+
+
+def pieces_that_add_up_to_less_than_the_minimum(evidence: Evidence) -> Check:
+    case, result = next(
+        (case, result)
+        for case, result in evidence.payments()
+        if case.body.get("mode") == "auto" and case.receipts and result["state"] == "complete"
+    )
+    _deliver(evidence, case, Decimal(case.body.get("minimum") or result["minimum"]) - BILLIONTH)
+    return check_orders.the_minimum_holds
+
+
+def holds_just_over_the_capital(evidence: Evidence) -> Check:
+    """Each of them stays within its own limit."""
+    node = next(node for node in evidence.plan.honest if node.capital)
+    lanes = [lane for lane in check_lanes.lanes(evidence) if (lane.node, lane.method) == (node, node.home)]
+    left = node.capital[node.home] + BILLIONTH
+    for lane in lanes:
+        exposure = min(left, node.limits(lane.peer, lane.method)[0])
+        _hold(evidence, lane).update(funded=str(Decimal(lane.samples[-1]["owed"]) + exposure), released="0")
+        left -= exposure
+    return check_lanes.all_peers_together_can_never_take_more_than_the_capital
+
+
+def a_payment_that_reached_another_customer(evidence: Evidence) -> Check:
+    case = _swap(evidence)
+    history, receipt = _receipt(evidence, case)
+    history.remove(receipt)
+    other = SECOND if case.order["payee"] == ACCOUNT else ACCOUNT
+    evidence.account(case.order["receiver"], other)["history"].append(receipt)
+    return check_orders.the_receiver_has_what_the_sender_was_told
+
+
+def a_deposit_that_reached_another_customer(evidence: Evidence) -> Check:
+    node = evidence.plan.honest[0].name
+    history = evidence.account(node, ACCOUNT)["history"]
+    credit = next(entry for entry in history if "credit" in entry)
+    history.remove(credit)
+    evidence.account(node, SECOND)["history"].append(credit)
+    return check_money.a_deposit_is_credited_once
+
+
+def a_refund_that_was_reported_as_credited(evidence: Evidence) -> Check:
+    case = next(case for case in evidence.cases_of("deposit") if case.body["memo"] == NOBODY)
+    case.accepted[0]["answer"]["state"] = "credited"
+    return check_money.the_deposit_command_tells_the_truth
+
+
+def a_returned_payout_that_stayed_paid(evidence: Evidence) -> Check:
+    case = next(case for case in evidence.cases_of("payout") if case.body.get("memo") == NOBODY and case.entries)
+    case.entries[0]["state"] = "paid"
+    return check_money.a_payout_with_a_memo_is_credited_or_returned
+
+
+def a_balance_just_over_its_ceiling(evidence: Evidence) -> Check:
+    sample = evidence.of("capped")[-1]
+    sample["balance"] = str(Decimal(sample["ceiling"]) + BILLIONTH)
+    return check_accounts.a_ceiling_is_never_passed
+
+
+def a_payout_from_a_closed_account(evidence: Evidence) -> Check:
+    case = next(case for case in evidence.cases_of("payout") if case.order["account"] == LEAVER and case.accepted)
+    closed = {"node": case.node.name, "since": case.order["t"] - 1, "t": case.accepted[0]["t"] + 1}
+    evidence.of("closed").append(closed)
+    return check_accounts.a_closed_account_moves_no_money
+
+
+def another_customers_event(evidence: Evidence) -> Check:
+    evidence.of("replay")[-1]["events"][-1]["account"] = SECOND
+    return check_streams.events_are_never_skipped_or_changed
+
+
+def a_standby_that_stayed_one(evidence: Evidence) -> Check:
+    evidence.of("takeover")[-1]["served"] = False
+    return check_orders.a_standby_takes_over
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -212,24 +302,40 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_top_up_that_a_hub_forgot,
     a_deposit_for_nobody_that_was_kept,
     a_refund_that_was_paid_twice,
-    a_swap_on_the_word_of_one_maker,
     a_swap_given_up_while_makers_were_down,
-    dust_just_over_the_allowance,
-    a_start_on_two_old_copies,
     a_payment_confirmed_with_no_mirror,
-    a_stalled_node_that_said_it_was_busy,
-    a_backlog_that_arrived_twice,
-    a_lane_that_was_left_to_starve,
-    a_slip_that_passed,
     an_event_that_was_skipped,
     an_event_that_changed,
     event_ids_that_count_up,
+    a_receipt_for_each_piece,
+    pieces_that_add_up_to_less_than_the_minimum,
+    a_payment_that_reached_another_customer,
+    a_deposit_that_reached_another_customer,
+    a_refund_that_was_reported_as_credited,
+    a_returned_payout_that_stayed_paid,
+    a_balance_just_over_its_ceiling,
+    a_payout_from_a_closed_account,
+    another_customers_event,
 ]
+OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
+    PLAIN: [
+        holds_just_over_the_capital,
+        a_swap_on_the_word_of_one_maker,
+        dust_just_over_the_allowance,
+        a_start_on_two_old_copies,
+        a_stalled_node_that_said_it_was_busy,
+        a_backlog_that_arrived_twice,
+        a_lane_that_was_left_to_starve,
+        a_slip_that_passed,
+    ],
+    STANDBYS: [holds_just_over_the_capital, a_standby_that_stayed_one],
+    UPGRADE: [],
+}
 
 
 def catches_doctored_records(events: list[Event]) -> bool:
     text, caught = json.dumps(events), []
-    for doctor in DOCTORS:
+    for doctor in DOCTORS + OF_FORM[Evidence(events).plan.form]:
         copy = Evidence(json.loads(text))
         check = doctor(copy)
         caught.append(any(check(Evidence(copy.events()))))

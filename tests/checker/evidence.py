@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
 
-from customers import is_final
-from plan import Node, Plan, asset_of, hub_of
+from customers import is_final, state_of
+from orders import order_id
+from plan import ACCOUNTS, Node, Plan, asset_of, hub_of
 from record import Event
 
 ZERO = Decimal(0)
@@ -28,7 +29,7 @@ class Case:
 
     @property
     def label(self) -> str:
-        return f"{self.order['type']} {self.order['body']['key']} at {self.node.name}"
+        return f"{self.order['type']} {self.order['id']}"
 
     @property
     def accepted(self) -> list[Event]:
@@ -40,6 +41,11 @@ class Case:
         told = [e["answer"] for e in self.accepted if is_final(e["answer"])]
         return next(iter(told + self.entries), None)
 
+    @property
+    def last_state(self) -> str:
+        """A payout that was paid may come back, so this is by the history at the end."""
+        return state_of(self.entries[0]) if self.entries else "refused"
+
 
 class Evidence:
     def __init__(self, events: list[Event]) -> None:
@@ -47,7 +53,7 @@ class Evidence:
         for event in events:
             self._by_kind[event["kind"]].append(event)
         start = self.of("start")[0]
-        self.plan = Plan(start["seed"], start["nodes"], start["hosts"])
+        self.plan = Plan(start["seed"], start["nodes"], start["hosts"], start["form"])
         self.nodes = {node.name: node for node in self.plan.nodes}
         self.by_key = {node.key.public: node for node in self.plan.nodes}
         self.books = {event["node"]: event for event in self.of("books")}
@@ -62,24 +68,31 @@ class Evidence:
 
     def _cases(self) -> dict[str, Case]:
         cases = {
-            order["body"]["key"]: Case(order, self.nodes[order["node"]])
+            order["id"]: Case(order, self.nodes[order["node"]])
             for order in self.of("order")
             if not self.nodes[order["node"]].hostile
         }
         for event in self.of("answer"):
-            if case := cases.get(event["key"]):
+            if case := cases.get(event["id"]):
                 case.answers.append(event)
-        for name in self.books:
-            for entry in self.history(name, "sent") + self.history(name, "payout"):
-                if case := cases.get(entry.get("order", entry)["key"]):
+        for name, account in self.accounts():
+            for entry in self.history(name, "sent", account) + self.history(name, "payout", account):
+                if case := cases.get(order_id(name, account, entry.get("order", entry)["key"])):
                     case.entries.append(entry)
-            for receipt in self.history(name, "received"):
+            for receipt in self.history(name, "received", account):
                 if case := cases.get(receipt["memo"]):
-                    case.receipts.append(receipt | {"node": name})
+                    case.receipts.append(receipt | {"node": name, "account": account})
         return cases
 
-    def history(self, node: str, kind: str) -> list[Event]:
-        return [entry[kind] for entry in self.books[node]["history"] if kind in entry]
+    def accounts(self) -> list[tuple[str, str]]:
+        return [(node, account) for node in self.books for account in ACCOUNTS]
+
+    def account(self, node: str, account: str) -> Event:
+        """Its `history` and its `balances` at the end."""
+        return dict(self.books[node]["accounts"][account])
+
+    def history(self, node: str, kind: str, account: str) -> list[Event]:
+        return [entry[kind] for entry in self.account(node, account)["history"] if kind in entry]
 
     def cases_of(self, kind: str) -> list[Case]:
         return [case for case in self.cases.values() if case.order["type"] == kind]
@@ -91,10 +104,11 @@ class Evidence:
                 yield case, result
 
     def postings(self, owner: str, method: str) -> list[Event]:
-        """The lines of an account's statement, each with a `memo` and a decimal `amount`."""
+        """The lines of an account's statement, each with its `number`, a `memo` and a decimal `amount`."""
         lines = self.ledgers[hub_of(method)]["statements"].get(owner, [])
         return [
-            line["posting"] | {"memo": line["memo"], "amount": Decimal(line["posting"]["amount"])}
+            line["posting"]
+            | {"number": line["number"], "memo": line["memo"], "amount": Decimal(line["posting"]["amount"])}
             for line in lines
             if line["posting"]["asset"] == asset_of(method)
         ]

@@ -14,6 +14,7 @@ from hostile import Hostile
 from machine import Machine
 from market import Market
 from plan import CAPITAL, Family, Node, Process, asset_of, hub_of, worth
+from takeovers import Takeovers
 from web import RETRY_S, get
 
 LONG_FAULT_SHARE = 0.15
@@ -33,10 +34,11 @@ class Card:
     act: Callable[[Any, float], Awaitable[None]]
     spoils_a_copy: bool = False
     takes_mirrors: bool = False
+    takes_pair: bool = False
 
     def taken(self, target: Process) -> set[Process]:
         """The processes that no other fault may have meanwhile."""
-        return {target, *(target.mirrors if self.takes_mirrors else [])}
+        return {target, *(target.mirrors if self.takes_mirrors else []), *(target.pair if self.takes_pair else [])}
 
 
 class Faults:
@@ -69,8 +71,12 @@ class Faults:
                 act = functools.partial(self._bad_disk, disk)
                 cards.append(Card(f"{disk} disk {role}", fragile, act, True))
             if role != "mirror":
-                cards.append(Card(f"twin {role}", fragile, self._twin, True))
-                cards.append(Card(f"cut both mirrors of {role}", targets, self._cut_mirrors))
+                single = [p for p in targets if not p.pair]
+                cards.append(Card(f"twin {role}", [p for p in single if p in fragile], self._twin, True))
+                cards.append(Card(f"cut both mirrors of {role}", single, self._cut_mirrors))
+                firsts = [p for p in targets if p.pair[:1] == [p]]
+                acts = Takeovers(machine).acts().items()
+                cards += [Card(f"{name} {role}", firsts, loss, takes_pair=True) for name, loss in acts]
                 near = [p for p in targets if set(p.mirrors) <= set(machine.own)]
                 cards.append(Card(f"kill both mirrors of {role}", near, self._kill_mirrors, takes_mirrors=True))
         return [card for card in cards if card.targets]

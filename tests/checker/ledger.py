@@ -6,7 +6,8 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from plan import NOBODY, Process, asset_of, hub_of
+from plan import Process, asset_of, hub_of
+from programs import Programs
 from web import RETRY_S
 
 NEARLY_ALL = Decimal("0.9995")
@@ -14,29 +15,15 @@ REFUSED = 3
 
 
 class Ledger:
-    def __init__(self, binary: Path, root: Path) -> None:
-        self._binary, self._root = binary, root
+    def __init__(self, programs: Programs, root: Path) -> None:
+        self._programs, self._root = programs, root
 
     async def attempt(self, hub: str, *words: str, caller: Process | None = None) -> tuple[int, Any]:
         """Runs a command once, as `caller` or the operator. Gives its exit code and output."""
         key = f"{caller.name}/key" if caller else "operator.key"
-        child = await asyncio.create_subprocess_exec(
-            self._binary,
-            *("ledger", *words, "--json"),
-            f"--config={self._root / hub / 'tallow.toml'}",
-            f"--operator-key={self._root / key}",
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.PIPE,
-        )
-        try:
-            output, errors = await child.communicate()
-        except asyncio.CancelledError:
-            if child.returncode is None:
-                child.kill()
-            await child.wait()
-            raise
-        code = await child.wait()
-        return code, errors.decode() if code else json.loads(output)
+        files = f"--config={self._root / hub / 'tallow.toml'}", f"--operator-key={self._root / key}"
+        code, output = await self._programs.run("ledger", *words, "--json", *files)
+        return code, output if code else json.loads(output)
 
     async def insist(self, hub: str, *words: str) -> Any:
         """Repeats a command until it succeeds."""
@@ -46,17 +33,18 @@ class Ledger:
                 return output
             await asyncio.sleep(RETRY_S)
 
-    async def deposit(self, owner: str, amount: Decimal, method: str, key: str, *options: str) -> None:
-        words = ["deposit", owner, str(amount), asset_of(method), "--key", key]
-        await self.insist(hub_of(method), *words, *options)
+    async def deposit(self, owner: str, amount: Decimal, method: str, key: str) -> None:
+        await self.insist(hub_of(method), "deposit", owner, str(amount), asset_of(method), "--key", key)
 
-    async def deposit_for_nobody(self, owner: str, amount: Decimal, method: str, key: str) -> None:
-        """Repeats it until it is booked. The command then succeeds, or reports the return."""
-        words = ["deposit", owner, str(amount), asset_of(method), "--key", key, "--customer", NOBODY]
+    async def deposit_for(self, customer: str, owner: str, amount: Decimal, method: str, key: str) -> str:
+        """Repeats it until it is booked, and gives what the command says has become of it."""
+        words = ["deposit", owner, str(amount), asset_of(method), "--key", key, "--customer", customer]
         while True:
             code, output = await self.attempt(hub_of(method), *words)
-            if code == 0 or (code == REFUSED and "returned" in output):
-                return
+            if code == 0:
+                return "credited" if isinstance(output, dict) and output.get("state") == "credited" else "booked"
+            if code == REFUSED and "returned" in output:
+                return "returned"
             await asyncio.sleep(RETRY_S)
 
     async def drain(

@@ -9,12 +9,13 @@ from typing import Any
 from ledger import Ledger
 from plan import Plan
 from processes import Processes
+from programs import Programs
 from proxies import Proxies
 from record import Record
 
 
 class Machine:
-    def __init__(self, plan: Plan, index: int, binary: Path, root: Path, record: Record) -> None:
+    def __init__(self, plan: Plan, index: int, programs: Programs, root: Path, record: Record) -> None:
         self.plan, self.index, self.record = plan, index, record
         # Differs after a loss of power, so that no key or draw is made twice.
         self.life = f"m{index}r{len(record.earlier_of('start'))}"
@@ -22,9 +23,15 @@ class Machine:
         self.nodes = [node for node in plan.nodes if node.machine == index]
         self.honest = [node for node in self.nodes if not node.hostile]
         self.hubs = [hub.name for hub in plan.hubs.values() if hub.machine == index]
-        self.processes = Processes(binary, root, record)
+        self.programs = programs
+        self.processes = Processes(programs, root, record)
         self.proxies = Proxies(self.draws("noise"))
-        self.ledger = Ledger(binary, root)
+        self.ledger = Ledger(programs, root)
+
+    @property
+    def upgraded(self) -> bool:
+        """Whether clients may use what only this release has."""
+        return self.programs.old is None
 
     def draws(self, purpose: str) -> random.Random:
         return random.Random(f"{self.plan.seed} {self.life} {purpose}")

@@ -8,9 +8,9 @@ from urllib.parse import quote
 
 import streams
 from machine import Machine
-from plan import Node
+from plan import ACCOUNT, ACCOUNTS, Node
 from record import Event
-from web import CUSTOMER, NO_ANSWER, RETRY_S, call, get
+from web import CUSTOMER, NO_ANSWER, RETRY_S, call, get, path_of
 
 NODE_SAMPLE_S = 0.7
 HUB_SAMPLE_S = 1.5
@@ -75,6 +75,8 @@ async def try_wrong_tokens(machine: Machine, node: Node) -> None:
         ("customer", "GET /v1/peers", b""),
         ("reader", f"POST {CUSTOMER}/payments", payment),
         ("sink", f"POST {CUSTOMER}/payments", payment),
+        ("second", f"GET {CUSTOMER}/history", b""),
+        ("second", f"POST {CUSTOMER}/payouts", credit | {"to": node.wallet.public}),
         ("stranger", f"GET {CUSTOMER}", b""),
     ):
         while (status := (await call(node, request, body, holder)).status) in NOT_UP:
@@ -83,8 +85,8 @@ async def try_wrong_tokens(machine: Machine, node: Node) -> None:
         machine.record.add("trespass", what=what, let_in=status not in (401, 403))
 
 
-async def history(node: Node) -> AsyncIterator[Any]:
-    path = first = f"{CUSTOMER}/history?limit={PAGE}"
+async def history(node: Node, account: str = ACCOUNT) -> AsyncIterator[Any]:
+    path = first = f"{path_of(account)}/history?limit={PAGE}"
     while True:
         page = await get(node, path)
         for entry in page["entries"]:
@@ -95,14 +97,15 @@ async def history(node: Node) -> AsyncIterator[Any]:
 
 
 async def read_books(machine: Machine, node: Node) -> None:
-    entries = [entry async for entry in history(node)]
-    machine.record.add(
-        "books",
-        node=node.name,
-        history=entries,
-        balances=(await get(node, CUSTOMER))["balances"],
-        lanes=lane_rows(await get(node, "/v1/peers")),
-    )
+    accounts = {
+        name: {
+            "history": [entry async for entry in history(node, name)],
+            "balances": (await get(node, path_of(name)))["balances"],
+        }
+        for name in ACCOUNTS
+    }
+    machine.record.add("books", node=node.name, accounts=accounts, lanes=lane_rows(await get(node, "/v1/peers")))
+    entries = accounts[ACCOUNT]["history"]
     await machine.within(REPLAY_S, f"the replay of {node.name}'s events", streams.replay(machine, node, entries))
 
 

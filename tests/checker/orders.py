@@ -1,17 +1,26 @@
-"""Draws what customers ask for. An order has a `type`, a `node` and the `body` that is sent."""
+"""Draws what customers ask for. An order has an `id`, a `type`, a `node`, an `account` and the `body` that is sent."""
 
 import itertools
 import time
+from collections import defaultdict
+from collections.abc import Iterator
 from decimal import Decimal
 
 from keys import Key
 from machine import Machine
 from market import true_prices
-from plan import ACCOUNT, NOBODY, Node, worth
+from plan import ACCOUNT, CAPPED, LEAVER, NOBODY, SECOND, STEADY, Node, worth
 from record import Event
 
 BILLIONTH = Decimal("1e-9")
 NO_ACCOUNT = Key("a key that has no account at any hub")
+PAYERS = {ACCOUNT: 7, SECOND: 2, LEAVER: 1}
+PAYEES = {ACCOUNT: 6, SECOND: 2, CAPPED: 1, LEAVER: 1}
+MEMOS = {ACCOUNT: 1, SECOND: 1, CAPPED: 1, LEAVER: 1, NOBODY: 2}
+
+
+def order_id(node: str, account: str, key: str) -> str:
+    return f"{node}/{account}/{key}"
 
 
 def _zipf(nodes: list[Node]) -> dict[Node, float]:
@@ -21,9 +30,10 @@ def _zipf(nodes: list[Node]) -> dict[Node, float]:
 
 class Orders:
     def __init__(self, machine: Machine) -> None:
-        self._seed = machine.plan.seed
+        self._machine, self._seed = machine, machine.plan.seed
         self._rng = machine.draws("orders")
-        self._keys = (f"{machine.life}-{number}" for number in itertools.count())
+        # Each account counts by itself, so all of them use the same keys.
+        self._numbers: dict[tuple[Node, str], Iterator[int]] = defaultdict(itertools.count)
         nodes = machine.plan.nodes
         ranked = sorted(nodes, key=lambda node: node.key.public)
         self._senders = {n: p for n, p in _zipf(ranked).items() if n in machine.nodes}
@@ -36,66 +46,91 @@ class Orders:
     def _dollars(self, least: float, most: float) -> float:
         return float(least * (most / least) ** self._rng.random())
 
+    def _account(self, node: Node, weights: dict[str, int]) -> str:
+        if node.hostile:
+            return ACCOUNT
+        # The old release did not hold payments and deposits to these accounts' terms.
+        names = [name for name in weights if self._machine.upgraded or name not in (CAPPED, LEAVER)]
+        return self._rng.choices(names, [weights[name] for name in names])[0]
+
     def draw(self) -> list[Event]:
         """One order, or the payments of one batch."""
         node, kind = self._pick(self._senders), self._rng.random()
-        if kind < 0.01:
-            return [self.deposit(node, ACCOUNT)]
-        if kind > 0.99:
-            return [self.deposit(node, NOBODY)]
-        if kind < 0.05:
+        account = self._account(node, PAYERS)
+        if kind < 0.025:
+            return [self.deposit(node, self._account(node, MEMOS))]
+        if kind < 0.06:
             to = NO_ACCOUNT if self._rng.random() < 0.1 else node.wallet
             amount = worth(self._dollars(1, 200), node.home)
-            return [self.payout(node, amount, node.home, to)]
-        lines = self._rng.randint(2, 12) if kind < 0.12 else 1
-        return [self._payment(node) for _ in range(lines)]
+            return [self.payout(node, account, amount, node.home, to)]
+        if kind < 0.1 and self._machine.upgraded and not node.hostile:
+            return [self.payout_to_a_node(node, account, self._account(node, MEMOS))]
+        lines = self._rng.randint(2, 12) if kind > 0.93 else 1
+        return [self._payment(node, account) for _ in range(lines)]
 
-    def _order(self, kind: str, node: Node, body: Event) -> Event:
+    def _order(self, kind: str, node: Node, account: str, body: Event) -> Event:
+        key = f"{self._machine.life}-{next(self._numbers[node, account])}"
         return {
+            "id": order_id(node.name, account, key),
             "type": kind,
             "node": node.name,
-            "body": {"key": next(self._keys), **body},
+            "account": account,
+            "body": {"key": key, **body},
         }
 
     def deposit(self, node: Node, memo: str) -> Event:
-        amount = worth(self._dollars(1, 500), node.home)
-        return self._order("deposit", node, {"amount": amount, "method": node.home, "memo": memo})
+        amount = worth(self._dollars(1, 40 if memo == CAPPED else 500), node.home)
+        return self._order("deposit", node, memo, {"amount": amount, "method": node.home, "memo": memo})
 
-    def payout(self, node: Node, amount: Decimal, method: str, to: Key) -> Event:
+    def payout(self, node: Node, account: str, amount: Decimal, method: str, to: Key) -> Event:
         body = {"amount": amount, "method": method, "to": to.public}
-        return self._order("payout", node, body)
+        return self._order("payout", node, account, body)
+
+    def payout_to_a_node(self, node: Node, account: str, memo: str) -> Event:
+        others = [other for other in self._machine.plan.honest if other is not node and node.home in other.methods]
+        amount = worth(self._dollars(1, 100), node.home)
+        order = self.payout(node, account, amount, node.home, self._rng.choice(others).key)
+        order["body"]["memo"] = memo
+        return order
 
     def probe(self, node: Node, receiver: Node) -> Event:
         """An easy payment, which must arrive once every fault has ended."""
-        order = self._to(node, receiver, receiver.home, worth(1, node.home))
+        order = self._to(node, ACCOUNT, receiver, ACCOUNT, receiver.home, worth(1, node.home))
         order["body"]["minimum"] = worth(0.9, receiver.home)
         return order | {"probe": True}
 
-    def _to(self, node: Node, receiver: Node, into: str, amount: Decimal) -> Event:
-        to = into if receiver is node else receiver.address(ACCOUNT)
-        order = self._order("payment", node, {"to": to, "amount": amount})
+    def _to(self, node: Node, account: str, receiver: Node, payee: str, into: str, amount: Decimal) -> Event:
+        to = receiver.address(payee) if into == receiver.home else into
+        order = self._order("payment", node, account, {"to": to, "amount": amount})
         # The memo ties the receiver's receipt to the payment.
-        order["body"]["memo"] = order["body"]["key"]
-        return order | {"receiver": receiver.name, "into": into}
+        order["body"]["memo"] = order["id"]
+        return order | {"receiver": receiver.name, "payee": payee, "into": into}
 
-    def _payment(self, node: Node) -> Event:
+    def _payment(self, node: Node, account: str) -> Event:
         rng = self._rng
         receiver = self._pick(self._receivers)
-        while receiver is node and len(node.methods) == 1:
-            receiver = self._pick(self._receivers)
-        into = rng.choice(node.methods[1:]) if receiver is node else receiver.home
-        streamed = rng.random() < 0.3
-        dollars = self._dollars(1, 400) if streamed else self._dollars(0.05, 120)
-        if rng.random() < 0.005:
-            dollars = 10_000_000
-        amount = worth(dollars, node.home)
-        order = self._to(node, receiver, into, amount)
-        order["body"] |= self._minimum(amount, node.home, into)
-        order["body"]["timeout_s"] = rng.choice([1, 3, 8])
-        if streamed:
-            packet = worth(dollars / rng.randint(2, 40), node.home)
-            order["body"] |= {"mode": "streamed", "packet": packet}
+        payee, into = self._account(receiver, PAYEES), receiver.home
+        if (receiver, payee) == (node, account):
+            if len(node.methods) > 1:
+                into = rng.choice(node.methods[1:])
+            else:
+                payee = next(name for name in STEADY if name != account)
+        dollars, terms = self._size(node)
+        amount = worth(10_000_000 if rng.random() < 0.005 else dollars, node.home)
+        order = self._to(node, account, receiver, payee, into, amount)
+        order["body"] |= terms | self._minimum(amount, node.home, into) | {"timeout_s": rng.choice([1, 3, 8])}
         return order
+
+    def _size(self, node: Node) -> tuple[float, Event]:
+        """A payment's dollars and its mode. The largest are over every lane's cap and hold."""
+        kind = self._rng.random()
+        if kind < 0.25:
+            dollars = self._dollars(1, 400)
+            return dollars, {"mode": "streamed", "packet": worth(dollars / self._rng.randint(2, 40), node.home)}
+        pieces = "auto" if self._machine.upgraded else "streamed"
+        if kind < 0.3:
+            return self._dollars(300, 3_000), {"mode": pieces}
+        return self._dollars(0.05, 120), {"mode": pieces} if kind < 0.55 else {}
 
     def _minimum(self, amount: Decimal, source: str, into: str) -> Event:
         """A slippage, or a stated minimum that is easy or lies close to what can be had."""

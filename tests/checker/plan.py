@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from functools import cached_property
 
@@ -19,14 +19,22 @@ HUBS = ["york", "nairobi"]
 MAKERS = 2
 NODES_PER_MIRROR_PAIR = 3
 ACCOUNT = "customer"
+SECOND, CAPPED, LEAVER = "second", "capped", "leaver"
+# Always open, and with no ceiling. The operator changes the terms of the other two under traffic.
+STEADY = (ACCOUNT, SECOND)
+ACCOUNTS = (*STEADY, CAPPED, LEAVER)
 SINK = "sink"
 NOBODY = "nobody"
+PLAIN, UPGRADE, STANDBYS, TRIALS = "plain", "upgrade", "standbys", "trials"
 
 # In dollars. Holds are small beside the traffic, so that lanes are topped up all the time.
 HOLD, CAP, LARGEST_PACKET = 2_000, 500, 100
 HOSTILE_HOLD, HOSTILE_CAP = 300, 150
 CAPITAL = 1_000_000
-OPENING_BALANCE = 200_000
+OPENING_BALANCES = {ACCOUNT: 200_000, SECOND: 50_000, LEAVER: 20_000}
+CEILING_STEP = 15
+# The share of its hold limits that a node with a capital may lock.
+LOCKED_SHARE = Decimal("0.6")
 POSITION_LIMIT, LOSS_BUDGET = 250_000, 10_000
 PRICE_LIFE_MS = 2_000
 
@@ -55,15 +63,24 @@ class Process:
     host: str
     port: int
     mirrors: list["Process"] = field(default_factory=list, repr=False)
+    # With standbys, every process that has this key. They all share the list.
+    pair: list["Process"] = field(default_factory=list, repr=False)
+
+    @property
+    def instances(self) -> list["Process"]:
+        return self.pair or [self]
 
 
 @dataclass(eq=False)
 class Node(Process):
-    """A node, with one customer whose home method is the first of `methods`."""
+    """A node, whose customers' home method is the first of `methods`."""
 
     methods: list[str] = field(default_factory=list)
     api_port: int = 0
+    # Where its clients last found an instance that serves.
+    serving_port: int = 0
     hostile: bool = False
+    capital: dict[str, Decimal] = field(default_factory=dict)
     lanes: list[tuple["Node", str]] = field(default_factory=list, repr=False)
 
     @property
@@ -74,9 +91,13 @@ class Node(Process):
     def maker(self) -> bool:
         return len(self.methods) == len(METHODS)
 
+    @property
+    def api_ports(self) -> list[int]:
+        return [instance.api_port for instance in self.instances if isinstance(instance, Node)]
+
     @cached_property
     def wallet(self) -> Key:
-        """The customer's own hub account, which payouts go to."""
+        """The customers' own hub account, which payouts go to."""
         return Key(f"{self.key.label} wallet")
 
     def token(self, holder: str) -> str:
@@ -103,8 +124,8 @@ class Family:
 class Plan:
     """Every process, lane and port. `hosts` lists each machine as HOST:FIRST_PORT."""
 
-    def __init__(self, seed: int, nodes: int, hosts: list[str]) -> None:
-        self.seed = seed
+    def __init__(self, seed: int, nodes: int, hosts: list[str], form: str = PLAIN) -> None:
+        self.seed, self.form = seed, form
         self._rng = random.Random(seed)
         self.hosts = [host.split(":")[0] for host in hosts]
         self._ports = [itertools.count(int(host.split(":")[1])) for host in hosts]
@@ -116,13 +137,17 @@ class Plan:
         self.hostile = [self._node(f"hostile{i}", nodes + i, METHODS, hostile=True) for i in range(1 + nodes // 12)]
         self.nodes = self.honest + self.hostile
         self._link_nodes()
+        if form in (PLAIN, STANDBYS):
+            self._set_capitals()
         self.families = self._families()
+        standbys = [self._standby(p) for p in (*self.hubs.values(), *self.honest) if form == STANDBYS]
         mirrors = [mirror for family in self.families for mirror in family.mirrors]
-        self.processes: list[Process] = [*mirrors, *self.hubs.values(), *self.nodes]
+        self.processes: list[Process] = [*mirrors, *self.hubs.values(), *self.nodes, *standbys]
         self.proxy_ports = {
             (dialler, target): next(self._ports[dialler.machine])
             for dialler in self.processes
-            for target in self._dialled_by(dialler)
+            for dialled in self._dialled_by(dialler)
+            for target in dialled.instances
         }
 
     def _place(self, name: str, turn: int) -> tuple[Key, int, str, int]:
@@ -136,7 +161,7 @@ class Plan:
     def _node(self, name: str, turn: int, methods: list[str], hostile: bool) -> Node:
         node = Node(name, "node", *self._place(name, turn))
         node.methods, node.hostile = methods, hostile
-        node.api_port = next(self._ports[node.machine])
+        node.api_port = node.serving_port = next(self._ports[node.machine])
         return node
 
     def _honest_node(self, number: int) -> Node:
@@ -164,6 +189,13 @@ class Plan:
                     a.lanes.append((b, method))
                     b.lanes.append((a, method))
 
+    def _set_capitals(self) -> None:
+        """Every other node may lock less than its hold limits add up to."""
+        for node in self.honest[self.seed % 2 :: 2]:
+            for method in node.methods:
+                holds = sum(node.limits(peer, lane)[0] for peer, lane in node.lanes if lane == method)
+                node.capital[method] = (holds * LOCKED_SHARE).quantize(CENT)
+
     def _families(self) -> list[Family]:
         """Hostile nodes have no mirrors, which would undo their old books."""
         groups: list[list[Process]] = [[hub] for hub in self.hubs.values()]
@@ -182,10 +214,21 @@ class Plan:
             client.mirrors = mirrors
         # Another copy may be spoilt only once the last is seen to be whole again. A hub does
         # not show that, and machines do not confer, so there it is always the same copy.
+        if self.form == STANDBYS:
+            # A takeover spends the one bad copy that a journal allows.
+            return Family(clients, mirrors, clients)
         if len(self.hosts) == 1 and clients[0].role == "node":
             return Family(clients, mirrors, clients + mirrors)
         same_copy = clients if (number + self.seed) % 2 else mirrors[:1]
         return Family(clients, mirrors, same_copy)
+
+    def _standby(self, first: Process) -> Process:
+        ports = self._ports[first.machine]
+        second = replace(first, name=f"{first.name}-standby", port=next(ports))
+        if isinstance(second, Node):
+            second.api_port = next(ports)
+        first.pair += [first, second]
+        return second
 
     def _dialled_by(self, process: Process) -> list[Process]:
         if not isinstance(process, Node):

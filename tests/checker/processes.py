@@ -10,6 +10,7 @@ from pathlib import Path
 
 from configs import config_text
 from plan import Plan, Process
+from programs import Programs
 from record import Record
 
 PR_SET_PDEATHSIG = 1
@@ -22,8 +23,8 @@ def _die_with_parent() -> None:
 
 
 class Processes:
-    def __init__(self, binary: Path, root: Path, record: Record) -> None:
-        self._binary, self.root, self._record = binary, root, record
+    def __init__(self, programs: Programs, root: Path, record: Record) -> None:
+        self._programs, self.root, self._record = programs, root, record
         self._running: dict[Process, subprocess.Popen[bytes]] = {}
 
     def write_files(self, plan: Plan) -> None:
@@ -33,6 +34,8 @@ class Processes:
             folder.mkdir(parents=True, exist_ok=True)
             _write_private(folder / "key", process.key.file_text)
             _write_private(folder / "tallow.toml", config_text(plan, process))
+            if process.role == "hub":
+                _write_private(folder / "operator.key", plan.operator.file_text)
         _write_private(self.root / "operator.key", plan.operator.file_text)
 
     def start(self, process: Process) -> None:
@@ -64,7 +67,7 @@ class Processes:
         folder = self.root / process.name
         with (folder / "log").open("ab") as log:
             return subprocess.Popen(
-                [self._binary, process.role, "--config", folder / config],
+                [self._programs.of(process), process.role, "--config", folder / config],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -3,27 +3,32 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from dataclasses import dataclass
 from decimal import ROUND_DOWN, Decimal
+from typing import Any
 
 import observer
 import streams
+import terms
 from caps import overfill, serve_sink
 from customers import Customers
 from faults import Faults
 from machine import Machine
 from market import Market
-from orders import Orders
-from plan import ACCOUNT, CAPITAL, CENT, NOBODY, OPENING_BALANCE, Node, worth
+from orders import Orders, order_id
+from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPGRADE, Node, worth
 from steps import Steps
-from web import CUSTOMER, RETRY_S, get
+from upgrade import upgrade
+from web import RETRY_S, get, path_of
 
 # How long a step may take once no fault is in force, and how long a machine is waited for.
 STEP_S = 120
 ABSENCE_S = 300
 LINGER_S = 3
 REPLAYS = 300
+# How long the old release runs, beside the new one.
+OLD_SHARE = 0.5
 
 
 @dataclass(frozen=True)
@@ -70,9 +75,11 @@ class Run:
 
     async def _take_steps(self) -> None:
         machine = self._machine
+        upgrading = {"traffic on the old release": self._old_traffic, "the upgrade": self._upgrade}
         steps = {
             "opening": self._open,
             "filling the caps": self._fill_caps,
+            **(upgrading if machine.plan.form == UPGRADE else {}),
             "traffic": self._traffic,
             "the last answers": self._last_answers,
             "payments after the faults": self._probe,
@@ -82,7 +89,7 @@ class Run:
         for name, step in list(steps.items())[self._steps.done :]:
             await machine.within(ABSENCE_S, "another machine", self._steps.wait_for_all())
             print(time.strftime("%H:%M:%S"), name, flush=True)
-            extra = self._load.seconds if name == "traffic" else 0
+            extra = self._load.seconds if name.startswith("traffic") else 0
             await machine.within(STEP_S + extra, name, step())
             await self._steps.advance(name)
         if len(machine.plan.hosts) > 1:
@@ -101,9 +108,10 @@ class Run:
         for method in node.methods:
             key = f"{node.name} wallet {method}"
             await ledger.deposit(node.wallet.public, Decimal(0), method, key)
-        amount, key = worth(OPENING_BALANCE, node.home), f"{node.name}-opening"
-        body = {"key": key, "amount": amount, "method": node.home, "memo": ACCOUNT}
-        await self._customers.place([[{"type": "deposit", "node": node.name, "body": body}]])
+        for account, dollars in OPENING_BALANCES.items():
+            body = {"key": "opening", "amount": worth(dollars, node.home), "method": node.home, "memo": account}
+            order = {"id": order_id(node.name, account, "opening"), "node": node.name, "account": account}
+            await self._customers.place([[order | {"type": "deposit", "body": body}]])
 
     async def _add_capital(self, node: Node, occasion: str) -> None:
         for method in node.methods:
@@ -118,30 +126,52 @@ class Run:
         }
         while not wanted.items() <= (await get(node, "/v1/status")).items():
             await asyncio.sleep(RETRY_S)
-        while not (await get(node, CUSTOMER))["balances"]:
-            await asyncio.sleep(RETRY_S)
+        for account in OPENING_BALANCES:
+            while not (await get(node, path_of(account)))["balances"]:
+                await asyncio.sleep(RETRY_S)
 
     async def _fill_caps(self) -> None:
         machine = self._machine
         await _each(machine.honest, lambda n: observer.try_wrong_tokens(machine, n))
         await _each(machine.honest, lambda node: overfill(machine, node))
 
+    async def _under_load(self, work: Coroutine[Any, Any, None]) -> None:
+        async with asyncio.TaskGroup() as group:
+            task = group.create_task(work)
+            while not task.done():
+                await asyncio.gather(self._customers.offer(self._load.rate, time.time() + 1), asyncio.sleep(1))
+
+    async def _deal_faults(self, until: float) -> None:
+        gap_s = self._load.fault_gap_s * len(self._machine.plan.hosts)
+        await Faults(self._machine, self._market).deal(gap_s, until)
+
+    async def _old_traffic(self) -> None:
+        await self._under_load(self._deal_faults(time.time() + self._load.seconds * OLD_SHARE))
+
+    async def _upgrade(self) -> None:
+        await self._under_load(upgrade(self._machine))
+
     async def _traffic(self) -> None:
-        record, load = self._machine.record, self._load
-        began = [event["t"] for event in record.earlier_of("traffic")] or [time.time()]
-        record.add("traffic")
-        until = began[0] + load.seconds
-        faults = Faults(self._machine, self._market)
+        machine, orders = self._machine, self._orders
+        began = [event["t"] for event in machine.record.earlier_of("traffic")] or [time.time()]
+        machine.record.add("traffic")
+        until = began[0] + self._load.seconds
         self._market.stalling = True
         # So that even a short run has refunds to check.
-        await self._customers.place([[self._orders.deposit(node, NOBODY)] for node in self._machine.honest])
-        await asyncio.gather(
-            self._customers.offer(load.rate, until),
-            faults.deal(load.fault_gap_s * len(self._machine.plan.hosts), until),
-        )
+        for node in machine.honest:
+            await self._customers.place(
+                [[orders.deposit(node, NOBODY)], [orders.payout_to_a_node(node, ACCOUNT, NOBODY)]]
+            )
+        async with asyncio.TaskGroup() as group:
+            changes = (terms.raise_ceiling, terms.close_and_reopen)
+            operators = [group.create_task(change(machine, node)) for change in changes for node in machine.honest]
+            await asyncio.gather(self._customers.offer(self._load.rate, until), self._deal_faults(until))
+            for operator in operators:
+                operator.cancel()
         self._market.stalling = False
 
     async def _last_answers(self) -> None:
+        await _each(self._machine.honest, terms.reopen)
         await _each(self._machine.honest, lambda n: self._add_capital(n, "closing"))
         await self._customers.finish()
         await _each(self._machine.honest, _wait_until_idle)
@@ -160,7 +190,7 @@ class Run:
         """Moves every balance to the hubs, then asks again for old orders after a crash."""
         machine, customers = self._machine, self._customers
         await customers.finish()
-        await _each(machine.honest, self._empty_account)
+        await _each(machine.honest, self._empty_accounts)
         await customers.finish()
         for node in machine.honest:
             await machine.processes.stop(node)
@@ -171,12 +201,13 @@ class Run:
         await asyncio.gather(*map(customers.until_final, again))
         await _each(machine.honest, _wait_until_captured)
 
-    async def _empty_account(self, node: Node) -> None:
-        for row in (await get(node, CUSTOMER))["balances"]:
-            amount = Decimal(row["balance"]).quantize(CENT, ROUND_DOWN)
-            if amount and row["method"] in node.methods:
-                payout = self._orders.payout(node, amount, row["method"], node.wallet)
-                await self._customers.place([[payout | {"probe": True}]])
+    async def _empty_accounts(self, node: Node) -> None:
+        for account in ACCOUNTS:
+            for row in (await get(node, path_of(account)))["balances"]:
+                amount = Decimal(row["balance"]).quantize(CENT, ROUND_DOWN)
+                if amount and row["method"] in node.methods:
+                    payout = self._orders.payout(node, account, amount, row["method"], node.wallet)
+                    await self._customers.place([[payout | {"probe": True}]])
 
     async def _read(self) -> None:
         machine = self._machine

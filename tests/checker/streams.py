@@ -6,6 +6,7 @@ import hashlib
 import json
 from collections.abc import AsyncGenerator
 
+from customers import state_of, stated
 from machine import Machine
 from plan import ACCOUNT, Node
 from record import Event
@@ -19,11 +20,13 @@ async def follow(machine: Machine, node: Node) -> None:
 
 async def replay(machine: Machine, node: Node, history: list[Event]) -> None:
     """A stream has no end, so this reads until every order in the history has ended in it."""
-    due = sum("sent" in entry or "payout" in entry for entry in history)
+    due = {ending(entry[kind]) for entry in history for kind in ("sent", "payout") if kind in entry}
     whole: list[Event] = []
     async with contextlib.aclosing(_from_start(node)) as stream:
-        while sum(event["ends"] is not None for event in whole) < due:
-            whole += await anext(stream)
+        while due:
+            events = await anext(stream)
+            whole += events
+            due -= {event["ends"] for event in events}
     machine.record.add("replay", node=node.name, events=whole)
 
 
@@ -32,7 +35,7 @@ async def _from_start(node: Node) -> AsyncGenerator[list[Event], None]:
     cursor = "start"
     while True:
         with contextlib.suppress(OSError, EOFError):
-            reader, writer = await asyncio.open_connection("127.0.0.1", node.api_port)
+            reader, writer = await asyncio.open_connection("127.0.0.1", node.serving_port)
             with contextlib.closing(writer):
                 writer.write(request_head(node, f"GET {CUSTOMER}/events?after={cursor}", ACCOUNT, 0))
                 async for messages in _messages(reader):
@@ -53,11 +56,16 @@ async def _messages(reader: asyncio.StreamReader) -> AsyncGenerator[list[dict[st
 
 
 def _summary(event: Event) -> Event:
-    """An event's id, a digest of all of it, and the key of the order that it ends."""
+    """An event's id, a digest of all of it, its account, and the order that it ends."""
     data = event["data"]
     ends = event["type"] in ("payment_finished", "payout") and data["state"] != "pending"
     return {
         "id": event["id"],
-        "digest": hashlib.sha256(json.dumps(event, sort_keys=True).encode()).hexdigest()[:12],
-        "ends": data.get("order", data)["key"] if ends else None,
+        "digest": hashlib.sha256(json.dumps(stated(event), sort_keys=True).encode()).hexdigest()[:12],
+        "ends": ending(data) if ends else None,
+        "account": data.get("order", data)["account"],
     }
+
+
+def ending(result: Event) -> str:
+    return f"{result.get('order', result)['key']} {state_of(result)}"

@@ -10,7 +10,7 @@ from caps import send_packet
 from machine import Machine
 from market import Market
 from observer import history
-from plan import ACCOUNT, CAPITAL, HOLD, LARGEST_PACKET, OPENING_BALANCE, Node, Process, asset_of, hub_of, worth
+from plan import ACCOUNT, CAPITAL, HOLD, LARGEST_PACKET, OPENING_BALANCES, Node, Process, asset_of, hub_of, worth
 from record import Event
 from slips import Slips
 from web import CUSTOMER, RETRY_S, call, get, insist, json_line
@@ -75,7 +75,7 @@ class Trials:
         await asyncio.gather(*map(self._fund, self._machine.nodes))
         for node in (self._makers[0], self._sender, self._receiver, self._loner):
             self._processes.start(node)
-        await self._credit(self._sender, OPENING_BALANCE)
+        await self._credit(self._sender, OPENING_BALANCES[ACCOUNT])
 
     async def _fund(self, node: Node) -> None:
         for method in node.methods:

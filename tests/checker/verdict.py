@@ -2,20 +2,25 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
+from decimal import Decimal
 
+import check_accounts
 import check_lanes
 import check_money
 import check_orders
 import check_prices
 import check_streams
 import check_trials
+from customers import state_of
 from evidence import Evidence
+from plan import CAP, PLAIN, STANDBYS, worth
 
 Check = Callable[[Evidence], Iterator[str]]
 
 CHECKS: dict[Check, str] = {
     check_lanes.losses_stay_within_the_bound: "P1",
     check_lanes.a_peer_can_never_take_more_than_the_hold: "P1",
+    check_lanes.all_peers_together_can_never_take_more_than_the_capital: "P1",
     check_lanes.a_peer_never_runs_up_a_debt: "P1",
     check_money.nodes_lose_only_on_their_lanes: "P1",
     check_lanes.nodes_never_forget: "P2",
@@ -27,7 +32,9 @@ CHECKS: dict[Check, str] = {
     check_prices.snapshots_only_move_forward: "P4",
     check_lanes.traffic_over_a_cap_is_refused_at_once: "P5",
     check_money.a_deposit_is_credited_once: "P6",
-    check_money.a_deposit_for_nobody_goes_back_once: "P6",
+    check_money.what_is_not_credited_goes_back_once: "P6",
+    check_money.the_deposit_command_tells_the_truth: "P6",
+    check_money.a_payout_with_a_memo_is_credited_or_returned: "P6",
     check_money.a_payout_is_paid_once: "P6",
     check_orders.payouts_are_paid_or_returned: "P6",
     check_money.what_is_earned_is_settled: "P6",
@@ -38,6 +45,7 @@ CHECKS: dict[Check, str] = {
     check_orders.faults_never_make_a_maker_alone: "P7",
     check_trials.two_old_copies_stop_a_start: "P7",
     check_trials.a_node_without_mirrors_refuses_and_resumes: "P7",
+    check_orders.a_standby_takes_over: "P7",
     check_orders.the_network_recovers: "P7",
     check_orders.no_process_dies_of_itself: "P7",
     check_trials.a_starved_lane_gets_unused_credit: "F1",
@@ -46,6 +54,8 @@ CHECKS: dict[Check, str] = {
     check_orders.states_mean_what_they_say: "API",
     check_orders.the_receiver_has_what_the_sender_was_told: "API",
     check_money.customers_have_what_they_are_due: "API",
+    check_accounts.a_ceiling_is_never_passed: "API",
+    check_accounts.a_closed_account_moves_no_money: "API",
     check_orders.keys_and_tokens_open_only_their_own: "API",
     check_trials.dust_is_limited: "API",
     check_trials.slips_are_refused_and_undo_nothing: "API",
@@ -54,6 +64,15 @@ CHECKS: dict[Check, str] = {
     check_money.hubs_conserve_money: "hub",
 }
 SHOWN = 5
+
+
+def applies(check: Check, evidence: Evidence) -> bool:
+    """Only the plain form has trials, and the old release has no capital."""
+    if check is check_lanes.all_peers_together_can_never_take_more_than_the_capital:
+        return any(node.capital for node in evidence.plan.honest)
+    if check is check_orders.a_standby_takes_over:
+        return evidence.plan.form == STANDBYS
+    return evidence.plan.form == PLAIN or check.__module__ != check_trials.__name__
 
 
 def missing(evidence: Evidence) -> list[str]:
@@ -72,7 +91,7 @@ def judge(evidence: Evidence) -> bool:
             _report(check, evidence)
         return False
     _summarise(evidence)
-    passed = [_report(check, evidence) for check in CHECKS]
+    passed = [_report(check, evidence) for check in CHECKS if applies(check, evidence)]
     return all(passed)
 
 
@@ -90,8 +109,17 @@ def _summarise(evidence: Evidence) -> None:
     print(f"seed {plan.seed}: {len(plan.processes)} processes on {len(plan.hosts)} machines")
     for kind in ("payment", "payout", "deposit"):
         results = [case.result or {"state": "refused"} for case in evidence.cases_of(kind)]
-        states = [r["state"] if isinstance(r["state"], str) else "returned" for r in results]
-        _count(f"{kind}s", states)
+        _count(f"{kind}s", [state_of(result) for result in results])
+    large = [
+        result for case, result in evidence.payments() if Decimal(case.body["amount"]) > worth(CAP, case.node.home)
+    ]
+    _count("payments larger than a lane's cap", [result["state"] for result in large])
+    memos = [case for case in evidence.cases_of("payout") if "memo" in case.body]
+    _count("payouts to other nodes", [case.last_state for case in memos])
+    if waits := sorted(event["seconds"] for event in evidence.of("takeover")):
+        print(f"{len(waits)} losses of an instance: the longest wait for service was {waits[-1]:.1f} s")
+        _count("handovers", [f"with code {event['code']}" for event in evidence.of("handover")])
+    print(f"{len(evidence.of('closed'))} closings of an account")
     _count("faults", [event["fault"] for event in evidence.of("fault")])
     answers = [answer for event in evidence.of("overfill") for answer in event["answers"]]
     _count("packets sent to overfill the caps", [code for code, _ in answers])

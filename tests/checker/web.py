@@ -8,7 +8,12 @@ from typing import Any
 
 from plan import ACCOUNT, Node
 
-CUSTOMER = f"/v1/accounts/{ACCOUNT}"
+
+def path_of(account: str) -> str:
+    return f"/v1/accounts/{account}"
+
+
+CUSTOMER = path_of(ACCOUNT)
 NO_ANSWER = 0
 PATIENCE_S = 5.0
 RETRY_S = 0.25
@@ -32,15 +37,18 @@ async def call(
 ) -> Reply:
     """Sends `request`, such as "GET /ready", with the token of `holder`."""
     content = body if isinstance(body, bytes) else json_line(body)
-    received = bytearray()
+    received, port = bytearray(), node.serving_port
     with contextlib.suppress(OSError):
         async with asyncio.timeout(patience):
-            reader, writer = await asyncio.open_connection("127.0.0.1", node.api_port)
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
             with contextlib.closing(writer):
                 writer.write(request_head(node, request, holder, len(content)) + content)
                 while piece := await reader.read(1 << 16):
                     received += piece
-    return _parse(bytes(received))
+    reply = _parse(bytes(received))
+    if reply.status in (NO_ANSWER, 503):
+        node.serving_port = next((other for other in node.api_ports if other != port), port)
+    return reply
 
 
 def request_head(node: Node, request: str, holder: str, length: int) -> bytes:
