@@ -182,6 +182,25 @@ def nodes_lose_only_on_their_lanes(evidence: Evidence) -> Iterator[str]:
             yield f"{node.name} paid for more than it was paid for: {margins}"
 
 
+def the_books_agree_with_the_hub(evidence: Evidence) -> Iterator[str]:
+    """Money still moves between the account and its holds, so only their sum is compared."""
+    for node in evidence.plan.honest:
+        books, ours = evidence.books[node.name], node.key.public
+        for method in node.methods:
+            row = next(row for row in books["rows"] if row["method"] == method)
+            has = evidence.available(ours, method)
+            for lane in (lane for lane in books["lanes"] if lane["method"] == method):
+                out, back = evidence.hold(ours, lane["peer"], method), evidence.hold(lane["peer"], ours, method)
+                has += out["funded"] - out["released"] - Decimal(lane["owed"])
+                has += Decimal(lane["earned"]) - back["captured"]
+            assets = sum(Decimal(row[field]) for field in ("at_hub", "in_holds", "uncaptured"))
+            claims = sum(Decimal(row[field]) for field in ("owed_to_customers", "owed_in_payouts", "equity"))
+            customers = sum(_balance(evidence, node, method, account) for account in ACCOUNTS)
+            due = has - Decimal(row["stranded"]), assets + Decimal(row["unbacked"]), customers
+            if (assets, claims, Decimal(row["owed_to_customers"])) != due:
+                yield f"{node.name} shows {row}. By the hub it has {has}, and its customers have {customers}"
+
+
 def what_is_earned_is_settled(evidence: Evidence) -> Iterator[str]:
     for node in evidence.plan.honest:
         for lane in evidence.books[node.name]["lanes"]:

@@ -130,6 +130,10 @@ def the_receiver_has_what_the_sender_was_told(evidence: Evidence) -> Iterator[st
             yield f"{case.label} is {result['state']} with {told}, but receipts are {found}"
 
 
+def an_outside_receiver_gets_no_more_than_was_charged(evidence: Evidence) -> Iterator[str]:
+    return (f"no sender was told of {receipt}" for receipt in evidence.unclaimed)
+
+
 def payouts_are_paid_or_returned(evidence: Evidence) -> Iterator[str]:
     for case in evidence.cases_of("payout"):
         payable = case.body["to"] != NO_ACCOUNT.public

@@ -1,4 +1,4 @@
-"""The config file of each process. Every address in one is a proxy's, so links can be cut."""
+"""The config file of each process. Every address that it dials is a proxy's, so links can be cut."""
 
 import hashlib
 
@@ -33,13 +33,11 @@ def config_text(plan: Plan, process: Process) -> str:
     lines.append(f"mirrors = [{', '.join('{' + ', '.join(m) + '}' for m in mirrors)}]")
     if process.pair:
         lines.append(f"instance = {process.pair.index(process) + 1}")
+        addresses = ",".join(f"{instance.host}:{instance.port}" for instance in process.pair)
+        lines.append(f'public_address = "{addresses}"')
     if isinstance(process, Node):
         lines += _node(plan, process)
     else:
-        if process.pair:
-            # For `tallow ledger`. Nodes announce none, so that their peers cannot pass by the proxies.
-            addresses = ",".join(f"{p.host}:{p.port}" for p in process.pair)
-            lines.append(f'public_address = "{addresses}"')
         lines += ["[hub]", f'operator = "{plan.operator.public}"', "[hub.assets]"]
         lines += [f"{asset_of(m)} = 2" for m in METHODS if hub_of(m) == process.instances[0].name]
     return "\n".join([*lines, ""])

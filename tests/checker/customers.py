@@ -42,7 +42,8 @@ def is_unknown(answer: Event) -> bool:
 
 
 def is_final(answer: Event) -> bool:
-    return error_code(answer) not in ("unavailable", *SHUT) and answer.get("state") != "pending"
+    """Nobody abandons a payment here, and every receiver keeps a total, so any doubt must clear."""
+    return error_code(answer) not in ("unavailable", *SHUT) and answer.get("state") not in ("pending", "abandoned")
 
 
 def _request(order: Event) -> str:

@@ -13,7 +13,7 @@ import check_streams
 import check_trials
 from evidence import Case, Evidence
 from orders import BILLIONTH
-from plan import ACCOUNT, CENT, LEAVER, NOBODY, PLAIN, SECOND, STANDBYS, UPGRADE, asset_of, hub_of
+from plan import ACCOUNT, CENT, LEAVER, NOBODY, PLAIN, SECOND, SHOP, STANDBYS, UPGRADE, asset_of, hub_of
 from record import Event
 from slips import DONE, REFUSED
 from trials import DUST_ALLOWANCE
@@ -25,7 +25,7 @@ def _swap(evidence: Evidence) -> Case:
     return next(
         case
         for case, result in evidence.payments()
-        if result["state"] == "complete" and case.receipts
+        if result["state"] == "complete" and case.receipts and "memo" in case.body
         if "minimum" in case.body and case.order["into"] != case.node.home
     )
 
@@ -206,7 +206,9 @@ def event_ids_that_count_up(evidence: Evidence) -> Check:
 
 
 def a_receipt_for_each_piece(evidence: Evidence) -> Check:
-    case = next(case for case, result in evidence.payments() if case.receipts and result["packets"] > 1)
+    case = next(
+        case for case, result in evidence.payments() if case.receipts and "memo" in case.body and result["packets"] > 1
+    )
     history, receipt = _receipt(evidence, case)
     total = Decimal(receipt["received"]["delivered"])
     receipt["received"]["delivered"] = str(total - BILLIONTH)
@@ -274,9 +276,9 @@ def a_balance_just_over_its_ceiling(evidence: Evidence) -> Check:
 
 def a_payout_from_a_closed_account(evidence: Evidence) -> Check:
     case = next(case for case in evidence.cases_of("payout") if case.order["account"] == LEAVER and case.accepted)
-    closed = {"node": case.node.name, "since": case.order["t"] - 1, "t": case.accepted[0]["t"] + 1}
-    evidence.of("closed").append(closed)
-    return check_accounts.a_closed_account_moves_no_money
+    shut = {"node": case.node.name, "frozen": False, "since": case.order["t"] - 1, "t": case.accepted[0]["t"] + 1}
+    evidence.of("shut").append(shut)
+    return check_accounts.a_closed_or_frozen_account_moves_no_money
 
 
 def another_customers_event(evidence: Evidence) -> Check:
@@ -287,6 +289,18 @@ def another_customers_event(evidence: Evidence) -> Check:
 def a_standby_that_stayed_one(evidence: Evidence) -> Check:
     evidence.of("takeover")[-1]["served"] = False
     return check_orders.a_standby_takes_over
+
+
+def a_stream_packet_that_arrived_twice(evidence: Evidence) -> Check:
+    receipt = next(receipt for node in evidence.books for receipt in evidence.history(node, "received", SHOP))
+    receipt["delivered"] = str(Decimal(receipt["delivered"]) + CENT)
+    return check_orders.an_outside_receiver_gets_no_more_than_was_charged
+
+
+def books_that_add_up_to_a_cent_too_much(evidence: Evidence) -> Check:
+    row = evidence.books[evidence.plan.honest[0].name]["rows"][0]
+    row |= {field: str(Decimal(row[field]) + CENT) for field in ("at_hub", "equity")}
+    return check_money.the_books_agree_with_the_hub
 
 
 DOCTORS: list[Callable[[Evidence], Check]] = [
@@ -316,6 +330,8 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_balance_just_over_its_ceiling,
     a_payout_from_a_closed_account,
     another_customers_event,
+    a_stream_packet_that_arrived_twice,
+    books_that_add_up_to_a_cent_too_much,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
     PLAIN: [

@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from customers import is_final, state_of
 from orders import order_id
-from plan import ACCOUNTS, Node, Plan, asset_of, hub_of
+from plan import ACCOUNTS, SHOP, Node, Plan, asset_of, hub_of
 from record import Event
 
 ZERO = Decimal(0)
@@ -59,6 +59,7 @@ class Evidence:
         self.books = {event["node"]: event for event in self.of("books")}
         self.ledgers = {event["hub"]: event for event in self.of("ledger")}
         self.cases = self._cases()
+        self.unclaimed = self._share_out_shop_receipts()
 
     def of(self, kind: str) -> list[Event]:
         return self._by_kind[kind]
@@ -83,6 +84,17 @@ class Evidence:
                 if case := cases.get(receipt["memo"]):
                     case.receipts.append(receipt | {"node": name, "account": account})
         return cases
+
+    def _share_out_shop_receipts(self) -> list[Event]:
+        """They have no memo, so each goes to a payment that was told its amount. Gives those that are left."""
+        left = defaultdict(list)
+        for name in self.books:
+            for receipt in self.history(name, "received", SHOP):
+                left[name, Decimal(receipt["delivered"])].append(receipt | {"node": name, "account": SHOP})
+        for case, result in self.payments():
+            if case.order["payee"] == SHOP and (found := left[case.order["receiver"], Decimal(result["delivered"])]):
+                case.receipts.append(found.pop())
+        return [receipt for (_, amount), receipts in left.items() if amount for receipt in receipts]
 
     def accounts(self) -> list[tuple[str, str]]:
         return [(node, account) for node in self.books for account in ACCOUNTS]

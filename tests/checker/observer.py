@@ -104,7 +104,10 @@ async def read_books(machine: Machine, node: Node) -> None:
         }
         for name in ACCOUNTS
     }
-    machine.record.add("books", node=node.name, accounts=accounts, lanes=lane_rows(await get(node, "/v1/peers")))
+    while not all(row["reconciled"] for row in await get(node, "/v1/books")):
+        await asyncio.sleep(RETRY_S)
+    rows, lanes = await get(node, "/v1/books"), lane_rows(await get(node, "/v1/peers"))
+    machine.record.add("books", node=node.name, accounts=accounts, rows=rows, lanes=lanes)
     entries = accounts[ACCOUNT]["history"]
     await machine.within(REPLAY_S, f"the replay of {node.name}'s events", streams.replay(machine, node, entries))
 

@@ -9,7 +9,7 @@ from decimal import Decimal
 from keys import Key
 from machine import Machine
 from market import true_prices
-from plan import ACCOUNT, CAPPED, LEAVER, NOBODY, SECOND, STEADY, Node, worth
+from plan import ACCOUNT, CAPPED, LEAVER, NOBODY, SECOND, SHOP, STEADY, Node, worth
 from record import Event
 
 BILLIONTH = Decimal("1e-9")
@@ -98,6 +98,24 @@ class Orders:
         order = self._to(node, ACCOUNT, receiver, ACCOUNT, receiver.home, worth(1, node.home))
         order["body"]["minimum"] = worth(0.9, receiver.home)
         return order | {"probe": True}
+
+    def outside(self, receiver: Node, details: Event) -> Event:
+        """A payment over STREAM, which has no memo."""
+        node, dollars = self._rng.choice(self._machine.honest), self._dollars(1, 300)
+        body = {
+            "to": details["destination_account"],
+            "shared_secret": details["shared_secret"],
+            "amount": worth(dollars, node.home),
+            "minimum": worth(dollars * 0.95, receiver.home),
+            "mode": "streamed",
+            "packet": worth(dollars / self._rng.randint(1, 20), node.home),
+            "timeout_s": self._rng.choice([3, 8]),
+        }
+        return self._order("payment", node, ACCOUNT, body) | {
+            "receiver": receiver.name,
+            "payee": SHOP,
+            "into": receiver.home,
+        }
 
     def _to(self, node: Node, account: str, receiver: Node, payee: str, into: str, amount: Decimal) -> Event:
         to = receiver.address(payee) if into == receiver.home else into

@@ -22,7 +22,9 @@ ACCOUNT = "customer"
 SECOND, CAPPED, LEAVER = "second", "capped", "leaver"
 # Always open, and with no ceiling. The operator changes the terms of the other two under traffic.
 STEADY = (ACCOUNT, SECOND)
-ACCOUNTS = (*STEADY, CAPPED, LEAVER)
+# It is paid only over STREAM, as an outside receiver would be.
+SHOP = "shop"
+ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP)
 SINK = "sink"
 NOBODY = "nobody"
 PLAIN, UPGRADE, STANDBYS, TRIALS = "plain", "upgrade", "standbys", "trials"

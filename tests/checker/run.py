@@ -17,16 +17,17 @@ from faults import Faults
 from machine import Machine
 from market import Market
 from orders import Orders, order_id
-from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPGRADE, Node, worth
+from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, SHOP, UPGRADE, Node, worth
 from steps import Steps
 from upgrade import upgrade
-from web import RETRY_S, get, path_of
+from web import RETRY_S, get, insist, path_of
 
 # How long a step may take once no fault is in force, and how long a machine is waited for.
 STEP_S = 120
 ABSENCE_S = 300
 LINGER_S = 3
 REPLAYS = 300
+SHOP_EVERY_S = 2
 # How long the old release runs, beside the new one.
 OLD_SHARE = 0.5
 
@@ -163,12 +164,23 @@ class Run:
                 [[orders.deposit(node, NOBODY)], [orders.payout_to_a_node(node, ACCOUNT, NOBODY)]]
             )
         async with asyncio.TaskGroup() as group:
-            changes = (terms.raise_ceiling, terms.close_and_reopen)
+            changes = (terms.raise_ceiling, terms.shut_and_reopen)
             operators = [group.create_task(change(machine, node)) for change in changes for node in machine.honest]
-            await asyncio.gather(self._customers.offer(self._load.rate, until), self._deal_faults(until))
+            await asyncio.gather(
+                self._customers.offer(self._load.rate, until),
+                self._deal_faults(until),
+                *(self._pay_shop(node, until) for node in machine.honest),
+            )
             for operator in operators:
                 operator.cancel()
         self._market.stalling = False
+
+    async def _pay_shop(self, node: Node, until: float) -> None:
+        """Has this node's shop paid again and again, with fresh details each time."""
+        while time.time() < until:
+            details = await insist(node, f"POST {path_of(SHOP)}/spsp", b"")
+            await self._customers.place([[self._orders.outside(node, details)]])
+            await asyncio.sleep(SHOP_EVERY_S)
 
     async def _last_answers(self) -> None:
         await _each(self._machine.honest, terms.reopen)

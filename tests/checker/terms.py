@@ -10,6 +10,7 @@ from web import get, insist, path_of
 
 CEILING_EVERY_S = 2
 OPEN_S, SHUT_S = (1, 5), (1.5, 4)
+FREEZE = f"PUT {path_of(LEAVER)}/freeze"
 
 
 async def raise_ceiling(machine: Machine, node: Node) -> None:
@@ -27,17 +28,22 @@ async def raise_ceiling(machine: Machine, node: Node) -> None:
         await insist(node, f"PUT {path_of(CAPPED)}", {"method": node.home, "ceiling": ceiling})
 
 
-async def close_and_reopen(machine: Machine, node: Node) -> None:
+async def shut_and_reopen(machine: Machine, node: Node) -> None:
+    """Closes an account, or freezes it."""
     rng = machine.draws(f"closings at {node.name}")
     while True:
         await asyncio.sleep(rng.uniform(*OPEN_S))
-        await insist(node, f"DELETE {path_of(LEAVER)}", b"")
+        if frozen := rng.random() < 0.4:
+            await insist(node, FREEZE, {"frozen": True})
+        else:
+            await insist(node, f"DELETE {path_of(LEAVER)}", b"")
         since = time.time()
         await asyncio.sleep(rng.uniform(*SHUT_S))
-        machine.record.add("closed", node=node.name, since=since)
+        machine.record.add("shut", node=node.name, frozen=frozen, since=since)
         await reopen(node)
 
 
 async def reopen(node: Node) -> None:
     terms = {"method": node.home, "token": node.token(LEAVER), "reopen": True}
     await insist(node, f"PUT {path_of(LEAVER)}", terms)
+    await insist(node, FREEZE, {"frozen": False})

@@ -13,7 +13,7 @@ import check_streams
 import check_trials
 from customers import state_of
 from evidence import Evidence
-from plan import CAP, PLAIN, STANDBYS, worth
+from plan import CAP, PLAIN, SHOP, STANDBYS, worth
 
 Check = Callable[[Evidence], Iterator[str]]
 
@@ -55,7 +55,9 @@ CHECKS: dict[Check, str] = {
     check_orders.the_receiver_has_what_the_sender_was_told: "API",
     check_money.customers_have_what_they_are_due: "API",
     check_accounts.a_ceiling_is_never_passed: "API",
-    check_accounts.a_closed_account_moves_no_money: "API",
+    check_accounts.a_closed_or_frozen_account_moves_no_money: "API",
+    check_orders.an_outside_receiver_gets_no_more_than_was_charged: "API",
+    check_money.the_books_agree_with_the_hub: "API",
     check_orders.keys_and_tokens_open_only_their_own: "API",
     check_trials.dust_is_limited: "API",
     check_trials.slips_are_refused_and_undo_nothing: "API",
@@ -114,12 +116,15 @@ def _summarise(evidence: Evidence) -> None:
         result for case, result in evidence.payments() if Decimal(case.body["amount"]) > worth(CAP, case.node.home)
     ]
     _count("payments larger than a lane's cap", [result["state"] for result in large])
+    _count(
+        "payments over STREAM", [result["state"] for case, result in evidence.payments() if case.order["payee"] == SHOP]
+    )
     memos = [case for case in evidence.cases_of("payout") if "memo" in case.body]
     _count("payouts to other nodes", [case.last_state for case in memos])
     if waits := sorted(event["seconds"] for event in evidence.of("takeover")):
         print(f"{len(waits)} losses of an instance: the longest wait for service was {waits[-1]:.1f} s")
         _count("handovers", [f"with code {event['code']}" for event in evidence.of("handover")])
-    print(f"{len(evidence.of('closed'))} closings of an account")
+    print(f"{len(evidence.of('shut'))} closings and freezes of an account")
     _count("faults", [event["fault"] for event in evidence.of("fault")])
     answers = [answer for event in evidence.of("overfill") for answer in event["answers"]]
     _count("packets sent to overfill the caps", [code for code, _ in answers])
