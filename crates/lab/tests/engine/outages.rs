@@ -44,6 +44,12 @@ fn a_large_backlog_starts_slowly_and_all_goes_without_a_retry() {
     rig.run_until(|rig| status(rig, 0).traffic.payments_complete > 0);
     let complete = status(&mut rig, 0).traffic.payments_complete;
     assert!(complete < 100, "{complete} went at once");
+
+    rig.run(SECOND);
+    let began = rig.mesh.now();
+    assert_eq!(rig.pay(0, 1, units(1)).attempts, 1);
+    let waited = rig.mesh.now().since(began);
+    assert!(waited < SECOND / 10, "a new payment waited {waited:?} behind the backlog");
     let is_clean = |payment: Payment| (payment.state, payment.attempts) == (PaymentState::Complete, 1);
     assert!(tickets.into_iter().all(|ticket| is_clean(rig.payment(ticket))));
 }
