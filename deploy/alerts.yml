@@ -73,7 +73,7 @@ groups:
         annotations:
           summary: "Mirror {{ $labels.mirror }} is down or behind, so the journal has one copy fewer"
       - alert: TallowNoStandby
-        expr: tallow_takeover_possible == 0
+        expr: tallow_takeover_possible < tallow_has_standby
         for: 2m
         labels: { severity: warning }
         annotations:

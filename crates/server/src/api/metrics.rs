@@ -104,15 +104,18 @@ fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
         "Age of the oldest write that is not committed",
         journal.lag.as_secs_f64(),
     )?;
-    if !journal.spares.is_empty() {
-        let connected = journal.spares.iter().filter(|spare| spare.connected).count();
-        out.one(Gauge, "spares_up", "Spare mirrors that are connected", connected as f64)?;
-    }
-    if let Some(standby) = journal.standby {
-        out.one(Gauge, "standby", "Whether this instance is a standby", flag(standby.is_standby))?;
-        let help = "Whether a standby would take over if the primary were lost now";
-        out.one(Gauge, "takeover_possible", help, flag(standby.can_take_over))?;
-    }
+    let connected = journal.spares.iter().filter(|spare| spare.connected).count();
+    out.one(Gauge, "spares_up", "Spare mirrors that are connected", connected as f64)?;
+    let standby = journal.standby;
+    out.one(Gauge, "has_standby", "Whether the config names other instances", flag(standby.is_some()))?;
+    out.one(
+        Gauge,
+        "standby",
+        "Whether this instance is a standby",
+        flag(standby.is_some_and(|it| it.is_standby)),
+    )?;
+    let help = "Whether a standby would take over if the primary were lost now";
+    out.one(Gauge, "takeover_possible", help, flag(standby.is_some_and(|it| it.can_take_over)))?;
     let mirrors = (journal.mirrors.iter())
         .map(|mirror| ([("mirror", mirror.key.to_string())], flag(mirror.connected && mirror.caught_up)));
     out.each(Gauge, "mirror_up", "Whether the mirror is connected and has caught up", mirrors)
