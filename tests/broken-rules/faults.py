@@ -39,6 +39,7 @@ FAULTS = {
     "relays-keep-more-than-their-fee": Fault("fee", CALM),
     "slip-ninety-times-as-far": Fault("P3", CALM),
     "pay-half-and-call-it-whole": Fault("P7", CALM),
+    "a-vote-for-every-key": Fault("P3", sim("many-makers.toml")),
     "hub-doubles-deposits": Fault("were ordered", CALM),
     "hub-sweeps-more-than-it-says": Fault("account", CALM),
     "mirror-exits": Fault("mirror0 stopped", drill),
@@ -239,6 +240,16 @@ PATCHES = [
         "switch/answer.rs",
         "parts.accounts.count_credit(account, method, transfer.given.total());",
         """$0 if crate::broken("credit-customers-twice") { $0 }""",
+    ),
+    (
+        "prices/panel.rs",
+        "match by_peer(&self.opinions).filter_map(vote).chain(own).collect() {",
+        """let others = self.opinions.iter().filter(|opinion| opinion.maker() != quoted.maker);
+        match if crate::broken("a-vote-for-every-key") {
+            others.filter_map(&agrees).collect()
+        } else {
+            by_peer(&self.opinions).filter_map(vote).chain(own).collect()
+        } {""",
     ),
     (
         "crates/ledger/src/orders.rs",

@@ -77,3 +77,23 @@ impl Effort {
         self.quotas[need as usize].unpaid = counted.min(FREE_AT_ONCE as usize) as u32;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_searches_far_less_while_its_tries_meet_busy_hops_and_as_before_afterwards() {
+        let (mut effort, mut millis) = (Effort::new(), 0..);
+        let mut searches_in_ten_seconds = |met_busy| {
+            let searched = millis.by_ref().take(10_000).filter(|millis| {
+                effort.note_load(met_busy);
+                let is_allowed = effort.allows_search(Time(millis * 1_000), Need::Reroute);
+                is_allowed.then(|| effort.spend(Need::Reroute, 1_000)).is_some()
+            });
+            searched.count()
+        };
+        let [calm, busy, after] = [false, true, false].map(&mut searches_in_ten_seconds);
+        assert!(calm >= 1_000 && (10..25).contains(&busy) && after >= 950, "{calm}, {busy}, {after}");
+    }
+}

@@ -288,21 +288,3 @@ fn a_second_opinion_is_sought_round_the_route_that_needs_it() {
         assert_eq!(BTreeSet::from_iter(ways), [vec![peer, 3], other].into());
     }
 }
-
-#[test]
-fn a_node_searches_far_less_while_its_tries_meet_busy_hops() {
-    let map = Map::random(300, 4, 1);
-    let searches = |kind| {
-        let (mut routes, want) = (map.informed(0), map.want(USD, 150, USD));
-        let first = [routes.find(after(0), &want, &mut |_| true).unwrap()];
-        let retries = (0..20_000).filter(|millis| {
-            routes.report(after(*millis / 4), &first[0], Outcome::Refused { by: 1, kind });
-            routes
-                .find(after(*millis / 4), &Want { avoid: &first, ..want }, &mut |_| true)
-                .is_ok_and(|path| path != first[0])
-        });
-        retries.count()
-    };
-    let (broken, busy) = (searches(Refusal::Other), searches(Refusal::Busy));
-    assert!(busy > 0 && busy * 2 < broken, "{busy} against {broken}");
-}
