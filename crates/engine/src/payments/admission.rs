@@ -62,6 +62,12 @@ impl Payments {
         if corridor.probe_at().is_some() && !is_prompt && !std::mem::take(&mut sending.is_probing) {
             return Some(Bottleneck::Silence(id));
         }
+        // A refusal must cost next to nothing, so it does not wait for another search to find the same lane.
+        if let Some((lane, _)) = corridor.full_lane.filter(|(_, at)| now < *at + RECHECK)
+            && is_refused(now, self.lines.get(&Bottleneck::Lane(lane)), sending)
+        {
+            return Some(Bottleneck::Lane(lane));
+        }
         if !sending.has_place && !is_closing {
             if sending.progress.payment.attempts == 0 && !corridor.has_room(now, sending.progress.remaining())
             {
@@ -104,10 +110,10 @@ impl Payments {
         if sending.place.is_none_or(|(waits_for, _)| waits_for != bottleneck) {
             self.leave_line(&mut sending);
             let line = self.lines.get(&bottleneck);
-            let is_new = sending.is_untouched() && now < sending.taken_at + MAX_DELAY;
+
             let is_shut =
                 matches!(bottleneck, Bottleneck::Silence(id) if self.corridors[&id].is_shut_by_load(now));
-            if is_new && line.is_some_and(|line| is_shut || line.is_overloaded(now, account)) {
+            if is_refused(now, line, &sending) || (is_shut && line.is_some() && is_new(now, &sending)) {
                 return self.turn_away(host, key, *sending);
             }
             sending.was_crowded_out = match bottleneck {
@@ -135,6 +141,7 @@ impl Payments {
         sending: &mut Sending,
         (lane, load): (LaneId, Load),
     ) -> Option<LaneId> {
+        self.corridors.entry(sending.progress.corridor()).or_default().full_lane = Some((lane, now));
         let lane = match sending.place {
             Some((Bottleneck::Lane(own), _)) if own != lane && !has_room(now, host, own, sending) => own,
             _ => {
@@ -303,6 +310,17 @@ impl Payments {
             self.corridors.get_mut(&sending.progress.corridor()).expect("it is in use").leave();
         }
     }
+}
+
+fn is_new(now: Time, sending: &Sending) -> bool {
+    sending.is_untouched() && now < sending.taken_at + MAX_DELAY
+}
+
+fn is_refused(now: Time, line: Option<&Line>, sending: &Sending) -> bool {
+    let account = sending.progress.payment.order.account;
+    sending.place.is_none()
+        && is_new(now, sending)
+        && line.is_some_and(|line| line.is_overloaded(now, account))
 }
 
 fn has_room(now: Time, host: &mut Host<'_>, lane: LaneId, sending: &Sending) -> bool {

@@ -12,6 +12,7 @@ use tallow_money::{Method, Total};
 use tallow_wire::{NodeId, Time};
 
 use super::line::MAX_DELAY;
+use crate::books::LaneId;
 
 /// The least window, and that of a corridor on which the receiver has not answered lately.
 const MIN_WINDOW: f32 = 4.0;
@@ -33,6 +34,8 @@ pub(super) struct Corridor {
     window: Option<Window>,
     answered_at: Option<Time>,
     silence: Option<Silence>,
+    /// The node's own lane that a search last found to be the best and full, and when.
+    pub full_lane: Option<(LaneId, Time)>,
 }
 
 #[derive(Debug)]

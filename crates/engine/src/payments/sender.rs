@@ -41,6 +41,8 @@ impl Payments {
                         false,
                     );
                 }
+                // Or a few peers that sit on bundles would keep the whole window.
+                self.give_up_place(&mut sending);
                 self.await_answer(cx, host, key, sending);
             } else if let Phase::Probing(_, path) = &sending.phase {
                 // The probe is left to expire. It is worth nothing, so another route can be tried at once.

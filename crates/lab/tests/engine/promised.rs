@@ -213,3 +213,12 @@ fn a_whole_payment_that_is_larger_than_the_ladder_is_not_quoted_and_fails_at_onc
     assert_eq!((refused.state, refused.attempts), (PaymentState::Failed, 0));
     assert!(rig.mesh.now().since(began) < SECOND);
 }
+
+#[test]
+fn a_cheap_route_that_is_too_small_for_a_payment_is_not_its_measure() {
+    let mut layout = cheap_and_dear();
+    *limits(&mut layout, 0, 1) = Limits::for_hold(Total::whole(100));
+    let mut rig = layout.start(2);
+    assert_eq!(rig.pay(0, 3, units(10)).delivered, "9.999".parse().unwrap());
+    assert_eq!(rig.pay(0, 3, units(300)).delivered, Total::whole(276));
+}
