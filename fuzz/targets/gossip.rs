@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
-use tallow_engine::routes::{Conversions, LONGEST_PATH, Offer, Outcome, Profile, Refusal, Routes, Want};
+use tallow_engine::routes::{Conversions, MAX_PATH_STEPS, Offer, Outcome, Profile, Refusal, Routes, Want};
 use tallow_fuzz::{Damage, Number, key, method};
 use tallow_money::Ppm;
 use tallow_wire::{NodeId, Now};
@@ -68,7 +68,7 @@ fuzz_target!(|steps: Vec<Step>| {
                 routes.nearest_makers(now, 2, &[], &[].into());
                 let Ok(path) = routes.find(now, &want, &mut |_| true) else { continue };
                 assert!(
-                    path.steps.len() <= LONGEST_PATH && path.steps.last().is_none_or(|last| last.node == to)
+                    path.steps.len() <= MAX_PATH_STEPS && path.steps.last().is_none_or(|last| last.node == to)
                 );
                 let refused = |by: u8| Outcome::Refused { by: by.into(), kind: Refusal::Full };
                 routes.report(now, &path, refused_by.map_or(Outcome::Short, refused));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tallow_engine::prices::{MOST_PRICES, Price, Reading};
+use tallow_engine::prices::{MAX_PRICES, Price, Reading};
 use tallow_money::Total;
 use tallow_wire::WallTime;
 
@@ -77,7 +77,7 @@ impl Market {
             let steps = self.usd(method, at) * self.errors[node][method] * Price::STEPS as f64;
             Some((plan.methods[method].name.asset(), Price::from_steps(steps as u128)?))
         };
-        let prices = traded.iter().copied().chain(others).take(MOST_PRICES).filter_map(price).collect();
+        let prices = traded.iter().copied().chain(others).take(MAX_PRICES).filter_map(price).collect();
         Some(Reading { prices, read_at })
     }
 

@@ -22,9 +22,9 @@ use crate::NodeHandle;
 use crate::config::FeedConfig;
 use crate::fetch::{client_builder, read_up_to};
 
-const LARGEST_FEED: usize = 256 * 1024;
+const MAX_FEED_BYTES: usize = 256 * 1024;
 const TIMEOUT: Duration = Duration::from_secs(2);
-const SHORTEST_PERIOD_MS: u64 = 10;
+const MIN_PERIOD_MS: u64 = 10;
 
 /// `{"read_at": 1799148000000, "prices": {"KES": "0.00775", "EUR": 1.08}}`. Other keys are ignored.
 #[derive(Deserialize)]
@@ -49,11 +49,11 @@ enum Source {
 /// Polls until the process ends. It returns only if the feed's settings cannot work.
 pub async fn poll(config: Option<FeedConfig>, node: NodeHandle) -> anyhow::Result<()> {
     let Some(FeedConfig { source, every_ms }) = config else { return std::future::pending().await };
-    ensure!(every_ms >= SHORTEST_PERIOD_MS, "feed.every_ms must be at least {SHORTEST_PERIOD_MS}");
+    ensure!(every_ms >= MIN_PERIOD_MS, "feed.every_ms must be at least {MIN_PERIOD_MS}");
     let source = Source::new(source)?;
     // Or a maker that restarts would have no price until its second poll.
     while node.ready().is_err() {
-        tokio::time::sleep(Duration::from_millis(SHORTEST_PERIOD_MS)).await;
+        tokio::time::sleep(Duration::from_millis(MIN_PERIOD_MS)).await;
     }
     let mut ticks = tokio::time::interval(Duration::from_millis(every_ms));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -103,7 +103,10 @@ impl Source {
             Self::Url(client, url) => {
                 // A feed's URL often holds its key, so errors leave it out.
                 let response = client.get(url.clone()).send().await.and_then(Response::error_for_status);
-                parse(&read_up_to(response.map_err(reqwest::Error::without_url)?, LARGEST_FEED).await?, None)
+                parse(
+                    &read_up_to(response.map_err(reqwest::Error::without_url)?, MAX_FEED_BYTES).await?,
+                    None,
+                )
             }
         }
     }
@@ -113,13 +116,13 @@ fn read_file(path: &str) -> anyhow::Result<(Reading, Skipped)> {
     let file = File::open(path)?;
     let modified = WallTime(0) + file.metadata()?.modified()?.duration_since(UNIX_EPOCH)?;
     let mut bytes = Vec::new();
-    file.take(LARGEST_FEED as u64 + 1).read_to_end(&mut bytes)?;
+    file.take(MAX_FEED_BYTES as u64 + 1).read_to_end(&mut bytes)?;
     parse(&bytes, Some(modified))
 }
 
 /// `modified` dates a document that has no `read_at`. A price of `null` is as good as none.
 pub fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<(Reading, Skipped)> {
-    ensure!(bytes.len() <= LARGEST_FEED, "the feed is over {LARGEST_FEED} bytes");
+    ensure!(bytes.len() <= MAX_FEED_BYTES, "the feed is over {MAX_FEED_BYTES} bytes");
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     let document: Document<'_> = serde_json::from_slice(text).context("the feed is not the JSON expected")?;
     let read_at = document.read_at.map(|ms| WallTime(ms as u64)).or(modified);
@@ -196,7 +199,7 @@ mod tests {
         let feeds = axum::Router::new()
             .route("/dated", get(async || r#"{"base": "USD", "read_at": 5, "prices": {"EUR": 1.08}}"#))
             .route("/undated", get(async || r#"{"prices": {"EUR": 1.08}}"#))
-            .route("/large", get(async || " ".repeat(2 * LARGEST_FEED)));
+            .route("/large", get(async || " ".repeat(2 * MAX_FEED_BYTES)));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(axum::serve(listener, feeds).into_future());

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use super::Price;
 
 /// A board has at most this many ladders and other prices together.
-pub const MOST_PRICES: usize = 64;
+pub const MAX_PRICES: usize = 64;
 pub const RUNGS: u32 = 4;
 pub(super) const MILLION: u128 = Ppm::WHOLE.0 as u128;
 
@@ -138,7 +138,7 @@ impl Shape {
 impl Board {
     pub(super) fn is_sound(&self) -> bool {
         self.shape.is_sound()
-            && self.ladders.len() + self.others.len() <= MOST_PRICES
+            && self.ladders.len() + self.others.len() <= MAX_PRICES
             && self.ladders.is_sorted_by(|a, b| a.method < b.method)
     }
 

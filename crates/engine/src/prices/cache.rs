@@ -9,11 +9,11 @@ use utoipa::ToSchema;
 
 use super::port::Record;
 use super::sequence::{first_number, is_ahead_of_clock};
-use super::snapshot::{CLOCK_TOLERANCE, Head, Held, LONGEST_VALIDITY, Parcel, Sealed, monotonic};
+use super::snapshot::{CLOCK_TOLERANCE, Head, Held, MAX_VALIDITY, Parcel, Sealed, monotonic};
 use super::unsynced::Unsynced;
 
-const MOST_MAKERS: usize = 1024;
-pub const MOST_SUBSCRIPTIONS: usize = MOST_MAKERS / 4;
+const MAX_MAKERS: usize = 1024;
+pub const MAX_SUBSCRIPTIONS: usize = MAX_MAKERS / 4;
 /// What a bad signature costs its link, in good ones.
 const FORGERY_COST: u32 = 20;
 
@@ -99,7 +99,7 @@ impl Cache {
     }
 
     pub fn replay(&mut self, maker: NodeId, sequence: u64) {
-        if self.makers.len() < MOST_MAKERS || self.makers.contains_key(&maker) {
+        if self.makers.len() < MAX_MAKERS || self.makers.contains_key(&maker) {
             let known = self.makers.entry(maker).or_default();
             known.sequence = known.sequence.max(sequence);
         }
@@ -184,7 +184,7 @@ impl Cache {
 
     /// Keys are free, so makers that only peers asked about give way to those that this node uses.
     fn remember(&mut self, maker: NodeId) -> &mut Known {
-        if self.makers.len() >= MOST_MAKERS && !self.makers.contains_key(&maker) {
+        if self.makers.len() >= MAX_MAKERS && !self.makers.contains_key(&maker) {
             let rank = self.makers.iter().map(|(maker, known)| (known.is_wanted, known.arrived, *maker));
             if let Some((_, arrived, oldest)) = rank.min() {
                 self.makers.remove(&oldest);
@@ -201,7 +201,7 @@ fn check_times(now: Now, head: &Head, until: Time, memory: Duration) -> Result<(
         Err(Rejection::Expired)
     } else if head.issued.max(head.read_at) > now.wall + CLOCK_TOLERANCE {
         Err(Rejection::FutureDated)
-    } else if head.expires.since(head.read_at) > LONGEST_VALIDITY {
+    } else if head.expires.since(head.read_at) > MAX_VALIDITY {
         Err(Rejection::TooLong)
     } else if head.sequence < first_number(now.wall - memory) {
         Err(Rejection::BeforeMemory)

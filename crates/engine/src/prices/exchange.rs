@@ -19,7 +19,7 @@ use super::snapshot::{Held, Message, Parcel, millis};
 use super::unsynced::Released;
 use super::view::Counters;
 
-const LONGEST_ROUTE: usize = 16;
+const MAX_ROUTE_NODES: usize = 16;
 /// For each link, once for what this node wants and once for what its peers do.
 const SIGNATURES: Budget = Budget::new(400, 400);
 /// A copy with less life than this is not worth handing to a node that has none.
@@ -276,7 +276,7 @@ impl Exchange {
     ) {
         let parcel = match via {
             [] | [_] => own.map(|own| own.parcel(now)),
-            [_, onward @ ..] if onward.len() > LONGEST_ROUTE || loops(peer, self.home, onward) => {
+            [_, onward @ ..] if onward.len() > MAX_ROUTE_NODES || loops(peer, self.home, onward) => {
                 self.counters.asks_dropped += 1;
                 None
             }

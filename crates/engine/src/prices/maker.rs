@@ -6,7 +6,7 @@ use tallow_journal::Urgency;
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{Now, SecretKey, Time};
 
-use super::board::{Board, Ladder, MOST_PRICES, Refusal, Sides};
+use super::board::{Board, Ladder, MAX_PRICES, Refusal, Sides};
 use super::cache::Cache;
 use super::port::{Port, PriceEvent, Record};
 use super::price::Reading;
@@ -214,9 +214,6 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk, port: &impl Port) -
         unit: settings.unit,
         shape: settings.shape(),
         ladders: settings.methods.iter().map(ladder).collect(),
-        others: others
-            .map(|(asset, mid)| (*asset, *mid))
-            .take(MOST_PRICES - settings.methods.len())
-            .collect(),
+        others: others.map(|(asset, mid)| (*asset, *mid)).take(MAX_PRICES - settings.methods.len()).collect(),
     }
 }

@@ -30,8 +30,8 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, WallTime, earliest};
 
-pub use board::{Board, Ladder, MOST_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
-pub use cache::{MOST_SUBSCRIPTIONS, Rejection};
+pub use board::{Board, Ladder, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
+pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
 use exchange::Exchange;
 use maker::Maker;
 pub use panel::Quoted;
@@ -40,8 +40,8 @@ pub use price::{Price, PriceError, Reading};
 pub(crate) use risk::Holding;
 pub use risk::{Adjustment, Fill, Positions};
 pub use sequence::first_number;
-pub use settings::{MakerSettings, SHORTEST_REPRICE_MS};
-pub use snapshot::{CLOCK_TOLERANCE, Head, LONGEST_VALIDITY, Message, Parcel, Sealed, Snapshot};
+pub use settings::{MIN_REPRICE_MS, MakerSettings};
+pub use snapshot::{CLOCK_TOLERANCE, Head, MAX_VALIDITY, Message, Parcel, Sealed, Snapshot};
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
 
 /// For this long after its expiry a snapshot still ranks its maker, though it prices nothing.

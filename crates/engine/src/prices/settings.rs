@@ -8,11 +8,11 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::NodeId;
 use utoipa::ToSchema;
 
-use super::board::{MOST_PRICES, RUNGS, Shape};
-use super::snapshot::LONGEST_VALIDITY;
+use super::board::{MAX_PRICES, RUNGS, Shape};
+use super::snapshot::MAX_VALIDITY;
 
-const MOST_FOLLOWED: usize = 15;
-pub const SHORTEST_REPRICE_MS: u32 = 20;
+const MAX_FOLLOWED: usize = 15;
+pub const MIN_REPRICE_MS: u32 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -104,10 +104,10 @@ impl MakerSettings {
 
     pub fn check(&self) -> Result<(), String> {
         let require = |holds: bool, fix: String| if holds { Ok(()) } else { Err(fix) };
-        let longest_ms = LONGEST_VALIDITY.as_millis();
+        let longest_ms = MAX_VALIDITY.as_millis();
         require(
-            (2..=MOST_PRICES).contains(&self.methods.len()),
-            format!("a maker needs 2 to {MOST_PRICES} methods"),
+            (2..=MAX_PRICES).contains(&self.methods.len()),
+            format!("a maker needs 2 to {MAX_PRICES} methods"),
         )?;
         for asset in self.methods.iter().map(Method::asset) {
             require(self.position_limits.contains_key(&asset), format!("add {asset} to position_limits"))?;
@@ -118,15 +118,12 @@ impl MakerSettings {
             self.shape().is_sound(),
             format!("spread_ppm plus {} times step_ppm must be under 500000", RUNGS - 1),
         )?;
+        require(self.reprice_ms >= MIN_REPRICE_MS, format!("reprice_ms must be at least {MIN_REPRICE_MS}"))?;
         require(
-            self.reprice_ms >= SHORTEST_REPRICE_MS,
-            format!("reprice_ms must be at least {SHORTEST_REPRICE_MS}"),
-        )?;
-        require(
-            self.reprice_ms < self.valid_ms && self.validity() <= LONGEST_VALIDITY,
+            self.reprice_ms < self.valid_ms && self.validity() <= MAX_VALIDITY,
             format!("valid_ms must be more than reprice_ms and at most {longest_ms}"),
         )?;
-        require(self.follow.len() <= MOST_FOLLOWED, format!("follow at most {MOST_FOLLOWED} makers"))
+        require(self.follow.len() <= MAX_FOLLOWED, format!("follow at most {MAX_FOLLOWED} makers"))
     }
 
     pub(super) fn shape(&self) -> Shape {

@@ -10,8 +10,8 @@ use tallow_wire::{
 
 use super::board::Board;
 
-pub const LARGEST_SNAPSHOT: usize = 4096;
-pub const LONGEST_VALIDITY: Duration = Duration::from_secs(60);
+pub const MAX_SNAPSHOT_BYTES: usize = 4096;
+pub const MAX_VALIDITY: Duration = Duration::from_secs(60);
 /// How far ahead of this node's clock a snapshot or a reading may be dated.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
 const PURPOSE: &str = "snapshot 2";
@@ -111,7 +111,7 @@ impl Snapshot {
 
 impl<'a> Sealed<'a> {
     pub fn split(bytes: &'a [u8]) -> Option<Self> {
-        let (text, signature) = bytes.split_last_chunk().filter(|_| bytes.len() <= LARGEST_SNAPSHOT)?;
+        let (text, signature) = bytes.split_last_chunk().filter(|_| bytes.len() <= MAX_SNAPSHOT_BYTES)?;
         let (head, board, _extension) = decode::<(Head, &Bytes, &Bytes)>(text).ok()?;
         Some(Self { head, board, text, signature: Signature(*signature) })
     }

@@ -11,8 +11,8 @@ use super::asks::Ask;
 use super::port::{Port, Record};
 use super::snapshot::Held;
 
-const MOST_WAITING: usize = 256;
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MAX_WAITING: usize = 256;
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(PartialEq)]
 enum Stage {
@@ -42,7 +42,7 @@ pub(super) struct Unsynced(VecDeque<Waiting>);
 impl Unsynced {
     /// Half of the places are kept for makers that this node wants for itself.
     pub fn is_full(&self, is_wanted: bool) -> bool {
-        self.0.len() >= if is_wanted { MOST_WAITING } else { MOST_WAITING / 2 }
+        self.0.len() >= if is_wanted { MAX_WAITING } else { MAX_WAITING / 2 }
     }
 
     pub fn find(&mut self, bytes: &[u8]) -> Option<&mut Held> {
@@ -61,7 +61,7 @@ impl Unsynced {
     pub fn deadline(&self) -> Option<Time> {
         let (first, last) = (self.0.front()?, self.0.back()?);
         let has_work = first.stage == Stage::Durable || last.stage == Stage::Unwritten;
-        Some(if has_work { Time(0) } else { first.since + LONGEST_WAIT })
+        Some(if has_work { Time(0) } else { first.since + MAX_WAIT })
     }
 
     pub fn write(&mut self, port: &mut impl Port) {
@@ -81,7 +81,7 @@ impl Unsynced {
     pub fn release(&mut self, now: Time) -> Option<Released> {
         let first = self.0.front()?;
         let is_durable = first.stage == Stage::Durable;
-        if !is_durable && now < first.since + LONGEST_WAIT {
+        if !is_durable && now < first.since + MAX_WAIT {
             return None;
         }
         let Waiting { maker, held, asks, .. } = self.0.pop_front()?;

@@ -17,7 +17,7 @@ const VERSION: u8 = 2;
 const PURPOSE: &str = "announcement";
 const SIGNATURE_BYTES: usize = 64;
 /// Above the size of an announcement with the most lanes and methods.
-pub(super) const LARGEST_ANNOUNCEMENT: usize = 62 * 1024;
+pub(super) const MAX_ANNOUNCEMENT_BYTES: usize = 62 * 1024;
 
 /// Names an announcement by its content.
 pub(super) type Fingerprint = [u8; 8];
@@ -62,8 +62,8 @@ impl Announcement {
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self, Malformed> {
-        if bytes.len() > LARGEST_ANNOUNCEMENT {
-            return Err(Malformed(format!("an announcement is over {LARGEST_ANNOUNCEMENT} bytes")));
+        if bytes.len() > MAX_ANNOUNCEMENT_BYTES {
+            return Err(Malformed(format!("an announcement is over {MAX_ANNOUNCEMENT_BYTES} bytes")));
         }
         let body = read_body(bytes)?;
         body.terms.check()?;

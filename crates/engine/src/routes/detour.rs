@@ -9,7 +9,7 @@ const DETOUR: Cost = 3 * HOP_PRICE;
 /// How many times further it goes when every path that is near has been refused.
 const WIDE: Cost = 16;
 /// Only a payment's latest paths count.
-const MOST_AVOIDED: usize = 16;
+const MAX_AVOIDED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Detour {
@@ -27,7 +27,7 @@ impl Detour {
         self.visits.resize(graph.nodes().len(), 0);
         self.first_lanes.clear();
         self.is_wide = false;
-        tried.iter().rev().take(MOST_AVOIDED).for_each(|path| self.avoid(graph, path));
+        tried.iter().rev().take(MAX_AVOIDED).for_each(|path| self.avoid(graph, path));
     }
 
     pub fn avoid(&mut self, graph: &Graph, path: &Path) {

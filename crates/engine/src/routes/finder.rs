@@ -20,7 +20,7 @@ use super::{NoRoute, Outcome, Path, Refusal, Want, makers};
 use crate::prices::Board;
 
 /// The most paths that one call offers to its caller.
-const MOST_OFFERS: usize = 8;
+const MAX_OFFERS: usize = 8;
 /// While paths are being found, a table that keeps changing is rebuilt into a graph only this often.
 const REBUILD_GAP_S: u32 = 4;
 const PROMPT_REBUILDS: u32 = 3;
@@ -222,7 +222,7 @@ impl Finder {
 
         self.detour.reset(&self.view.graph, want.avoid);
         let mut refused = Vec::new();
-        for _ in 0..MOST_OFFERS {
+        for _ in 0..MAX_OFFERS {
             let Some(hops) = self.cheapest(now, goal, want.avoid.len() + refused.len())? else {
                 // Tolls can make so many walks that pass a node twice look cheap that the search gives up.
                 if std::mem::take(&mut goal.amount) > 0.0 {

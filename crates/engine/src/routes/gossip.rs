@@ -11,7 +11,7 @@ use std::time::Duration;
 use tallow_wire::{Budget, Malformed, NodeId, Time, earliest};
 
 use super::message::{Message, Summary};
-use super::neighbour::{Neighbour, Session};
+use super::neighbour::{Connection, Neighbour};
 use super::standing::Pruning;
 use super::table::{Position, Table};
 
@@ -27,7 +27,7 @@ const ROUND_BYTES: usize = 256 << 10;
 /// A table that had to drop nodes lists its peers' again this much later, for any that have gained standing.
 const RELIST_AFTER: Duration = Duration::from_secs(30);
 /// The most peers whose budgets are kept while their links are down.
-const MOST_REMEMBERED: usize = 4096;
+const MAX_REMEMBERED: usize = 4096;
 
 pub(super) struct Gossip {
     neighbours: BTreeMap<NodeId, Neighbour>,
@@ -60,16 +60,16 @@ impl Gossip {
     }
 
     pub fn link_up(&mut self, now: Time, peer: NodeId) {
-        if self.neighbours.len() >= MOST_REMEMBERED {
-            self.neighbours.retain(|_, neighbour| neighbour.session.is_some());
+        if self.neighbours.len() >= MAX_REMEMBERED {
+            self.neighbours.retain(|_, neighbour| neighbour.connection.is_some());
         }
-        self.neighbours.entry(peer).or_insert_with(Neighbour::new).session = Some(Session::default());
+        self.neighbours.entry(peer).or_insert_with(Neighbour::new).connection = Some(Connection::default());
         self.wake(now);
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
-            neighbour.session = None;
+            neighbour.connection = None;
         }
     }
 
@@ -104,7 +104,7 @@ impl Gossip {
             return;
         }
         if self.relist_at.take_if(|at| *at <= now).is_some() {
-            self.sessions().for_each(|(_, session)| session.rewind());
+            self.connections().for_each(|(_, connection)| connection.rewind());
         }
         let mut served = 0;
         for (peer, neighbour) in &mut self.neighbours {
@@ -115,10 +115,11 @@ impl Gossip {
             neighbour.advance(now, table, send);
         }
         let (next_summary, next_pull) = (self.tell(now, table, send), self.pull(now, send));
-        self.is_filling = !self.caught_up() && self.sessions().any(|(_, session)| session.pull.is_some());
-        let waits = self.sessions().map(|(_, session)| match session.has_work() {
+        self.is_filling =
+            !self.caught_up() && self.connections().any(|(_, connection)| connection.pull.is_some());
+        let waits = self.connections().map(|(_, connection)| match connection.has_work() {
             true => Some(now),
-            false => session.pull.as_ref().map(|pull| pull.expires()),
+            false => connection.pull.as_ref().map(|pull| pull.expires()),
         });
         self.deadline = earliest([earliest(waits), next_summary, next_pull, self.relist_at]);
     }
@@ -142,9 +143,9 @@ impl Gossip {
             self.told = (head, now, if was_quiet { shortest } else { (gap * 2).clamp(shortest, longest) });
         }
         let summary = Message::Summary(Summary { head, digest: table.digest(), nodes: table.len() as u32 });
-        for (peer, session) in self.sessions() {
-            if session.told.is_none_or(|told| due && told != head) {
-                session.told = Some(head);
+        for (peer, connection) in self.connections() {
+            if connection.told.is_none_or(|told| due && told != head) {
+                connection.told = Some(head);
                 send(peer, &summary.encode());
             }
         }
@@ -153,10 +154,11 @@ impl Gossip {
 
     /// Starts a pull if one is needed and allowed, and returns when to look again.
     fn pull(&mut self, now: Time, send: &mut dyn FnMut(NodeId, &[u8])) -> Option<Time> {
-        let newest = self.sessions().filter_map(|(_, session)| Some(session.pull.as_ref()?.started)).max();
+        let newest =
+            self.connections().filter_map(|(_, connection)| Some(connection.pull.as_ref()?.started)).max();
         // A peer that overstates its table gets only one early turn by it.
         let waiting = self.neighbours.iter_mut().filter_map(|(peer, neighbour)| {
-            let nodes = neighbour.session.as_ref()?.has_news()?;
+            let nodes = neighbour.connection.as_ref()?.has_news()?;
             Some(((neighbour.last_pull, Reverse(nodes)), *peer, neighbour))
         });
         let (_, peer, neighbour) = waiting.min_by_key(|(turn, ..)| *turn)?;
@@ -169,11 +171,13 @@ impl Gossip {
         }
         self.pulls_started = self.pulls_started.wrapping_add(1);
         neighbour.last_pull = self.pulls_started;
-        send(peer, &neighbour.session.as_mut()?.start_pull(now, self.pulls_started, newest.is_some()));
+        send(peer, &neighbour.connection.as_mut()?.start_pull(now, self.pulls_started, newest.is_some()));
         Some(now + PATIENCE)
     }
 
-    fn sessions(&mut self) -> impl Iterator<Item = (NodeId, &mut Session)> {
-        self.neighbours.iter_mut().filter_map(|(peer, neighbour)| Some((*peer, neighbour.session.as_mut()?)))
+    fn connections(&mut self) -> impl Iterator<Item = (NodeId, &mut Connection)> {
+        self.neighbours
+            .iter_mut()
+            .filter_map(|(peer, neighbour)| Some((*peer, neighbour.connection.as_mut()?)))
     }
 }

@@ -4,19 +4,19 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 use tallow_wire::{Malformed, encode_into, take};
 
-use super::announcement::{Fingerprint, LARGEST_ANNOUNCEMENT};
+use super::announcement::{Fingerprint, MAX_ANNOUNCEMENT_BYTES};
 use super::table::Position;
 
 const VERSION: u8 = 2;
 /// No gossip payload is longer.
-pub const LARGEST_GOSSIP: usize = 64 * 1024;
+pub const MAX_GOSSIP_BYTES: usize = 64 * 1024;
 /// The most fingerprints in a listing.
-pub(super) const MOST_LISTED: usize = 4096;
+pub(super) const MAX_LISTED: usize = 4096;
 /// The most fingerprints in a fetch.
-pub(super) const MOST_FETCHED: usize = 512;
+pub(super) const MAX_FETCHED: usize = 512;
 
-const _: () = assert!(LARGEST_ANNOUNCEMENT + 1024 < LARGEST_GOSSIP);
-const _: () = assert!(MOST_LISTED * size_of::<Fingerprint>() + 1024 < LARGEST_GOSSIP);
+const _: () = assert!(MAX_ANNOUNCEMENT_BYTES + 1024 < MAX_GOSSIP_BYTES);
+const _: () = assert!(MAX_LISTED * size_of::<Fingerprint>() + 1024 < MAX_GOSSIP_BYTES);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Summary {
@@ -66,8 +66,8 @@ impl<'a> Message<'a> {
     /// `None` for a kind that only a newer peer knows. Such a peer may also add fields at the end.
     pub fn decode(bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {
         match bytes {
-            _ if bytes.len() > LARGEST_GOSSIP => {
-                Err(Malformed(format!("gossip over {LARGEST_GOSSIP} bytes")))
+            _ if bytes.len() > MAX_GOSSIP_BYTES => {
+                Err(Malformed(format!("gossip over {MAX_GOSSIP_BYTES} bytes")))
             }
             [VERSION, message @ ..] => {
                 let kind: u32 = take(&mut { message })?;

@@ -41,14 +41,14 @@ use tallow_wire::{Malformed, NodeId, Now, SecretKey, Time};
 use announcement::Announcement;
 use finder::Finder;
 use gossip::Gossip;
-pub use message::LARGEST_GOSSIP;
-pub use path::{LONGEST_PATH, NoRoute, Outcome, Path, Refusal, Step, Want};
+pub use message::MAX_GOSSIP_BYTES;
+pub use path::{MAX_PATH_STEPS, NoRoute, Outcome, Path, Refusal, Step, Want};
 pub use planner::{Choices, Planner};
 pub use profile::{Conversions, NodeInfo, Offer, Profile};
 pub use room::Demand;
 pub use table::TABLE_BYTES;
 use table::Table;
-pub use terms::{MOST_LANES, MOST_METHODS};
+pub use terms::{MAX_LANES, MAX_METHODS};
 pub use tree::{HOP_PRICE, TIE_SPREAD};
 
 use crate::prices::Board;
@@ -56,7 +56,7 @@ use crate::prices::Board;
 /// A table that has caught up counts as settled once it has gained no node for this long.
 const QUIET: Duration = Duration::from_secs(1);
 /// After this long it counts as settled whatever the peers do.
-const LONGEST_UNSETTLED: Duration = Duration::from_secs(30);
+const MAX_UNSETTLED: Duration = Duration::from_secs(30);
 
 pub struct Routes {
     key: SecretKey,
@@ -135,7 +135,7 @@ impl Routes {
     pub fn settled(&self, now: Now) -> bool {
         self.joined.is_none_or(|joined| {
             let quiet = self.gossip.last_learnt + QUIET <= now.time;
-            joined + LONGEST_UNSETTLED <= now.time || (quiet && self.gossip.caught_up())
+            joined + MAX_UNSETTLED <= now.time || (quiet && self.gossip.caught_up())
         })
     }
 

@@ -4,7 +4,7 @@ use serde_bytes::Bytes;
 use tallow_wire::{Budget, Malformed, Time};
 
 use super::announcement::Announcement;
-use super::message::{MOST_FETCHED, MOST_LISTED, Message, Summary, read_fingerprints};
+use super::message::{MAX_FETCHED, MAX_LISTED, Message, Summary, read_fingerprints};
 use super::pull::{Progress, Pull};
 use super::serve::Request;
 use super::table::{Admission, Position, TABLE_BYTES, Table};
@@ -26,12 +26,12 @@ pub(super) struct Neighbour {
     pub last_pull: u32,
     /// Whether our table has at some time held all of this peer's.
     pub caught_up: bool,
-    pub session: Option<Session>,
+    pub connection: Option<Connection>,
 }
 
 /// What lasts as long as one connection.
 #[derive(Default)]
-pub(super) struct Session {
+pub(super) struct Connection {
     /// The head of our table when we last sent a summary.
     pub told: Option<Position>,
     heard: Option<Summary>,
@@ -44,23 +44,23 @@ pub(super) struct Session {
 
 impl Neighbour {
     pub fn new() -> Self {
-        Self { taken: BYTES, served: BYTES, last_pull: 0, caught_up: false, session: None }
+        Self { taken: BYTES, served: BYTES, last_pull: 0, caught_up: false, connection: None }
     }
 
     /// Returns whether the message brought a node that the table did not know.
     pub fn receive(&mut self, now: Time, bytes: &[u8], table: &mut Table) -> Result<bool, Malformed> {
-        let (Some(message), Some(session)) = (Message::decode(bytes)?, &mut self.session) else {
+        let (Some(message), Some(connection)) = (Message::decode(bytes)?, &mut self.connection) else {
             return Ok(false);
         };
         match message {
-            Message::Summary(summary) => session.heard = Some(summary),
-            Message::List { tag, after } => session.request = Some(Request::List { tag, after }),
+            Message::Summary(summary) => connection.heard = Some(summary),
+            Message::List { tag, after } => connection.request = Some(Request::List { tag, after }),
             Message::Fetch { tag, fingerprints } => {
-                let fingerprints = read_fingerprints(fingerprints, MOST_FETCHED)?.to_vec();
-                session.request = Some(Request::Fetch { tag, fingerprints });
+                let fingerprints = read_fingerprints(fingerprints, MAX_FETCHED)?.to_vec();
+                connection.request = Some(Request::Fetch { tag, fingerprints });
             }
             Message::Listing { tag, through, fingerprints } => {
-                let listed = read_fingerprints(fingerprints, MOST_LISTED)?;
+                let listed = read_fingerprints(fingerprints, MAX_LISTED)?;
                 if let Some(pull) = self.answered(now, tag, bytes.len()) {
                     pull.on_listing(through, listed);
                 }
@@ -78,7 +78,7 @@ impl Neighbour {
 
     /// The pull that an answer belongs to, unless it is late, unasked for or over the budget.
     fn answered(&mut self, now: Time, tag: u32, bytes: usize) -> Option<&mut Pull> {
-        let pull = &mut self.session.as_mut()?.pull;
+        let pull = &mut self.connection.as_mut()?.pull;
         pull.as_ref().filter(|pull| pull.tag == tag)?;
         if !charge(&mut self.taken, now, bytes) {
             *pull = None;
@@ -102,15 +102,15 @@ impl Neighbour {
     }
 
     fn abandon_pull(&mut self) {
-        if let Some(session) = &mut self.session {
-            session.pull = None;
+        if let Some(connection) = &mut self.connection {
+            connection.pull = None;
         }
     }
 
     /// Answers the open request and returns the bytes sent. Over the budget it is dropped, and the peer
     /// turns to another.
     pub fn serve(&mut self, now: Time, table: &Table, send: &mut dyn FnMut(&[u8])) -> usize {
-        let Some(request) = self.session.as_mut().and_then(|session| session.request.take()) else {
+        let Some(request) = self.connection.as_mut().and_then(|connection| connection.request.take()) else {
             return 0;
         };
         if !charge(&mut self.served, now, REQUEST_BYTES) {
@@ -123,22 +123,22 @@ impl Neighbour {
 
     /// Takes the pull a step further, and sees whether any is still needed.
     pub fn advance(&mut self, now: Time, table: &Table, send: &mut dyn FnMut(&[u8])) {
-        let Some(session) = &mut self.session else { return };
-        session.pull.take_if(|pull| pull.expires() <= now);
-        match session.pull.as_mut().map(|pull| pull.advance(table)) {
+        let Some(connection) = &mut self.connection else { return };
+        connection.pull.take_if(|pull| pull.expires() <= now);
+        match connection.pull.as_mut().map(|pull| pull.advance(table)) {
             Some(Progress::Ask(request)) => send(&request),
-            Some(Progress::Done(through)) => (session.cursor, session.pull) = (through, None),
+            Some(Progress::Done(through)) => (connection.cursor, connection.pull) = (through, None),
             Some(Progress::Waiting) | None => {}
         }
-        let Some(heard) = session.heard else { return };
+        let Some(heard) = connection.heard else { return };
         if heard.digest == table.digest() {
-            session.cursor = session.cursor.max(heard.head);
+            connection.cursor = connection.cursor.max(heard.head);
         }
-        self.caught_up |= session.cursor >= heard.head;
+        self.caught_up |= connection.cursor >= heard.head;
     }
 }
 
-impl Session {
+impl Connection {
     /// The size of the peer's table, if it may hold something that ours lacks and nobody is asking.
     pub fn has_news(&self) -> Option<u32> {
         self.heard.filter(|heard| self.cursor < heard.head && self.pull.is_none()).map(|heard| heard.nodes)

@@ -7,7 +7,7 @@ use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::NodeId;
 
 /// No path has more steps.
-pub const LONGEST_PATH: usize = 12;
+pub const MAX_PATH_STEPS: usize = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Want<'a> {

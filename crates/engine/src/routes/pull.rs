@@ -5,11 +5,11 @@ use std::time::Duration;
 use tallow_wire::Time;
 
 use super::announcement::Fingerprint;
-use super::message::{MOST_FETCHED, Message};
+use super::message::{MAX_FETCHED, Message};
 use super::table::{Position, Table};
 
 /// A pull that takes longer is given up. What it brought is kept.
-const LONGEST_PULL: Duration = Duration::from_secs(5);
+const PULL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Pull {
     pub tag: u32,
@@ -48,7 +48,7 @@ impl Pull {
     }
 
     pub fn expires(&self) -> Time {
-        self.started + LONGEST_PULL
+        self.started + PULL_TIMEOUT
     }
 
     /// Whether an answer has come, so that [`Pull::advance`] has something to do.
@@ -82,7 +82,7 @@ impl Pull {
             return Progress::Waiting;
         };
         missing.retain(|fingerprint| !table.holds(fingerprint));
-        *asked = missing.len().min(MOST_FETCHED);
+        *asked = missing.len().min(MAX_FETCHED);
         self.room = *asked;
         match &missing[..*asked] {
             [] => Progress::Done(*through),

@@ -34,12 +34,12 @@ const REFUSAL_HARM: Cost = 2 * HOP_PRICE;
 const SLOW_HARM: Cost = 4 * HOP_PRICE;
 /// By the number of strikes: about 1, 4, 17, 67 and 268 seconds.
 const HARM_HALF_LIVES: [HalfLife; 5] = [HalfLife(20), HalfLife(22), HalfLife(24), HalfLife(26), HalfLife(28)];
-const MOST_STRIKES: u8 = HARM_HALF_LIVES.len() as u8 - 1;
+const MAX_STRIKES: u8 = HARM_HALF_LIVES.len() as u8 - 1;
 /// Failures closer together than this are one strike: a crash fails all that was in flight at once.
 const STRIKE_GAP: Duration = Duration::from_secs(4);
 
 /// A smaller toll counts as none, so that first choices come back.
-const LEAST_TOLL: Cost = HOP_PRICE / 8;
+const MIN_TOLL: Cost = HOP_PRICE / 8;
 /// A run of this many deliveries takes back a strike.
 const PROVEN: u8 = 32;
 /// Prices move while a packet travels, so a smaller shortfall is nobody's fault.
@@ -143,7 +143,7 @@ impl Record {
         self.harm.change(now, self.half_life(), |before| before + harm * percent * percent / 10_000);
         self.deliveries -= (Cost::from(self.deliveries) * percent).div_ceil(100) as u8;
         if harm > SLOW_HARM && percent >= 25 && self.struck.is_none_or(|at| at + STRIKE_GAP <= now) {
-            (self.strikes, self.struck) = ((self.strikes + 1).min(MOST_STRIKES), Some(now));
+            (self.strikes, self.struck) = ((self.strikes + 1).min(MAX_STRIKES), Some(now));
         }
     }
 }
@@ -166,7 +166,7 @@ impl Reputation {
         let toll = record.delivered_at.filter(|_| record.suspected.is_none()).map_or(unproven, |_| 0)
             + record.toll(now)
             + link.map_or(0, |(_, refusals)| refusals.get(now, REFUSAL_HALF_LIFE));
-        if toll < LEAST_TOLL { 0 } else { toll }
+        if toll < MIN_TOLL { 0 } else { toll }
     }
 
     /// Whether nothing of weight is held against the node itself.
@@ -298,7 +298,7 @@ impl Reputation {
     fn refuse_link(&mut self, now: Time, link: Option<(NodeIndex, NodeIndex)>, toll: Cost) {
         let Some((from, to)) = link else { return };
         let links = &mut self.record(from).links;
-        links.retain(|(peer, refusals)| *peer != to && refusals.get(now, REFUSAL_HALF_LIFE) >= LEAST_TOLL);
+        links.retain(|(peer, refusals)| *peer != to && refusals.get(now, REFUSAL_HALF_LIFE) >= MIN_TOLL);
         links.push((to, Fading { toll, at: now }));
     }
 

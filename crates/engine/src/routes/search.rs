@@ -4,12 +4,12 @@
 //! back from the destination with the tree's costs as its estimate. They are exact wherever no toll is in
 //! the way, so the search looks at a small part of the graph.
 
-use super::LONGEST_PATH;
+use super::MAX_PATH_STEPS;
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
 use super::tree::{Cost, Queue, Tolls, Tree, UNREACHED, add};
 
 /// The most searches that go into finding one path that passes no node twice.
-const MOST_SEARCHES: usize = 16;
+const MAX_SEARCHES: usize = 16;
 
 /// The best way known from a vertex to the destination.
 #[derive(Clone, Copy, Default)]
@@ -54,7 +54,7 @@ impl Search {
         // The cheapest walk may pass a node in two methods. A legal path then lacks one of those two ports,
         // so try without each, always going on from the cheapest walk so far.
         let mut walks = Vec::from_iter(self.walk(graph, tree, target, tolls, Vec::new()));
-        for _ in 0..MOST_SEARCHES / 2 {
+        for _ in 0..MAX_SEARCHES / 2 {
             let walk = walks.swap_remove((0..walks.len()).min_by_key(|place| walks[*place].cost)?);
             let Some(ports) = graph.repeat(&walk.hops) else { return Some(walk.hops) };
             for port in ports {
@@ -79,7 +79,7 @@ impl Search {
             Run { space: self, graph, tree, tolls, destination, barred, fewest_hops }.back_from(target)
         };
         match run(barred, None)? {
-            walk if walk.hops.len() <= LONGEST_PATH => Some(walk),
+            walk if walk.hops.len() <= MAX_PATH_STEPS => Some(walk),
             too_long => run(too_long.barred, Some(tree.fewest_hops(graph))),
         }
     }
@@ -165,7 +165,7 @@ impl<T: Tolls> Run<'_, T> {
 
     fn allows(&self, vertex: VertexIndex, hops: u8) -> bool {
         let is_near =
-            |fewest: &[u8]| usize::from(hops) + usize::from(fewest[vertex as usize]) <= LONGEST_PATH;
+            |fewest: &[u8]| usize::from(hops) + usize::from(fewest[vertex as usize]) <= MAX_PATH_STEPS;
         self.fewest_hops.is_none_or(is_near) && !self.barred.contains(&vertex)
     }
 

@@ -2,12 +2,12 @@
 
 use serde_bytes::Bytes;
 
-use super::announcement::{Fingerprint, LARGEST_ANNOUNCEMENT};
-use super::message::{MOST_LISTED, Message};
+use super::announcement::{Fingerprint, MAX_ANNOUNCEMENT_BYTES};
+use super::message::{MAX_LISTED, Message};
 use super::table::{Position, Table};
 
 /// An answer has at most this many messages, so that packets do not wait long behind it.
-const MOST_MESSAGES: usize = 4;
+const MAX_MESSAGES: usize = 4;
 /// The most that postcard puts before an announcement.
 const LENGTH_BYTES: usize = 3;
 
@@ -27,7 +27,7 @@ impl Request {
 
 fn listing(table: &Table, tag: u32, after: Position) -> Vec<u8> {
     let mut later = table.after(after);
-    let listed: Vec<_> = later.by_ref().take(MOST_LISTED).map(|(_, fingerprint)| fingerprint).collect();
+    let listed: Vec<_> = later.by_ref().take(MAX_LISTED).map(|(_, fingerprint)| fingerprint).collect();
     let through = later.next().map_or(table.head(), |(position, _)| position - 1);
     Message::Listing { tag, through, fingerprints: listed.as_flattened() }.encode()
 }
@@ -37,8 +37,8 @@ fn fetched(table: &Table, tag: u32, fingerprints: &[Fingerprint]) -> Vec<Vec<u8>
     for fingerprint in fingerprints {
         if let Some(held) = table.find(fingerprint) {
             let size = held.bytes().len() + LENGTH_BYTES;
-            if bytes + size > LARGEST_ANNOUNCEMENT + LENGTH_BYTES {
-                if messages.len() + 1 == MOST_MESSAGES {
+            if bytes + size > MAX_ANNOUNCEMENT_BYTES + LENGTH_BYTES {
+                if messages.len() + 1 == MAX_MESSAGES {
                     break;
                 }
                 messages.push(Message::Fetched { tag, announcements, dealt_with: None }.encode());

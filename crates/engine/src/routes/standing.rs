@@ -6,7 +6,7 @@
 
 use tallow_wire::NodeId;
 
-use super::LONGEST_PATH;
+use super::MAX_PATH_STEPS;
 use super::graph::{Graph, NodeIndex};
 use super::survey::Survey;
 use super::table::Table;
@@ -55,7 +55,7 @@ impl Walks {
 
     /// Goes on for about `work` lanes, and returns whether the walks have ended.
     fn advance(&mut self, mut work: usize) -> bool {
-        while work > 0 && self.steps < LONGEST_PATH {
+        while work > 0 && self.steps < MAX_PATH_STEPS {
             if self.node == self.here.len() {
                 std::mem::swap(&mut self.here, &mut self.next);
                 self.visits.iter_mut().zip(&self.here).for_each(|(visits, here)| *visits += here);
@@ -67,6 +67,6 @@ impl Walks {
             self.graph.peers(node).for_each(|peer| self.next[peer as usize] += walks / lanes as u64);
             (self.node, work) = (self.node + 1, work.saturating_sub(lanes));
         }
-        self.steps == LONGEST_PATH
+        self.steps == MAX_PATH_STEPS
     }
 }

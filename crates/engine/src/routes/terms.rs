@@ -10,9 +10,9 @@ use tallow_wire::{Malformed, NodeId};
 use super::Profile;
 
 /// The most lanes that one node announces.
-pub const MOST_LANES: usize = 2_500;
+pub const MAX_LANES: usize = 2_500;
 /// The most methods that one node announces.
-pub const MOST_METHODS: usize = 128;
+pub const MAX_METHODS: usize = 128;
 
 /// The method's place in the list, the peer, and three hints.
 const LANE_BYTES: usize = 1 + 16 + 3 * 2;
@@ -94,15 +94,15 @@ impl Lane {
 }
 
 impl Terms<'_> {
-    /// Leaves out whatever is over [`MOST_LANES`] and [`MOST_METHODS`].
+    /// Leaves out whatever is over [`MAX_LANES`] and [`MAX_METHODS`].
     pub fn pack(profile: &Profile) -> Self {
         let converted = profile.converts.as_ref().map_or(&[][..], |converts| &converts.methods);
         let named: BTreeSet<_> = profile.lanes.iter().map(|offer| &offer.method).chain(converted).collect();
-        if profile.lanes.len() > MOST_LANES || named.len() > MOST_METHODS {
-            tracing::warn!("only {MOST_LANES} lanes in {MOST_METHODS} methods are announced");
+        if profile.lanes.len() > MAX_LANES || named.len() > MAX_METHODS {
+            tracing::warn!("only {MAX_LANES} lanes in {MAX_METHODS} methods are announced");
         }
         let held = |method: &Method| Held { method: *method, converted: converted.contains(method) };
-        let methods: Vec<_> = named.into_iter().take(MOST_METHODS).map(held).collect();
+        let methods: Vec<_> = named.into_iter().take(MAX_METHODS).map(held).collect();
 
         let offers = profile.lanes.iter().filter_map(|offer| {
             Some(Lane {
@@ -113,7 +113,7 @@ impl Terms<'_> {
                 largest_bundle_in: Hint::at_most(offer.largest_bundle_in),
             })
         });
-        let mut lanes: Vec<_> = offers.take(MOST_LANES).collect();
+        let mut lanes: Vec<_> = offers.take(MAX_LANES).collect();
         lanes.sort_by_key(Lane::order);
         lanes.dedup_by_key(|lane| lane.order());
         Self {
@@ -130,7 +130,7 @@ impl Terms<'_> {
 
     /// Refuses terms that [`Terms::pack`] could not have made.
     pub fn check(&self) -> Result<(), Malformed> {
-        let fault = if self.lanes().len() > MOST_LANES || self.methods.len() > MOST_METHODS {
+        let fault = if self.lanes().len() > MAX_LANES || self.methods.len() > MAX_METHODS {
             "too many lanes or methods"
         } else if self.fee.max(self.spread) > Ppm::WHOLE {
             "a fee or spread over 100%"

@@ -6,7 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use tallow_wire::NodeId;
 
-use super::LONGEST_PATH;
+use super::MAX_PATH_STEPS;
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
 
 /// Parts per million of the amount sent.
@@ -110,7 +110,7 @@ impl Tree {
         }
         hops.reverse();
         let ends_once = hops.iter().all(|hop| graph.owner(hop.from) != graph.owner(target));
-        let is_legal = hops.len() <= LONGEST_PATH && ends_once && graph.repeat(&hops).is_none();
+        let is_legal = hops.len() <= MAX_PATH_STEPS && ends_once && graph.repeat(&hops).is_none();
         is_legal.then_some((hops, cost.saturating_sub(self.cost(target))))
     }
 }

@@ -8,7 +8,7 @@ use tallow_wire::Endpoint;
 
 use super::{Change, Gateway, Interledger, Limits, Peer, Settings};
 use crate::history::own_account;
-use crate::prices::MOST_SUBSCRIPTIONS;
+use crate::prices::MAX_SUBSCRIPTIONS;
 
 /// Trusted makers, and assets with their own dust.
 const MAX_LISTED: usize = 1_024;
@@ -78,8 +78,8 @@ impl Settings {
                 Err(format!("the capital of {method}: there is no hub named {}", method.hub()))
             }
             Change::Capital(method, Some(_)) => has_room(&self.capital, method, MAX_LISTED, "capitals"),
-            Change::Subscribe(makers) if makers.len() > MOST_SUBSCRIPTIONS => {
-                Err(format!("subscribe to at most {MOST_SUBSCRIPTIONS} makers"))
+            Change::Subscribe(makers) if makers.len() > MAX_SUBSCRIPTIONS => {
+                Err(format!("subscribe to at most {MAX_SUBSCRIPTIONS} makers"))
             }
             _ => Ok(()),
         }

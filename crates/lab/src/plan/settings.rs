@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tallow_engine::prices::{LONGEST_VALIDITY, MOST_PRICES, MakerSettings, SHORTEST_REPRICE_MS};
+use tallow_engine::prices::{MAX_PRICES, MAX_VALIDITY, MIN_REPRICE_MS, MakerSettings};
 use tallow_engine::{Account, Address, Limits, Peer, Settings};
 use tallow_money::{Amount, Name, Ppm, Total};
 use tallow_wire::{Endpoint, PublicKey};
@@ -199,7 +199,7 @@ impl Plan {
     /// The methods that a node converts between: none, or at least two.
     pub fn traded(&self, node: usize) -> Vec<usize> {
         let mut methods = self.methods_of(node);
-        methods.truncate(if self.nodes[node].is_maker() && methods.len() > 1 { MOST_PRICES } else { 0 });
+        methods.truncate(if self.nodes[node].is_maker() && methods.len() > 1 { MAX_PRICES } else { 0 });
         methods
     }
 
@@ -223,11 +223,11 @@ impl Plan {
             (self.methods[method].name.asset(), self.methods[method].worth(position_usd(method)))
         };
 
-        let valid_ms = prices.valid_ms.clamp(SHORTEST_REPRICE_MS + 1, LONGEST_VALIDITY.as_millis() as u32);
+        let valid_ms = prices.valid_ms.clamp(MIN_REPRICE_MS + 1, MAX_VALIDITY.as_millis() as u32);
         let leaders = if let Pricing::Follower(leaders) = &maker.pricing { &leaders[..] } else { &[] };
         Some(MakerSettings {
             spread_ppm: SPREAD,
-            reprice_ms: prices.reprice_ms.clamp(SHORTEST_REPRICE_MS, valid_ms - 1),
+            reprice_ms: prices.reprice_ms.clamp(MIN_REPRICE_MS, valid_ms - 1),
             valid_ms,
             follow: leaders.iter().map(|&leader| self.nodes[leader].id).collect(),
             ..MakerSettings::new(

@@ -162,7 +162,7 @@ fn a_large_table_is_pruned_and_made_a_graph_over_many_rounds_while_the_old_graph
     assert_eq!(map.route(&mut routes, now, map.want(USD, 2, USD)), Ok(vec![1, 2]));
 
     map.chain(&[2, 3], USD);
-    let (real, ids) = (map.profiles[2].lanes[0], 0..MOST_LANES as u128);
+    let (real, ids) = (map.profiles[2].lanes[0], 0..MAX_LANES as u128);
     let invented = Vec::from_iter(ids.map(|id| Offer { peer: NodeId(id.to_le_bytes()), ..real }));
     map.profiles[4..].iter_mut().for_each(|profile| profile.lanes = invented.clone());
     (2..ALL).for_each(|node| _ = routes.table.admit(map.announcement(node, 2)));

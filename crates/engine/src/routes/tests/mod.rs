@@ -179,7 +179,7 @@ impl Mesh {
         let (end, mut wire) = (self.now.time + span, VecDeque::<(usize, usize, Vec<u8>)>::new());
         while self.now.time < end || !wire.is_empty() {
             for (from, to, bytes) in wire.drain(..) {
-                assert!(bytes.len() <= LARGEST_GOSSIP);
+                assert!(bytes.len() <= MAX_GOSSIP_BYTES);
                 (self.messages, self.bytes_to[to]) = (self.messages + 1, self.bytes_to[to] + bytes.len());
                 self.nodes[to].receive(self.now, self.map.ids[from], &bytes).unwrap();
             }

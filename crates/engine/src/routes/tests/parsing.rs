@@ -73,7 +73,7 @@ fn whatever_a_node_can_sign_leaves_paths_legal() {
 fn errors_name_their_cause() {
     let cause = |bytes: &[u8]| Message::decode(bytes).unwrap_err().0;
     assert!(cause(&[9, 0]).contains("version 9"));
-    assert!(cause(&vec![1; LARGEST_GOSSIP + 1]).contains("over"));
+    assert!(cause(&vec![1; MAX_GOSSIP_BYTES + 1]).contains("over"));
     assert!(Announcement::parse(&[1; 10]).unwrap_err().0.contains("cut short"));
 }
 
@@ -83,8 +83,8 @@ fn the_largest_profile_is_cut_to_what_one_message_carries() {
     let offer = |index: usize| Offer::unlimited(NodeId((index as u128).to_be_bytes()), name(index % 200));
     let profile = Profile { fee: Ppm(u32::MAX), lanes: (0..6_000).map(offer).collect(), converts: None };
     let announcement = Announcement::sign(&key(0), u64::MAX, &profile);
-    assert_eq!(announcement.terms().lanes().len(), MOST_LANES);
-    assert_eq!(announcement.terms().methods.len(), MOST_METHODS);
+    assert_eq!(announcement.terms().lanes().len(), MAX_LANES);
+    assert_eq!(announcement.terms().methods.len(), MAX_METHODS);
 }
 
 #[test]

@@ -67,8 +67,8 @@ fn a_path_of_thousands_of_hops_is_never_offered_and_harms_no_other() {
     let mut routes = map.informed(0);
     let mut length = |to| map.route(&mut routes, after(0), map.want(USD, to, USD)).map(|nodes| nodes.len());
     assert_eq!(length(1_999), Err(NoRoute::Unknown));
-    assert_eq!(length(LONGEST_PATH + 1), Err(NoRoute::Unknown));
-    assert_eq!(length(LONGEST_PATH), Ok(LONGEST_PATH));
+    assert_eq!(length(MAX_PATH_STEPS + 1), Err(NoRoute::Unknown));
+    assert_eq!(length(MAX_PATH_STEPS), Ok(MAX_PATH_STEPS));
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn cheapest_simple(
     let mut nodes: Vec<_> = stops.iter().map(|(node, _)| *node).collect();
     nodes.dedup();
     let is_simple = nodes.len() == nodes.iter().collect::<BTreeSet<_>>().len();
-    (is_simple && nodes.len() <= 1 + LONGEST_PATH).then_some(cost)
+    (is_simple && nodes.len() <= 1 + MAX_PATH_STEPS).then_some(cost)
 }
 
 #[test]
@@ -192,7 +192,7 @@ fn paths_are_as_cheap_as_petgraph_finds_with_all_links_up_and_with_some_down() {
             }
             let Some(least) = cheapest_simple(&graph, from, (to, to_method)) else { continue };
             let found = found.unwrap_or_else(|why| panic!("seed {seed}, to {to} {to_method}: {why}"));
-            let slack = TIE_SPREAD * LONGEST_PATH as u32;
+            let slack = TIE_SPREAD * MAX_PATH_STEPS as u32;
             assert!(cost(&map, &graph, &want, &found) <= least + slack, "seed {seed}, to {to} {to_method}");
             compared += 1;
         }
