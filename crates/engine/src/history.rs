@@ -5,6 +5,8 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
+use crate::address::Address;
+use crate::business::{Id, Invoice};
 use crate::order::Order;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -16,6 +18,9 @@ pub enum Activity {
     Payout(Payout),
     /// The operator took back the credit with this key.
     Reversal(Credit),
+    /// In the operator's account: what one payment of a customer brought.
+    Fee(Credit),
+    Invoice(Box<Invoice>),
 }
 
 /// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.
@@ -26,7 +31,7 @@ pub struct Payment {
     pub state: PaymentState,
     /// Unknown until the first quote, if the order gave a slippage.
     pub minimum: Option<Total>,
-    /// Taken from the account.
+    /// Taken from the account. Once the payment has ended, it includes `fee`.
     pub sent: Total,
     /// Credited to the receiver, by its own authenticated word.
     pub delivered: Total,
@@ -44,6 +49,10 @@ pub struct Payment {
     pub failure: Option<Failure>,
     /// What an outside receiver counts in, by its own word.
     pub outside_asset: Option<Name>,
+    /// The receiver's receipt has the same. A payment has one from its first bundle, unless its receiver is outside Tallow.
+    pub id: Option<Id>,
+    /// What this node's operator took. Until the payment ends, the most that it may take.
+    pub fee: Total,
 }
 
 impl Payment {
@@ -93,6 +102,12 @@ pub struct Receipt {
     /// The last volley of stripes that anything was taken from, and a bit for each stripe of it that was.
     #[serde(skip)]
     pub(crate) volley: (u32, u16),
+    /// The payer's payment has the same. Receipts from before there were ids have none.
+    pub id: Option<Id>,
+    /// The invoice that it paid.
+    pub invoice: Option<Id>,
+    /// Where a refund goes, by the payer's own word.
+    pub return_address: Option<Box<Address>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

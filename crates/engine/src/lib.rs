@@ -38,8 +38,8 @@ pub use node::{Engine, Node};
 pub use payee::Payee;
 pub use payments::{Invitations, StreamDetails};
 pub use request::{
-    Doubt, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Quote, QuotedHop, Refusal,
-    Reply, Request, Ticket,
+    Doubt, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Quote, QuoteTerms,
+    QuotedHop, Refusal, Reply, Request, Ticket,
 };
 pub use settings::{Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings};
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};

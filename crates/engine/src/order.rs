@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
+use crate::business::{Id, QuoteId};
 use crate::payee::Payee;
 
 pub(crate) const DEFAULT_SLIPPAGE: Ppm = Ppm(10_000);
@@ -16,7 +17,7 @@ pub struct Order {
     pub key: String,
     pub from: Method,
     pub to: Payee,
-    /// What the account pays, fees included.
+    /// What the account pays, fees included. With an exact minimum, the most that it pays.
     pub amount: Total,
     pub minimum: Minimum,
     pub mode: Mode,
@@ -25,6 +26,15 @@ pub struct Order {
     pub memo: String,
     /// No attempt starts later than this many seconds after the payment was accepted.
     pub timeout_s: u32,
+    /// The quote whose fee applies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quote: Option<Box<QuoteId>>,
+    /// The receiver's invoice that it pays.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub invoice: Option<Id>,
+    /// The receiver is told the account's address, so that it can refund the payment.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub refundable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +44,8 @@ pub enum Minimum {
     Amount(Total),
     /// This far under the node's quote at the start, rounded down.
     Slippage(Ppm),
+    /// Exactly this arrives, and the account pays only what that takes.
+    Exact(Total),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

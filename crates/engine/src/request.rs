@@ -12,10 +12,10 @@ use tallow_wire::{NodeId, PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::business::{self, BalanceSheet};
+use crate::business::{self, BalanceSheet, Invoice, QuoteId, Tariff};
 use crate::event::Event;
 use crate::frame::BundleId;
-use crate::history::{Credit, Payment};
+use crate::history::{Credit, Payment, Receipt};
 use crate::order::DEFAULT_SLIPPAGE;
 pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
@@ -53,7 +53,7 @@ pub struct PendingCursor(pub(crate) Name, pub(crate) WallTime, pub(crate) EntryK
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Answers [`Reply::Quote`].
+    /// For an account that pays no fee. Answers [`Reply::Quote`].
     Quote {
         from: Method,
         to: Address,
@@ -161,6 +161,8 @@ pub enum Reply {
     Pending(Vec<Payment>, Option<PendingCursor>),
     Credit(Credit),
     Books(Vec<BalanceSheet>),
+    Invoice(Box<Invoice>),
+    Receipt(Box<Receipt>),
     Payout(Box<PayoutView>),
     Packet(Result<Fulfill, Reject>),
     Status(Box<Status>),
@@ -181,6 +183,22 @@ pub struct Quote {
     /// Why the payment must state its `minimum`, if one on the default slippage would fail.
     pub needs_minimum: Option<String>,
     pub route: Vec<QuotedHop>,
+    #[serde(flatten)]
+    pub terms: Box<QuoteTerms>,
+}
+
+/// What a quote promises to a payment that names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QuoteTerms {
+    /// A payment that names it pays this fee, and gets at least this minimum.
+    pub id: QuoteId,
+    pub expires_at: WallTime,
+    /// The part of `amount` that this node's operator takes, and the terms that it follows from.
+    pub fee: Total,
+    pub tariff: Tariff,
+    /// What arrives for each unit that is left after `fee`, rounded down. Relays' fees and makers' spreads are in it.
+    pub rate: Total,
+    pub minimum: Total,
 }
 
 /// What reaches one node on the route.
@@ -259,7 +277,15 @@ impl Order {
             packet: None,
             memo: String::new(),
             timeout_s: 30,
+            quote: None,
+            invoice: None,
+            refundable: false,
         }
+    }
+
+    /// What must arrive, if it is exact.
+    pub fn exact(&self) -> Option<Total> {
+        if let Minimum::Exact(amount) = self.minimum { Some(amount) } else { None }
     }
 
     pub(crate) fn check(&self) -> Result<(), Refusal> {
@@ -275,6 +301,14 @@ impl Order {
             "the slippage is over 1,000,000 ppm".into()
         } else if matches!(&self.to, Payee::Outside(name) if name.len() > address::MAX_LENGTH) {
             format!("the receiver's name is over {} bytes", address::MAX_LENGTH)
+        } else if self.minimum == Minimum::Exact(Total::ZERO) {
+            "the amount to deliver must be above zero".into()
+        } else if self.exact().is_some() && (self.mode != Mode::Whole || self.to.address().is_none()) {
+            "only a whole payment to a Tallow address can deliver an exact amount".into()
+        } else if self.invoice.is_some() && self.exact().is_none() {
+            "a payment for an invoice must say how much to deliver".into()
+        } else if self.to.address().is_none() && self.refundable {
+            "a receiver outside Tallow takes no return address".into()
         } else if self.to.address().is_none() && self.mode == Mode::Whole {
             "a receiver outside Tallow cannot take a payment whole: use the mode auto".into()
         } else if self.to.address().is_none() && !self.memo.is_empty() {

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use crate::address::Address;
 use crate::books::{Counters, Lane, Load};
+use crate::business::FeeSchedule;
 use crate::history::Payout;
 
 use crate::settings::Limits;
@@ -130,6 +131,8 @@ pub struct AccountView {
     /// Nothing leaves it until the operator says so.
     pub frozen: bool,
     pub balances: Vec<BalanceView>,
+    /// What it pays the operator for each payment.
+    pub fee: Option<Box<FeeSchedule>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

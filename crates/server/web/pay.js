@@ -128,7 +128,7 @@ field("account").addEventListener("change", () => showAccount().catch(() => {}))
 confirmation.addEventListener("click", () => locked(pay, "Refused"));
 
 /** @param {Api.Activity} activity */
-function historyRow({ sent, received, credit, payout, reversal }) {
+function historyRow({ sent, received, credit, payout, reversal, fee, invoice }) {
   /** @param {{ at: number, method: string }} what @param {string} kind @param {string} amount @param {string} state @param {string} text */
   const row = ({ at, method }, kind, amount, state, text) => [
     el("span.note", when(at)),
@@ -142,6 +142,12 @@ function historyRow({ sent, received, credit, payout, reversal }) {
   if (received) return row(received, "Received", received.delivered, "paid", received.memo);
   if (credit) return row(credit, "Credit", credit.amount, "paid", credit.key);
   if (reversal) return row(reversal, "Reversal", reversal.amount, "paid", reversal.key);
+  if (fee) return row(fee, "Fee", fee.amount, "paid", fee.key);
+  if (invoice) {
+    const { at, address, amount, state, reference } = invoice;
+    const method = address.split(".").slice(3, 5).join("@");
+    return row({ at, method }, "Invoice", amount, state === "open" ? "pending" : state, reference);
+  }
   if (!payout) return [];
   return row(
     payout,

@@ -1,14 +1,53 @@
-//! What an operator needs to serve paying customers: a balance sheet, and control over each account.
+//! What an operator needs to serve paying customers: a balance sheet, fees, invoices, and control over each account.
 
+/// For a type that is text in JSON.
+macro_rules! serde_as_text {
+    ($type:ty) => {
+        impl TryFrom<String> for $type {
+            type Error = &'static str;
+            fn try_from(text: String) -> Result<Self, Self::Error> {
+                text.parse()
+            }
+        }
+
+        impl From<$type> for String {
+            fn from(value: $type) -> Self {
+                value.to_string()
+            }
+        }
+
+        impl utoipa::PartialSchema for $type {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                String::schema()
+            }
+        }
+
+        impl utoipa::ToSchema for $type {}
+    };
+}
+
+mod fee;
+mod id;
+mod invoice;
 mod policy;
+mod seals;
 mod sheet;
+
+use std::time::Duration;
 
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
+pub use self::fee::{FeeSchedule, QuoteId, Tariff};
+pub use self::id::Id;
+pub(crate) use self::invoice::Unpayable;
+pub use self::invoice::{Invoice, InvoiceState};
 pub(crate) use self::policy::{Policies, Policy};
+pub(crate) use self::seals::Seals;
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
+use crate::address::Address;
+use crate::order::Mode;
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -16,15 +55,75 @@ pub enum Request {
     Books,
     /// Moves some of the operator's equity to the hub account `to`, or out of the hub, once for each key. Answers
     /// [`crate::Reply::Payout`].
-    WithdrawCapital { key: String, method: Method, amount: Total, to: Option<PublicKey>, memo: Option<Name> },
+    WithdrawCapital {
+        key: String,
+        method: Method,
+        amount: Total,
+        to: Option<PublicKey>,
+        memo: Option<Name>,
+    },
     /// Nothing leaves a frozen account.
-    Freeze { account: Name, frozen: bool },
+    Freeze {
+        account: Name,
+        frozen: bool,
+    },
     /// Takes back the whole of the operator's credit that has this key, once. Answers [`crate::Reply::Credit`].
-    Reverse { account: Name, key: String },
+    Reverse {
+        account: Name,
+        key: String,
+    },
+    /// A [`crate::Request::Quote`] with this account's fee.
+    Quote {
+        account: Name,
+        from: Method,
+        to: Address,
+        amount: Total,
+        mode: Mode,
+    },
+    /// For the account's later payments.
+    SetFee {
+        account: Name,
+        fee: Option<FeeSchedule>,
+    },
+    /// Once for each key. Answers [`crate::Reply::Invoice`].
+    OpenInvoice {
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+        reference: String,
+        expires_in_s: u32,
+    },
+    Invoice {
+        account: Name,
+        id: Id,
+    },
+    Receipt {
+        account: Name,
+        id: Id,
+    },
+    /// Pays a receipt back, and answers as [`crate::Request::Pay`] does.
+    Refund {
+        account: Name,
+        id: Id,
+        wait: Duration,
+    },
 }
 
 impl Request {
+    /// Whose request it is, unless it is the operator's.
+    pub fn customer(&self) -> Option<Name> {
+        match *self {
+            Self::Quote { account, .. }
+            | Self::OpenInvoice { account, .. }
+            | Self::Invoice { account, .. }
+            | Self::Receipt { account, .. }
+            | Self::Refund { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
     pub fn only_reads(&self) -> bool {
-        matches!(self, Self::Books)
+        matches!(self, Self::Books | Self::Quote { .. } | Self::Invoice { .. } | Self::Receipt { .. })
     }
 }

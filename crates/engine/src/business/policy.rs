@@ -4,6 +4,7 @@
 use tallow_journal::{Context, Urgency};
 use tallow_money::Name;
 
+use super::FeeSchedule;
 use crate::request::Refusal;
 use crate::snapshot::{OrdMap, snapshot};
 use crate::store::Record;
@@ -11,6 +12,7 @@ use crate::store::Record;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Policy {
     pub frozen: bool,
+    pub fee: Option<Box<FeeSchedule>>,
 }
 
 /// Only those that differ from the default.
@@ -20,6 +22,10 @@ pub(crate) struct Policies(OrdMap<Name, Policy>);
 impl Policies {
     pub fn is_frozen(&self, account: Name) -> bool {
         self.0.get(&account).is_some_and(|policy| policy.frozen)
+    }
+
+    pub fn fee(&self, account: Name) -> Option<&FeeSchedule> {
+        self.0.get(&account)?.fee.as_deref()
     }
 
     pub fn check_not_frozen(&self, account: Name) -> Result<(), Refusal> {

@@ -1,20 +1,28 @@
 //! Answers [`business::Request`](Request)s from the node's parts.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 
 use super::Node;
-use crate::business::{BalanceSheet, Request};
-use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
-use crate::request::{Refusal, Reply, check_key};
+use crate::address::Address;
+use crate::business::{BalanceSheet, Invoice, InvoiceState, Request};
+use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
+use crate::request::{Refusal, Reply, Ticket, check_key};
 use crate::store::entry_key;
 use crate::view::PayoutView;
 
 impl Node {
-    pub(super) fn on_business(&mut self, cx: &mut Context<'_>, request: Request) -> Result<Reply, Refusal> {
-        match request {
+    /// `None` if a payment will answer it.
+    pub(super) fn on_business(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        request: Request,
+    ) -> Result<Option<Reply>, Refusal> {
+        let reply = match request {
             Request::Books => Ok(Reply::Books(self.balance_sheets())),
             Request::WithdrawCapital { key, method, amount, to, memo } => {
                 check_key(&key)?;
@@ -28,7 +36,44 @@ impl Node {
                 Ok(Reply::Done)
             }
             Request::Reverse { account, key } => self.reverse(cx, account, key).map(Reply::Credit),
-        }
+            Request::SetFee { account, fee } => {
+                self.account_view(cx, account)?;
+                if let Some(fee) = &fee {
+                    fee.check()?;
+                    self.account(fee.credit_to)?;
+                    fee.fixed.keys().try_for_each(|method| self.check_holdable(account, *method))?;
+                }
+                self.accounts.policies.amend(cx, account, |policy| policy.fee = fee.map(Box::new));
+                Ok(Reply::Done)
+            }
+            Request::OpenInvoice { account, key, method, amount, reference, expires_in_s } => {
+                self.check_holdable(account, method)?;
+                let (id, at) = (self.payments.seals.invoice_id(account, &key), cx.now.wall);
+                let address = Address { node: self.id, method, account };
+                let (expires_at, state) = (at + Duration::from_secs(expires_in_s.into()), InvoiceState::Open);
+                let invoice =
+                    Invoice { id, key, address, amount, reference, at, expires_at, state, payment: None };
+                invoice.open(cx).map(Reply::Invoice)
+            }
+            Request::Invoice { account, id } => {
+                Invoice::find(cx, account, id).map(Reply::Invoice).ok_or_else(|| {
+                    Refusal::NotFound(format!("account {account} has no invoice with the id {id}"))
+                })
+            }
+            Request::Receipt { account, id } => {
+                Receipt::find(cx, account, id).map(|it| Reply::Receipt(it.into()))
+            }
+            Request::Quote { account, from, to, amount, mode } => {
+                let subject = (Some(account), from, to, amount);
+                self.with_payments(|payments, host| payments.quote(cx, host, ticket, subject, mode))?;
+                return Ok(None);
+            }
+            Request::Refund { account, id, wait } => {
+                self.with_payments(|payments, host| payments.refund(cx, host, ticket, (account, id), wait))?;
+                return Ok(None);
+            }
+        };
+        reply.map(Some)
     }
 
     pub(super) fn audit(&mut self, cx: &Context<'_>) {

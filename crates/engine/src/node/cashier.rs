@@ -25,10 +25,7 @@ impl Node {
             let same = (first.method, first.amount) == (method, amount);
             return if same { Ok(Reply::Credit(first)) } else { Err(Refusal::KeyReused(key)) };
         }
-        // A credit in a misspelt method could never be spent or paid out.
-        if method != self.account(account)?.method {
-            self.funding.decimals_of(method)?;
-        }
+        self.check_holdable(account, method)?;
         if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
             return Err(Refusal::Invalid(format!(
                 "a credit is above zero, and an account's add up to at most {}",
@@ -44,6 +41,14 @@ impl Node {
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
         Activity::Credit(credit.clone()).archive(cx, entry);
         Ok(Reply::Credit(credit))
+    }
+
+    /// Money in a misspelt method could never be spent or paid out.
+    pub(super) fn check_holdable(&self, account: Name, method: Method) -> Result<(), Refusal> {
+        if method != self.account(account)?.method {
+            self.funding.decimals_of(method)?;
+        }
+        Ok(())
     }
 
     pub(super) fn payout(

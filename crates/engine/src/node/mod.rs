@@ -224,7 +224,9 @@ impl Engine for Node {
         let later = |()| None;
         let reply = match request {
             Request::Quote { from, to, amount, mode } => self
-                .with_payments(|payments, host| payments.quote(cx, host, ticket, (from, to), amount, mode))
+                .with_payments(|payments, host| {
+                    payments.quote(cx, host, ticket, (None, from, to, amount), mode)
+                })
                 .map(later),
             Request::Pay { order, wait } => self
                 .with_payments(|payments, host| payments.pay(cx, host, ticket, order, None, wait))
@@ -254,7 +256,7 @@ impl Engine for Node {
             Request::Payout { account, key, method, amount, to, memo } => {
                 self.payout(cx, account, key, method, amount, (to, memo)).map(Some)
             }
-            Request::Business(request) => self.on_business(cx, request).map(Some),
+            Request::Business(request) => self.on_business(cx, ticket, request),
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
             Request::Reload(settings) => self.reload(cx, &settings).map(done),

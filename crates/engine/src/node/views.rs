@@ -67,7 +67,9 @@ impl Node {
             Err(missing) => return Err(missing),
         };
         let address = Address { node: self.id, method, account: name };
-        Ok(AccountView { name, address, closed, frozen: self.accounts.policies.is_frozen(name), balances })
+        let (frozen, fee) =
+            (self.accounts.policies.is_frozen(name), self.accounts.policies.fee(name).cloned().map(Box::new));
+        Ok(AccountView { name, address, closed, frozen, balances, fee })
     }
 
     pub(super) fn account_views(&self, cx: &mut Context<'_>, after: Option<Name>) -> Vec<AccountView> {

@@ -14,10 +14,13 @@ use tallow_money::{Amount, Total};
 use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac};
 
 use crate::address::{Address, PAYMENT_MARK};
+use crate::business::{Id, Unpayable};
+use crate::order::Order;
 
 /// STREAM frame types that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
 const STRIPE_FRAME: u8 = 0x71;
+const PARTICULARS_FRAME: u8 = 0x72;
 const USUAL_DESTINATION: usize = 160;
 const MAX_SECRETS: usize = 8_192;
 
@@ -39,6 +42,17 @@ pub(super) struct Terms {
     /// It has a frame of its own.
     #[serde(skip)]
     pub stripe: Option<StripeTerms>,
+    /// Few payments have any, so they too have a frame of their own.
+    #[serde(skip)]
+    pub particulars: Option<Box<Particulars>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Particulars {
+    /// The account is credited with `least`, and no more.
+    pub is_exact: bool,
+    pub invoice: Option<Id>,
+    pub return_address: Option<Address>,
 }
 
 /// Makes a bundle one of a volley. All of a volley have the same offset, each has its own `least`, and none is `last`.
@@ -69,6 +83,7 @@ pub(super) enum Verdict {
     NoAccount,
     /// The receiver has closed the bundle's date. The payment may go on under this one.
     Outdated(WallTime),
+    Unpayable(Unpayable),
 }
 
 /// The keys of one payment.
@@ -91,6 +106,16 @@ pub(super) struct Secrets {
 pub(super) fn sender_of(destination: &str) -> Option<ExchangeKey> {
     let token = BASE64URL_NOPAD.decode(destination.rsplit_once(PAYMENT_MARK)?.1.as_bytes()).ok()?;
     token.first_chunk().copied().map(ExchangeKey)
+}
+
+impl Particulars {
+    pub fn of(home: NodeId, order: &Order) -> Option<Box<Self>> {
+        let is_exact = order.exact().is_some();
+        let return_address =
+            order.refundable.then_some(Address { node: home, method: order.from, account: order.account });
+        (is_exact || order.refundable)
+            .then(|| Box::new(Self { is_exact, invoice: order.invoice, return_address }))
+    }
 }
 
 impl Secrets {
@@ -157,6 +182,7 @@ impl Envelope {
         let frames = std::iter::once(Frame::StreamMoney { stream: 1, shares: 1 })
             .chain(terms.map(|terms| frame(TALLOW_FRAME, terms)))
             .chain(terms.and_then(|terms| terms.stripe).map(|stripe| frame(STRIPE_FRAME, &stripe)))
+            .chain(terms.and_then(|terms| terms.particulars.as_ref()).map(|it| frame(PARTICULARS_FRAME, it)))
             .collect();
         let iv = *u128::from(sequence).to_le_bytes().first_chunk().expect("16 bytes hold 12");
         self.keys.seal_packet(iv, &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
@@ -203,7 +229,11 @@ fn frame(kind: u8, contents: &impl Serialize) -> Frame {
 }
 
 pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
-    Some(Terms { stripe: contents(packet, STRIPE_FRAME), ..contents(packet, TALLOW_FRAME)? })
+    Some(Terms {
+        stripe: contents(packet, STRIPE_FRAME),
+        particulars: contents(packet, PARTICULARS_FRAME),
+        ..contents(packet, TALLOW_FRAME)?
+    })
 }
 
 fn contents<T: DeserializeOwned>(packet: &Packet, wanted: u8) -> Option<T> {

@@ -8,9 +8,11 @@
 //! when the receiver has closed it and said what it took.
 
 mod admission;
+mod charges;
 mod corridor;
 mod dust;
 mod envelope;
+mod exact;
 mod fees;
 mod host;
 mod lag;
@@ -24,6 +26,7 @@ mod probe;
 mod progress;
 mod quotes;
 mod receiver;
+mod refunds;
 mod sender;
 mod sending;
 mod volley;
@@ -43,6 +46,7 @@ pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
 use self::sending::{Bottleneck, Probe, Sending};
 use crate::allowance::Allowance;
+use crate::business::Seals;
 use tallow_journal::EntryKey;
 use tallow_money::Name;
 use tallow_wire::{Budget, NodeId, SecretKey, Time, earliest};
@@ -60,6 +64,7 @@ pub(crate) struct Payments {
     pub complete: u64,
     pub incomplete: u64,
     pub dust: Dust,
+    pub seals: Seals,
     sending: HashMap<EntryKey, Box<Sending>>,
     /// The same payments, in the order in which they are listed.
     listed: BTreeSet<PendingCursor>,
@@ -90,6 +95,7 @@ impl Payments {
             incomplete: 0,
             pending_by_account: HashMap::new(),
             dust: Dust::new(),
+            seals: Seals::new(key),
             sending: HashMap::new(),
             listed: BTreeSet::new(),
             fees: LowestFees::default(),

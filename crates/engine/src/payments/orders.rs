@@ -52,6 +52,7 @@ impl Payments {
         self.check_new(host, &order)?;
         let outside = self.outside_of(host, &order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
+        self.set_fee(cx, host, &mut sending.progress)?;
         self.check_load(cx, &sending)?;
         self.join_connection(cx, &mut sending.progress)?;
         sending.waiters.push((until, ticket));
@@ -219,7 +220,7 @@ impl Payments {
         state: PaymentState,
     ) {
         self.let_go(host, key, &mut sending);
-        let mut payment = sending.progress.payment;
+        let mut payment = sending.progress.collect_fee(cx, host);
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
 
         (payment.state, payment.in_doubt) = (state, Total::ZERO);

@@ -181,6 +181,7 @@ impl Sending {
         let cause = match verdict {
             Some(Verdict::Outdated(date)) => return self.redate(now, date),
             Some(Verdict::NoAccount) => "the receiver has no such account",
+            Some(Verdict::Unpayable(why)) => why.cause(),
             _ => "the payment was closed before all of it arrived",
         };
         self.set_back(now, None, &Rejection::new(Code::F07_CANNOT_RECEIVE, cause));

@@ -6,7 +6,7 @@ use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use super::corridor::CorridorId;
-use super::envelope::{Envelope, StripeTerms, Terms};
+use super::envelope::{Envelope, Particulars, StripeTerms, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
 use crate::frame::{Hop, MOST_PARTS};
@@ -28,7 +28,7 @@ pub(super) fn expiry(hops: usize) -> Duration {
 impl Progress {
     pub(super) fn new(order: Order, outside: Option<Box<Outside>>, at: WallTime) -> Self {
         let minimum = match order.minimum {
-            Minimum::Amount(minimum) => Some(minimum),
+            Minimum::Amount(minimum) | Minimum::Exact(minimum) => Some(minimum),
             Minimum::Slippage(_) => None,
         };
         let date = at + Duration::from_secs(order.timeout_s.into());
@@ -46,9 +46,11 @@ impl Progress {
             hops: 0,
             failure: None,
             outside_asset: None,
+            id: None,
+            fee: Total::ZERO,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);
-        Self { payment, receiver: None, attempts: Vec::new(), reached, told, date, outside }
+        Self { payment, receiver: None, attempts: Vec::new(), reached, told, date, charge: None, outside }
     }
 
     /// The last node on the payment's routes, and the method in which that node passes it on.
@@ -70,8 +72,14 @@ impl Progress {
         self.outside.as_ref().is_none_or(|outside| self.payment.outside_asset == Some(outside.exit.1.asset()))
     }
 
+    /// The most that may leave the node: the amount, less the operator's fee.
+    pub(super) fn principal(&self) -> Total {
+        self.payment.order.amount - self.payment.fee
+    }
+
     pub(super) fn remaining(&self) -> Total {
-        self.payment.order.amount.saturating_sub(self.payment.sent)
+        let has_arrived = self.payment.order.exact().is_some() && self.payment.sent > Total::ZERO;
+        if has_arrived { Total::ZERO } else { self.principal().saturating_sub(self.payment.sent) }
     }
 
     /// What the receiver may have taken beyond what the account has paid.
@@ -85,12 +93,14 @@ impl Progress {
 
     /// What the payment may still cost its account.
     pub(super) fn reserved(&self) -> Total {
-        if self.is_abandoned() { self.doubt() } else { self.remaining() }
+        let unspent = self.principal().saturating_sub(self.payment.sent);
+        self.payment.fee + if self.is_abandoned() { self.doubt() } else { unspent }
     }
 
     /// The share of the minimum that falls to this much of the amount.
     pub(super) fn least(&self, of: Total, round: Round) -> Total {
-        self.payment.minimum.unwrap_or_default().share(of, self.payment.order.amount, round)
+        let share = || self.payment.minimum.unwrap_or_default().share(of, self.principal(), round);
+        self.payment.order.exact().unwrap_or_else(share)
     }
 
     /// The least that the next bundles must deliver, and for how much. An `auto` payment may use what earlier ones
@@ -100,7 +110,7 @@ impl Progress {
         if order.mode == Mode::Auto && self.outside.is_none() && self.told == *sent {
             return Some((minimum.as_ref()?.saturating_sub(*delivered), self.remaining()));
         }
-        Some(((*minimum)?, order.amount))
+        Some(((*minimum)?, self.principal()))
     }
 
     /// What is neither paid nor in flight.
@@ -120,13 +130,14 @@ impl Progress {
             && plan.value > Amount::ZERO
         {
             let fee = fee_of(&plan.path);
-            let quote = plan.scaled(plan.delivered, self.payment.order.amount)?;
+            let quote = plan.scaled(plan.delivered, self.principal())?;
             let quote =
                 quote.scale(left_after(lowest_fee.unwrap_or(fee).min(fee)), left_after(fee), Round::Down)?;
             self.payment.minimum = Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down));
         }
-        let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.payment.order.amount));
-        let share = |round| floor.share(plan.value.total(), of, round);
+        let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.principal()));
+        let exact = self.payment.order.exact();
+        let share = |round| exact.unwrap_or_else(|| floor.share(plan.value.total(), of, round));
         let stripe = is_stripe.then(|| Stripe {
             index: self.attempts.len() as u8,
             least: share(Round::Up),
@@ -145,7 +156,12 @@ impl Progress {
     }
 
     /// Each part's amount and data. The same attempt always gives the same bytes.
-    pub(super) fn seal(&self, envelope: &Envelope, attempt: &Attempt) -> Vec<(Amount, Vec<u8>)> {
+    pub(super) fn seal(
+        &self,
+        home: NodeId,
+        envelope: &Envelope,
+        attempt: &Attempt,
+    ) -> Vec<(Amount, Vec<u8>)> {
         if let Some(outside) = &self.outside {
             return vec![(attempt.value, outside.seal(self, envelope, attempt))];
         }
@@ -155,14 +171,15 @@ impl Progress {
             value: attempt.value,
             parts: attempt.parts,
             least: attempt.stripe.map_or_else(|| self.least(attempt.end(), Round::Up), |stripe| stripe.least),
-            last: attempt.end() == order.amount,
+            last: attempt.end() == self.principal() || order.exact().is_some(),
             date: attempt.stripe.map_or(self.date, |stripe| stripe.date),
             stripe: attempt.stripe.map(|Stripe { index, .. }| StripeTerms {
                 volley: attempt.number - u32::from(index),
                 index,
-                amount: order.amount,
+                amount: self.principal(),
             }),
             memo: order.memo.clone(),
+            particulars: Particulars::of(home, order),
         };
         let parts = u64::from(attempt.parts);
         let seal = |index| {
@@ -181,9 +198,10 @@ impl Progress {
     }
 
     pub(super) fn launched(&mut self, attempt: Attempt) {
-        self.reached = self.reached.max(self.payment.order.amount - self.unsent() + attempt.value);
+        let in_flight: Total = self.attempts.iter().map(|attempt| attempt.value).sum();
+        self.reached = self.reached.max(self.payment.sent + in_flight + attempt.value);
         assert!(
-            self.outside.is_some() || self.reached <= self.payment.order.amount,
+            self.outside.is_some() || self.reached <= self.principal(),
             "a payment has no more in flight than is reserved"
         );
         self.payment.attempts = attempt.number + 1;

@@ -1,21 +1,26 @@
 //! Quotes: what a payment would deliver, with nothing sent. One is planned just as its payment would be.
 
+use std::time::Duration;
+
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Ppm, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::NodeId;
 
-use super::fees::combined;
+use super::fees::{combined, left_after};
 use super::plan::{Plan, Shipment, Stuck};
 use crate::address::Address;
+use crate::business::Tariff;
 use crate::frame::Rejection;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
 use crate::payments::Payments;
 use crate::payments::host::Host;
-use crate::request::{Output, Quote, QuotedHop, Refusal, Reply, Ticket};
+use crate::request::{Output, Quote, QuoteTerms, QuotedHop, Refusal, Reply, Ticket};
 use crate::routes::{Path, Want};
 
 const MAX_WAITING: usize = 4_096;
 const MAX_FETCHES: u8 = 6;
+/// How long a payment may name a quote. It reserves nothing, and prices move.
+const LIFETIME: Duration = Duration::from_secs(300);
 
 /// A quote that waits for a maker's snapshot.
 #[derive(Debug)]
@@ -23,6 +28,10 @@ pub(super) struct Enquiry {
     ticket: Ticket,
     from: Method,
     to: Address,
+    account: Option<Name>,
+    tariff: Tariff,
+    fee: Total,
+    /// What is left to send after the fee.
     amount: Total,
     mode: Mode,
     /// Why a payment on the default slippage cannot go, once that is known.
@@ -38,8 +47,7 @@ impl Payments {
         cx: &Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        (from, to): (Method, Address),
-        amount: Total,
+        (account, from, to, amount): (Option<Name>, Method, Address, Total),
         mode: Mode,
     ) -> Result<(), Refusal> {
         if amount == Total::ZERO {
@@ -48,11 +56,28 @@ impl Payments {
         if self.enquiries.len() >= MAX_WAITING {
             return Err(Refusal::Busy("too many quotes are waiting for prices"));
         }
+        let schedule = account.and_then(|account| host.parts.accounts.policies.fee(account));
+        let tariff = schedule.map(|schedule| schedule.tariff(from)).unwrap_or_default();
+        let fee = tariff.fee_within(amount)?;
+        let amount = amount - fee;
         let (needs_minimum, awaited, avoid) = Default::default();
         self.enquire(
             cx,
             host,
-            Enquiry { ticket, from, to, amount, mode, needs_minimum, awaited, avoid, fetches: 0 },
+            Enquiry {
+                ticket,
+                from,
+                to,
+                account,
+                tariff,
+                fee,
+                amount,
+                mode,
+                needs_minimum,
+                awaited,
+                avoid,
+                fetches: 0,
+            },
         );
         Ok(())
     }
@@ -93,7 +118,7 @@ impl Payments {
         let quote = match host.plan(cx, &shipment) {
             Ok(plan) => {
                 self.fees.note(cx.now.time, &want, &plan);
-                quote(&plan, enquiry)
+                self.quote_of(cx, &plan, enquiry)
                     .ok_or_else(|| Refusal::Invalid("more would arrive than an account can hold".into()))
             }
             Err(Stuck::Unpriced(maker, path)) if enquiry.fetches < MAX_FETCHES => {
@@ -109,18 +134,30 @@ impl Payments {
         };
         host.parts.gate.pass(Output::Reply(ticket, quote.map(Reply::Quote)));
     }
-}
 
-fn quote(plan: &Plan, Enquiry { from, to, amount, needs_minimum, .. }: Enquiry) -> Option<Quote> {
-    let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| {
-        Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, amount)? })
-    });
-    Some(Quote {
-        from,
-        amount,
-        to,
-        delivered: plan.scaled(plan.delivered, amount)?,
-        needs_minimum,
-        route: route.collect::<Option<_>>()?,
-    })
+    fn quote_of(&self, cx: &Context<'_>, plan: &Plan, enquiry: Enquiry) -> Option<Quote> {
+        let Enquiry { account, from, to, tariff, fee, amount: sent, needs_minimum, .. } = enquiry;
+        let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| {
+            Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, sent)? })
+        });
+        let (amount, delivered, expires_at) =
+            (sent + fee, plan.scaled(plan.delivered, sent)?, cx.now.wall + LIFETIME);
+        let minimum = delivered.share(left_after(DEFAULT_SLIPPAGE), left_after(Ppm(0)), Round::Down);
+        Some(Quote {
+            from,
+            amount,
+            to,
+            delivered,
+            needs_minimum,
+            route: route.collect::<Option<_>>()?,
+            terms: Box::new(QuoteTerms {
+                id: self.seals.quote_id((account, from, to, amount), tariff, minimum, expires_at),
+                expires_at,
+                fee,
+                tariff,
+                rate: delivered.scale(Total::whole(1), sent, Round::Down)?,
+                minimum,
+            }),
+        })
+    }
 }

@@ -8,6 +8,7 @@ use tallow_wire::sha256;
 
 use super::envelope::{Envelope, Tally, Terms, Verdict, sender_of, terms_of};
 use crate::address::{Address, INVITATION_MARK};
+use crate::business::{Id, Invoice};
 use crate::frame::{Bundle, Part, Rejection};
 use crate::history::{Activity, Receipt};
 use crate::payments::Payments;
@@ -54,7 +55,11 @@ impl Payments {
             host.parts
                 .account(to.account)
                 .map_err(|_| Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"))?;
-            return Ok(Reception::Taken { preimages: vec![preimage], data: Vec::new() });
+            return Ok(Reception::Taken {
+                preimages: vec![preimage],
+                data: Vec::new(),
+                surplus: Amount::ZERO,
+            });
         };
         if opened.terms.value == Amount::ZERO {
             self.charge_errand(cx, host, passage.upstream)?;
@@ -62,7 +67,11 @@ impl Payments {
         let tally = self.account_for(cx, host, &passage, &to, bundle.destination, &opened)?;
         let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
         Ok(if tally.verdict == Verdict::Taken {
-            Reception::Taken { data: reply(Kind::Fulfill), preimages: opened.preimages }
+            Reception::Taken {
+                data: reply(Kind::Fulfill),
+                surplus: passage.given.saturating_sub(opened.terms.credit(passage.given)),
+                preimages: opened.preimages,
+            }
         } else {
             Reception::Declined(Reject {
                 data: reply(Kind::Reject),
@@ -85,14 +94,26 @@ impl Payments {
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
         let has_account = host.parts.settings.accounts.contains_key(&to.account);
-        let verdict = match self.dust.later_date(opened.terms.date) {
-            Some(date) if would_begin => Verdict::Outdated(date),
-            _ => take(&mut receipt, opened, passage.given, has_account),
+        let credit = opened.terms.credit(passage.given);
+        let particulars = opened.terms.particulars.as_deref().filter(|_| would_begin);
+        let invoice =
+            particulars.and_then(|it| Some(Invoice::payable(cx, to, it.invoice?, opened.terms.exact())));
+        let verdict = match (self.dust.later_date(opened.terms.date), &invoice) {
+            (Some(date), _) if would_begin => Verdict::Outdated(date),
+            (_, Some(Err(why))) => Verdict::Unpayable(*why),
+            _ => take(&mut receipt, opened, credit, has_account),
         };
         let Receipt { taken, delivered, packets, closed, .. } = receipt;
         let is_news = if verdict == Verdict::Taken {
-            self.check_ceiling(host, to, passage.given)?;
+            self.check_ceiling(host, to, credit)?;
             self.afford_receipt(cx, host, passage, to.method)?;
+            if let Some(particulars) = particulars {
+                receipt.invoice = particulars.invoice;
+                receipt.return_address = particulars.return_address.map(Box::new);
+            }
+            if let Some(Ok(invoice)) = invoice {
+                invoice.mark_paid(cx, Id { bytes: key });
+            }
             true
         } else {
             closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
@@ -144,6 +165,17 @@ impl Payments {
             ),
             _ => Ok(()),
         }
+    }
+}
+
+impl Terms {
+    fn exact(&self) -> Option<Total> {
+        self.particulars.as_ref().filter(|it| it.is_exact).map(|_| self.least)
+    }
+
+    /// What the account gets of a bundle that brings `arrived`.
+    fn credit(&self, arrived: Amount) -> Amount {
+        self.exact().map_or(arrived, |exact| arrived.min(exact.saturating_amount()))
     }
 }
 

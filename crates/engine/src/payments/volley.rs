@@ -14,6 +14,7 @@ use super::host::Host;
 use super::plan::{Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
 use super::sending::{Flight, Phase, Sending};
+use crate::business::Id;
 use crate::frame::{Bundle, BundleId, Part, Rejection};
 use crate::gate::Held;
 use crate::prices;
@@ -54,6 +55,7 @@ impl Payments {
         // More bundles are no help to a hop that is busy, and an outside receiver takes one packet at a time.
         let may_stripe =
             sending.progress.outside.is_none() && !sending.met_busy && !plan.path.steps.is_empty();
+        let may_stripe = may_stripe && sending.progress.payment.order.exact().is_none();
         let is_striped =
             may_stripe && plan.value > Amount::ZERO && plan.value.total() < sending.progress.unsent();
         self.send_piece(cx, host, key, sending, (plan, lowest_fee), is_striped)?;
@@ -113,6 +115,10 @@ impl Payments {
         let taken_lanes = self.taken_lanes(sending);
         let (shipment, unsent) =
             (sending.shipment(cx.now.time, lowest_fee, &taken_lanes), sending.progress.unsent());
+        if let Some(wanted) = sending.progress.payment.order.exact().filter(|_| shipment.value > Total::ZERO)
+        {
+            return host.plan_exact(cx, &shipment, wanted);
+        }
         let plan = host.plan(cx, &shipment)?;
         let rest = unsent.saturating_sub(plan.value.total());
         let crumb = Amount(sending.largest_piece.max(plan.value).0 / CRUMB).total();
@@ -182,7 +188,11 @@ impl Payments {
             Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
         })?;
 
-        let (order, sealed) = (&progress.payment.order, progress.seal(envelope, attempt));
+        if progress.payment.id.is_none() {
+            progress.payment.id =
+                progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
+        }
+        let (order, sealed) = (&progress.payment.order, progress.seal(host.parts.id, envelope, attempt));
         let parts = sealed.iter().map(|(amount, data)| Part {
             amount: *amount,
             condition: sha256(&envelope.preimage(data)),

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::Outside;
 use super::codec::{read_whole, with_written};
-use crate::business::Policy;
+use crate::business::{Policy, Tariff};
 use crate::frame::{BundleId, Hop};
 use crate::history::{Payment, Payout};
 use crate::prices::{self, Fill};
@@ -120,6 +120,8 @@ pub(crate) struct Progress {
     /// When the sender gives up, as it tells the receiver.
     pub date: WallTime,
     pub outside: Option<Box<Outside>>,
+    /// The operator's fee as it was when the payment was accepted, and the account that gets it.
+    pub charge: Option<Box<(Tariff, Name)>>,
 }
 
 #[derive(Clone, Debug)]

@@ -6,7 +6,9 @@ use tallow_wire::{Malformed, sha256, with_encoded};
 
 use super::codec::{read_whole, with_written};
 use crate::address::Address;
+use crate::business::Id;
 use crate::history::{Activity, Receipt};
+use crate::request::Refusal;
 
 /// Each kind of request has its own keys, and so has each account. This hash is a stored format.
 pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
@@ -14,16 +16,48 @@ pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
     *hash.first_chunk().expect("a hash is longer than a key")
 }
 
+impl Id {
+    /// Both ends know the destination, and the receipt is stored under this.
+    pub(crate) fn of_payment(to: &Address, destination: &str) -> Self {
+        Self { bytes: entry_key("received", to.account, destination) }
+    }
+}
+
 impl Receipt {
+    pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
+        // The caller chose the key, so it may name any row: another account's, or one that is no activity.
+        match cx.journal.find(&id.bytes).map(|value| Activity::read(&value)) {
+            Some(Ok(Activity::Received(it))) if it.account == account && it.delivered > Total::ZERO => Ok(it),
+            _ => Err(Refusal::NotFound(format!("account {account} has no receipt with the id {id}"))),
+        }
+    }
+
     /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.
     pub(crate) fn open(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Self) {
-        let key = entry_key("received", to.account, destination);
+        let id = Id::of_payment(to, destination);
+        let key = id.bytes;
         if let Some(Activity::Received(receipt)) = Activity::find(cx, &key) {
             return (key, receipt);
         }
         let (account, method, at) = (to.account, to.method, cx.now.wall);
-        let (delivered, taken, memo) = Default::default();
-        (key, Self { account, method, at, delivered, taken, packets: 0, closed: false, memo, volley: (0, 0) })
+        let (delivered, taken, memo, invoice, return_address) = Default::default();
+        (
+            key,
+            Self {
+                account,
+                method,
+                at,
+                delivered,
+                taken,
+                packets: 0,
+                closed: false,
+                id: Some(id),
+                invoice,
+                return_address,
+                memo,
+                volley: (0, 0),
+            },
+        )
     }
 }
 
@@ -43,7 +77,10 @@ impl Activity {
             // A payment that was closed before anything arrived is in nobody's history.
             Self::Received(receipt) if receipt.delivered == Total::ZERO => ("", receipt.at),
             Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
-            Self::Credit(credit) | Self::Reversal(credit) => (credit.account.as_str(), credit.at),
+            Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) => {
+                (credit.account.as_str(), credit.at)
+            }
+            Self::Invoice(invoice) => (invoice.address.account.as_str(), invoice.at),
             Self::Payout(payout) => (payout.account.as_str(), payout.at),
         };
         cx.journal.archive(Entry { key, owner: owner.into(), at, value: with_written(self, <[u8]>::to_vec) })

@@ -108,7 +108,8 @@ impl Switch {
             parts.prices.cancel(fill);
         }
         match answer? {
-            Reception::Taken { preimages, data } => {
+            Reception::Taken { preimages, data, surplus } => {
+                let passage = Passage { given: passage.given.saturating_sub(surplus), ..passage };
                 assert_eq!(preimages.len(), passage.parts, "the receiver proves every part");
                 let mut proofs: Vec<_> =
                     preimages.into_iter().map(|preimage| Proof { preimage, data: &[] }).collect();

@@ -50,6 +50,12 @@ impl Switch {
         if parts.accounts.policies.is_frozen(name) {
             return Err(Rejection::new(Code::F00_BAD_REQUEST, "the account is frozen"));
         }
+        if parts.accounts.policies.fee(name).is_some() {
+            return Err(Rejection::new(
+                Code::F00_BAD_REQUEST,
+                "an account with a fee sends payments, and no packets",
+            ));
+        }
         let available = parts.accounts.available_with(name, method, account.overdraft);
         let flying_in = parts.accounts.under_way(name, method).flying_in;
         // Senders probe with packets side by side, so those in flight do not lower the limit that they learn.

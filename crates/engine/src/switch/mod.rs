@@ -87,7 +87,12 @@ pub(crate) struct Delivery<'a> {
 /// What the receiver makes of a [`Delivery`].
 pub(crate) enum Reception {
     /// `data` goes with the first part.
-    Taken { preimages: Vec<[u8; 32]>, data: Vec<u8> },
+    Taken {
+        preimages: Vec<[u8; 32]>,
+        data: Vec<u8>,
+        /// What came beyond an exact amount. It stays with the node.
+        surplus: Amount,
+    },
     /// The sender will rely on this, so it waits for the disk as a Fulfill does.
     Declined(Reject),
 }

@@ -16,6 +16,7 @@ mod promised;
 mod removed_peers;
 mod reserves;
 mod restarts;
+mod selling;
 mod streams;
 mod stripes;
 mod support;

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{BalanceSheet, Request};
+use tallow_engine::business::{BalanceSheet, FeeSchedule, Request};
 use tallow_engine::{Credit, PayoutView};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
@@ -19,6 +19,7 @@ pub fn routes() -> Routes {
         .routes(routes!(books))
         .routes(routes!(withdraw_capital))
         .routes(routes!(freeze_account))
+        .routes(routes!(set_account_fee, remove_account_fee))
         .routes(routes!(reverse_credit))
 }
 
@@ -74,6 +75,27 @@ async fn freeze_account(
     Json(Freeze { frozen }): Json<Freeze>,
 ) -> Result<StatusCode, ApiError> {
     api.order(Request::Freeze { account, frozen }.into()).await
+}
+
+/// Charge an account for each of its later payments
+#[utoipa::path(put, path = "/v1/accounts/{account}/fee", request_body = FeeSchedule, responses((status = NO_CONTENT)))]
+async fn set_account_fee(
+    _: Operator,
+    State(api): Shared,
+    Path(account): Path<Name>,
+    Json(fee): Json<FeeSchedule>,
+) -> Result<StatusCode, ApiError> {
+    api.order(Request::SetFee { account, fee: Some(fee) }.into()).await
+}
+
+/// Stop charging an account
+#[utoipa::path(delete, path = "/v1/accounts/{account}/fee", responses((status = NO_CONTENT)))]
+async fn remove_account_fee(
+    _: Operator,
+    State(api): Shared,
+    Path(account): Path<Name>,
+) -> Result<StatusCode, ApiError> {
+    api.order(Request::SetFee { account, fee: None }.into()).await
 }
 
 /// Take back a mistaken credit. It happens once, however often it is asked for

@@ -1,6 +1,7 @@
 //! An account's history, read from the disk without a round of the engine.
 
 use std::io;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -10,6 +11,7 @@ use futures_util::stream;
 use serde::{Deserialize, Serialize};
 use tallow_engine::Activity;
 use tallow_journal::Entry;
+use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -105,6 +107,14 @@ pub fn unreadable(error: io::Error) -> ApiError {
 }
 
 fn write_page(entries: &[Entry], next: Option<String>) -> io::Result<Vec<u8>> {
-    let entries = entries.iter().map(|entry| Activity::read(&entry.value)).collect::<Result<_, _>>();
+    let now = WallTime(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let as_of_now = |mut activity| {
+        if let Activity::Invoice(invoice) = &mut activity {
+            invoice.expire_by(now);
+        }
+        activity
+    };
+    let entries =
+        entries.iter().map(|entry| Activity::read(&entry.value).map(as_of_now)).collect::<Result<_, _>>();
     Ok(serde_json::to_vec(&HistoryPage { entries: entries.map_err(io::Error::other)?, next })?)
 }

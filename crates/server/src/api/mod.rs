@@ -11,6 +11,7 @@ mod extract;
 mod health;
 mod history;
 mod interledger;
+mod invoices;
 mod lines;
 mod listener;
 mod metrics;
@@ -47,6 +48,7 @@ pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
 pub use health::Health;
 pub use history::HistoryPage;
+pub use invoices::NewInvoice;
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, WriteOff};
 pub(crate) use settings::ApiSettings;
@@ -129,6 +131,7 @@ fn routes() -> Routes {
         .merge(batch::routes())
         .merge(accounts::routes())
         .merge(books::routes())
+        .merge(invoices::routes())
         .merge(history::routes())
         .merge(events::routes())
         .merge(metrics::routes())

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::{Id, QuoteId};
 use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
@@ -38,7 +39,7 @@ pub struct NewPayment {
     /// With an ILP address that is not a Tallow account's: the receiver's STREAM secret, in base64.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_secret: Option<String>,
-    /// What the account pays, fees included.
+    /// What the account pays, fees included. With `deliver`, the most that it pays.
     pub amount: Total,
     /// The least that must arrive, in the receiver's method.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -56,6 +57,18 @@ pub struct NewPayment {
     /// How long the node keeps trying. Defaults to 30.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_s: Option<u32>,
+    /// Instead of a minimum: exactly what is to arrive, in the receiver's method.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deliver: Option<Total>,
+    /// Instead of a minimum: the `id` of a quote for this receiver and amount, whose fee and minimum then apply.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quote: Option<Box<QuoteId>>,
+    /// The receiver's invoice, whose amount `deliver` must be.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub invoice: Option<Id>,
+    /// Whether the receiver is told the account's address, and so can refund. Defaults to true only for an invoice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refundable: Option<bool>,
 }
 
 impl FromStr for Destination {
@@ -124,6 +137,10 @@ impl NewPayment {
             packet: None,
             memo: String::new(),
             timeout_s: None,
+            deliver: None,
+            quote: None,
+            invoice: None,
+            refundable: None,
         }
     }
 
@@ -158,23 +175,42 @@ impl NewPayment {
     pub(super) fn into_order(self, api: &Api, sender: &Customer) -> Result<Order, ApiError> {
         let (from, to) = (self.from.unwrap_or(sender.account.method), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
-        let minimum = match (self.minimum, self.slippage_ppm) {
-            (Some(_), Some(_)) => return Err(ApiError::invalid("give minimum or slippage_ppm, not both")),
-            (Some(amount), None) => Minimum::Amount(amount),
-            (None, slippage) => slippage.map_or(usual.minimum, Minimum::Slippage),
+        let minimums = [
+            self.minimum.map(Minimum::Amount),
+            self.slippage_ppm.map(Minimum::Slippage),
+            self.deliver.map(Minimum::Exact),
+            self.quote.as_ref().map(|quote| Minimum::Amount(quote.minimum())),
+        ];
+        let mut given = minimums.into_iter().flatten();
+        let (minimum, None) = (given.next().unwrap_or(usual.minimum), given.next()) else {
+            return Err(ApiError::invalid("give only one of minimum, slippage_ppm, deliver and quote"));
         };
+        let (quote, invoice) = (self.quote, self.invoice);
+        let refundable = self.refundable.unwrap_or(invoice.is_some());
         let timeout_s = self.timeout_s.unwrap_or(usual.timeout_s);
-        Ok(Order { minimum, mode: self.mode, packet: self.packet, memo: self.memo, timeout_s, ..usual })
+        Ok(Order {
+            minimum,
+            mode: self.mode,
+            packet: self.packet,
+            memo: self.memo,
+            timeout_s,
+            quote,
+            invoice,
+            refundable,
+            ..usual
+        })
     }
 }
 
 impl From<Order> for NewPayment {
     fn from(order: Order) -> Self {
         let (minimum, slippage_ppm) = match order.minimum {
-            Minimum::Amount(amount) => (Some(amount), None),
+            Minimum::Amount(amount) => (order.quote.is_none().then_some(amount), None),
+            Minimum::Exact(_) => (None, None),
             Minimum::Slippage(slippage) => (None, Some(slippage)),
         };
         Self {
+            deliver: order.exact(),
             key: order.key,
             from: Some(order.from),
             to: match order.to {
@@ -189,6 +225,9 @@ impl From<Order> for NewPayment {
             packet: order.packet,
             memo: order.memo,
             timeout_s: Some(order.timeout_s),
+            quote: order.quote,
+            invoice: order.invoice,
+            refundable: (order.refundable != order.invoice.is_some()).then_some(order.refundable),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Doubt, Mode, Order, Payee, Payment, PaymentState, Quote, Reply, Request};
+use tallow_engine::{Doubt, Mode, Order, Payee, Payment, PaymentState, Quote, Request, business};
 use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -15,7 +15,6 @@ use utoipa_axum::routes;
 use super::auth::{Customer, Operator, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{Api, ApiError, Cause, Destination, NewPayment, Routes, Shared, ask};
-use crate::handle::Party;
 
 const USUAL_WAIT_S: u32 = 40;
 const LONGEST_WAIT_S: u32 = 3660;
@@ -81,11 +80,9 @@ async fn quote(
     let Payee::Mesh(to) = ask.to.payee(&api, sender.name) else {
         return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
     };
-    let request = Request::Quote { from, to, amount: ask.amount, mode: ask.mode };
-    let Reply::Quote(quote) = api.ask_for(Party::Account(sender.name), request).await? else {
-        unreachable!("a quote is answered with a quote");
-    };
-    Ok(Json(quote))
+    let request =
+        business::Request::Quote { account: sender.name, from, to, amount: ask.amount, mode: ask.mode };
+    Ok(Json(ask!(api, request.into() => Quote)))
 }
 
 /// Pay or swap, once for each key
@@ -112,9 +109,12 @@ async fn pay(
     } else {
         new.into_request(&api, &sender, wait)?
     };
-    let payment = ask!(api, request => Payment);
+    Ok(answer(*ask!(api, request => Payment)))
+}
+
+pub fn answer(payment: Payment) -> (StatusCode, Json<Payment>) {
     let pending = payment.state == PaymentState::Pending;
-    Ok((if pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(*payment)))
+    (if pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(payment))
 }
 
 /// A repeat is answered from the books, even if the receiver's server has gone since.

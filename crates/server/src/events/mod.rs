@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use serde::Serialize;
+use tallow_engine::business::{Invoice, InvoiceState};
 use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
 use tallow_journal::Entry;
 use tallow_money::Name;
@@ -54,6 +55,9 @@ pub enum Body {
     PaymentReceived(Receipt),
     Credit(Credit),
     CreditReversed(Credit),
+    Fee(Credit),
+    InvoiceCreated(Box<Invoice>),
+    InvoicePaid(Box<Invoice>),
     Payout(Payout),
     #[serde(untagged)]
     Notice(tallow_engine::Event),
@@ -175,6 +179,9 @@ impl Event {
             Activity::Received(receipt) => Body::PaymentReceived(receipt),
             Activity::Credit(credit) => Body::Credit(credit),
             Activity::Reversal(credit) => Body::CreditReversed(credit),
+            Activity::Fee(credit) => Body::Fee(credit),
+            Activity::Invoice(invoice) if invoice.state == InvoiceState::Paid => Body::InvoicePaid(invoice),
+            Activity::Invoice(invoice) => Body::InvoiceCreated(invoice),
             Activity::Payout(payout) => Body::Payout(payout),
         };
         let subject = Some(HEXLOWER.encode(&entry.key));

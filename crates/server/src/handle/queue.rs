@@ -42,6 +42,7 @@ impl FromParty for Request {
             | Self::Payout { account, .. }
             | Self::Send { account, .. }
             | Self::Account(account) => Party::Account(account),
+            Self::Business(ref request) => request.customer().map_or(Party::Operator, Party::Account),
             Self::Change(Change::Route(..)) => Party::Routes,
             _ => Party::Operator,
         }

@@ -35,6 +35,8 @@ pub enum AccountAction {
     },
     /// Replace an account's token
     Token { name: Name },
+    /// Charge an account for each payment
+    Fee(super::fees::AccountFee),
     /// Stop all money from leaving an account
     Freeze { name: Name },
     /// Let a frozen account pay again
@@ -87,6 +89,7 @@ impl AccountAction {
                 };
                 (name, terms)
             }
+            Self::Fee(fee) => return fee.run(node).await,
             Self::Freeze { name } => return freeze(node, name, true).await,
             Self::Unfreeze { name } => return freeze(node, name, false).await,
             Self::Remove { name } => {

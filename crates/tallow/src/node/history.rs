@@ -6,6 +6,7 @@ use anyhow::ensure;
 use clap::Args;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tallow_engine::{Activity, Credit, Order, Payment, Payout, PayoutState, Receipt};
+use tallow_money::Total;
 use tallow_server::api::HistoryPage;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -141,15 +142,45 @@ pub async fn read<T: Send + 'static>(
 pub fn cells(activity: &Activity) -> [String; 10] {
     match activity {
         Activity::Sent(payment) => payment_cells(payment),
-        Activity::Received(Receipt { at, closed, delivered, method, memo, .. }) => {
+        Activity::Received(Receipt { at, closed, delivered, method, memo, id, .. }) => {
             let state = if *closed { "complete" } else { "open" };
-            row![timestamp(*at), "received", state, delivered, method, "", "", "", "", memo]
+            row![
+                timestamp(*at),
+                "received",
+                state,
+                delivered,
+                method,
+                "",
+                "",
+                "",
+                id.map(String::from).unwrap_or_default(),
+                memo
+            ]
         }
         Activity::Credit(Credit { at, amount, method, key, .. }) => {
             row![timestamp(*at), "deposit", "complete", amount, method, "", "", "", key, ""]
         }
         Activity::Reversal(Credit { at, amount, method, key, .. }) => {
             row![timestamp(*at), "reversal", "complete", amount, method, "", "", "", key, ""]
+        }
+        Activity::Fee(Credit { at, amount, method, key, .. }) => {
+            row![timestamp(*at), "fee", "complete", amount, method, "", "", "", key, ""]
+        }
+        // The money is in its receipt's row, so a sum of the amounts counts it once.
+        Activity::Invoice(it) => {
+            let (state, method) = (format!("{:?}", it.state).to_lowercase(), it.address.method);
+            row![
+                timestamp(it.at),
+                "invoice",
+                state,
+                Total::ZERO,
+                method,
+                "",
+                it.amount,
+                method,
+                it.id,
+                it.reference
+            ]
         }
         Activity::Payout(payout) => payout_cells(payout),
     }

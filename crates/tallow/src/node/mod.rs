@@ -6,7 +6,9 @@ mod books;
 mod capital;
 mod closing;
 mod export;
+mod fees;
 mod history;
+mod invoices;
 mod maker;
 mod pay;
 mod peers;
@@ -37,6 +39,10 @@ pub enum NodeCommand {
     Payments(At<history::Payments>),
     /// Show one payment, by its key
     Payment(At<history::OnePayment>),
+    /// Ask to be paid an exact amount, or see whether you have been
+    Invoice(Do<invoices::InvoiceAction>),
+    /// Pay a receipt back to its payer
+    Refund(At<invoices::Refund>),
     /// Credit an account with money that its owner gave you
     Deposit(At<accounts::Deposit>),
     /// Take back a mistaken deposit
@@ -113,6 +119,8 @@ impl NodeCommand {
             Self::Payout(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Reverse(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Withdraw(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Refund(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Invoice(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),

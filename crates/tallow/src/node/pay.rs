@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use tallow_engine::business::Id;
 use tallow_engine::{AccountView, Address, Mode, Payee, Payment, PaymentState};
 use tallow_money::{Method, Ppm, Total};
 use tallow_server::api::{Cause, Client, ClientError, Destination, NewPayment, Problem};
 
 use super::batch::{self, FileOptions};
+use super::fees::as_percent;
 use super::remote::{Node, explain, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{printable, row, spinner_with_key, table};
+use crate::output::{columns, printable, row, spinner_with_key, table, timestamp};
 use crate::sum::{Currency, Sum, SumWords};
 
 /// How long past its timeout a payment is waited for, while the node asks the receiver what arrived.
@@ -43,7 +45,7 @@ pub struct Pay {
     #[arg(required_unless_present = "file", num_args = 1..=2)]
     amount: Vec<String>,
     /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo and minimum
-    #[arg(long, value_name = "CSV", conflicts_with_all = ["to", "min", "memo"])]
+    #[arg(long, value_name = "CSV", conflicts_with_all = ["to", "min", "memo", "deliver", "quote", "invoice", "refundable"])]
     file: Option<PathBuf>,
     #[command(flatten)]
     file_options: FileOptions,
@@ -67,6 +69,18 @@ struct Single {
     /// The least that must arrive, in the receiver's asset
     #[arg(long, value_name = "AMOUNT", conflicts_with = "slippage")]
     min: Option<String>,
+    /// Exactly what is to arrive. The amount that you pay is then the most, and you are charged only what it takes
+    #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["min", "slippage", "auto", "streamed"])]
+    deliver: Option<String>,
+    /// Pay at the fee and the minimum of a `tallow quote` for the same receiver and amount
+    #[arg(long, value_name = "ID", conflicts_with_all = ["min", "slippage", "deliver"])]
+    quote: Option<String>,
+    /// The receiver's invoice, whose amount --deliver gives. The receiver can refund it
+    #[arg(long, value_name = "ID", requires = "deliver")]
+    invoice: Option<Id>,
+    /// Tell the receiver your address, so that it can refund the payment
+    #[arg(long)]
+    refundable: bool,
     /// A note that only the receiver can read
     #[arg(long)]
     memo: Option<String>,
@@ -109,7 +123,7 @@ impl ModeFlags {
     }
 }
 
-fn percent(text: &str) -> anyhow::Result<Ppm> {
+pub fn percent(text: &str) -> anyhow::Result<Ppm> {
     let share: Total = text.strip_suffix('%').context("write a percentage, such as 0.5%")?.parse()?;
     let ppm = Total::unit(4);
     ensure!(
@@ -151,7 +165,8 @@ async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
         }
     };
     let Payment { order, state, .. } = &payment;
-    if (Some(order.from), &order.to, order.amount) == (new.from, &to, new.amount) {
+    let is_for_same = (order.exact(), order.invoice) == (new.deliver, new.invoice);
+    if is_for_same && (Some(order.from), &order.to, order.amount) == (new.from, &to, new.amount) {
         return Ok(Sent { payment, is_earlier: true });
     }
     let first = format!("{} {} to {} ({state:?})", order.amount, order.from, order.to);
@@ -222,8 +237,19 @@ impl Quote {
             let caveat =
                 quote.needs_minimum.as_ref().map(|cause| format!("\nIt needs --min: {}", printable(cause)));
             let caveat = caveat.unwrap_or_default();
+            let (from, to, share) = (quote.from, quote.to.method, as_percent(quote.terms.tariff.share_ppm));
+            let terms = columns([
+                row![
+                    "Fee",
+                    format!("{} {from} ({} plus {share})", quote.terms.fee, quote.terms.tariff.fixed)
+                ],
+                row!["Rate", format!("{} {to} for each {from}", quote.terms.rate)],
+                row!["At least", format!("{} {to}", quote.terms.minimum)],
+                row!["Expires", timestamp(quote.terms.expires_at)],
+                row!["Quote", quote.terms.id],
+            ]);
             format!(
-                "{} {} would deliver {} {}{caveat}\n\n{route}",
+                "{} {} would deliver {} {}{caveat}\n\n{terms}\n\n{route}",
                 quote.amount, quote.from, quote.delivered, quote.to.method
             )
         })
@@ -260,6 +286,10 @@ impl Single {
         let payment = NewPayment {
             from: Some(sum.currency.among(&node.account_methods().await?)?),
             minimum: self.min.map(least).transpose()?,
+            deliver: self.deliver.map(least).transpose()?,
+            quote: self.quote.map(|id| id.parse().map(Box::new)).transpose().map_err(anyhow::Error::msg)?,
+            invoice: self.invoice,
+            refundable: self.refundable.then_some(true),
             memo: self.memo.unwrap_or_default(),
             ..NewPayment::new(&key, to, sum.total)
         };
@@ -283,7 +313,13 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
         let doubts = doubts.iter().filter(|(amount, _)| *amount > Total::ZERO);
         let doubt: String =
             doubts.map(|(amount, what)| format!(", {amount} {} {what}", order.from)).collect();
-        format!("{state:?}: sent {sent} {}, delivered {delivered} {to}{doubt} (key {key})", order.from)
+        let fee =
+            if payment.fee > Total::ZERO { format!(" with a fee of {}", payment.fee) } else { String::new() };
+        let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default();
+        format!(
+            "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}",
+            order.from
+        )
     })?;
     match exit_for(payment.state) {
         None => Ok(()),

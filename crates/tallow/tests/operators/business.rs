@@ -58,7 +58,11 @@ fn follow_the_page(until: &str, kills: bool) -> World {
         let mut lines = block.lines().take_while(|line| *line != "```");
         let operator = lines.next().unwrap().to_lowercase();
         for line in lines {
-            world.run(&operator, line);
+            for printed in world.run(&operator, line).lines() {
+                if let [label, value] = printed.split_whitespace().collect::<Vec<_>>()[..] {
+                    world.set_variable(&label.to_uppercase(), value);
+                }
+            }
             if kills && operator != "hub" {
                 restart(&mut world, &operator);
                 books(&world, &operator);
@@ -83,8 +87,11 @@ fn a_business_day_ends_with_books_that_match_the_hub_whatever_is_killed() {
         let world = follow_the_page("Routes", kills);
         assert_books_match_the_hub(&world);
         assert_eq!(books(&world, "alice")["equity"], "1500.00");
-        assert_eq!(balance(&world, "alice", "amina"), "800.00");
-        assert_eq!(world.balance("bob"), "5227.50");
+        assert_eq!(balance(&world, "alice", "amina"), "500.00");
+        assert_eq!([world.balance("alice"), world.balance("bob")], ["4985.50", "5514.50"]);
+        let invoice = world.json("alice", "tallow invoice show $INVOICE --account amina");
+        assert_eq!(invoice["state"], "paid");
+        assert_eq!(invoice["payment"], world.json("bob", "tallow payment order-1042")["id"]);
     }
 }
 
@@ -172,4 +179,31 @@ fn nothing_leaves_a_frozen_account_even_after_a_kill() {
     world.start("bob", "tallow node");
     assert_eq!(world.wait_for("alice", pay).code(), Some(3));
     assert_eq!(world.balance("alice"), "4964.50");
+}
+
+#[test]
+fn a_reference_stays_text_and_a_customers_token_opens_only_its_own_invoices() {
+    let mut world = after_opening();
+    world.set_variable("TEXT", "=cmd|\x1b[2J<b>");
+    let invoice = world.json("alice", "tallow invoice add 5 KES --reference \"$TEXT\"");
+    assert_eq!(invoice["reference"], world.variable("TEXT"));
+    world.set_variable("ID", invoice["id"].as_str().unwrap());
+    let paid =
+        world.json("bob", "tallow pay $ALICE_ADDRESS 5 KES --deliver 5 --invoice $ID --memo \"$TEXT\"");
+    world.set_variable("PAID", paid["id"].as_str().unwrap());
+    for line in ["tallow invoice show $ID", "tallow payments", "tallow export history"] {
+        let shown = world.run("alice", line);
+        assert!(shown.contains("=cmd") && !shown.contains('\x1b') && !shown.contains(",=cmd"), "{shown}");
+    }
+
+    for line in ["invoice show $ID", "refund $PAID"] {
+        for account in ["amina", "main"] {
+            world.fail("alice", &format!("tallow {line} --token $TOKEN --account {account}"), 3);
+        }
+    }
+    for line in ["books", "account fee amina --unset", "account unfreeze amina", "withdraw 1 KES@nairobi"] {
+        world.fail("alice", &format!("tallow {line} --token $TOKEN --account amina"), 3);
+    }
+    assert_eq!(world.json("alice", "tallow balance --token $TOKEN --account amina")["name"], "amina");
+    assert_eq!(world.balance("alice"), "4977.50");
 }

@@ -233,3 +233,18 @@ fn a_webhook_is_signed_and_retried_across_restarts_until_it_is_taken() {
     pay_bob(&world, "later");
     assert_eq!(of_money(&take_until(&shop, "later")), 1);
 }
+
+#[test]
+fn a_paid_invoice_raises_an_event_and_an_unbacked_credit_a_notice_and_a_metric() {
+    let world = World::after_the_guide();
+    let mut stream = ask_bob(&world, "/v1/events", None);
+    let id = world.json("bob", "tallow invoice add 5 KES --reference order-7")["id"].take();
+    world.run("alice", &format!("tallow pay $BOB_ADDRESS 9 KES --deliver 5 --invoice {id}"));
+    let paid = stream.first_of("invoice_paid").1["data"].take();
+    assert_eq!((&paid["id"], &paid["reference"]), (&id, &"order-7".into()));
+
+    world.run("bob", "tallow deposit 700 KES");
+    assert_eq!(stream.first_of("unbacked").1["data"]["amount"], "700.00");
+    let metrics = ask_bob(&world, "/metrics", None).body();
+    assert!(metrics.contains(r#"tallow_books_unbacked{method="KES@nairobi"} 700.0"#), "{metrics}");
+}

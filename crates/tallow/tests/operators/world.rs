@@ -82,6 +82,10 @@ impl World {
         &self.variables[name]
     }
 
+    pub fn set_variable(&mut self, name: &str, value: &str) {
+        self.variables.insert(name.into(), value.into());
+    }
+
     fn shell(&self, operator: &str, line: &str) -> Command {
         fs::create_dir_all(self.path(operator)).unwrap();
         let binaries = Path::new(env!("CARGO_BIN_EXE_tallow")).parent().unwrap();

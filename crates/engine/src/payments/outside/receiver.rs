@@ -92,7 +92,7 @@ impl Payments {
         }
 
         if is_taken {
-            return Ok(Reception::Taken { preimages: vec![preimage], data: reply });
+            return Ok(Reception::Taken { preimages: vec![preimage], data: reply, surplus: Amount::ZERO });
         }
         let reject = Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
         if is_news { Ok(Reception::Declined(reject)) } else { Err(reject.into()) }

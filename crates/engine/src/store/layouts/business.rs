@@ -1,7 +1,52 @@
+use std::collections::BTreeMap;
+
 use super::*;
+use crate::address::Address;
+use crate::business::{FeeSchedule, Id, Invoice, InvoiceState, QuoteId, Tariff};
 
 layout!(
     struct Policy {
         frozen: bool,
+        fee: Option<Box<FeeSchedule>>,
     }
 );
+layout!(
+    struct FeeSchedule {
+        fixed: BTreeMap<Method, Total>,
+        share_ppm: Ppm,
+        credit_to: Name,
+    }
+);
+layout!(
+    struct Tariff {
+        fixed: Total,
+        share_ppm: Ppm,
+    }
+);
+layout!(
+    struct QuoteId {
+        tariff: Tariff,
+        minimum: Total,
+        expires_at: WallTime,
+        seal: [u8; 16],
+    }
+);
+layout!(
+    struct Id {
+        bytes: [u8; 16],
+    }
+);
+layout!(
+    struct Invoice {
+        id: Id,
+        key: String,
+        address: Address,
+        amount: Total,
+        reference: String,
+        at: WallTime,
+        expires_at: WallTime,
+        state: InvoiceState,
+        payment: Option<Id>,
+    }
+);
+layout!(enum InvoiceState { 0 => Open, 1 => Paid, 2 => Expired });

@@ -1,6 +1,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
+use crate::address::Address;
+use crate::business::{Id, Invoice};
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
 use crate::store::ClosedAccounts;
 
@@ -10,6 +12,8 @@ layout!(enum Activity {
     2 => Credit(credit: Credit),
     3 => Payout(payout: Payout),
     4 => Reversal(credit: Credit),
+    5 => Fee(credit: Credit),
+    6 => Invoice(invoice: Box<Invoice>),
 });
 layout!(
     struct Receipt {
@@ -23,6 +27,12 @@ layout!(
         memo: String,
         #[since(2, (0, 0))]
         volley: (u32, u16),
+        #[since(2, None)]
+        id: Option<Id>,
+        #[since(2, None)]
+        invoice: Option<Id>,
+        #[since(2, None)]
+        return_address: Option<Box<Address>>,
     }
 );
 layout!(

@@ -1,5 +1,6 @@
 use super::*;
 use crate::address::Address;
+use crate::business::{Id, QuoteId, Tariff};
 use crate::frame::Hop;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
@@ -18,6 +19,12 @@ layout!(
         packet: Option<Amount>,
         memo: String,
         timeout_s: u32,
+        #[since(2, None)]
+        quote: Option<Box<QuoteId>>,
+        #[since(2, None)]
+        invoice: Option<Id>,
+        #[since(2, false)]
+        refundable: bool,
     }
 );
 layout!(enum Payee { 0 => Mesh(address: Address), 1 => Outside(name: String) });
@@ -28,7 +35,7 @@ layout!(
         account: Name,
     }
 );
-layout!(enum Minimum { 0 => Amount(amount: Total), 1 => Slippage(slippage: Ppm) });
+layout!(enum Minimum { 0 => Amount(amount: Total), 1 => Slippage(slippage: Ppm), 2 => Exact(amount: Total) });
 layout!(enum Mode { 0 => Whole, 1 => Streamed, 2 => Auto });
 
 layout!(
@@ -48,6 +55,10 @@ layout!(
         hops: u8,
         failure: Option<Failure>,
         outside_asset: Option<Name>,
+        #[since(2, None)]
+        id: Option<Id>,
+        #[since(2, Total::ZERO)]
+        fee: Total,
     }
 );
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned });
@@ -68,6 +79,8 @@ layout!(
         told: Total,
         date: WallTime,
         outside: Option<Box<Outside>>,
+        #[since(2, None)]
+        charge: Option<Box<(Tariff, Name)>>,
     }
 );
 layout!(

@@ -134,6 +134,8 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         hops: 1,
         failure: None,
         outside_asset: None,
+        id: None,
+        fee: Default::default(),
     };
     caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();
 }

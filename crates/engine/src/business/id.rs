@@ -1,0 +1,30 @@
+//! The name of a payment or an invoice, which both of its ends know.
+
+use std::fmt;
+use std::str::FromStr;
+
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+
+/// 32 hexadecimal digits, which nobody can guess.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Id {
+    pub(crate) bytes: [u8; 16],
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(HEXLOWER.encode_mut_str(&self.bytes, &mut [0; 32]))
+    }
+}
+
+impl FromStr for Id {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let bytes = HEXLOWER.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
+        bytes.map(|bytes| Self { bytes }).ok_or("an id has 32 hexadecimal digits, in lower case")
+    }
+}
+
+serde_as_text!(Id);

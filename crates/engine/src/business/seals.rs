@@ -1,0 +1,64 @@
+//! What only this node can compute: the ids of its invoices, and the seals on its quotes.
+
+use serde::Serialize;
+use tallow_money::{Method, Name, Total};
+use tallow_wire::{SecretKey, WallTime, hmac, sha256, with_encoded};
+
+use super::{Id, QuoteId, Tariff};
+use crate::address::Address;
+use crate::order::Order;
+use crate::request::Refusal;
+
+pub(crate) struct Seals([u8; 32]);
+
+/// Who pays, from which method, to whom, and how much.
+pub(crate) type Subject = (Option<Name>, Method, Address, Total);
+
+impl Seals {
+    pub fn new(key: &SecretKey) -> Self {
+        Self(key.derive("quotes and invoices"))
+    }
+
+    /// A stored format: another id would let an old key open a second invoice.
+    pub fn invoice_id(&self, account: Name, key: &str) -> Id {
+        Id { bytes: self.seal(&("invoice", account, key)) }
+    }
+
+    pub fn quote_id(
+        &self,
+        subject: Subject,
+        tariff: Tariff,
+        minimum: Total,
+        expires_at: WallTime,
+    ) -> QuoteId {
+        let seal = self.seal(&("quote", subject, tariff, minimum, expires_at));
+        QuoteId { tariff, minimum, expires_at, seal }
+    }
+
+    /// The tariff that `quote` promised for this order.
+    pub fn honour(&self, now: WallTime, order: &Order, quote: &QuoteId) -> Result<Tariff, Refusal> {
+        let given = order.to.address().map(|to| {
+            let subject = (Some(order.account), order.from, *to, order.amount);
+            self.quote_id(subject, quote.tariff, quote.minimum, quote.expires_at)
+        });
+        // Hashed, so that the time that a comparison takes says nothing of the seal.
+        let cause = if given.is_none_or(|given| sha256(&given.seal) != sha256(&quote.seal)) {
+            "the quote was not given for this account, receiver and amount"
+        } else if now >= quote.expires_at {
+            "the quote has expired: ask for a new one"
+        } else {
+            return Ok(quote.tariff);
+        };
+        Err(Refusal::Invalid(cause.into()))
+    }
+
+    fn seal(&self, value: &impl Serialize) -> [u8; 16] {
+        *with_encoded(value, |bytes| hmac(&self.0, bytes)).first_chunk().expect("32 bytes hold 16")
+    }
+}
+
+impl std::fmt::Debug for Seals {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Seals").finish_non_exhaustive()
+    }
+}

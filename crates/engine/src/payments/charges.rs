@@ -1,0 +1,54 @@
+//! The operator's fee on a payment. It is fixed and reserved when the payment is accepted, and taken when it ends.
+
+use tallow_journal::Context;
+use tallow_money::Total;
+
+use super::host::Host;
+use super::{Payments, Progress};
+use crate::history::{Activity, Credit, Payment};
+use crate::request::Refusal;
+use crate::store::entry_key;
+
+impl Payments {
+    pub(super) fn set_fee(
+        &self,
+        cx: &Context<'_>,
+        host: &Host<'_>,
+        progress: &mut Progress,
+    ) -> Result<(), Refusal> {
+        let order = &progress.payment.order;
+        let quoted =
+            order.quote.as_ref().map(|quote| self.seals.honour(cx.now.wall, order, quote)).transpose()?;
+        let Some(schedule) = host.parts.accounts.policies.fee(order.account) else { return Ok(()) };
+        let tariff = quoted.unwrap_or_else(|| schedule.tariff(order.from));
+        progress.payment.fee = tariff.fee_within(order.amount)?;
+        progress.charge = Some(Box::new((tariff, schedule.credit_to)));
+        Ok(())
+    }
+}
+
+impl Progress {
+    /// Ends the payment's account: a payment that sent less than it might pays the fee on that, and one that sent
+    /// nothing pays none.
+    pub(super) fn collect_fee(self, cx: &mut Context<'_>, host: &mut Host<'_>) -> Payment {
+        let is_whole = self.payment.sent == self.principal();
+        let mut payment = self.payment;
+        let Some((tariff, collector)) = self.charge.map(|charge| *charge) else { return payment };
+        if payment.sent == Total::ZERO {
+            payment.fee = Total::ZERO;
+        } else if !is_whole {
+            payment.fee = payment.fee.min(tariff.fee_on_top(payment.sent));
+        }
+        let (payer, method, amount) = (payment.order.account, payment.order.from, payment.fee);
+        if amount > Total::ZERO {
+            payment.sent += amount;
+            host.parts.accounts.debit(cx, payer, method, amount);
+            host.parts.accounts.credit(cx, collector, method, amount);
+            let key = format!("fee:{payer}:{}", payment.order.key);
+            let entry = entry_key("fee", payer, &payment.order.key);
+            Activity::Fee(Credit { account: collector, key, method, amount, at: cx.now.wall })
+                .archive(cx, entry);
+        }
+        payment
+    }
+}

@@ -1,0 +1,107 @@
+//! A customer's routes for being paid: invoices, receipts and refunds.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallow_engine::business::{Id, Invoice, Request};
+use tallow_engine::{Payment, Receipt};
+use tallow_money::{Method, Name, Total};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::auth::{Customer, Viewer};
+use super::extract::{Json, KeyHeader, Path, Query};
+use super::payments::{Wait, answer};
+use super::{ApiError, Routes, Shared, ask};
+
+const DEFAULT_LIFETIME_S: u32 = 30 * 86_400;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(open_invoice))
+        .routes(routes!(invoice))
+        .routes(routes!(receipt))
+        .routes(routes!(refund))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewInvoice {
+    /// The idempotency key, unless it is in the header.
+    #[serde(default)]
+    pub key: String,
+    /// Defaults to the account's home method.
+    pub method: Option<Method>,
+    pub amount: Total,
+    /// Up to 256 bytes, for the account's own records.
+    #[serde(default)]
+    pub reference: String,
+    /// Defaults to 30 days, and is at most 366.
+    pub expires_in_s: Option<u32>,
+}
+
+/// Ask to be paid an exact amount, once for each key
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/invoices",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    request_body = NewInvoice,
+    responses((status = OK, body = Invoice)),
+)]
+async fn open_invoice(
+    customer: Customer,
+    State(api): Shared,
+    key: KeyHeader,
+    Json(new): Json<NewInvoice>,
+) -> Result<Json<Invoice>, ApiError> {
+    let request = Request::OpenInvoice {
+        account: customer.name,
+        key: key.or_field(new.key)?,
+        method: new.method.unwrap_or(customer.account.method),
+        amount: new.amount,
+        reference: new.reference,
+        expires_in_s: new.expires_in_s.unwrap_or(DEFAULT_LIFETIME_S),
+    };
+    Ok(Json(*ask!(api, request.into() => Invoice)))
+}
+
+/// One invoice
+#[utoipa::path(get, path = "/v1/accounts/{account}/invoices/{id}", responses((status = OK, body = Invoice)))]
+async fn invoice(
+    _: Viewer,
+    State(api): Shared,
+    Path((account, id)): Path<(Name, Id)>,
+) -> Result<Json<Invoice>, ApiError> {
+    Ok(Json(*ask!(api, Request::Invoice { account, id }.into() => Invoice)))
+}
+
+/// What has arrived of one payment, by the id that its payer has too
+#[utoipa::path(get, path = "/v1/accounts/{account}/receipts/{id}", responses((status = OK, body = Receipt)))]
+async fn receipt(
+    _: Viewer,
+    State(api): Shared,
+    Path((account, id)): Path<(Name, Id)>,
+) -> Result<Json<Receipt>, ApiError> {
+    Ok(Json(*ask!(api, Request::Receipt { account, id }.into() => Receipt)))
+}
+
+/// Pay a receipt back to its return address
+///
+/// It arrives at most once. The same request again gives its state, or tries again if it has failed.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/receipts/{id}/refund",
+    params(Wait),
+    responses(
+        (status = OK, body = Payment, description = "The refund has ended. Its state says how."),
+        (status = ACCEPTED, body = Payment, description = "The refund is durable, and still pending."),
+    ),
+)]
+async fn refund(
+    _: Customer,
+    State(api): Shared,
+    Path((account, id)): Path<(Name, Id)>,
+    Query(wait): Query<Wait>,
+) -> Result<(StatusCode, Json<Payment>), ApiError> {
+    Ok(answer(*ask!(api, Request::Refund { account, id, wait: wait.duration()? }.into() => Payment)))
+}

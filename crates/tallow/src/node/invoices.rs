@@ -1,0 +1,72 @@
+//! Being paid: invoices, and refunds of receipts.
+
+use clap::{Args, Subcommand};
+use tallow_engine::business::{Id, Invoice};
+use tallow_server::api::NewInvoice;
+
+use super::pay;
+use super::remote::{Node, explain};
+use crate::key::Key;
+use crate::output::{columns, or_dash, row, spinner, timestamp};
+use crate::sum::SumWords;
+
+#[derive(Subcommand)]
+pub enum InvoiceAction {
+    /// Ask to be paid an exact amount, and print what the payer needs
+    Add {
+        #[command(flatten)]
+        sum: SumWords,
+        /// For your own records, such as an order number
+        #[arg(long, default_value = "")]
+        reference: String,
+        /// [default: 30 days]
+        #[arg(long, value_name = "SECONDS")]
+        expires_in: Option<u32>,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Show whether an invoice has been paid
+    Show { id: Id },
+}
+
+#[derive(Args)]
+pub struct Refund {
+    /// The payment's id, which `tallow payments` shows in the key's column
+    id: Id,
+}
+
+impl InvoiceAction {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let invoice: Invoice = match self {
+            Self::Add { sum, reference, expires_in: expires_in_s, key } => {
+                let sum = sum.sum()?;
+                let method = Some(sum.currency.among(&node.account_methods().await?)?);
+                let new =
+                    NewInvoice { key: key.or_new(), method, amount: sum.total, reference, expires_in_s };
+                node.client.post(&node.account_path("/invoices"), &new).await.map_err(explain)?
+            }
+            Self::Show { id } => node.get(&node.account_path(&format!("/invoices/{id}"))).await?,
+        };
+        node.format.show(&invoice, |invoice| {
+            columns([
+                row!["Invoice", invoice.id],
+                row!["Address", invoice.address],
+                row!["Amount", format!("{} {}", invoice.amount, invoice.address.method)],
+                row!["Reference", invoice.reference],
+                row!["Expires", timestamp(invoice.expires_at)],
+                row!["State", format!("{:?}", invoice.state).to_lowercase()],
+                row!["Payment", or_dash(invoice.payment)],
+            ])
+        })
+    }
+}
+
+impl Refund {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let waiting = spinner("Refunding");
+        let payment =
+            node.client.post(&node.account_path(&format!("/receipts/{}/refund", self.id)), &()).await;
+        drop(waiting);
+        pay::report(node, &payment.map_err(explain)?)
+    }
+}
