@@ -6,7 +6,7 @@ use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::business::{Id, Invoice};
+use crate::business::{Action, Id, Invoice};
 use crate::order::Order;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -21,6 +21,8 @@ pub enum Activity {
     /// In the operator's account: what one payment of a customer brought.
     Fee(Credit),
     Invoice(Box<Invoice>),
+    /// In no account's history: what an operator asked to change.
+    Action(Box<Action>),
 }
 
 /// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.
@@ -163,6 +165,6 @@ impl Payout {
 }
 
 /// Stands in the history for the node itself. No customer can have this name.
-pub(crate) fn own_account() -> Name {
+pub fn own_account() -> Name {
     "_node".parse().expect("it is a name")
 }

@@ -33,7 +33,9 @@ mod view;
 
 pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use event::Event;
-pub use history::{Activity, Credit, Failure, Payment, PaymentState, Payout, PayoutState, Receipt};
+pub use history::{
+    Activity, Credit, Failure, Payment, PaymentState, Payout, PayoutState, Receipt, own_account,
+};
 pub use node::{Engine, Node};
 pub use payee::Payee;
 pub use payments::{Invitations, StreamDetails};

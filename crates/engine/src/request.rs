@@ -12,7 +12,7 @@ use tallow_wire::{NodeId, PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::business::{self, BalanceSheet, Invoice, QuoteId, Tariff};
+use crate::business::{self, BalanceSheet, Invoice, QuoteId, Tariff, Tokens};
 use crate::event::Event;
 use crate::frame::BundleId;
 use crate::history::{Credit, Payment, Receipt};
@@ -248,6 +248,8 @@ pub enum Output {
     Accounts(OpenAccounts),
     /// An account that has changed since.
     Account(Name, Option<Arc<Account>>),
+    /// All of the operator's named tokens, at start and when one changes.
+    Tokens(Tokens),
     Event(Event),
 }
 

@@ -32,6 +32,7 @@ mod invoice;
 mod policy;
 mod seals;
 mod sheet;
+mod staff;
 
 use std::time::Duration;
 
@@ -46,6 +47,7 @@ pub(crate) use self::policy::{Policies, Policy};
 pub(crate) use self::seals::Seals;
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
+pub use self::staff::{Action, NamedToken, Tokens};
 use crate::address::Address;
 use crate::order::Mode;
 
@@ -101,6 +103,19 @@ pub enum Request {
     Receipt {
         account: Name,
         id: Id,
+    },
+    /// [`crate::Output::Tokens`] follows.
+    SetToken {
+        name: Name,
+        token: Option<NamedToken>,
+    },
+    /// Adds an [`Action`] to the history, in place of any that has this `id`.
+    Record {
+        id: [u8; 16],
+        by: Option<Name>,
+        request: String,
+        body: String,
+        error: Option<u16>,
     },
     /// Pays a receipt back, and answers as [`crate::Request::Pay`] does.
     Refund {

@@ -8,9 +8,9 @@ use tallow_money::{Method, Name, Total};
 
 use super::Node;
 use crate::address::Address;
-use crate::business::{BalanceSheet, Invoice, InvoiceState, Request};
+use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
-use crate::request::{Refusal, Reply, Ticket, check_key};
+use crate::request::{Output, Refusal, Reply, Ticket, check_key};
 use crate::store::entry_key;
 use crate::view::PayoutView;
 
@@ -62,6 +62,16 @@ impl Node {
             }
             Request::Receipt { account, id } => {
                 Receipt::find(cx, account, id).map(|it| Reply::Receipt(it.into()))
+            }
+            Request::SetToken { name, token } => {
+                self.tokens.set(cx, name, token)?;
+                self.gate.output(cx, Output::Tokens(self.tokens.clone()));
+                Ok(Reply::Done)
+            }
+            Request::Record { id, by, request, body, error } => {
+                Activity::Action(Box::new(Action { at: cx.now.wall, by, request, body, error }))
+                    .archive(cx, id);
+                Ok(Reply::Done)
             }
             Request::Quote { account, from, to, amount, mode } => {
                 let subject = (Some(account), from, to, amount);

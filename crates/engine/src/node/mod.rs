@@ -19,7 +19,7 @@ use self::operator::RemovedPeers;
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::books::Books;
-use crate::business::Auditor;
+use crate::business::{Auditor, Tokens};
 use crate::event::Event;
 use crate::frame::Frame;
 use crate::funding::Funding;
@@ -77,6 +77,7 @@ pub struct Node {
     routes: Routes,
     announcer: Announcer,
     auditor: Auditor,
+    tokens: Tokens,
 
     gate: Gate,
     /// This round's, which go into the gate at its end.
@@ -108,6 +109,7 @@ impl Node {
             routes: Routes::new(&key),
             announcer: Announcer::default(),
             auditor: Auditor::default(),
+            tokens: Tokens::default(),
             gate: Gate::default(),
             events: Vec::new(),
 
@@ -317,6 +319,7 @@ impl Machine for Node {
         self.switch.start(cx.now);
         self.funding.start(cx, self.key);
         self.accounts.start(&self.settings.accounts);
+        self.gate.pass(Output::Tokens(self.tokens.clone()));
         self.connect_all(cx);
         if let Some(file) = self.unapplied.take() {
             self.baseline.take().into_iter().for_each(|baseline| self.rebase_file(cx, &file, baseline));

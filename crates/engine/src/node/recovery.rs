@@ -43,6 +43,7 @@ impl Node {
             }
             Record::AccountArchived(account) => self.accounts.forget(account),
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
+            Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
@@ -84,6 +85,7 @@ impl Node {
             .checkpoint()
             .map(|progress| Record::Payment(Cow::Borrowed(progress)))
             .for_each(&mut write);
+        self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
         write(Record::ClosedUntil(self.payments.dust.closed_until));
         self.prices.checkpoint().map(Record::Prices).for_each(&mut write);
         self.funding.checkpoint().map(Record::Funding).for_each(&mut write);

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::Outside;
 use super::codec::{read_whole, with_written};
-use crate::business::{Policy, Tariff};
+use crate::business::{NamedToken, Policy, Tariff};
 use crate::frame::{BundleId, Hop};
 use crate::history::{Payment, Payout};
 use crate::prices::{self, Fill};
@@ -47,6 +47,7 @@ pub(crate) enum Record<'a> {
     /// A closed account with nothing in it has left memory.
     AccountArchived(Name),
     Policy(Name, Policy),
+    Token(Name, Option<NamedToken>),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     Change(Cow<'a, Change>),

@@ -6,7 +6,7 @@ use tallow_wire::{Malformed, sha256, with_encoded};
 
 use super::codec::{read_whole, with_written};
 use crate::address::Address;
-use crate::business::Id;
+use crate::business::{Action, Id};
 use crate::history::{Activity, Receipt};
 use crate::request::Refusal;
 
@@ -81,6 +81,7 @@ impl Activity {
                 (credit.account.as_str(), credit.at)
             }
             Self::Invoice(invoice) => (invoice.address.account.as_str(), invoice.at),
+            Self::Action(action) => (Action::OWNER, action.at),
             Self::Payout(payout) => (payout.account.as_str(), payout.at),
         };
         cx.journal.archive(Entry { key, owner: owner.into(), at, value: with_written(self, <[u8]>::to_vec) })

@@ -1,7 +1,7 @@
 //! Who may use a route. Each handler takes one of these guards as its first argument.
 //!
 //! The admin token opens everything. The read token opens every `GET`. An account's token opens that
-//! account's routes and nothing else.
+//! account's routes and nothing else. A named token is like one of the first two, but manages no tokens.
 
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ use super::{Api, ApiError, Cause, ask};
 
 /// The node's operator.
 pub struct Operator {
+    /// Unless its token is one of the config's.
+    pub name: Option<Name>,
     token: String,
     /// The request needs no more than the read token.
     only_reads: bool,
@@ -54,24 +56,44 @@ fn unauthorized() -> ApiError {
 }
 
 impl Operator {
-    fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
-        let only_reads = matches!(request.method, Method::GET | Method::HEAD);
-        let operator = Self { token: bearer(&request.headers).into(), only_reads };
-        operator.renew(api).map(|()| operator)
+    pub fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
+        let (token, only_reads) =
+            (bearer(&request.headers), matches!(request.method, Method::GET | Method::HEAD));
+        Ok(Self { name: Self::identify(api, token, only_reads)?, token: token.into(), only_reads })
     }
 
     /// For a connection that lasts: it ends when its token is replaced.
     pub fn renew(&self, api: &Api) -> Result<(), ApiError> {
+        Self::identify(api, &self.token, self.only_reads).map(drop)
+    }
+
+    /// Or a token that is about to be revoked could make itself another.
+    pub fn check_is_admin(&self) -> Result<(), ApiError> {
+        let forbidden =
+            |_| Err(ApiError::new(Cause::Forbidden, "only the config's admin token manages tokens"));
+        self.name.map_or(Ok(()), forbidden)
+    }
+
+    fn identify(api: &Api, token: &str, only_reads: bool) -> Result<Option<Name>, ApiError> {
         let config = &api.settings.borrow().config;
-        let is_reader = || config.read_token.as_ref().is_some_and(|read| read.matches(&self.token));
-        match self.only_reads {
-            _ if config.admin_token.matches(&self.token) => Ok(()),
-            _ if !is_reader() => Err(unauthorized()),
-            true => Ok(()),
-            false => {
-                Err(ApiError::new(Cause::Forbidden, "the read token changes nothing: use the admin token"))
-            }
+        let (name, is_reader) = if config.admin_token.matches(token) {
+            (None, false)
+        } else if config.read_token.as_ref().is_some_and(|read| read.matches(token)) {
+            (None, true)
+        } else {
+            // Until the node is ready it has no named tokens, and a good one would look bad.
+            api.node.ready()?;
+            let offered = TokenHash::of(token);
+            let found = api.tokens.borrow().iter().find(|(_, named)| named.hash == offered);
+            found.map(|(name, named)| (Some(name), named.read_only)).ok_or_else(unauthorized)?
+        };
+        if is_reader && !only_reads {
+            return Err(ApiError::new(
+                Cause::Forbidden,
+                "the read token changes nothing: use the admin token",
+            ));
         }
+        Ok(name)
     }
 }
 

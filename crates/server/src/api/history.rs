@@ -1,6 +1,7 @@
 //! An account's history, read from the disk without a round of the engine.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::body::Body;
@@ -9,7 +10,8 @@ use axum::http::header;
 use axum::response::{AppendHeaders, IntoResponse};
 use futures_util::stream;
 use serde::{Deserialize, Serialize};
-use tallow_engine::Activity;
+use tallow_engine::business::Action;
+use tallow_engine::{Activity, own_account};
 use tallow_journal::Entry;
 use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
@@ -18,7 +20,7 @@ use utoipa_axum::routes;
 
 use super::auth::Viewer;
 use super::extract::Query;
-use super::{ApiError, Cause, Routes, Shared};
+use super::{Api, ApiError, Cause, Routes, Shared};
 use crate::events::Veil;
 use crate::storage::PageCursor;
 
@@ -42,7 +44,7 @@ pub struct HistoryPage {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Paging {
+pub struct Paging {
     /// The `next` of the page before.
     before: Option<String>,
     /// From 1 to 10,000. Defaults to 100. An account's own token gets at most 1,000.
@@ -59,24 +61,34 @@ struct Paging {
     responses((status = OK, body = HistoryPage)),
 )]
 async fn history(
-    Viewer { name, is_owner }: Viewer,
+    viewer: Viewer,
     State(api): Shared,
-    Query(Paging { before, limit }): Query<Paging>,
+    Query(paging): Query<Paging>,
+) -> Result<impl IntoResponse, ApiError> {
+    page(api, Some(viewer), paging).await
+}
+
+/// Without an account, it lists the operator's actions.
+pub async fn page(
+    api: Arc<Api>,
+    viewer: Option<Viewer>,
+    Paging { before, limit }: Paging,
 ) -> Result<impl IntoResponse, ApiError> {
     let limit = limit.unwrap_or(DEFAULT_PAGE);
     if !(1..=MAX_PAGE).contains(&limit) {
         return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_PAGE}")));
     }
+    let (account, is_owner) = viewer.map_or((None, false), |it| (Some(it.name), it.is_owner));
     let limit = if is_owner { limit.min(MAX_CUSTOMER_PAGE) } else { limit };
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;
-    let share = api.shares.of(name);
+    let share = api.shares.of(account.unwrap_or_else(own_account));
+    let owner = account.map_or_else(|| Action::OWNER.into(), |name| name.to_string());
     let turn = share.disk_reads.clone().acquire_owned().await;
     let history = api.history.clone();
     // The turn is held even if the caller leaves.
-    let walking =
-        spawn_blocking(move || Ok((api.history.walk_page(name.as_str(), before, limit)?, share, turn)));
+    let walking = spawn_blocking(move || Ok((api.history.walk_page(&owner, before, limit)?, share, turn)));
     let (walk, share, turn) = walking.await.map_err(io::Error::other).flatten().map_err(unreadable)?;
     let next = walk.next.map(|next| format!("{}-{}", veil.hide(next.row), veil.hide(next.newest)));
     let link =

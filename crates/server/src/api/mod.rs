@@ -23,6 +23,7 @@ mod places;
 mod settings;
 mod settings_in_force;
 mod shares;
+mod staff;
 #[cfg(test)]
 mod tests;
 
@@ -32,6 +33,7 @@ use std::sync::atomic::AtomicBool;
 
 use axum::Router;
 use axum::http::StatusCode;
+use tallow_engine::business::Tokens;
 use tallow_engine::{Invitations, Output, Request, Status};
 use tallow_journal::JournalStatus;
 use tallow_wire::{NodeId, SecretKey};
@@ -52,6 +54,7 @@ pub use invoices::NewInvoice;
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, WriteOff};
 pub(crate) use settings::ApiSettings;
+pub use staff::{TokenTerms, TokenView};
 
 use crate::directory::Directory;
 use crate::events::Events;
@@ -75,6 +78,7 @@ pub(crate) struct Api {
     streams: events::Streams,
     shares: shares::Shares,
     directory: Arc<Directory>,
+    tokens: watch::Sender<Tokens>,
     links: Arc<Links>,
     invitations: Invitations,
     resolver: Resolver,
@@ -114,6 +118,7 @@ impl Api {
                         self.links.follow_account(name, account.as_deref());
                         self.directory.set(name, account);
                     }
+                    Output::Tokens(tokens) => _ = self.tokens.send_replace(tokens),
                     Output::Deliver { id, account, prepare } => self.links.send(account, prepare, Some(id)),
                     Output::Reply(..) | Output::Event(_) => {}
                 }
@@ -126,16 +131,22 @@ impl Api {
 }
 
 fn routes() -> Routes {
+    unrecorded_routes().merge(recorded_routes())
+}
+
+/// What an operator's token changes through these is recorded.
+fn recorded_routes() -> Routes {
+    accounts::routes().merge(books::routes()).merge(operator::routes()).merge(staff::routes())
+}
+
+fn unrecorded_routes() -> Routes {
     Routes::new()
         .merge(payments::routes())
         .merge(batch::routes())
-        .merge(accounts::routes())
-        .merge(books::routes())
         .merge(invoices::routes())
         .merge(history::routes())
         .merge(events::routes())
         .merge(metrics::routes())
-        .merge(operator::routes())
         .merge(settings_in_force::routes())
         .merge(interledger::routes())
         .merge(openapi::routes())
@@ -168,11 +179,13 @@ pub(crate) async fn serve(
         streams,
         shares: shares::Shares::default(),
         directory,
+        tokens: watch::Sender::default(),
         links,
         invitations,
         resolver,
     });
-    let router = Router::from(routes())
+    let recorder = axum::middleware::from_fn_with_state(api.clone(), staff::record);
+    let router = Router::from(unrecorded_routes().merge(recorded_routes().route_layer(recorder)))
         .merge(crate::web::console())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {

@@ -183,7 +183,9 @@ impl NewPayment {
         ];
         let mut given = minimums.into_iter().flatten();
         let (minimum, None) = (given.next().unwrap_or(usual.minimum), given.next()) else {
-            return Err(ApiError::invalid("give only one of minimum, slippage_ppm, deliver and quote"));
+            return Err(ApiError::invalid(
+                "two of minimum, slippage_ppm, deliver and quote are set: give one, not both",
+            ));
         };
         let (quote, invoice) = (self.quote, self.invoice);
         let refundable = self.refundable.unwrap_or(invoice.is_some());

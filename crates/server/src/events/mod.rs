@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use serde::Serialize;
-use tallow_engine::business::{Invoice, InvoiceState};
+use tallow_engine::business::{Action, Invoice, InvoiceState};
 use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
 use tallow_journal::Entry;
 use tallow_money::Name;
@@ -117,7 +117,9 @@ impl Events {
         }
         let stretch =
             self.history.after(self.veil.reveal(cursor.place), account.as_ref().map(Name::as_str))?;
-        for (entry, place) in stretch.entries.iter().filter(|(entry, _)| !entry.owner.is_empty()) {
+        for (entry, place) in
+            stretch.entries.iter().filter(|(entry, _)| !["", Action::OWNER].contains(&entry.owner.as_str()))
+        {
             events.push(Event::of_entry(entry, Cursor { place: self.veil.hide(*place), ..cursor })?);
         }
         Ok((events, Cursor { place: self.veil.hide(stretch.next), ..cursor }))
@@ -180,6 +182,7 @@ impl Event {
             Activity::Credit(credit) => Body::Credit(credit),
             Activity::Reversal(credit) => Body::CreditReversed(credit),
             Activity::Fee(credit) => Body::Fee(credit),
+            Activity::Action(_) => return Err(io::Error::other("an action is no event")),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Paid => Body::InvoicePaid(invoice),
             Activity::Invoice(invoice) => Body::InvoiceCreated(invoice),
             Activity::Payout(payout) => Body::Payout(payout),

@@ -182,6 +182,7 @@ pub fn cells(activity: &Activity) -> [String; 10] {
                 it.reference
             ]
         }
+        Activity::Action(it) => row![timestamp(it.at), "action", "", "", "", "", "", "", "", it.request],
         Activity::Payout(payout) => payout_cells(payout),
     }
 }

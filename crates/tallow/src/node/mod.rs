@@ -15,6 +15,7 @@ mod peers;
 mod remote;
 mod routes;
 mod sheet;
+mod staff;
 mod views;
 
 use clap::{Args, Subcommand};
@@ -57,6 +58,10 @@ pub enum NodeCommand {
     Accounts(Remote),
     /// Open, freeze or close a customer's account, or replace its token
     Account(Do<accounts::AccountAction>),
+    /// Make or revoke an operator's token for one person or program
+    Token(Do<staff::TokenAction>),
+    /// List who changed what
+    Actions(At<staff::Actions>),
     /// List peers
     Peers(Remote),
     /// Add, limit, freeze or remove a peer
@@ -121,6 +126,8 @@ impl NodeCommand {
             Self::Withdraw(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Refund(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Invoice(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Actions(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Token(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),

@@ -207,3 +207,38 @@ fn a_reference_stays_text_and_a_customers_token_opens_only_its_own_invoices() {
     assert_eq!(world.json("alice", "tallow balance --token $TOKEN --account amina")["name"], "amina");
     assert_eq!(world.balance("alice"), "4977.50");
 }
+
+#[test]
+fn a_named_token_signs_its_changes_and_stops_when_it_is_revoked() {
+    let mut world = after_opening();
+    for (name, flag) in [("carol", ""), ("auditor", "--read-only")] {
+        let made = world.json("alice", &format!("tallow token add {name} {flag}"));
+        world.set_variable(&name.to_uppercase(), made["token"].as_str().unwrap());
+    }
+    restart(&mut world, "alice");
+    world.run("alice", "tallow deposit 12 KES --account amina --key cash --token $CAROL");
+    world.fail("alice", "tallow reverse other --account amina --token $CAROL", 3);
+    world.fail("alice", "tallow token add spare --token $CAROL", 3);
+    world.fail("alice", "tallow account freeze amina --token $AUDITOR", 3);
+    world.fail("alice", "tallow actions --token $TOKEN", 3);
+    let replaced = world.json("alice", "tallow account token amina --token $CAROL");
+    world.run("alice", "tallow token revoke carol");
+    world.fail("alice", "tallow books --token $CAROL", 3);
+    restart(&mut world, "alice");
+    world.fail("alice", "tallow books --token $CAROL", 3);
+
+    let actions = world.json("alice", "tallow actions --limit 5 --token $AUDITOR");
+    let summary = |it: &Value| format!("{} {} {}", it["by"], it["request"], it["error"]).replace('"', "");
+    assert_eq!(
+        Vec::from_iter(actions.as_array().unwrap().iter().map(summary)),
+        [
+            "null DELETE /v1/tokens/carol null",
+            "carol PUT /v1/accounts/amina null",
+            "carol PUT /v1/tokens/spare 403",
+            "carol POST /v1/accounts/amina/credits/other/reversal 404",
+            "carol POST /v1/accounts/amina/credits null",
+        ]
+    );
+    assert!(actions[4]["body"].as_str().unwrap().contains("12.00"));
+    assert!(!actions.to_string().contains(replaced["token"].as_str().unwrap()));
+}

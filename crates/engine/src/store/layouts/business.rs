@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::address::Address;
-use crate::business::{FeeSchedule, Id, Invoice, InvoiceState, QuoteId, Tariff};
+use crate::business::{Action, FeeSchedule, Id, Invoice, InvoiceState, QuoteId, Tariff};
 
 layout!(
     struct Policy {
@@ -50,3 +50,18 @@ layout!(
     }
 );
 layout!(enum InvoiceState { 0 => Open, 1 => Paid, 2 => Expired });
+layout!(
+    struct NamedToken {
+        hash: TokenHash,
+        read_only: bool,
+    }
+);
+layout!(
+    struct Action {
+        at: WallTime,
+        by: Option<Name>,
+        request: String,
+        body: String,
+        error: Option<u16>,
+    }
+);

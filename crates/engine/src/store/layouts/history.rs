@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::address::Address;
-use crate::business::{Id, Invoice};
+use crate::business::{Action, Id, Invoice};
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
 use crate::store::ClosedAccounts;
 
@@ -14,6 +14,7 @@ layout!(enum Activity {
     4 => Reversal(credit: Credit),
     5 => Fee(credit: Credit),
     6 => Invoice(invoice: Box<Invoice>),
+    7 => Action(action: Box<Action>),
 });
 layout!(
     struct Receipt {

@@ -20,7 +20,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{Counters, FundingRecord, KeptFulfill, LaneId, Progress, Record, Transfer};
-use crate::business::Policy;
+use crate::business::{NamedToken, Policy};
 use crate::frame::BundleId;
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change};
@@ -47,6 +47,7 @@ layout!(enum<'a> Record<'a> {
     16 => Policy(account: Name, policy: Policy),
     17 => Accounts(terms: Account, tokens: Vec<(Name, TokenHash)>),
     18 => Balances(method: Method, counters: Vec<(Name, (u128, u128))>),
+    19 => Token(name: Name, token: Option<NamedToken>),
 });
 
 layout!(

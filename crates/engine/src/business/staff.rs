@@ -1,0 +1,67 @@
+//! The operator's named tokens, and the record of what was done with them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::{Context, Urgency};
+use tallow_money::Name;
+use tallow_wire::{TokenHash, WallTime};
+use utoipa::ToSchema;
+
+use crate::request::Refusal;
+use crate::store::Record;
+
+const MAX_TOKENS: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NamedToken {
+    pub hash: TokenHash,
+    pub read_only: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Tokens(BTreeMap<Name, NamedToken>);
+
+/// A request to change something, recorded before it is carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Action {
+    pub at: WallTime,
+    /// The token's name. The config's admin token has none.
+    pub by: Option<Name>,
+    /// The HTTP method and path.
+    pub request: String,
+    /// The start of the JSON body, without its tokens.
+    pub body: String,
+    /// The HTTP status of its answer, if it was refused.
+    pub error: Option<u16>,
+}
+
+impl Action {
+    /// Whose history lists them. It is not a name that an account can have.
+    pub const OWNER: &str = "#actions";
+}
+
+impl Tokens {
+    pub fn iter(&self) -> impl Iterator<Item = (Name, NamedToken)> {
+        self.0.iter().map(|(name, token)| (*name, *token))
+    }
+
+    pub(crate) fn set(
+        &mut self,
+        cx: &mut Context<'_>,
+        name: Name,
+        token: Option<NamedToken>,
+    ) -> Result<(), Refusal> {
+        if token.is_some() && self.0.len() >= MAX_TOKENS && !self.0.contains_key(&name) {
+            return Err(Refusal::Invalid(format!("a node has at most {MAX_TOKENS} named tokens")));
+        }
+        Record::Token(name, token).append(cx, Urgency::Now);
+        self.replay(name, token);
+        Ok(())
+    }
+
+    pub(crate) fn replay(&mut self, name: Name, token: Option<NamedToken>) {
+        self.0.remove(&name);
+        self.0.extend(token.map(|token| (name, token)));
+    }
+}

@@ -1,0 +1,136 @@
+//! Named tokens for the operator's staff and programs, and the record of who changed what.
+
+use axum::body::Body;
+use axum::extract::{self, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tallow_engine::business::{NamedToken, Request};
+use tallow_money::Name;
+use tallow_wire::TokenHash;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::accounts::HIDDEN;
+use super::auth::Operator;
+use super::extract::{Json, Path, Query, parse_json, read_body};
+use super::history::{self, HistoryPage, Paging};
+use super::{ApiError, Routes, Shared};
+use crate::config::{Token, random_bytes};
+
+/// Of an action's path, and of its body.
+const MAX_RECORDED: usize = 2_048;
+/// A feed comes many times a second, and the others must work while nothing can be recorded.
+const UNRECORDED: [&str; 3] = ["/v1/feed", "/v1/drain", "/v1/handover"];
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(tokens)).routes(routes!(set_token, revoke_token)).routes(routes!(actions))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenTerms {
+    /// It opens only what the read token opens.
+    #[serde(default)]
+    pub read_only: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TokenView {
+    pub name: Name,
+    pub read_only: bool,
+    /// Shown only by the request that made it. The node keeps a hash.
+    #[schema(value_type = Option<String>)]
+    pub token: Option<Token>,
+}
+
+/// The named tokens
+#[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = Vec<TokenView>)))]
+async fn tokens(_: Operator, State(api): Shared) -> Result<Json<Vec<TokenView>>, ApiError> {
+    api.node.ready()?;
+    api.check_current().await?;
+    let view = |(name, it): (Name, NamedToken)| TokenView { name, read_only: it.read_only, token: None };
+    Ok(Json(api.tokens.borrow().iter().map(view).collect()))
+}
+
+/// Make a named token, in place of any that has the name. It takes the admin token
+#[utoipa::path(put, path = "/v1/tokens/{name}", request_body = TokenTerms, responses((status = OK, body = TokenView)))]
+async fn set_token(
+    operator: Operator,
+    State(api): Shared,
+    Path(name): Path<Name>,
+    Json(TokenTerms { read_only }): Json<TokenTerms>,
+) -> Result<Json<TokenView>, ApiError> {
+    operator.check_is_admin()?;
+    let token = Token::random();
+    let named = NamedToken { hash: TokenHash::of(token.as_str()), read_only };
+    api.order(Request::SetToken { name, token: Some(named) }.into()).await?;
+    Ok(Json(TokenView { name, read_only, token: Some(token) }))
+}
+
+/// Revoke a named token. It takes the admin token
+#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = NO_CONTENT)))]
+async fn revoke_token(
+    operator: Operator,
+    State(api): Shared,
+    Path(name): Path<Name>,
+) -> Result<StatusCode, ApiError> {
+    operator.check_is_admin()?;
+    api.order(Request::SetToken { name, token: None }.into()).await
+}
+
+/// A page of what the operator's tokens have asked to change, newest first
+#[utoipa::path(get, path = "/v1/actions", params(Paging), responses((status = OK, body = HistoryPage)))]
+async fn actions(
+    _: Operator,
+    State(api): Shared,
+    Query(paging): Query<Paging>,
+) -> Result<impl IntoResponse, ApiError> {
+    history::page(api, None, paging).await
+}
+
+/// The record reaches the journal before the change does, so no crash leaves a change without one.
+pub async fn record(State(api): Shared, request: extract::Request, next: Next) -> Result<Response, ApiError> {
+    let (parts, body) = request.into_parts();
+    let is_recorded = !parts.method.is_safe() && !UNRECORDED.contains(&parts.uri.path());
+    let Some(operator) = is_recorded.then(|| Operator::admit(&api, &parts).ok()).flatten() else {
+        return Ok(next.run(extract::Request::from_parts(parts, body)).await);
+    };
+    let body = read_body(body).await?;
+    let (id, by, request) = (random_bytes(), operator.name, cut(format!("{} {}", parts.method, parts.uri)));
+    let shown = parse_json(&body).map(|json| cut(without_tokens(json).to_string())).unwrap_or_default();
+    let note =
+        |error| Request::Record { id, by, request: request.clone(), body: shown.clone(), error }.into();
+    let path = parts.uri.path();
+    // These wait in other queues than the record, and could overtake it. The rest share its commit.
+    let could_overtake =
+        path.starts_with("/v1/routes/") || path.ends_with("/payouts") || path.ends_with("/withdrawals");
+    let change = async { Ok(next.run(extract::Request::from_parts(parts.clone(), Body::from(body))).await) };
+    let response = if could_overtake {
+        api.ask(note(None)).await?;
+        change.await?
+    } else {
+        tokio::try_join!(biased; api.ask(note(None)), change)?.1
+    };
+    if response.status().is_client_error() {
+        api.ask(note(Some(response.status().as_u16()))).await.ok();
+    }
+    Ok(response)
+}
+
+fn cut(mut text: String) -> String {
+    text.truncate(text.floor_char_boundary(MAX_RECORDED));
+    text
+}
+
+/// A misspelt field is recorded too, so any name that has the word in it is hidden.
+fn without_tokens(json: Value) -> Value {
+    let Value::Object(fields) = json else { return json };
+    let hide = |(name, value): (String, Value)| {
+        let is_secret = name.to_lowercase().contains("token") && !value.is_null();
+        (name, if is_secret { HIDDEN.into() } else { without_tokens(value) })
+    };
+    fields.into_iter().map(hide).collect()
+}
