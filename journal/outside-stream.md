@@ -63,6 +63,9 @@ go unpaid while the customer was charged, so the sender pays it with a bundle th
 a peer has rejected the packet, since otherwise the first hop may have counted it. A relay can keep that bundle's money, which
 leaves the connector as unpaid as it was. Where there is no such bundle, the sender's node keeps the difference as drift.
 
+One way to a second delivery was left: the connector delivers and then rejects, and that Reject is lost with the sender or a link. The bundle is
+sent again, to a last node that has not restarted and keeps no Rejects. So that node remembers such bundles' ids for as long as they can live.
+
 ## What an F08 names
 
 `@interledger/pay` probes with 1,000 units and repeats the probe until it passes or gets F08, and then does the same with the amount

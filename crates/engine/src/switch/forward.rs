@@ -148,6 +148,12 @@ impl Switch {
             Downstream::Client { account, .. } => {
                 self.check_deliverable(&bundle)?;
                 self.check_client_room(parts, account, passage.load_out())?;
+                if bundle.handover == Handover::Once && !self.flights.handed.insert(now, id) {
+                    return Err(Rejection::new(
+                        Code::R00_TRANSFER_TIMED_OUT,
+                        "the packet was delivered before",
+                    ));
+                }
                 if !held {
                     parts.gate.pass(delivery(cx, account, &bundle, deadline));
                 }

@@ -368,3 +368,17 @@ fn a_receiver_that_closes_or_changes_its_asset_is_sent_no_more() {
         );
     }
 }
+
+#[test]
+fn a_packet_that_was_delivered_and_rejected_is_not_delivered_again_when_the_reject_is_lost() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.pay("once");
+    let (id, prepare) = world.hold_money();
+    world.receive(&prepare).unwrap();
+    world.rig.kill(SENDER, Disk::Kept);
+    world.answer(id, Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "the connector lost the answer")));
+    world.rig.run(SECOND / 10);
+    world.rig.heal(SENDER);
+    world.rig.run(SECOND);
+    world.assert_paid_once("once");
+}
