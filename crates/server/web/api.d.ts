@@ -106,6 +106,9 @@ declare namespace Api {
     sent?: Payment;
     received?: { at: number; method: string; delivered: Amount; memo: string };
     credit?: { at: number; method: string; amount: Amount; key: string };
+    reversal?: Activity["credit"];
+    fee?: Activity["credit"];
+    invoice?: { at: number; address: string; amount: Amount; state: string; reference: string };
     payout?: { at: number; method: string; amount: Amount; key: string; state: string | object };
   }
 }
