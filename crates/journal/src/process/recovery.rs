@@ -37,6 +37,8 @@ pub struct Hearing {
     has_tried_disk: bool,
     /// How far the last log that was checked reached.
     checked: Option<(Epoch, u64)>,
+    /// The last batch that, by that log, every copy has synced.
+    pub everywhere: u64,
     /// Enough mirrors had answered when the download began, so it brings a log that is recent.
     had_quorum: bool,
     /// The latest epoch that a mirror had promised before this run's.
@@ -106,7 +108,7 @@ impl Hearing {
         if self.download.receive(&mut copies.mirrors) {
             let log = self.download.log().expect("a download ends with a log");
             self.checked = self.checked.max(Some(end(log.mark())));
-            check_log(net, &mut copies.mirrors, log, settings, machine)?;
+            self.everywhere = check_log(net, &mut copies.mirrors, log, settings, machine)?;
             if self.had_quorum && has_quorum(copies) {
                 return Ok(true);
             }
@@ -125,7 +127,7 @@ impl Hearing {
             let own = copies.store.replica(copies.key).and_then(|own| own.log());
             if let Some(log) = own.filter(|own| copies.mirrors.exist() && self.is_news(own.mark())) {
                 self.checked = Some(end(log.mark()));
-                check_log(net, &mut copies.mirrors, log, settings, machine)?;
+                self.everywhere = check_log(net, &mut copies.mirrors, log, settings, machine)?;
             }
         }
         Ok(has_quorum(copies))
@@ -172,12 +174,12 @@ fn check_log(
     log: &Log,
     settings: &JournalSettings,
     machine: &impl Machine,
-) -> Result<(), Failure> {
+) -> Result<u64, Failure> {
     let read = read_log(&Sealer::new(&settings.key, log.epoch), log, |records, members| {
         take_members(net, mirrors, members, settings);
         machine.check(records)
     });
-    read.map(drop)
+    read.map(|replayed| replayed.everywhere)
 }
 
 /// Returns whether the log's list is another than the one in use. An operator who accepts a loss names the mirrors anew.

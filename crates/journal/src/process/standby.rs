@@ -139,9 +139,12 @@ impl Standby {
             return true;
         }
         let is_new = self.is_first_instance && heard.iter().flat_map(|copy| copy.log).all(|log| log.tip == 0);
+        // With a mirror that is empty or old, the start would fail, and would first fence the only other good copy.
+        let is_sound =
+            |report: &Report| report.durable.log.is_some_and(|log| log.tip >= self.hearing.everywhere);
         let is_vacant = |since: u64| {
             let agrees = |report: &Report| {
-                report.token >= since && report.presence.is_vacant && (is_new || report.durable.log.is_some())
+                report.token >= since && report.presence.is_vacant && (is_new || is_sound(report))
             };
             // Without any two of its mirrors a primary cannot commit, even if it runs.
             copies.mirrors.lists().all(|list| list.filter_map(Link::report).filter(agrees).count() >= 2)

@@ -173,6 +173,20 @@ fn a_standby_whose_disk_is_full_fences_nothing() {
 }
 
 #[test]
+fn a_standby_that_finds_a_mirror_old_leaves_the_journal_to_its_frozen_primary() {
+    let mut world = pair(10, 2);
+    let backup = world.mirrors[1].disk.files.clone();
+    world.run(3 * SECOND);
+    world.hosts[0].paused_until = world.now.time + 6 * SECOND;
+    world.kill_mirror(1);
+    world.mirrors[1].disk.files = backup;
+    world.boot_mirror(1);
+    world.run(6 * SECOND);
+    world.expect_progress();
+    assert!(world.status(1).standby.is_some_and(|it| it.is_standby));
+}
+
+#[test]
 fn nothing_confirmed_is_lost_under_random_takeovers() {
     for seed in seeds() {
         assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");

@@ -111,7 +111,7 @@ impl Batch {
                     write_line(&mut self.output, &Outcome { line, payment: Some(*payment), error: None });
                 }
                 Ok(Ok(other)) => unreachable!("expected Reply::Payment, got {other:?}"),
-                Ok(Err(refusal)) => self.refuse(line, refusal.into()),
+                Ok(Err(refusal)) => self.refuse(line, self.api.explain(refusal)),
                 Err(unavailable) => self.refuse(line, unavailable.into()),
             }
         }

@@ -72,7 +72,7 @@ impl Client {
     /// An `https` node is checked against the system's roots.
     ///
     /// For a node with standbys, `base` has each instance's URL, with commas between them. A request that one leaves
-    /// unanswered is sent again to the one that takes over.
+    /// unanswered is sent again to the one that takes over, except by [`Client::post`].
     pub fn new(base: &str, token: &str) -> Result<Self, ClientError> {
         // Loading those takes milliseconds and memory, and a drill makes thousands of plain clients.
         Self::with_roots(base, token, (!base.contains("https:")).then(Vec::new))
@@ -108,7 +108,7 @@ impl Client {
         path: &str,
     ) -> Result<(Option<String>, impl Future<Output = Result<Bytes, reqwest::Error>> + use<>), ClientError>
     {
-        let response = self.exchange(Verb::GET, path, Ok, send).await?;
+        let response = self.exchange(Verb::GET, path, true, Ok, send).await?;
         let mut links = response.headers().get_all(header::LINK).iter().filter_map(|link| link.to_str().ok());
         let next = links.find_map(|link| link.strip_prefix('<')?.strip_suffix(">; rel=\"next\""));
         Ok((next.map(String::from), response.bytes()))
@@ -160,7 +160,8 @@ impl Client {
 
     /// Waits up to 40 s for the payment to end.
     pub async fn pay(&self, account: Name, payment: &NewPayment) -> Result<Payment, ClientError> {
-        self.post(&format!("/v1/accounts/{account}/payments"), payment).await
+        let path = format!("/v1/accounts/{account}/payments");
+        self.exchange(Verb::POST, &path, true, |request| with_json(request, payment), call).await
     }
 
     pub async fn payment(&self, account: Name, key: &str) -> Result<Payment, ClientError> {
@@ -259,13 +260,15 @@ impl Client {
         path: &str,
         complete: impl Fn(RequestBuilder) -> Result<RequestBuilder, ClientError>,
     ) -> Result<T, ClientError> {
-        self.exchange(verb, path, complete, call).await
+        self.exchange(verb.clone(), path, verb != Verb::POST, complete, call).await
     }
 
+    /// Unless `may_repeat`, a request that may have arrived is not sent again: a write-off, for one, has no key.
     async fn exchange<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         verb: Verb,
         path: &str,
+        may_repeat: bool,
         complete: impl Fn(RequestBuilder) -> Result<RequestBuilder, ClientError>,
         ask: impl Fn(RequestBuilder) -> F,
     ) -> Result<T, ClientError> {
@@ -278,7 +281,7 @@ impl Client {
                     Err(error) if error.is_outage() && self.instances.are_several() => error,
                     answer => return answer,
                 },
-                () = self.replaced(turn, || true) => continue,
+                () = self.replaced(turn, || true) => ClientError::Replaced,
             };
             let any_serves = async {
                 tokio::select! {
@@ -286,7 +289,8 @@ impl Client {
                     _ = self.instances.ready(&self.http, turn) => {}
                 }
             };
-            if timeout(TAKEOVER_TIMEOUT, any_serves).await.is_err() {
+            let never_arrived = matches!(&error, ClientError::Network(cause) if cause.is_connect());
+            if timeout(TAKEOVER_TIMEOUT, any_serves).await.is_err() || !(may_repeat || never_arrived) {
                 break;
             }
         }

@@ -52,12 +52,16 @@ impl Api {
         };
         tokio::select! {
             biased;
-            reply = self.node.ask_for(party, request) => match reply? {
-                // So that a client goes to the successor, instead of trying here again.
-                Err(Refusal::Busy(_)) if self.is_handing_over.load(Relaxed) => Err(handing_over()),
-                reply => Ok(reply?),
-            },
+            reply = self.node.ask_for(party, request) => reply?.map_err(|refusal| self.explain(refusal)),
             stalled = stall => Err(stalled),
+        }
+    }
+
+    pub(super) fn explain(&self, refusal: Refusal) -> ApiError {
+        match refusal {
+            // So that a client goes to the successor, instead of giving up or trying here again.
+            Refusal::Busy(_) if self.is_handing_over.load(Relaxed) => handing_over(),
+            refusal => refusal.into(),
         }
     }
 
