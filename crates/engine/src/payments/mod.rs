@@ -125,16 +125,17 @@ impl Payments {
     }
 
     pub fn replay(&mut self, progress: Progress) {
-        self.sending.insert(progress.payment.order.entry_key(), Box::new(Sending::new(progress)));
+        self.sending.insert(progress.payment.order.entry_key(), Box::new(Sending::replayed(progress)));
     }
 
     pub fn replay_end(&mut self, key: &EntryKey) {
         self.sending.remove(key);
     }
 
-    /// In the order of their keys.
+    /// In the order of their keys. A payment that is in no record may yet be refused, and must then stay forgotten.
     pub fn checkpoint(&self) -> impl Iterator<Item = &Progress> {
-        let sorted: BTreeMap<_, _> = self.sending.iter().collect();
+        let sorted: BTreeMap<_, _> =
+            self.sending.iter().filter(|(_, sending)| !sending.is_untouched()).collect();
         sorted.into_values().map(|sending| &sending.progress)
     }
 }

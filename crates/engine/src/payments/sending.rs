@@ -156,8 +156,11 @@ impl Sending {
         }
     }
 
+    pub fn replayed(progress: Progress) -> Self {
+        Self { recorded: true, ..Self::new(progress) }
+    }
+
     pub fn recover(&mut self, now: Time) {
-        self.recorded = true;
         self.recover_outside();
         self.phase = Phase::Recovering { until: now + RECOVERY_PATIENCE };
     }

@@ -1,6 +1,8 @@
 //! Many payments want one lane.
 
-use tallow_engine::{Account, Change, Limits, Order, PaymentState, Refusal, Reply, Request};
+use tallow_engine::{Account, Change, Limits, Mode, Order, PaymentState, Refusal, Reply, Request};
+use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::{Name, Total};
 
@@ -59,9 +61,39 @@ fn a_payment_that_is_crowded_out_is_busy_and_keeps_its_key() {
 }
 
 #[test]
+fn a_payment_that_was_refused_after_a_wait_does_not_come_back_with_a_checkpoint() {
+    let mut rig = Rig::line(2).start(5);
+    let orders: Vec<_> = (0..5_000).map(|_| Order { timeout_s: 8, ..rig.order(1, units(150)) }).collect();
+    let tickets: Vec<_> = orders.into_iter().map(|order| rig.begin(0, order)).collect();
+    let busy =
+        tickets.into_iter().filter(|ticket| matches!(rig.wait(*ticket), Err(Refusal::Busy(_)))).count();
+    assert!(busy > 1_000, "{busy}");
+
+    rig.kill(Process::Node(0), Disk::Kept);
+    rig.heal(Process::Node(0));
+    rig.run_until(|rig| status(rig, 0).pending_payments == 0);
+    assert_eq!(status(&mut rig, 0).traffic.payments_incomplete, 0);
+}
+
+#[test]
+fn more_than_a_lane_can_carry_is_refused_at_once_and_the_rest_is_paid_in_full() {
+    let mut rig = Rig::line(2).start(4);
+    let begin = |_| {
+        let order = Order { mode: Mode::Auto, ..rig.order(1, units(1_200)) };
+        let ticket = rig.begin(0, order);
+        rig.run(SECOND / 250);
+        (ticket, matches!(rig.reply(ticket), Some(Err(Refusal::Busy(_)))))
+    };
+    let (refused, taken): (Vec<_>, Vec<_>) = (0..800).map(begin).partition(|(_, is_refused)| *is_refused);
+    assert!(refused.len() > 400, "{}", refused.len());
+    assert!(taken.into_iter().all(|(ticket, _)| rig.payment(ticket).state == PaymentState::Complete));
+    assert_eq!(rig.pay(0, 1, units(1)).attempts, 1);
+}
+
+#[test]
 fn a_payment_for_which_room_never_comes_holds_up_smaller_ones_only_briefly() {
     let mut rig = Rig::line(2).start(3);
-    rig.kill(tallow_lab::plan::Process::Hub(0), tallow_lab::scenario::Disk::Kept);
+    rig.kill(Process::Hub(0), Disk::Kept);
     (0..2).for_each(|_| assert_eq!(rig.pay(0, 1, units(400)).state, PaymentState::Complete));
     let order = rig.order(1, units(400));
     let hopeless = rig.begin(0, order);

@@ -1,0 +1,55 @@
+# Four overload mechanisms in place of a dozen
+
+**Problem.** The sender had a throttle for each balance, blockages, scouts, two allowances, a backlog rate and two kinds of patience:
+[each had a reason](overload.md), and together they had 34 constants, where there are now 16. The window belonged to a balance, while congestion belongs to a path. They
+also missed three things. A batch of small payments starved another account's large ones. Payments that waited for a full lane timed out and burnt
+their keys. And payments to a dead node all sent money, so all stayed pending.
+
+Trials on the real engine found that taking the throttles out cost nothing at normal load (p99 475 ms against 459), and a model of the money found
+that a window which is always on lengthens the tail (349 ms against 191), while with none a cold start's backlog may never clear.
+
+## What replaced them
+
+[Concepts](../docs/concepts.md#under-overload) has the rules. Three choices made them small:
+
+- **The window counts payments, not bundles.** A payment that has begun keeps its place, so it goes before new ones with no rule for that.
+- **A payment is in no record until something is sent.** So one that waits can still be refused, and its key stays free.
+- **One kind of queue** serves a window, a silence, the retry budget and an own lane. Fairness and admission are written once.
+
+## Figures
+
+From `tallow sim`, one run each, with `auto` and targets in both columns. Each cell is the share delivered and the p99.
+
+| | Old | New |
+|---|---|---|
+| `remittances-small`, seed 11, 15 s | 100%, 213 ms | 99.99%, 207 ms |
+| `thin-capital-small`, seed 11, 20 s | 100%, 156 ms; p99.9 4.6 s | 100%, 135 ms; p99.9 582 ms |
+| `short-account`, seed 11 | 100%, 75 ms | 100%, 75 ms |
+| A sole relay, five times the load for 10 s | 53%, 7.5 s | 48%, 5.8 s |
+| 30 nodes short of CPU, fourteen times the load | 67%, 11.0 s | 69%, 4.5 s |
+| 4 of 30 nodes always busy | 88%, 5.5 s | 86%, 4.3 s |
+| Hostile peers at 100 nodes, without and with probes of doubtful routes | | 100%, 4.6 s; 100%, 260 ms |
+
+The last row's second figure also has the search by amount. On real processes over loopback, on a busy machine, a customer's median was 40 ms
+alone, and 20 ms beside eight endless batches from an account with no money.
+
+## What failed
+
+| Try | Result |
+|---|---|
+| A retry costs its tokens for good | A backlog drained at a quarter of the rate of deliveries, and payments waited 30 s. A retry that delivers is now refunded |
+| A busy retry costs 4, or 16 | At 4 a sole relay was still behind 3 s after its surge. At 16, four busy nodes got most other payments refused |
+| Five free retries a second | Quiet nodes refused payments after a stall of 400 ms. It is 40 |
+| A corridor refuses as soon as busy hops shut it | The same stall cost 5% of payments. It must now have been shut for 500 ms |
+| Refusing after three late commits in a row, late being 80 to 125 ms | With 100 nodes on two cores at twice their load, 71% arrived in place of 60%, and the p99 fell from 3.3 s to 0.9. But nodes with 40 ms disks then refused a third of their payments or more at normal load |
+| Counting a maker's drawn-down ladder as congestion; a window that remembers refusals across deliveries; shorter pauses for part-paid payments | No gain under a shortage of capital |
+
+**Still missed.** When all nodes share too few cores, the first half second of a surge is taken on in full, and hops then refuse work that is half
+done. At twice the base load of that two-core mesh about two thirds of its best rate gets through, and at four times a quarter or less. Nothing ended in
+part, and it recovered within two seconds. With single packets at eight times the load it had not recovered after five, with the old mechanisms or the new. Under a lasting
+shortage of capital, large remittances that have begun take up to 15 s.
+
+## A fault that the change brought
+
+A checkpoint wrote every payment that the node held, recorded or not. One that was later refused as busy had no record of its end, so it came back at the next
+restart, and could have been paid. The black-box checker found it. A checkpoint now leaves out payments that are in no record.
