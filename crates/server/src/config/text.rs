@@ -32,9 +32,13 @@ fn read_within(path: &Path, memory_bytes: u64) -> anyhow::Result<String> {
 /// About the most that the parser takes for one byte. It holds all the tokens, and then a tree of all the values.
 fn parsing_bytes(byte: u8) -> u64 {
     match byte {
-        b'[' | b'{' | b'.' => 1024,
-        b',' | b'=' | b'\n' => 128,
-        _ => 32,
+        b'{' => 2560,
+        b'.' => 1536,
+        b'[' => 1024,
+        b',' => 512,
+        b'=' => 256,
+        b'\n' => 128,
+        _ => 24,
     }
 }
 
