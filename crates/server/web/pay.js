@@ -65,10 +65,7 @@ async function quote() {
   show(
     byId("quote"),
     el("p", `From ${name} in ${order.from} to `, el("code", order.to)),
-    el(
-      "div.tiles",
-      tile("Arrives", inFull(quoted.delivered, method), `at least ${inFull(minimum, method)}`),
-    ),
+    el("div.tiles", tile("Arrives", inFull(quoted.delivered, method), `at least ${inFull(minimum, method)}`)),
     el(
       "p.note",
       "It may go in pieces. If the network runs out of room, only part arrives, and you pay only for that part.",
