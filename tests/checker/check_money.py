@@ -7,6 +7,7 @@ from decimal import Decimal
 from evidence import ZERO, Case, Evidence, decimals
 from plan import (
     ACCOUNTS,
+    BILLER,
     CENT,
     LOSS_BUDGET,
     METHODS,
@@ -125,13 +126,16 @@ def a_payout_with_a_memo_is_credited_or_returned(evidence: Evidence) -> Iterator
 
 
 def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
-    """Each account's credits and receipts, less what it was told it had sent, are paid out or in its balance."""
+    """Each account's credits, fees and receipts, less what it was told it had sent, are paid out or in its balance."""
     for node, method in _methods(evidence):
         payments = [(case, result) for case, result in evidence.payments() if (case.node, node.home) == (node, method)]
         for account in ACCOUNTS:
             sent = [result for case, result in payments if case.order["account"] == account]
+            if (account, method) == (BILLER, node.home):
+                sent = evidence.history(node.name, "sent", BILLER)
+            fees = [fee for fee in evidence.history(node.name, "fee", account) if fee["method"] == method]
             received = [r for r in evidence.history(node.name, "received", account) if r["method"] == method]
-            due = _total(_credits(evidence, node, method, account))
+            due = _total(_credits(evidence, node, method, account)) + _total(fees)
             due += _total(received, "delivered") - _total(sent, "sent")
             has = _total(case.body for case in _paid_out(evidence, node, method) if case.order["account"] == account)
             if (has := has + _balance(evidence, node, method, account)) != due:

@@ -7,7 +7,7 @@ from check_lanes import CLOCK_SLACK_S
 from customers import SHUT, error_code, is_final, is_unknown, state_of, stated
 from evidence import Case, Evidence
 from orders import BILLIONTH, NO_ACCOUNT, order_id
-from plan import LEAVER, hub_of
+from plan import BILLER, LEAVER, hub_of
 from record import Event
 from web import NO_ANSWER
 
@@ -87,7 +87,9 @@ def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
         if not (case.accepted or unknown) and (case.entries or case.receipts):
             yield f"{case.label} was refused, and was made all the same"
     for name, account in evidence.accounts():
-        for entry in evidence.history(name, "sent", account) + evidence.history(name, "payout", account):
+        # The node chooses the keys of refunds.
+        sent = evidence.history(name, "sent", account) if account != BILLER else []
+        for entry in sent + evidence.history(name, "payout", account):
             if order_id(name, account, entry.get("order", entry)["key"]) not in evidence.cases:
                 yield f"{name} made {entry}, which nobody asked for"
 
@@ -95,8 +97,9 @@ def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
 def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
     for case, result in evidence.payments():
         amount, sent = Decimal(case.body["amount"]), Decimal(result["sent"])
+        exact = "deliver" in case.body
         sound = {
-            "complete": sent == amount,
+            "complete": sent <= amount and result["delivered"] == case.body["deliver"] if exact else sent == amount,
             "partial": 0 < sent < amount and "mode" in case.body,
             "failed": sent == 0 == Decimal(result["delivered"]),
         }
@@ -107,12 +110,13 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
 
 
 def the_minimum_holds(evidence: Evidence) -> Iterator[str]:
-    """A payment that stopped partway is held to the same rate."""
+    """A payment that stopped partway is held to the same rate, on what its fee left."""
     for case, result in evidence.payments():
         if sent := Decimal(result["sent"]):
-            minimum = Decimal(case.body.get("minimum") or result["minimum"])
+            minimum = Decimal(case.body.get("minimum") or case.body.get("deliver") or result["minimum"])
             if result["state"] != "complete":
-                minimum = minimum * sent / Decimal(case.body["amount"]) - BILLIONTH
+                amount, fee = Decimal(case.body["amount"]), Decimal(result.get("fee", 0))
+                minimum = minimum * (sent - fee) / (amount - (case.fee_on(amount) if fee else 0)) - BILLIONTH
             if Decimal(result["delivered"]) < minimum:
                 yield f"{case.label} delivered {result['delivered']}, under {minimum}"
 

@@ -29,11 +29,15 @@ def state_of(result: Event) -> str:
 
 
 def stated(value: object) -> object:
-    """Leaves out the fields that say nothing, since an older release lacks some of them."""
+    """Leaves out the fields that say nothing, and ids, since an older release lacks them."""
     if not isinstance(value, dict):
         return value
-    nothing = (("in_doubt", "0.00"), ("written_off", "0.00"))
-    return {field: stated(part) for field, part in value.items() if part is not None and (field, part) not in nothing}
+    nothing = (("in_doubt", "0.00"), ("written_off", "0.00"), ("fee", "0.00"), ("refundable", False))
+    return {
+        field: stated(part)
+        for field, part in value.items()
+        if part is not None and field != "id" and (field, part) not in nothing
+    }
 
 
 def is_unknown(answer: Event) -> bool:

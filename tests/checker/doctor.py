@@ -5,6 +5,7 @@ from collections.abc import Callable
 from decimal import Decimal
 
 import check_accounts
+import check_business
 import check_lanes
 import check_money
 import check_orders
@@ -13,7 +14,7 @@ import check_streams
 import check_trials
 from evidence import Case, Evidence
 from orders import BILLIONTH
-from plan import ACCOUNT, CENT, LEAVER, NOBODY, PLAIN, SECOND, SHOP, STANDBYS, UPGRADE, asset_of, hub_of
+from plan import ACCOUNT, BILLER, CENT, LEAVER, NOBODY, PLAIN, SECOND, SHOP, STANDBYS, TILL, UPGRADE, asset_of, hub_of
 from record import Event
 from slips import DONE, REFUSED
 from trials import DUST_ALLOWANCE
@@ -303,6 +304,26 @@ def books_that_add_up_to_a_cent_too_much(evidence: Evidence) -> Check:
     return check_money.the_books_agree_with_the_hub
 
 
+def a_fee_that_was_credited_twice(evidence: Evidence) -> Check:
+    tills = (evidence.account(node, TILL)["history"] for node in evidence.books)
+    history, fee = next((history, entry) for history in tills for entry in history if "fee" in entry)
+    history.append(fee)
+    return check_business.a_fee_is_as_set_and_paid_once
+
+
+def an_invoice_that_was_paid_twice(evidence: Evidence) -> Check:
+    paid = next(case for case, result in evidence.payments() if "invoice" in case.body and case.receipts)
+    _swap(evidence).order["body"]["invoice"] = paid.body["invoice"]
+    return check_business.an_invoice_takes_one_payment
+
+
+def a_sale_that_was_refunded_twice(evidence: Evidence) -> Check:
+    billers = (evidence.account(node, BILLER)["history"] for node in evidence.books)
+    history, refund = next((h, e) for h in billers for e in h if e.get("sent", {}).get("state") == "complete")
+    history.append(refund)
+    return check_business.a_refund_arrives_at_most_once
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -330,6 +351,9 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_balance_just_over_its_ceiling,
     a_payout_from_a_closed_account,
     another_customers_event,
+    a_fee_that_was_credited_twice,
+    an_invoice_that_was_paid_twice,
+    a_sale_that_was_refunded_twice,
     a_stream_packet_that_arrived_twice,
     books_that_add_up_to_a_cent_too_much,
 ]

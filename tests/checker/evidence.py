@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from customers import is_final, state_of
 from orders import order_id
-from plan import ACCOUNTS, SHOP, Node, Plan, asset_of, hub_of
+from plan import ACCOUNTS, FEE_PPM, FIXED_FEE, SHOP, Node, Plan, asset_of, hub_of, worth
 from record import Event
 
 ZERO = Decimal(0)
@@ -40,6 +40,10 @@ class Case:
         """How the order ended: as its customer first heard, or else as the history has it."""
         told = [e["answer"] for e in self.accepted if is_final(e["answer"])]
         return next(iter(told + self.entries), None)
+
+    def fee_on(self, amount: Decimal) -> Decimal:
+        """For an account that has a fee."""
+        return worth(FIXED_FEE, self.node.home) + amount * FEE_PPM / 1_000_000
 
     @property
     def last_state(self) -> str:

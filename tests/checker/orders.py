@@ -9,7 +9,7 @@ from decimal import Decimal
 from keys import Key
 from machine import Machine
 from market import true_prices
-from plan import ACCOUNT, CAPPED, LEAVER, NOBODY, SECOND, SHOP, STEADY, Node, worth
+from plan import ACCOUNT, BILLER, CAPPED, LEAVER, NOBODY, SECOND, SHOP, STEADY, Node, worth
 from record import Event
 
 BILLIONTH = Decimal("1e-9")
@@ -116,6 +116,12 @@ class Orders:
             "payee": SHOP,
             "into": receiver.home,
         }
+
+    def settle(self, receiver: Node, invoice: Event, dollars: float) -> Event:
+        node, account = self._rng.choice(self._machine.honest), self._rng.choice(STEADY)
+        order = self._to(node, account, receiver, BILLER, receiver.home, worth(dollars * 1.1, node.home))
+        order["body"] |= {"invoice": invoice["id"], "deliver": invoice["amount"], "timeout_s": 3}
+        return order
 
     def _to(self, node: Node, account: str, receiver: Node, payee: str, into: str, amount: Decimal) -> Event:
         to = receiver.address(payee) if into == receiver.home else into

@@ -24,7 +24,9 @@ SECOND, CAPPED, LEAVER = "second", "capped", "leaver"
 STEADY = (ACCOUNT, SECOND)
 # It is paid only over STREAM, as an outside receiver would be.
 SHOP = "shop"
-ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP)
+# One sends invoices and refunds, and the other gets the fees that SECOND pays.
+BILLER, TILL = "biller", "till"
+ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL)
 SINK = "sink"
 NOBODY = "nobody"
 PLAIN, UPGRADE, STANDBYS, TRIALS = "plain", "upgrade", "standbys", "trials"
@@ -35,6 +37,7 @@ HOSTILE_HOLD, HOSTILE_CAP = 300, 150
 CAPITAL = 1_000_000
 OPENING_BALANCES = {ACCOUNT: 200_000, SECOND: 50_000, LEAVER: 20_000}
 CEILING_STEP = 15
+FIXED_FEE, FEE_PPM = 0.02, 1_000
 # The share of its hold limits that a node with a capital may lock.
 LOCKED_SHARE = Decimal("0.6")
 POSITION_LIMIT, LOSS_BUDGET = 250_000, 10_000

@@ -16,18 +16,18 @@ from customers import Customers
 from faults import Faults
 from machine import Machine
 from market import Market
+from merchants import Merchants
 from orders import Orders, order_id
-from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, SHOP, UPGRADE, Node, worth
+from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPGRADE, Node, worth
 from steps import Steps
 from upgrade import upgrade
-from web import RETRY_S, get, insist, path_of
+from web import RETRY_S, get, path_of
 
 # How long a step may take once no fault is in force, and how long a machine is waited for.
 STEP_S = 120
 ABSENCE_S = 300
 LINGER_S = 3
 REPLAYS = 300
-SHOP_EVERY_S = 2
 # How long the old release runs, beside the new one.
 OLD_SHARE = 0.5
 
@@ -158,6 +158,7 @@ class Run:
         machine.record.add("traffic")
         until = began[0] + self._load.seconds
         self._market.stalling = True
+        await _each(machine.honest, lambda node: terms.set_fee(machine, node))
         # So that even a short run has refunds to check.
         for node in machine.honest:
             await self._customers.place(
@@ -169,18 +170,11 @@ class Run:
             await asyncio.gather(
                 self._customers.offer(self._load.rate, until),
                 self._deal_faults(until),
-                *(self._pay_shop(node, until) for node in machine.honest),
+                Merchants(machine, orders, self._customers).trade(until),
             )
             for operator in operators:
                 operator.cancel()
         self._market.stalling = False
-
-    async def _pay_shop(self, node: Node, until: float) -> None:
-        """Has this node's shop paid again and again, with fresh details each time."""
-        while time.time() < until:
-            details = await insist(node, f"POST {path_of(SHOP)}/spsp", b"")
-            await self._customers.place([[self._orders.outside(node, details)]])
-            await asyncio.sleep(SHOP_EVERY_S)
 
     async def _last_answers(self) -> None:
         await _each(self._machine.honest, terms.reopen)

@@ -1,16 +1,22 @@
-"""An operator who changes two accounts' terms under traffic, and records what was in force."""
+"""An operator who changes accounts' terms under traffic, and records what was in force."""
 
 import asyncio
 import time
 from decimal import Decimal
 
 from machine import Machine
-from plan import CAPPED, CEILING_STEP, LEAVER, Node, worth
+from plan import CAPPED, CEILING_STEP, FEE_PPM, FIXED_FEE, LEAVER, SECOND, TILL, Node, worth
 from web import get, insist, path_of
 
 CEILING_EVERY_S = 2
 OPEN_S, SHUT_S = (1, 5), (1.5, 4)
 FREEZE = f"PUT {path_of(LEAVER)}/freeze"
+
+
+async def set_fee(machine: Machine, node: Node) -> None:
+    fee = {"fixed": {node.home: worth(FIXED_FEE, node.home)}, "share_ppm": FEE_PPM, "credit_to": TILL}
+    await insist(node, f"PUT {path_of(SECOND)}/fee", fee)
+    machine.record.add("fee", node=node.name)
 
 
 async def raise_ceiling(machine: Machine, node: Node) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from decimal import Decimal
 
 import check_accounts
+import check_business
 import check_lanes
 import check_money
 import check_orders
@@ -13,7 +14,7 @@ import check_streams
 import check_trials
 from customers import state_of
 from evidence import Evidence
-from plan import CAP, PLAIN, SHOP, STANDBYS, worth
+from plan import BILLER, CAP, PLAIN, SHOP, STANDBYS, worth
 
 Check = Callable[[Evidence], Iterator[str]]
 
@@ -58,6 +59,9 @@ CHECKS: dict[Check, str] = {
     check_accounts.a_closed_or_frozen_account_moves_no_money: "API",
     check_orders.an_outside_receiver_gets_no_more_than_was_charged: "API",
     check_money.the_books_agree_with_the_hub: "API",
+    check_business.a_fee_is_as_set_and_paid_once: "API",
+    check_business.an_invoice_takes_one_payment: "API",
+    check_business.a_refund_arrives_at_most_once: "API",
     check_orders.keys_and_tokens_open_only_their_own: "API",
     check_trials.dust_is_limited: "API",
     check_trials.slips_are_refused_and_undo_nothing: "API",
@@ -119,6 +123,8 @@ def _summarise(evidence: Evidence) -> None:
     _count(
         "payments over STREAM", [result["state"] for case, result in evidence.payments() if case.order["payee"] == SHOP]
     )
+    _count("invoices", [event["invoice"]["state"] for event in evidence.of("invoice")])
+    _count("refunds", [r["state"] for node in evidence.books for r in evidence.history(node, "sent", BILLER)])
     memos = [case for case in evidence.cases_of("payout") if "memo" in case.body]
     _count("payouts to other nodes", [case.last_state for case in memos])
     if waits := sorted(event["seconds"] for event in evidence.of("takeover")):

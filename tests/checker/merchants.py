@@ -1,0 +1,53 @@
+"""Customers who ask to be paid: a shop over STREAM, and one who sends invoices and refunds."""
+
+import asyncio
+import itertools
+import time
+
+from customers import Customers
+from machine import Machine
+from orders import Orders
+from plan import BILLER, SHOP, Node, worth
+from record import Event
+from web import RETRY_S, call, get, insist, path_of
+
+SALE_EVERY_S = 2
+INVOICE_S = 4
+RIVALS = 3
+
+
+class Merchants:
+    def __init__(self, machine: Machine, orders: Orders, customers: Customers) -> None:
+        self._machine, self._orders, self._customers = machine, orders, customers
+        self._rng = machine.draws("merchants")
+        self._keys = (f"{machine.life}-{number}" for number in itertools.count())
+
+    async def trade(self, until: float) -> None:
+        kinds = (self._sell, self._bill)
+        await asyncio.gather(*(kind(node, until) for kind in kinds for node in self._machine.honest))
+
+    async def _sell(self, node: Node, until: float) -> None:
+        while time.time() < until:
+            details = await insist(node, f"POST {path_of(SHOP)}/spsp", b"")
+            await self._customers.place([[self._orders.outside(node, details)]])
+            await asyncio.sleep(SALE_EVERY_S)
+
+    async def _bill(self, node: Node, until: float) -> None:
+        """Several payers race for each invoice."""
+        while time.time() < until:
+            dollars = self._rng.uniform(1, 80)
+            terms = {"key": next(self._keys), "amount": worth(dollars, node.home), "expires_in_s": INVOICE_S}
+            invoice = await insist(node, f"POST {path_of(BILLER)}/invoices", terms)
+            await self._customers.place([[self._orders.settle(node, invoice, dollars)] for _ in range(RIVALS)])
+            while invoice["state"] == "open":
+                await asyncio.sleep(RETRY_S)
+                invoice = await get(node, f"{path_of(BILLER)}/invoices/{invoice['id']}")
+            self._machine.record.add("invoice", node=node.name, invoice=invoice)
+            await asyncio.gather(self._refund(node, invoice), asyncio.sleep(SALE_EVERY_S))
+
+    async def _refund(self, node: Node, invoice: Event) -> None:
+        """Asks twice at once, and then again. Unrefunded sales would cover a second refund."""
+        request = f"POST {path_of(BILLER)}/receipts/{invoice['payment']}/refund"
+        if invoice["state"] == "paid" and self._rng.random() < 0.6:
+            for _ in range(2):
+                await asyncio.gather(*(call(node, request, holder=BILLER, patience=SALE_EVERY_S) for _ in range(2)))
