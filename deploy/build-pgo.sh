@@ -1,0 +1,33 @@
+#!/bin/sh
+# Builds the `dist` profile twice: once to count what a drill runs, and again with the code laid out by those counts.
+# It needs `rustup component add llvm-tools`, or LLVM_PROFDATA set to the llvm-profdata of rustc's own LLVM.
+set -eu
+cd "$(dirname "$0")/.."
+
+host=$(rustc --print host-tuple)
+profdata=${LLVM_PROFDATA:-$(rustc --print target-libdir)/../bin/llvm-profdata}
+command -v "$profdata" >/dev/null || { echo "$profdata is missing: run rustup component add llvm-tools" >&2; exit 1; }
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+tallow=$target/$host/dist/tallow
+counts=$target/pgo
+rm -rf "$counts"
+
+# Naming the target keeps the flags away from build scripts. A mapped file cannot hold profiles of values.
+build() {
+    RUSTFLAGS="${RUSTFLAGS:-} -C llvm-args=-disable-vp $1" cargo build --profile dist --target "$host" -p tallow --bin tallow
+}
+
+# A drill kills its processes, so each keeps its counts in a mapped file.
+train() {
+    LLVM_PROFILE_FILE="$counts/%p%c.profraw" "$tallow" drill scenarios/training.toml "$@"
+}
+
+build "-C profile-generate=$counts -C llvm-args=-runtime-counter-relocation"
+train
+train --set 'traffic.packets_per_payment=[1, 1]' --rate 1000
+
+# Without --sparse, functions that never ran are marked cold, and LLVM 22 fails on one of them.
+"$profdata" merge --sparse --output "$counts/tallow.profdata" "$counts"/*.profraw
+rm "$counts"/*.profraw
+build "-C profile-use=$counts/tallow.profdata -C link-arg=-Wl,-z,keep-text-section-prefix"
+echo "built $tallow"
