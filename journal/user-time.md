@@ -32,7 +32,8 @@ gains are in fewer wake-ups, which is [the commits' business](commits.md), and i
 |---|---|---|
 | jemalloc trims a thread's cache every 8 MiB, not every 64 KiB | 24.9 to 23.8, 22.3 to 22.3, 23.7 to 22.3, 25.5 to 24.3, 25.1 to 23.9 | 4% |
 | The code lies in huge pages | 17.4 to 16.3, 17.6 to 16.8, 19.6 to 18.5, 19.8 to 18.2 | 6% |
-| A profile-guided build | 24.3 to 21.0, 23.9 to 19.7 | 16% |
+| A profile-guided build, without huge pages | 24.3 to 21.0, 23.9 to 19.7 | 16% |
+| `deploy/build-pgo.sh` against `dist`, both with all the rest | 20.2 to 17.6, 19.8 to 17.0, 21.0 to 18.4, 21.0 to 18.8 | 13%, and 6.5% of all CPU |
 | Fewer allocations, and a cheap hash where no stranger picks the key | Not measured: the profile puts them at about 1% | |
 
 **The allocator.** Trimming took 27 µs a payment, and refilling what it had trimmed 12. Fuller caches cost a node 0.8 MiB, and one arena
@@ -41,6 +42,10 @@ gives back 1.4. With single packets from one busy sender, on a starved machine, 
 **Huge pages.** `MADV_COLLAPSE` on the program's code is the only `unsafe` in Tallow. The pages are the file's, so a machine holds them once,
 but each process now counts about 4 MiB more as resident. Its own memory is the same. The code starts on a multiple of 2 MiB, which takes 9
 bits from its random address. `MADV_HUGEPAGE` did nothing for a file that was already cached.
+
+**The profile** is counted afresh by each build, since a stored one would go stale as the linker script did. That doubles the build, so
+it is a script and not what `dist` does. It counts drilled nodes, so the few functions that are compiled apart for a plain node gain
+nothing. Its hot code lies after the section that rounds off the last huge page, so 1.7 MiB of it is in small ones.
 
 **The witness** went from 8% of the mesh's CPU to 5.4%, in separate runs. It wrote its file in every round, which was over a quarter of its time,
 to outlive a kill that for most nodes comes only after the traffic. It also kept every bundle's expiry in a heap for 4 s. It checks all that it did.
