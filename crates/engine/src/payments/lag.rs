@@ -13,11 +13,22 @@ use crate::switch::MAX_LAG;
 pub(super) struct Lag {
     since: Time,
     last: Time,
+    /// Of the oldest record that is not yet durable.
+    written_at: Option<Time>,
+    /// When a commit last ended on time.
+    timely_at: Time,
 }
 
 impl Lag {
     /// Returns whether the journal is behind just now.
     pub fn watch(&mut self, now: Time, lag: Duration) -> bool {
+        let written_at = (!lag.is_zero()).then(|| now - lag);
+        if let Some(before) = std::mem::replace(&mut self.written_at, written_at)
+            && written_at.is_none_or(|at| at > before)
+            && now <= before + MAX_LAG
+        {
+            self.timely_at = now;
+        }
         let Some(excess) = lag.checked_sub(MAX_LAG) else { return false };
         if now - excess >= self.ends_at() {
             self.since = now - excess;
@@ -30,7 +41,9 @@ impl Lag {
     /// sign that the same overload is still there.
     pub fn is_overloaded(&mut self, now: Time, lag: Duration) -> bool {
         self.watch(now, lag);
-        self.has_lasted() && (now < self.tested_at() || (now < self.ends_at() && lag > MAX_LAG / 4))
+        // Until a commit has been on time, each is a test, and takes no more payments.
+        let tolerated = if self.timely_at > self.last { MAX_LAG / 4 } else { Duration::ZERO };
+        self.has_lasted() && (now < self.tested_at() || (now < self.ends_at() && lag > tolerated))
     }
 
     fn has_lasted(&self) -> bool {
@@ -58,7 +71,8 @@ mod tests {
         assert!(!refused(10_600, 5));
         let lasting: Vec<_> = (0..2_000).map(|since| refused(20_000 + since, 200)).collect();
         assert!(lasting[500..].iter().all(|refused| *refused));
-        assert_eq!([5, 50].map(|late| refused(22_300, late)), [false, true]);
+        assert_eq!([(22_300, 0), (22_305, 5)].map(|(at, late)| refused(at, late)), [false, true]);
+        assert_eq!([(22_310, 2), (22_358, 50)].map(|(at, late)| refused(at, late)), [false, true]);
         assert!(!refused(24_000, 50));
     }
 }
