@@ -8,7 +8,7 @@ use tallow_wire::{Budget, NodeId, Time};
 
 use super::detour::Detour;
 use super::effort::{Effort, Need};
-use super::forest::{Forest, SizeClass};
+use super::forest::{Age, Forest, SizeClass};
 use super::graph::{Hop, NodeIndex, VertexIndex};
 use super::room::{self, Demand};
 use super::search::Search;
@@ -284,18 +284,18 @@ impl Finder {
         let Self { view, forest, search, detour, .. } = self;
         let Goal { source, target, amount, divisible } = goal;
         let (graph, home, size) = (&view.graph, view.graph.owner(source), SizeClass::of(amount, divisible));
-        let (tree, is_plain, work) =
+        let (tree, age, work) =
             forest.tree(now, graph, source, size, &view.tolls(now, source, size.amount(), divisible));
         let live = view.tolls(now, source, amount, divisible);
         let tolls = |hop| add(live(hop), detour.toll(graph, home, hop));
 
         // A plain tree knows nothing of the toll that even the widest last lane has.
-        let unavoidable = if is_plain { view.last_toll(source, target, amount, divisible) } else { 0 };
+        let unavoidable =
+            if age == Age::Plain { view.last_toll(source, target, amount, divisible) } else { 0 };
+        let tolerable = if age == Age::Young { room::NO_FIT } else { unavoidable + TOLERABLE };
         let (branch, need) = match tree.branch(graph, target, &tolls) {
             Some((hops, extra)) if extra <= unavoidable + SLACK => return Ok(Some(hops)),
-            Some((hops, extra)) if extra < unavoidable + TOLERABLE && paths_tried == 0 => {
-                (Some(hops), Need::Improve)
-            }
+            Some((hops, extra)) if extra < tolerable && paths_tried == 0 => (Some(hops), Need::Improve),
             branch => (branch.map(|(hops, _)| hops), Need::after(paths_tried)),
         };
         if !self.effort.allows_search(now, need) {

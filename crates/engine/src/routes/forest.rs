@@ -16,13 +16,22 @@ const MAX_SOURCES: usize = 32;
 const TOLLED_LIFE: Duration = Duration::from_secs(1);
 /// How long such a tree is kept at least, for each edge of the graph. It is some thirty times what growing takes,
 /// and so bounds the share of time spent on it.
-const MIN_LIFE_PER_EDGE: Duration = Duration::from_micros(1);
+const MIN_LIFE_PER_EDGE: Duration = Duration::from_micros(2);
 
 /// Payments whose amounts are within a factor of four, and so meet much the same tolls.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct SizeClass {
     power: u32,
     pub divisible: bool,
+}
+
+/// How well a tree knows the tolls of the moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Age {
+    Plain,
+    /// As well as a tree can: it is too soon to grow another.
+    Young,
+    Old,
 }
 
 #[derive(Default)]
@@ -57,7 +66,7 @@ impl SizeClass {
 }
 
 impl Forest {
-    /// The tree to start from, whether it is the plain one, and where to count the work of searching beyond it. `tolls` are those of the class.
+    /// The tree to start from, its age, and where to count the work of searching beyond it. `tolls` are those of the class.
     pub fn tree(
         &mut self,
         now: Time,
@@ -65,7 +74,7 @@ impl Forest {
         port: VertexIndex,
         size: SizeClass,
         tolls: &impl Tolls,
-    ) -> (&Tree, bool, &mut usize) {
+    ) -> (&Tree, Age, &mut usize) {
         let source = match self.sources.iter().rposition(|source| source.plain.source == port) {
             Some(place) => self.sources.remove(place),
             None => Source { plain: Tree::grow(graph, port, &|_| 0), classes: Vec::new() },
@@ -86,6 +95,11 @@ impl Forest {
         if class.work > graph.edge_count() && !is_young {
             (class.tolled, class.since, class.work) = (Some(Tree::grow(graph, port, tolls)), now, 0);
         }
-        (class.tolled.as_ref().unwrap_or(plain), class.tolled.is_none(), &mut class.work)
+        let age = match class.tolled {
+            None => Age::Plain,
+            Some(_) if is_young || class.since == now => Age::Young,
+            Some(_) => Age::Old,
+        };
+        (class.tolled.as_ref().unwrap_or(plain), age, &mut class.work)
     }
 }
