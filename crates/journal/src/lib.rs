@@ -21,7 +21,7 @@ pub use failure::{is_damage, is_fenced};
 pub use gate::Gate;
 pub use history::History;
 pub use machine::{Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Machine, Position, Urgency};
-pub use mirror::Mirror;
+pub use mirror::{Mirror, MirrorLoad};
 pub use process::{JournalStatus, MirrorStatus, Process, StandbyStatus};
 pub use service::{Io, Service};
 pub use settings::{Eager, JournalSettings, Sizes, StandbySettings};

@@ -74,6 +74,10 @@ impl Client {
         Self { key, report_due, presence, role, channel, epoch, token, ping, reads, refusal }
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.refusal.is_some()
+    }
+
     pub fn is_primary(&self) -> bool {
         self.role == Role::Primary
     }

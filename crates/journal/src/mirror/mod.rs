@@ -33,6 +33,16 @@ pub struct Mirror {
     halted: Option<String>,
 }
 
+/// What a mirror carries, for its operator. The counts are of journals.
+#[derive(Clone, Copy, Debug)]
+pub struct MirrorLoad {
+    pub listed: usize,
+    pub connected: usize,
+    pub refused: usize,
+    pub log_bytes: usize,
+    pub free_bytes: u64,
+}
+
 impl Mirror {
     /// Serves only the journals of `clients`.
     pub fn new(clients: impl IntoIterator<Item = PublicKey>, sizes: Sizes) -> Self {
@@ -53,6 +63,19 @@ impl Mirror {
         self.space.journals = self.allowed.len();
         for (_, client) in self.clients.extract_if(.., |_, client| !self.allowed.contains(&client.key)) {
             io.net.close(client.conn());
+        }
+    }
+
+    pub fn load(&self, io: &mut Io<'_>) -> MirrorLoad {
+        let count = |is_counted: fn(&Client) -> bool| {
+            BTreeSet::from_iter(self.clients.values().filter(|it| is_counted(it)).map(|it| it.key)).len()
+        };
+        MirrorLoad {
+            listed: self.allowed.len(),
+            connected: count(|client| !client.is_standby()),
+            refused: count(Client::is_refused),
+            log_bytes: self.store.as_ref().map_or(0, Store::log_bytes),
+            free_bytes: io.disk.free_bytes(),
         }
     }
 

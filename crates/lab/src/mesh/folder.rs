@@ -118,11 +118,11 @@ impl Folder {
         match process {
             Process::Mirror(mirror) => {
                 let ProcessConfig { key_file, data, .. } = common;
-                MirrorConfig { key_file, data, listen, clients: plan.mirror_clients(mirror) }
+                MirrorConfig { key_file, data, listen, clients: plan.mirror_clients(mirror), monitor: None }
                     .write(&folder.config())
             }
             Process::Hub(hub) => {
-                HubConfig { process: common, hub: plan.hub_settings(hub) }.write(&folder.config())
+                HubConfig { process: common, hub: plan.hub_settings(hub), monitor: None }.write(&folder.config())
             }
             Process::Node(node) => {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;

@@ -44,10 +44,14 @@ async fn metrics(_: Operator, State(api): Shared) -> Result<impl IntoResponse, A
     };
     let journal = api.journal.ask(()).await?;
     let webhooks = api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.health())).collect();
+    Ok(page(Scrape { journal, webhooks, node }))
+}
+
+pub(super) fn page(metrics: impl Collector) -> impl IntoResponse {
     let (mut registry, mut body) = (Registry::with_prefix("tallow"), String::new());
-    registry.register_collector(Box::new(Scrape { journal, webhooks, node }));
+    registry.register_collector(Box::new(metrics));
     text::encode(&mut body, &registry).expect("a string takes all that is written");
-    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], body))
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], body)
 }
 
 #[derive(Debug)]
@@ -96,7 +100,7 @@ impl Collector for Scrape {
     }
 }
 
-fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
+pub(super) fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
     out.one(Counter, "commits", "Commits of the journal", journal.commits as f64)?;
     out.one(
         Gauge,
@@ -281,7 +285,7 @@ fn risk(out: &mut Out, PricesView { risk, .. }: &PricesView) -> fmt::Result {
     out.each(Gauge, "maker_position_limit", "The largest position, either way", limits)
 }
 
-fn flag(holds: bool) -> f64 {
+pub(super) fn flag(holds: bool) -> f64 {
     u8::from(holds).into()
 }
 
@@ -294,10 +298,10 @@ fn by_reason(counts: &BTreeMap<impl Serialize, u64>) -> impl Iterator<Item = Sam
     })
 }
 
-struct Out<'a>(DescriptorEncoder<'a>);
+pub(super) struct Out<'a>(pub DescriptorEncoder<'a>);
 
 impl Out<'_> {
-    fn one(&mut self, kind: MetricType, name: &str, help: &str, value: f64) -> fmt::Result {
+    pub fn one(&mut self, kind: MetricType, name: &str, help: &str, value: f64) -> fmt::Result {
         self.each(kind, name, help, [([], value)])
     }
 

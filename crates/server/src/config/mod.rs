@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_journal::Eager;
 use tallow_money::Name;
-use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey};
+use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey, TokenHash};
 
 pub use fault::Fault;
 pub use fixed::Fixed;
@@ -45,6 +45,7 @@ pub struct NodeConfig {
 pub struct HubConfig {
     pub process: ProcessConfig,
     pub hub: tallow_ledger::Settings,
+    pub monitor: Option<MonitorConfig>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +56,22 @@ pub struct MirrorConfig {
     pub listen: SocketAddr,
     /// The processes whose journals this mirror stores. Any other key is turned away.
     pub clients: Vec<PublicKey>,
+    pub monitor: Option<MonitorConfig>,
+}
+
+/// Where a hub or a mirror serves its health and its metrics.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MonitorConfig {
+    pub listen: SocketAddr,
+    /// For the metrics.
+    pub token: Token,
+}
+
+impl MonitorConfig {
+    fn fixed(&self) -> (SocketAddr, TokenHash) {
+        (self.listen, TokenHash::of(self.token.as_str()))
+    }
 }
 
 /// What a node and a hub both need.
@@ -278,7 +295,7 @@ impl Config for NodeConfig {
 
 impl Config for HubConfig {
     fn fixed(&self) -> Fixed {
-        self.process.fixed().and("process.name", self.process.name).and("hub.assets", &self.hub.assets)
+        self.process.fixed().and("process.name", self.process.name).and("hub.assets", &self.hub.assets).and("monitor", self.monitor.as_ref().map(MonitorConfig::fixed))
     }
 
     fn fault(&self) -> Option<Fault> {
@@ -294,7 +311,7 @@ impl Config for HubConfig {
 
 impl Config for MirrorConfig {
     fn fixed(&self) -> Fixed {
-        Fixed::default().and("key_file", &self.key_file).and("data", &self.data).and("listen", self.listen)
+        Fixed::default().and("key_file", &self.key_file).and("data", &self.data).and("listen", self.listen).and("monitor", self.monitor.as_ref().map(MonitorConfig::fixed))
     }
 
     fn anchor(&mut self, folder: &Path) {

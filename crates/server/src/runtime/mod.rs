@@ -20,6 +20,7 @@ use tallow_ledger::Hub;
 use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey};
 
+use crate::api::{Monitor, Vitals};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
 pub use dispatcher::{NodeAccess, NodeHandle, Round};
@@ -60,10 +61,12 @@ pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
 }
 
 fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::Result<Ending> {
-    let (fixed, HubConfig { process: config, hub }) = (config.fixed(), config);
+    let (fixed, HubConfig { process: config, hub, monitor: listener }) = (config.fixed(), config);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
-    let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), std::future::pending)?;
+    let monitor = Monitor::new(driver.waker());
+    let serving = monitor.serve(listener);
+    let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), || serving)?;
     let mut process = journalled(Hub::new(hub)?.named(config.name), key, &config, data.history()?);
     driver.start(&mut process)?;
     loop {
@@ -80,6 +83,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
         }
         driver.finish(&mut process)?;
         let status = process.status(driver.now().time);
+        monitor.answer(|| Vitals::Hub(status.clone()));
         if process.machine().is_handing_over() && status.lag.is_zero() {
             return Ok(Ending::HandedOver);
         }
@@ -92,7 +96,9 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = MirrorConfig::read(path)?;
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
-    let side = Side::<MirrorConfig>::spawn(path, config.fixed(), driver.waker(), std::future::pending)?;
+    let monitor = Monitor::new(driver.waker());
+    let serving = monitor.serve(config.monitor.clone());
+    let side = Side::<MirrorConfig>::spawn(path, config.fixed(), driver.waker(), || serving)?;
     let mut mirror = Mirror::new(config.clients, Sizes::REAL).with_memory(memory_bytes());
     driver.start(&mut mirror)?;
     loop {
@@ -103,6 +109,7 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
             None => {}
         }
         driver.finish(&mut mirror)?;
+        monitor.answer(|| Vitals::Mirror(mirror.load(&mut driver.io())));
     }
 }
 

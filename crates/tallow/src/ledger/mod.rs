@@ -91,7 +91,7 @@ impl Ledger {
     }
 
     pub fn run(self) -> anyhow::Result<()> {
-        let HubConfig { process, hub } = HubConfig::read(&self.file.config)?;
+        let HubConfig { process, hub, .. } = HubConfig::read(&self.file.config)?;
         let key_file =
             self.operator_key.unwrap_or_else(|| self.file.config.with_file_name(OPERATOR_KEY_FILE));
         let secret = read_key(&key_file)?;

@@ -301,7 +301,7 @@ pub fn describes_hub(config: &Path) -> bool {
 /// The invite of the node or hub that the file describes.
 pub fn invite_in(config: &Path) -> anyhow::Result<Invite> {
     if describes_hub(config) {
-        let HubConfig { process, hub } = HubConfig::read(config)?;
+        let HubConfig { process, hub, .. } = HubConfig::read(config)?;
         return Invite::new(Role::Hub, &process, hub.assets.into_keys().collect());
     }
     Invite::new(Role::Node, &NodeConfig::read(config)?.process, [].into())

@@ -11,6 +11,7 @@ mod restoring;
 mod settings;
 mod standbys;
 mod upgrading;
+mod vitals;
 mod world;
 
 use std::fs;

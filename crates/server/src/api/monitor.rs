@@ -1,0 +1,104 @@
+//! Health and metrics for a hub or a mirror, which have no other HTTP.
+
+use std::fmt;
+use std::net::TcpListener;
+use std::task::Waker;
+
+use anyhow::Context;
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::Router;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType::Gauge;
+use tallow_journal::{JournalStatus, MirrorLoad};
+use tallow_wire::TokenHash;
+use tokio::sync::watch;
+
+use super::listener::Listener;
+use super::metrics::{Out, flag, journal, page};
+use super::{ApiError, ApiSettings, Cause, bearer};
+use crate::config::{ApiConfig, MonitorConfig};
+use crate::handle::{Handle, Inbox};
+
+#[derive(Debug)]
+pub enum Vitals {
+    Hub(JournalStatus),
+    Mirror(MirrorLoad),
+}
+
+/// The logic's end. The answers come from its rounds, so a process that hangs is not ready.
+pub struct Monitor(Inbox<(), Vitals>);
+
+type Shared = State<(Handle<(), Vitals>, TokenHash)>;
+
+impl Monitor {
+    pub fn new(waker: Waker) -> Self {
+        let inbox = Inbox::new(waker);
+        inbox.handle().open();
+        Self(inbox)
+    }
+
+    pub fn answer(&self, mut vitals: impl FnMut() -> Vitals) {
+        for caller in self.0.take().into_iter().filter_map(|((), caller)| caller) {
+            caller.send(vitals()).ok();
+        }
+    }
+
+    /// Returns only if it cannot listen.
+    pub fn serve(&self, config: Option<MonitorConfig>) -> impl Future<Output = anyhow::Result<()>> + Send + use<> {
+        let process = self.0.handle();
+        async move {
+            let Some(MonitorConfig { listen, token }) = config else { return std::future::pending().await };
+            let socket = TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+            let router = Router::new()
+                .route("/health", get(StatusCode::NO_CONTENT))
+                .route("/ready", get(ready))
+                .route("/metrics", get(metrics))
+                .with_state((process, TokenHash::of(token.as_str())));
+            let settings = watch::Sender::new(ApiSettings::load(ApiConfig::new(listen, token))?);
+            match Listener::new(socket, settings.subscribe())?.serve(router).await {}
+        }
+    }
+}
+
+impl Vitals {
+    fn obstacle(&self) -> Option<String> {
+        match self {
+            Self::Hub(JournalStatus { waiting_for: Some(what), .. }) => Some(format!("the hub is waiting for {what}")),
+            Self::Hub(journal) => journal.stalled.then(|| "the hub cannot commit".into()),
+            Self::Mirror(_) => None,
+        }
+    }
+}
+
+async fn ready(State((process, _)): Shared) -> Result<StatusCode, ApiError> {
+    let obstacle = process.ask(()).await?.obstacle();
+    obstacle.map_or(Ok(StatusCode::NO_CONTENT), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+}
+
+async fn metrics(State((process, token)): Shared, headers: HeaderMap) -> Result<impl IntoResponse, ApiError> {
+    if verify_slices_are_equal(&TokenHash::of(bearer(&headers)).0, &token.0).is_err() {
+        return Err(ApiError::new(Cause::Unauthorized, "give the token under [monitor] in the config"));
+    }
+    Ok(page(process.ask(()).await?))
+}
+
+impl Collector for Vitals {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let out = &mut Out(encoder);
+        out.one(Gauge, "ready", "Whether the process takes requests", flag(self.obstacle().is_none()))?;
+        let load = match self {
+            Self::Hub(status) => return journal(out, status),
+            Self::Mirror(load) => load,
+        };
+        out.one(Gauge, "journals", "Journals that this mirror lists", load.listed as f64)?;
+        out.one(Gauge, "journals_connected", "Those with a process connected", load.connected as f64)?;
+        out.one(Gauge, "journals_refused", "Those whose writes it refuses", load.refused as f64)?;
+        out.one(Gauge, "log_bytes", "The logs that it holds in memory", load.log_bytes as f64)?;
+        out.one(Gauge, "disk_free_bytes", "What is free on its disk", load.free_bytes as f64)
+    }
+}
