@@ -302,7 +302,7 @@ impl Machine for Node {
     }
 
     fn check(&self, records: &[&[u8]]) -> Result<(), Malformed> {
-        records.iter().try_for_each(|record| Record::read(record).map(drop))
+        self.try_start(records)
     }
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {

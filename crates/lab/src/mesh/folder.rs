@@ -121,9 +121,8 @@ impl Folder {
                 MirrorConfig { key_file, data, listen, clients: plan.mirror_clients(mirror), monitor: None }
                     .write(&folder.config())
             }
-            Process::Hub(hub) => {
-                HubConfig { process: common, hub: plan.hub_settings(hub), monitor: None }.write(&folder.config())
-            }
+            Process::Hub(hub) => HubConfig { process: common, hub: plan.hub_settings(hub), monitor: None }
+                .write(&folder.config()),
             Process::Node(node) => {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
                 let api = ApiConfig::new(layout.apis(node)[usize::from(instance.number) - 1], admin_token);

@@ -49,7 +49,10 @@ impl Monitor {
     }
 
     /// Returns only if it cannot listen.
-    pub fn serve(&self, config: Option<MonitorConfig>) -> impl Future<Output = anyhow::Result<()>> + Send + use<> {
+    pub fn serve(
+        &self,
+        config: Option<MonitorConfig>,
+    ) -> impl Future<Output = anyhow::Result<()>> + Send + use<> {
         let process = self.0.handle();
         async move {
             let Some(MonitorConfig { listen, token }) = config else { return std::future::pending().await };
@@ -68,7 +71,9 @@ impl Monitor {
 impl Vitals {
     fn obstacle(&self) -> Option<String> {
         match self {
-            Self::Hub(JournalStatus { waiting_for: Some(what), .. }) => Some(format!("the hub is waiting for {what}")),
+            Self::Hub(JournalStatus { waiting_for: Some(what), .. }) => {
+                Some(format!("the hub is waiting for {what}"))
+            }
             Self::Hub(journal) => journal.stalled.then(|| "the hub cannot commit".into()),
             Self::Mirror(_) => None,
         }

@@ -295,7 +295,11 @@ impl Config for NodeConfig {
 
 impl Config for HubConfig {
     fn fixed(&self) -> Fixed {
-        self.process.fixed().and("process.name", self.process.name).and("hub.assets", &self.hub.assets).and("monitor", self.monitor.as_ref().map(MonitorConfig::fixed))
+        self.process
+            .fixed()
+            .and("process.name", self.process.name)
+            .and("hub.assets", &self.hub.assets)
+            .and("monitor", self.monitor.as_ref().map(MonitorConfig::fixed))
     }
 
     fn fault(&self) -> Option<Fault> {
@@ -311,7 +315,11 @@ impl Config for HubConfig {
 
 impl Config for MirrorConfig {
     fn fixed(&self) -> Fixed {
-        Fixed::default().and("key_file", &self.key_file).and("data", &self.data).and("listen", self.listen).and("monitor", self.monitor.as_ref().map(MonitorConfig::fixed))
+        Fixed::default()
+            .and("key_file", &self.key_file)
+            .and("data", &self.data)
+            .and("listen", self.listen)
+            .and("monitor", self.monitor.as_ref().map(MonitorConfig::fixed))
     }
 
     fn anchor(&mut self, folder: &Path) {

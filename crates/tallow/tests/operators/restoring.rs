@@ -85,3 +85,21 @@ fn a_fenced_hub_exits_with_the_code_that_its_unit_does_not_restart() {
     let unit = include_str!("../../../../deploy/tallow@.service");
     assert!(unit.contains(&format!("RestartPreventExitStatus={code}\n")), "{code}");
 }
+
+#[test]
+fn a_node_whose_config_cannot_be_applied_stops_before_it_fences_the_one_that_runs() {
+    let world = World::after_the_guide();
+    let epoch = || world.json("alice", "tallow status")["journal"]["epoch"].take();
+    let (before, config) = (epoch(), fs::read_to_string(world.path("alice/tallow.toml")).unwrap());
+    let is_listen = |line: &str| line.starts_with("listen");
+    let lines = config.lines().map(|line| if is_listen(line) { "listen = \"127.0.0.1:0\"" } else { line });
+    let twin = lines.collect::<Vec<_>>().join("\n").replace("\"data\"", "\"twin\"");
+    // Only the journal knows that there is a peer named bob already.
+    let peer = format!("\n[node.peers.BOB]\nkey = \"{}\"\n", tallow_wire::PublicKey([7; 32]));
+    fs::write(world.path("alice/twin.toml"), twin + &peer).unwrap();
+
+    let error = world.fail("alice", "tallow node -c twin.toml", 1);
+    assert!(error.contains("cannot be applied"), "{error}");
+    world.run("alice", "tallow pay $BOB_ADDRESS 1 KES");
+    assert_eq!(epoch(), before);
+}

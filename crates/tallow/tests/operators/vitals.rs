@@ -19,17 +19,24 @@ fn get(port: u16, path: &str, token: &str) -> String {
 #[test]
 fn a_hub_and_a_mirror_serve_their_health_and_metrics() {
     let (mut world, hub) = (World::empty(), four_free_ports());
-    world.run("hub", &format!("tallow init-hub nairobi --asset KES:2 --address 127.0.0.1:{}", four_free_ports()));
+    world.run(
+        "hub",
+        &format!("tallow init-hub nairobi --asset KES:2 --address 127.0.0.1:{}", four_free_ports()),
+    );
     let mirror = hub + 1;
     for (config, port) in [("hub/tallow.toml", hub), ("hub/mirror-1/tallow.toml", mirror)] {
-        world.edit(config, |text| format!("{text}\n[monitor]\nlisten = \"127.0.0.1:{port}\"\ntoken = \"{TOKEN}\"\n"));
+        world.edit(config, |text| {
+            format!("{text}\n[monitor]\nlisten = \"127.0.0.1:{port}\"\ntoken = \"{TOKEN}\"\n")
+        });
     }
     world.start("hub", "tallow hub");
     eventually("the hub runs", || get(hub, "/health", "").contains(" 204 "));
     assert!(get(hub, "/ready", "").contains("waiting for the mirrors"));
 
     (1..=2).for_each(|number| world.start("hub", &format!("tallow mirror -c mirror-{number}/tallow.toml")));
-    eventually("both are ready", || [hub, mirror].iter().all(|port| get(*port, "/ready", "").contains(" 204 ")));
+    eventually("both are ready", || {
+        [hub, mirror].iter().all(|port| get(*port, "/ready", "").contains(" 204 "))
+    });
     assert!(get(hub, "/metrics", "another-token-altogether").contains(" 401 "));
     assert!(get(hub, "/metrics", TOKEN).contains("tallow_mirror_up{"));
     assert!(get(mirror, "/metrics", TOKEN).contains("tallow_journals_connected 1.0"));

@@ -2,7 +2,10 @@
 
 use std::borrow::Cow;
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::memory::Bench;
+use tallow_journal::{Context, Machine, Urgency};
+use tallow_wire::{Malformed, SecretKey};
+use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::node::Node;
 use crate::request::Refusal;
@@ -13,6 +16,28 @@ use crate::store::Record;
 const MAX_LOGGED: usize = 20;
 
 impl Node {
+    /// Whether these records can be read, and the file applied after them. If it was edited, a copy of the node is
+    /// started on them, with no network and no history.
+    pub(in crate::node) fn try_start(&self, records: &[&[u8]]) -> Result<(), Malformed> {
+        let mut filed = Settings::default();
+        for record in records {
+            if let Record::Filed(change) = Record::read(record)? {
+                filed.apply(change.into_owned());
+            }
+        }
+        let Some(file) = self.unapplied.as_ref().filter(|file| **file != filed) else { return Ok(()) };
+        // No rule about settings needs the secret.
+        let blank = Self::new(SecretKey::from_seed([0; 32]), file.clone()).map_err(Malformed)?;
+        let mut trial = Self { key: self.key, id: self.id, baseline: self.baseline.clone(), ..blank };
+        let halted = with_default(NoSubscriber::new(), || {
+            records
+                .iter()
+                .try_for_each(|record| trial.replay(record))
+                .map(|()| Bench::new(trial).machine.halted)
+        });
+        halted?.map(Malformed).map_or(Ok(()), Err)
+    }
+
     /// Applies all that was edited in the file, or none of it.
     pub(in crate::node) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
         let edits = file.changes_since(&self.filed);
