@@ -3,6 +3,8 @@
 //! A node may have a million accounts, of which few are busy. So each has only its two counters in memory, what is
 //! under way is kept apart, and an account that is closed with nothing in it moves to the disk.
 
+mod policies;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
@@ -10,8 +12,8 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
+use self::policies::Policies;
 use crate::books::Load;
-use crate::business::Policies;
 use crate::frame::Rejection;
 use crate::settings::{Account, OpenAccounts, twins};
 use crate::snapshot::{OrdMap, snapshot};

@@ -1,9 +1,12 @@
 //! What a customer asks to have paid.
 
+pub(crate) mod mode;
+
 use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
+pub use self::mode::Mode;
 use crate::business::{Id, QuoteId};
 use crate::payee::Payee;
 
@@ -46,16 +49,4 @@ pub enum Minimum {
     Slippage(Ppm),
     /// Exactly this arrives, and the account pays only what that takes.
     Exact(Total),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Mode {
-    /// The receiver gets everything or nothing.
-    #[default]
-    Whole,
-    /// Each packet meets the minimum as a rate, and the result says how much got through.
-    Streamed,
-    /// Whole if a cheap route has room, and otherwise in pieces. The minimum holds for the total. It may stop partway.
-    Auto,
 }

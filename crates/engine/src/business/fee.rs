@@ -10,8 +10,6 @@ use tallow_money::{Method, Name, Ppm, Round, Total};
 use tallow_wire::{WallTime, decode, encode};
 use utoipa::ToSchema;
 
-use crate::request::Refusal;
-
 const MAX_SHARE: Ppm = Ppm(500_000);
 const MAX_METHODS: usize = 64;
 
@@ -46,12 +44,12 @@ pub struct QuoteId {
 }
 
 impl FeeSchedule {
-    pub(crate) fn check(&self) -> Result<(), Refusal> {
+    pub(crate) fn check(&self) -> Result<(), String> {
         if self.share_ppm > MAX_SHARE || self.fixed.len() > MAX_METHODS {
-            return Err(Refusal::Invalid(format!(
+            return Err(format!(
                 "a fee has a share of at most {} ppm, and fixed parts for at most {MAX_METHODS} methods",
                 MAX_SHARE.0
-            )));
+            ));
         }
         Ok(())
     }
@@ -63,16 +61,12 @@ impl FeeSchedule {
 
 impl Tariff {
     /// The part of `amount` that is the fee. It must leave something to send.
-    pub(crate) fn fee_within(self, amount: Total) -> Result<Total, Refusal> {
+    pub(crate) fn fee_within(self, amount: Total) -> Result<Total, String> {
         if self == Self::default() {
             return Ok(Total::ZERO);
         }
         let fee = self.fixed + amount.share(millionths(self.share_ppm), millionths(Ppm::WHOLE), Round::Up);
-        if fee < amount {
-            Ok(fee)
-        } else {
-            Err(Refusal::Invalid(format!("the amount must be above the fee of {fee}")))
-        }
+        if fee < amount { Ok(fee) } else { Err(format!("the amount must be above the fee of {fee}")) }
     }
 
     /// The fee of a payment that leaves `sent` once the fee is taken.

@@ -1,20 +1,12 @@
-//! A request to be paid one amount, once. Its only state is its row in the history.
-
-use std::time::Duration;
+//! A request to be paid one amount, once.
 
 use serde::{Deserialize, Serialize};
-use tallow_journal::{Context, EntryKey};
-use tallow_money::{Name, Total};
+use tallow_money::Total;
 use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use super::Id;
 use crate::address::Address;
-use crate::history::Activity;
-use crate::request::{LONGEST_MEMO, Refusal, check_key};
-use crate::store::entry_key;
-
-const MAX_LIFETIME: Duration = Duration::from_secs(366 * 86_400);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Invoice {
@@ -56,64 +48,6 @@ impl Invoice {
             self.state = InvoiceState::Expired;
         }
     }
-
-    pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Option<Box<Self>> {
-        let Activity::Invoice(mut invoice) = Activity::find(cx, &key_of(account, id))? else { return None };
-        invoice.expire_by(cx.now.wall);
-        Some(invoice)
-    }
-
-    /// Stores it, or gives the one that already has its key.
-    pub(crate) fn open(self, cx: &mut Context<'_>) -> Result<Box<Self>, Refusal> {
-        check_key(&self.key)?;
-        let lifetime = |invoice: &Self| invoice.expires_at.since(invoice.at);
-        if let Some(first) = Self::find(cx, self.address.account, self.id) {
-            let is_same = (first.address, first.amount, &first.reference, lifetime(&first))
-                == (self.address, self.amount, &self.reference, lifetime(&self));
-            return if is_same { Ok(first) } else { Err(Refusal::KeyReused(self.key)) };
-        }
-        let cause = if self.amount == Total::ZERO {
-            "the amount must be above zero".into()
-        } else if self.reference.len() > LONGEST_MEMO {
-            format!("the reference is over {LONGEST_MEMO} bytes")
-        } else if lifetime(&self).is_zero() || lifetime(&self) > MAX_LIFETIME {
-            format!("an invoice expires in 1 to {} seconds", MAX_LIFETIME.as_secs())
-        } else {
-            self.archive(cx);
-            return Ok(Box::new(self));
-        };
-        Err(Refusal::Invalid(cause))
-    }
-
-    /// The invoice, if a payment to `to` of exactly `amount` would pay it.
-    pub(crate) fn payable(
-        cx: &mut Context<'_>,
-        to: &Address,
-        id: Id,
-        amount: Option<Total>,
-    ) -> Result<Box<Self>, Unpayable> {
-        let invoice =
-            Self::find(cx, to.account, id).filter(|it| it.address == *to).ok_or(Unpayable::Unknown)?;
-        match invoice.state {
-            InvoiceState::Paid => Err(Unpayable::Paid),
-            InvoiceState::Expired => Err(Unpayable::Expired),
-            InvoiceState::Open if amount != Some(invoice.amount) => Err(Unpayable::OtherAmount),
-            InvoiceState::Open => Ok(invoice),
-        }
-    }
-
-    /// In the round that credits the account, so that both commit or neither.
-    pub(crate) fn mark_paid(self, cx: &mut Context<'_>, payment: Id) {
-        Self { state: InvoiceState::Paid, payment: Some(payment), ..self }.archive(cx);
-    }
-
-    fn archive(&self, cx: &mut Context<'_>) {
-        Activity::Invoice(Box::new(self.clone())).archive(cx, key_of(self.address.account, self.id));
-    }
-}
-
-fn key_of(account: Name, id: Id) -> EntryKey {
-    entry_key("invoice", account, &id.to_string())
 }
 
 impl Unpayable {

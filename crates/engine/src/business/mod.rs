@@ -30,7 +30,6 @@ mod fee;
 mod id;
 mod invoice;
 mod policy;
-mod seals;
 mod sheet;
 mod staff;
 
@@ -43,13 +42,12 @@ pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
 pub(crate) use self::invoice::Unpayable;
 pub use self::invoice::{Invoice, InvoiceState};
-pub(crate) use self::policy::{Policies, Policy};
-pub(crate) use self::seals::Seals;
+pub(crate) use self::policy::Policy;
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
 pub use self::staff::{Action, NamedToken, Tokens};
 use crate::address::Address;
-use crate::order::Mode;
+use crate::order::mode::Mode;
 
 #[derive(Clone, Debug)]
 pub enum Request {

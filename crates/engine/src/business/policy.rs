@@ -1,53 +1,10 @@
 //! What the operator has decided about single accounts. It is apart from their settings, so that no edit of the
 //! config or of an account's terms lifts a freeze.
 
-use tallow_journal::{Context, Urgency};
-use tallow_money::Name;
-
 use super::FeeSchedule;
-use crate::request::Refusal;
-use crate::snapshot::{OrdMap, snapshot};
-use crate::store::Record;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Policy {
     pub frozen: bool,
     pub fee: Option<Box<FeeSchedule>>,
-}
-
-/// Only those that differ from the default.
-#[derive(Debug, Default)]
-pub(crate) struct Policies(OrdMap<Name, Policy>);
-
-impl Policies {
-    pub fn is_frozen(&self, account: Name) -> bool {
-        self.0.get(&account).is_some_and(|policy| policy.frozen)
-    }
-
-    pub fn fee(&self, account: Name) -> Option<&FeeSchedule> {
-        self.0.get(&account)?.fee.as_deref()
-    }
-
-    pub fn check_not_frozen(&self, account: Name) -> Result<(), Refusal> {
-        if self.is_frozen(account) { Err(Refusal::Frozen(account)) } else { Ok(()) }
-    }
-
-    pub fn amend(&mut self, cx: &mut Context<'_>, account: Name, change: impl FnOnce(&mut Policy)) {
-        let mut policy = self.0.get(&account).cloned().unwrap_or_default();
-        change(&mut policy);
-        Record::Policy(account, policy.clone()).append(cx, Urgency::Now);
-        self.replay(account, policy);
-    }
-
-    pub fn replay(&mut self, account: Name, policy: Policy) {
-        if policy == Policy::default() {
-            self.0.remove(&account);
-        } else {
-            self.0.insert(account, policy);
-        }
-    }
-
-    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> + use<> {
-        snapshot(&self.0).map(|(account, policy)| Record::Policy(account, policy))
-    }
 }

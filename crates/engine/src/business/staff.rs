@@ -3,13 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallow_journal::{Context, Urgency};
 use tallow_money::Name;
 use tallow_wire::{TokenHash, WallTime};
 use utoipa::ToSchema;
-
-use crate::request::Refusal;
-use crate::store::Record;
 
 const MAX_TOKENS: usize = 256;
 
@@ -46,18 +42,9 @@ impl Tokens {
         self.0.iter().map(|(name, token)| (*name, *token))
     }
 
-    pub(crate) fn set(
-        &mut self,
-        cx: &mut Context<'_>,
-        name: Name,
-        token: Option<NamedToken>,
-    ) -> Result<(), Refusal> {
-        if token.is_some() && self.0.len() >= MAX_TOKENS && !self.0.contains_key(&name) {
-            return Err(Refusal::Invalid(format!("a node has at most {MAX_TOKENS} named tokens")));
-        }
-        Record::Token(name, token).append(cx, Urgency::Now);
-        self.replay(name, token);
-        Ok(())
+    pub(crate) fn check_room(&self, name: Name) -> Result<(), String> {
+        let is_full = self.0.len() >= MAX_TOKENS && !self.0.contains_key(&name);
+        if is_full { Err(format!("a node has at most {MAX_TOKENS} named tokens")) } else { Ok(()) }
     }
 
     pub(crate) fn replay(&mut self, name: Name, token: Option<NamedToken>) {

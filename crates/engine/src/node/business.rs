@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallow_journal::Context;
+use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
 use super::Node;
@@ -11,7 +11,7 @@ use crate::address::Address;
 use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Output, Refusal, Reply, Ticket, check_key};
-use crate::store::entry_key;
+use crate::store::{Record, entry_key};
 use crate::view::PayoutView;
 
 impl Node {
@@ -39,7 +39,7 @@ impl Node {
             Request::SetFee { account, fee } => {
                 self.account_view(cx, account)?;
                 if let Some(fee) = &fee {
-                    fee.check()?;
+                    fee.check().map_err(Refusal::Invalid)?;
                     self.account(fee.credit_to)?;
                     fee.fixed.keys().try_for_each(|method| self.check_holdable(account, *method))?;
                 }
@@ -64,7 +64,11 @@ impl Node {
                 Receipt::find(cx, account, id).map(|it| Reply::Receipt(it.into()))
             }
             Request::SetToken { name, token } => {
-                self.tokens.set(cx, name, token)?;
+                if token.is_some() {
+                    self.tokens.check_room(name).map_err(Refusal::Invalid)?;
+                }
+                Record::Token(name, token).append(cx, Urgency::Now);
+                self.tokens.replay(name, token);
                 self.gate.output(cx, Output::Tokens(self.tokens.clone()));
                 Ok(Reply::Done)
             }

@@ -21,7 +21,7 @@ impl Payments {
             order.quote.as_ref().map(|quote| self.seals.honour(cx.now.wall, order, quote)).transpose()?;
         let Some(schedule) = host.parts.accounts.policies.fee(order.account) else { return Ok(()) };
         let tariff = quoted.unwrap_or_else(|| schedule.tariff(order.from));
-        progress.payment.fee = tariff.fee_within(order.amount)?;
+        progress.payment.fee = tariff.fee_within(order.amount).map_err(Refusal::Invalid)?;
         progress.charge = Some(Box::new((tariff, schedule.credit_to)));
         Ok(())
     }

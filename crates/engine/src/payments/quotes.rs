@@ -58,7 +58,7 @@ impl Payments {
         }
         let schedule = account.and_then(|account| host.parts.accounts.policies.fee(account));
         let tariff = schedule.map(|schedule| schedule.tariff(from)).unwrap_or_default();
-        let fee = tariff.fee_within(amount)?;
+        let fee = tariff.fee_within(amount).map_err(Refusal::Invalid)?;
         let amount = amount - fee;
         let (needs_minimum, awaited, avoid) = Default::default();
         self.enquire(

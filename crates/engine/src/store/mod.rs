@@ -6,6 +6,7 @@
 #[macro_use]
 mod codec;
 mod closed;
+mod invoices;
 mod layouts;
 mod outside;
 mod packed;

@@ -4,8 +4,8 @@ use serde::Serialize;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{SecretKey, WallTime, hmac, sha256, with_encoded};
 
-use super::{Id, QuoteId, Tariff};
 use crate::address::Address;
+use crate::business::{Id, QuoteId, Tariff};
 use crate::order::Order;
 use crate::request::Refusal;
 
