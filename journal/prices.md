@@ -85,6 +85,36 @@ the panel was built. Packets lost to F04 in the simulator, of about 700,000:
 On seeds 1 and 4, most of the rest were due within a second or so of the 5% jump in the market, where the minimum
 is meant to refuse them. The others are not explained.
 
+## One vote for each peer
+
+The first panel gave each key a vote. A peer that paid half the market rate, with four invented makers behind it, confirmed itself and
+took half of every payment. The `many-makers` act does that on 12 nodes: with a vote for each key, 74, 50 and 34 of about 200 payments
+arrived under their floor on three seeds. With a vote for each peer none did, and all were delivered.
+
+Keys are free and lanes are not, so votes follow lanes. A maker also cannot vouch for a route that shares a node with the way to it, or
+one party would reach its own maker through a second peer. The price is that a node with one peer needs `trusted_makers`.
+
+Choosing whom to ask went wrong twice. One search from all peers at once gave every maker to the best-connected peer, and a sender in
+a grown network of 300 nodes had no second vote: 1.3% of all packets failed. A search for each peer mended that. In networks of eight
+nodes two peers could still compete for one maker, in about one random scenario of 3,000, so a wider panel is now sought round the
+route that needs it.
+
+## An unsigned lifetime
+
+`left_ms` lets a node with a slow clock drop a snapshot in time, but any relay can write it. Ignoring it would lose that protection.
+Believing it only from the maker would lose it for every distant maker. So it is believed, but never for less than the snapshot that
+it replaces had left, and a later copy can raise it up to the signed expiry.
+
+## Whose money
+
+Positions were worked off by the hub's totals of deposits and withdrawals. Those include customers' payouts, miss transfers, and
+count from the day that the account opened. Deriving the maker's equity from balances was weighed and dropped: the hub's and the
+node's figures are never from one instant, and a position that can only shrink would erode with every wobble. The node now reads its
+statement, where each line says whose money moved and when.
+
+Selling only its own money made the lab's makers insolvent in 14 of 600 random scenarios. The lab's treasury had been sweeping what
+their customers received, and the makers had been selling money that they did not have.
+
 ## The price flood on real processes
 
 300 nodes, 20,000 packets a second, 30 flooders and 2 liars, on one 32-core machine that other work shared.
