@@ -40,6 +40,8 @@ const SAVED: Duration = Duration::from_millis(50);
 const PER_WAIT: u32 = 32;
 /// A machine that is busy but keeps up has waits of up to this long.
 const FAIR_WAIT: Duration = Duration::from_micros(500);
+/// That spacing is at most this many times the setting.
+const MAX_STARVED: u32 = 2;
 /// The wait is an average of about this many samples, each cut to the length below, so one stall changes little.
 const RECENT: u32 = 16;
 const LONGEST_SAMPLE: Duration = Duration::from_millis(5);
@@ -62,7 +64,7 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// No round is held back further than `longest` from the start of the one before.
+    /// No round is held back further than `longest` from the start of the one before, unless cores are short.
     pub fn new(longest: Duration) -> Self {
         let (wait, paused_at, began, committed_at, crowding, inputs, paid_at) = Default::default();
         Self { longest, wait, paused_at, began, committed_at, crowding, inputs, paid_at }
@@ -112,7 +114,7 @@ impl Pace {
         let cost = spacing.min(now.since(self.began) * SHARE).min(self.longest);
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
-        let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest);
+        let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MAX_STARVED);
         self.paid_at.max(self.began + starved.mul_f64(stretch.min(1.0))).since(now)
     }
 
@@ -178,7 +180,7 @@ mod tests {
 
     #[test]
     fn even_the_lightest_rounds_go_further_apart_while_the_process_waits_for_a_core() {
-        let (mut pace, mut now) = (Pace::new(Duration::from_millis(20)), Time(0));
+        let (mut pace, mut now) = (Pace::new(Duration::from_millis(10)), Time(0));
         let mut spacing_ms = |late| {
             let round = |_| {
                 pace.woke_late(Duration::from_micros(late));
