@@ -41,6 +41,33 @@ out about several stallers for itself. A shorter timeout would break resuming af
 Calling a bundle overdue after 125 ms, and not 500, was tried on the scenario's own seed. Over some 25 s, first tries that took over a second
 fell from 3,911 to 3,651, hostile senders' included. That is too little to move the p99, so the runs were stopped and it was not kept.
 
+## Probes
+
+Calling a bundle overdue sooner gained little by itself, because the next payment paid for the doubt with another stalled bundle. Now a
+doubtful path carries a worthless probe first, and doubt lasts until a delivery. The receiver must fulfil the probe: a peer that fulfils
+late or falsely passes Rejects on. The target was a p99 of 500 ms, over the run and in nine seconds of ten, and it is not met.
+
+`tallow sim` on the scenario, one run each, on 32 simulated cores. Each delivered 99.7% or more, with a clean audit.
+
+| | Seed | Seconds | p50, ms | p99, ms |
+|---|---|---|---|---|
+| No probes | its own | 45 | 68 | 4,653 |
+| Probes, with an overdue node's toll halving in 0.5 s | 111 | 25 | 60 | 1,278 |
+| That toll halving in 8 s | 111 | 19 | 51 | 778 |
+| And no limit on searching | 111 | 19 | 51 | 590 |
+| And a proof that lasts 0.3 s in place of 1 s | 111 | 19 | 54 | 532 |
+| No limit on searching, and 0.6 of the patience | 111 | 19 | 52 | 631 |
+| The 8 s toll, and a doubled allowance for searching | 112 | 45 | 184 | 3,473 |
+
+The runs of 19 s end before the kills, so they compare only with each other. The last row's settings were kept.
+
+Three things remain. Each sender still loses a bundle or two to the first staller that it meets, about 0.6% of the payments in 19 s, which
+spoils the second or two after each wave. A corridor's window filled with stalled bundles and held up new payments for 2.5 s, which an
+overdue bundle now prevents by giving up its place; the table is from before that. And the floods saturate the widest honest nodes, so
+that a round trip on an honest path takes 300 to 500 ms. In the last row 28.5 of the 32 cores were busy, and the hostile nodes made
+104 million tries, against 29 million in the first. The likely cause is that an overspender copies each of its node's probes a hundred
+times, as it does any Prepare. That was not confirmed.
+
 ## Saturated cores
 
 On a crowded machine the drill delivered 66.9%, and nearly all the rest was refused by senders as busy. A commit passes through
