@@ -8,25 +8,42 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Bundles](bundles.md) | Why a link carries bundles and a whole payment is one; why hedging was dropped |
 | [Forwards are not journalled](forwards-are-not-journalled.md) | Finishing packets after a crash by sending them again, and what that costs |
 | [Connections](connections.md) | Keeping one connection for each key when both ends dial |
+| [Strangers](strangers.md) | Keeping sockets and open files for members, when anyone can make a key |
 | [Commits](commits.md) | Which copies a commit waits for, and which kind of write it uses |
+| [Rounds](rounds.md) | What a payment waits for between commits, and spacing rounds by traffic and load |
 | [Replication](replication.md) | Recovering from copies that disagree, without truncating a log |
+| [Damaged archives](damaged-archives.md) | Verifying, repairing and scrubbing archives, and a client's bytes that passed for a block |
+| [Mirrors' limits](mirror-limits.md) | Full mirrors, far mirrors, large logs, and reading the log before claiming it |
+| [Standbys](standbys.md) | Taking over by epochs, replacing a lost mirror, and the model that checks both |
+| [Formats](formats.md) | Changing what is stored and sent, while old folders still open |
+| [The config's baseline](config-baseline.md) | Telling an edit from a fresh or restored config |
 | [Restarts](restarts.md) | Starting quickly under load, a stall between rounds, and what resident memory is made of |
 | [The history's index](history-index.md) | Idempotency for ever at one lookup a payment, compared with SQLite |
 | [Funding](funding.md) | Splitting a short account between lanes; reserves; deposits for nobody; old books; payouts whose answer was lost |
+| [Capital](capital.md) | One bound for all peers together, and credit that follows traffic |
+| [Deposits](deposits.md) | Booking a deposit whole and once, payouts between nodes, and the hub's formats |
 | [Routes](routes.md) | Source routes against path vectors, pulled gossip, stalls, and 30,000 nodes |
+| [Search by amount](search-by-amount.md) | Choosing routes by what arrives and by room, and what each part gains |
+| [Stripes](stripes.md) | Sending the pieces of a payment side by side |
 | [Prices](prices.md) | How snapshots travel and survive restarts, and what limits a maker's risk |
 | [Plain STREAM](outside-stream.md) | Paying and being paid by other Interledger software |
 | [API load](api-load.md) | The shape of a batch, and what profiling the API showed |
+| [Fair shares](fair-shares.md) | Keeping one account's flood from delaying everyone else's payments |
+| [A large node](large-node.md) | A million accounts, files of millions of rows, and long histories |
+| [Business](business.md) | The choices behind fees, invoices and the books |
 | [Events](events.md) | Telling a shop of every payment across crashes, and the console |
 | [Drills](drills.md) | Sizing holds, keeping money in circulation, and keeping machines in step |
 | [The simulator](simulator.md) | The bugs that it found, and breaking the rules on purpose to test the audit |
+| [A lab that cannot flatter](lab-truth.md) | What the audit took on trust, and how the simulator compares with drills |
 | [Hostile peers](hostile-peers.md) | A simulation that never ended, stalls, saturated cores, lone makers, dust and full route tables |
 | [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
 | [The tail](tail.md) | From a p99 of 623 ms to under 250: round spacing, placement, mirrors and two stalls |
-| [Resident memory](memory.md) | Putting the code that a node runs in one place, and returning what it frees |
+| [Resident memory](memory.md) | Returning what a node frees, and a linker script that has since been dropped |
 | [Outages](outages.md) | A machine that never returns, brief stalls, and an overloaded sole relay |
 | [Overload](overload.md) | Why a mesh on too few cores collapsed, and telling an overload from a few busy nodes |
+| [Four mechanisms](four-mechanisms.md) | Replacing the sender's dozen overload mechanisms with four |
 | [Power loss](power-loss.md) | Stalled nodes that passed for busy, searches for hopeless payments, and a machine lost with its hub |
 | [One core](one-core.md) | Making a forward cheaper: cold memory, and commits that waited two rounds |
+| [User time](user-time.md) | Where a light node's CPU goes: the allocator, huge pages, and a profile-guided build |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
