@@ -33,6 +33,9 @@ From `tallow sim`, one run each, with `auto` and targets in both columns. Each c
 The last row's second figure also has the search by amount. On real processes over loopback, on a busy machine, a customer's median was 40 ms
 alone, and 20 ms beside eight endless batches from an account with no money.
 
+When a late journal may have recovered, one commit at a time tests it. With every disk slow, over twelve seeds, that cut the worst
+second's intake from 2.3% of the offered load to 1.1%, and the total by a quarter.
+
 ## What failed
 
 | Try | Result |
