@@ -68,7 +68,8 @@ fuzz_target!(|steps: Vec<Step>| {
                 routes.nearest_makers(now, 2, &[], &[].into());
                 let Ok(path) = routes.find(now, &want, &mut |_| true) else { continue };
                 assert!(
-                    path.steps.len() <= MAX_PATH_STEPS && path.steps.last().is_none_or(|last| last.node == to)
+                    path.steps.len() <= MAX_PATH_STEPS
+                        && path.steps.last().is_none_or(|last| last.node == to)
                 );
                 let refused = |by: u8| Outcome::Refused { by: by.into(), kind: Refusal::Full };
                 routes.report(now, &path, refused_by.map_or(Outcome::Short, refused));

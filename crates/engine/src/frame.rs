@@ -7,10 +7,10 @@ use tallow_ilp::{Code, Reject, address};
 use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{Malformed, NodeId, PublicKey, Time, take};
 
-pub const MOST_PARTS: usize = 256;
-pub const MOST_HOPS: usize = 12;
+pub const MAX_PARTS: usize = 256;
+pub const MAX_HOPS: usize = 12;
 /// ILP's own limit for one packet. Here it covers all the parts of a bundle together.
-pub const MOST_DATA: usize = tallow_ilp::MAX_DATA_BYTES;
+pub const MAX_DATA: usize = tallow_ilp::MAX_DATA_BYTES;
 /// Against a cap on packets in flight, a packet counts once for each this many bytes. So the cap bounds memory.
 const BYTES_PER_PACKET: usize = 512;
 const MAX_MESSAGE_BYTES: usize = 8_191;
@@ -115,16 +115,16 @@ impl<'a> Frame<'a> {
 impl Bundle<'_> {
     /// The sum of the parts, or the limit that the bundle breaks.
     pub fn value(&self) -> Result<Amount, &'static str> {
-        if self.parts.is_empty() || self.parts.len() > MOST_PARTS {
+        if self.parts.is_empty() || self.parts.len() > MAX_PARTS {
             return Err("a bundle has 1 to 256 parts");
         }
-        if self.route.len() >= MOST_HOPS {
+        if self.route.len() >= MAX_HOPS {
             return Err("a route has at most 12 hops");
         }
         if self.destination.len() > address::MAX_LENGTH {
             return Err("a destination has at most 1,023 bytes");
         }
-        if self.parts.iter().map(|part| part.data.len()).sum::<usize>() > MOST_DATA {
+        if self.parts.iter().map(|part| part.data.len()).sum::<usize>() > MAX_DATA {
             return Err("a bundle has at most 32,767 bytes of data");
         }
         let sum = self.parts.iter().try_fold(Amount::ZERO, |sum, part| sum.checked_add(part.amount));
@@ -168,7 +168,7 @@ impl Rejection {
         code.0.iter().all(u8::is_ascii_graphic)
             && (triggered_by.is_empty() || address::is_valid(triggered_by))
             && message.len() <= MAX_MESSAGE_BYTES
-            && data.len() <= MOST_DATA
+            && data.len() <= MAX_DATA
     }
 }
 

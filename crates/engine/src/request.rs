@@ -26,7 +26,7 @@ use crate::view::{AccountView, PayoutView, PeerView, Status};
 pub const LONGEST_KEY: usize = 128;
 pub const LONGEST_MEMO: usize = 256;
 /// Each packet costs the node work, and costs the customer nothing.
-const MOST_PACKETS_ORDERED: u64 = 100_000;
+const MAX_PACKETS_ORDERED: u64 = 100_000;
 
 pub const LONGEST_TIMEOUT_S: u32 = 3600;
 
@@ -296,9 +296,9 @@ impl Order {
             "the amount and the packet size must be above zero".into()
         } else if self
             .packet
-            .is_some_and(|packet| self.amount.0.div_ceil(packet.0.into()) > MOST_PACKETS_ORDERED.into())
+            .is_some_and(|packet| self.amount.0.div_ceil(packet.0.into()) > MAX_PACKETS_ORDERED.into())
         {
-            format!("the packet size would make more than {MOST_PACKETS_ORDERED} packets")
+            format!("the packet size would make more than {MAX_PACKETS_ORDERED} packets")
         } else if matches!(self.minimum, Minimum::Slippage(slippage) if slippage > Ppm::WHOLE) {
             "the slippage is over 1,000,000 ppm".into()
         } else if matches!(&self.to, Payee::Outside(name) if name.len() > address::MAX_LENGTH) {

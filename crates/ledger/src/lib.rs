@@ -22,5 +22,5 @@ pub use ledger::Ledger;
 pub use orders::MAX_LIVE_HOLDS;
 pub use protocol::*;
 pub use sessions::LAZY_PUSH;
-pub use settings::{MOST_ASSETS, Settings, SettingsError};
+pub use settings::{MAX_ASSETS, Settings, SettingsError};
 pub use wire::Frame;

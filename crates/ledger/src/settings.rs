@@ -7,7 +7,7 @@ use tallow_money::{Name, SCALE};
 use tallow_wire::PublicKey;
 
 /// So that an account's balances always fit one update.
-pub const MOST_ASSETS: usize = 256;
+pub const MAX_ASSETS: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,7 +20,7 @@ pub struct Settings {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SettingsError {
-    #[error("a hub keeps 1 to {MOST_ASSETS} assets, not {0}")]
+    #[error("a hub keeps 1 to {MAX_ASSETS} assets, not {0}")]
     AssetCount(usize),
     #[error("{0} has {1} decimals: an asset has 0 to {SCALE}")]
     Decimals(Name, u8),
@@ -28,7 +28,7 @@ pub enum SettingsError {
 
 impl Settings {
     pub fn check(&self) -> Result<(), SettingsError> {
-        if !(1..=MOST_ASSETS).contains(&self.assets.len()) {
+        if !(1..=MAX_ASSETS).contains(&self.assets.len()) {
             return Err(SettingsError::AssetCount(self.assets.len()));
         }
         match self.assets.iter().find(|(_, decimals)| **decimals > SCALE) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
-    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_WATCHED_PEERS, MOST_ASSETS, Movement, Order,
+    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Movement, Order,
     Outcome, Refusal, Reply, Request, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE};
@@ -134,7 +134,7 @@ impl HubClient {
 
     /// For a method that the hub has named. The operator's lanes need no room.
     fn open_account(&mut self, method: Method) -> Result<(), NoRoom> {
-        if self.accounts.len() >= MOST_ASSETS && !self.accounts.contains_key(&method.asset()) {
+        if self.accounts.len() >= MAX_ASSETS && !self.accounts.contains_key(&method.asset()) {
             return Err(NoRoom);
         }
         self.with_account(method, |_| {});

@@ -8,7 +8,7 @@ use tallow_wire::NodeId;
 use super::fees::fee_of;
 use super::host::Host;
 use crate::books::{Books, Full, Lane, LaneId, Load};
-use crate::frame::{MOST_PARTS, Rejection};
+use crate::frame::{MAX_PARTS, Rejection};
 use crate::link::Links;
 use crate::prices::{self, Prices, QuoteError, Quoted};
 use crate::routes::{Demand, NoRoute, Outcome, Path, Refusal, Routes, Step, Want};
@@ -238,7 +238,7 @@ impl Surveyor<'_, '_> {
             parts = parts.max(amount.0.div_ceil(limit.0.max(1)));
         }
         let own_lane = path.steps.first().and_then(|step| self.own_lane(step)).zip(amounts.first());
-        if parts > MOST_PARTS as u64 || own_lane.is_some_and(|(lane, amount)| is_beyond(lane, *amount, parts))
+        if parts > MAX_PARTS as u64 || own_lane.is_some_and(|(lane, amount)| is_beyond(lane, *amount, parts))
         {
             return Err(Unfit::Size(2, too_large()));
         }

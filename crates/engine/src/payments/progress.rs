@@ -9,7 +9,7 @@ use super::corridor::CorridorId;
 use super::envelope::{Envelope, Particulars, StripeTerms, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
-use crate::frame::{Hop, MOST_PARTS};
+use crate::frame::{Hop, MAX_PARTS};
 use crate::history::{Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
 use crate::payee::Payee;
@@ -219,6 +219,6 @@ impl Attempt {
 
     /// The STREAM sequence number of its first part.
     pub fn first_sequence(&self) -> u64 {
-        u64::from(self.number) * MOST_PARTS as u64
+        u64::from(self.number) * MAX_PARTS as u64
     }
 }

@@ -5,7 +5,7 @@ use std::hash::Hasher;
 use siphasher::sip128::{Hasher128, SipHasher13};
 use tallow_wire::{SecretKey, sha256};
 
-use crate::frame::{Bundle, MOST_DATA, Proof};
+use crate::frame::{Bundle, MAX_DATA, Proof};
 
 /// Stands for a bundle's conditions: their number, order and values. It never leaves the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ impl Conditions {
 
     pub fn are_met(&self, wanted: Fingerprint, parts: usize, proofs: &[Proof<'_>]) -> bool {
         proofs.len() == parts
-            && proofs.iter().map(|proof| proof.data.len()).sum::<usize>() <= MOST_DATA
+            && proofs.iter().map(|proof| proof.data.len()).sum::<usize>() <= MAX_DATA
             && self.fingerprint(proofs.iter().map(|proof| sha256(&proof.preimage))) == wanted
     }
 

@@ -53,7 +53,7 @@ pub const LONGEST_SWAP_EXPIRY: Duration = Duration::from_secs(6);
 pub(crate) const MAX_LAG: Duration = MARGIN.checked_div(4).unwrap();
 
 const _: () = assert!(
-    LONGEST_SWAP_EXPIRY.as_millis() >= MARGIN.as_millis() * crate::frame::MOST_HOPS as u128,
+    LONGEST_SWAP_EXPIRY.as_millis() >= MARGIN.as_millis() * crate::frame::MAX_HOPS as u128,
     "a swap must be able to cross the longest route"
 );
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallow_engine::Settings;
-use tallow_engine::frame::MOST_HOPS;
+use tallow_engine::frame::MAX_HOPS;
 use tallow_money::{Ppm, Total};
 
 use crate::market::{MAX_CONVERSIONS, Market};
@@ -22,7 +22,7 @@ pub fn is_breached(
     let usd = |amount: Total, node: usize| amount.to_f64() * market.usd(plan.nodes[node].home, payment.due);
     let left = |ppm: Ppm| 1.0 - f64::from(ppm.0) / 1e6;
     let share = left(Ppm(plan.scenario.traffic.slippage_ppm))
-        * left(RELAY_FEE).powi(MOST_HOPS as i32)
+        * left(RELAY_FEE).powi(MAX_HOPS as i32)
         * left(DEAREST_SWAP).powi(MAX_CONVERSIONS as i32);
     let (least_usd, delivered_usd) = (usd(sent, payment.sender) * share, usd(delivered, payment.receiver));
     if delivered_usd >= least_usd || plan.relies_on_a_hostile_maker(payment.sender) {
@@ -31,7 +31,7 @@ pub fn is_breached(
 
     // Every hop may round each packet down by one step of the dearest asset.
     let step_usd = plan.methods.iter().map(|method| method.in_usd(Total(1))).fold(0.0, f64::max);
-    let rounding_usd = step_usd * f64::from(payment.packets) * 2.0 * MOST_HOPS as f64;
+    let rounding_usd = step_usd * f64::from(payment.packets) * 2.0 * MAX_HOPS as f64;
     // A sender believes a price that is within its band of other makers'.
     let believed =
         if plan.schedule.has_hostile_nodes() { left(Settings::default().quote_band_ppm) } else { 1.0 };

@@ -128,7 +128,7 @@ impl Ambusher {
                     (8, largest),
                     (2, largest),
                     (1, Amount(largest.0 / 2)),
-                    (frame::MOST_PARTS, Amount::ZERO),
+                    (frame::MAX_PARTS, Amount::ZERO),
                 ];
                 (values.into(), Duration::from_secs(60))
             }

@@ -1,6 +1,6 @@
 //! Transfers that are for no customer.
 
-use tallow_ledger::{MOST_ASSETS, Movement, Order};
+use tallow_ledger::{MAX_ASSETS, Movement, Order};
 use tallow_money::Total;
 use tallow_wire::{PublicKey, sha256};
 
@@ -104,9 +104,9 @@ fn a_hub_that_invents_assets_opens_no_more_than_the_limit_and_lanes_are_still_fu
     for memo in ["nobody", "customer"] {
         let mut world = World::new(1, "1000");
         world.forge = |line| line.posting.asset = format!("A{}", line.number).parse().unwrap();
-        transfer_many(&mut world, 2 * MOST_ASSETS, memo);
-        assert_eq!(world.views().len(), MOST_ASSETS);
-        assert!(world.node.machine.accounts.checkpoint().count() <= MOST_ASSETS);
+        transfer_many(&mut world, 2 * MAX_ASSETS, memo);
+        assert_eq!(world.views().len(), MAX_ASSETS);
+        assert!(world.node.machine.accounts.checkpoint().count() <= MAX_ASSETS);
 
         assert!(world.send(0, "50"));
         let rounds = world.node_rounds;
