@@ -32,7 +32,7 @@ def an_invoice_takes_one_payment(evidence: Evidence) -> Iterator[str]:
     paid = defaultdict(list)
     for case, result in evidence.payments():
         if "invoice" in case.body and Decimal(result["sent"]):
-            paid[case.body["invoice"]].append(result["id"])
+            paid[case.body["invoice"]].append(result.get("id"))
     for invoice, payments in paid.items():
         if len(payments) > 1:
             yield f"the invoice {invoice} took {payments}"

@@ -17,7 +17,8 @@ from plan import CAPITAL, Family, Node, Process, asset_of, hub_of, worth
 from takeovers import Takeovers
 from web import RETRY_S, get
 
-LONG_FAULT_SHARE = 0.15
+# Ranges of seconds, and their weights.
+LENGTHS = {(0.1, 2.5): 70, (3.5, 5.5): 15, (6, 20): 15}
 RESYNC_S = 90
 # Longer than a commit waits before its journal counts as stalled, and than a busy lane's credit lasts.
 STALL_S, BROKE_S = 1.5, 6
@@ -96,9 +97,9 @@ class Faults:
                 await asyncio.sleep(min(left, gap_s * self._rng.uniform(0.5, 1.5)))
 
     def _length(self, left: float) -> float:
-        """Most faults are brief. Some outlast a packet's expiry."""
-        long = self._rng.random() < LONG_FAULT_SHARE
-        return min(left, self._rng.uniform(*((6, 20) if long else (0.1, 2.5))))
+        """Most faults are brief. Some end just as a packet expires, and some outlast it."""
+        span = self._rng.choices(list(LENGTHS), list(LENGTHS.values()))[0]
+        return min(left, self._rng.uniform(*span))
 
     def _free_targets(self, card: Card) -> list[Process]:
         free = [target for target in card.targets if not card.taken(target) & self._busy]

@@ -12,6 +12,7 @@ from web import call
 
 # Longer than a packet lives after a conversion, and than most live without one.
 LATE_S = 8
+NEARLY_EXPIRED_S = (3.6, 4.9)
 
 
 class Hostile:
@@ -23,6 +24,7 @@ class Hostile:
         return {
             "fulfil late": self._fulfil_late,
             "spend twice": self._spend_twice,
+            "crash with packets out": self._crash,
             "never fund": self._never_fund,
             "skim": self._skim,
             "lie about prices": self._lie,
@@ -55,6 +57,12 @@ class Hostile:
             await processes.stop(node)
             proxies.reset(hubs)
         processes.start(node)
+
+    async def _crash(self, node: Node, _seconds: float) -> None:
+        """It relays the most, and comes back just before its packets expire."""
+        await self._machine.processes.stop(node)
+        await asyncio.sleep(self._rng.uniform(*NEARLY_EXPIRED_S))
+        self._machine.processes.start(node)
 
     async def _never_fund(self, node: Node, seconds: float) -> None:
         """Withdraws its own money, so that it can top up no hold."""
