@@ -109,11 +109,17 @@ impl Switch {
         rejection: Rejection,
         resent: Option<&[u8]>,
     ) {
-        let resent = resent.filter(|_| rejection.reject.code.is_temporary());
-        if !resent.is_some_and(|frame| self.deferred.push(cx.now.time, link, conn, frame)) {
-            self.count_rejection(&rejection);
-            self.reject_peer(cx, parts, link, conn, id, rejection);
-        }
+        let may_pass = rejection.reject.code.is_temporary();
+        let rejection = match resent {
+            Some(frame) if may_pass && self.deferred.push(cx.now.time, link, conn, frame) => return,
+            // It may have gone on before the crash, and any other code would say that it had not.
+            Some(_) if rejection.reject.data.is_empty() => {
+                Rejection::new(Code::R00_TRANSFER_TIMED_OUT, rejection.reject.message)
+            }
+            _ => rejection,
+        };
+        self.count_rejection(&rejection);
+        self.reject_peer(cx, parts, link, conn, id, rejection);
     }
 
     fn admit<'b>(

@@ -54,6 +54,22 @@ fn a_crash_anywhere_on_the_way_pays_no_packet_twice() {
 }
 
 #[test]
+fn a_relay_that_is_back_just_before_the_expiry_does_not_say_that_nothing_arrived() {
+    for (moment, down_ms) in
+        (0..12).flat_map(|moment| (13_500..15_500).step_by(250).map(move |ms| (moment, ms)))
+    {
+        let mut rig = Rig::line(3).start(moment);
+        let ticket = begin(&mut rig, invitation(2));
+        rig.run(Duration::from_micros(20_000 + moment * 900));
+        rig.kill(Process::Node(1), Disk::UnsyncedLost);
+        rig.run(Duration::from_millis(down_ms));
+        rig.heal(Process::Node(1));
+        let payment = rig.payment(ticket);
+        assert_eq!(gain(&mut rig, 2), payment.delivered.0 as i128, "{moment}, {down_ms} ms: {payment:?}");
+    }
+}
+
+#[test]
 fn a_hop_that_skims_gets_nothing() {
     let skim = || {
         Tamper(|frame| {
