@@ -61,6 +61,24 @@ could not be told apart further. The limit for a starved process is now 80 ms.
 
 In those runs the own disk often stood in for a mirror that was only as starved as everything else, and took a tenth of the CPU. That is not yet cured.
 
+## The result
+
+`one-machine.toml` in full, in three alternating pairs on a quiet 32-core machine, both built with fat LTO.
+
+| | 6e2f396 | 7c6ecbf |
+|---|---|---|
+| p50, ms | 76.8, 70.7, 69.6 | 33.3, 27.9, 32.3 |
+| p99, ms | 147, 109, 109 | 70, 58, 68 |
+| CPU a hop, with the load and the witness, µs | 48.6, 44.0, 44.0 | 45.2, 44.6, 45.1 |
+| For each payment: the load, µs | 49, 45, 45 | 45, 43, 45 |
+| The witness | Not metered. About 43 in other runs | 28, 27, 27 |
+| The mesh | About 525, 470, 470, by subtraction | 500, 496, 500 |
+| A lone payment over 4 hops, p50 in ms | 6.70, 6.62 | 6.94, 7.05 |
+| 300 nodes on 6 cores at 60,000 a second, one run of 10 s | 51% delivered | 78% |
+
+The wait is under half. **The CPU target is missed:** a payment takes about 6% more than it did, where a quarter less was wanted. The lone payment is 5% slower.
+The sixth-power rule has not itself run on several machines: the rows above are settings near it.
+
 ## What failed
 
 | Idea | Result |
