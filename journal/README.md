@@ -47,3 +47,4 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [One core](one-core.md) | Making a forward cheaper: cold memory, and commits that waited two rounds |
 | [User time](user-time.md) | Where a light node's CPU goes: the allocator, huge pages, and a profile-guided build |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
+| [The first release's figures](first-release.md) | Every figure and miss of commit 6e2f396 |
