@@ -21,6 +21,12 @@ fn can_pay(rig: &mut Rig, from: usize, to: usize) -> bool {
     pay(rig, from, order).state == PaymentState::Complete
 }
 
+fn pay_out_one_unit(rig: &mut Rig) {
+    let (account, method, amount) = (customer(), Rig::method(), Total::whole(1));
+    rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount, to: None, memo: None })
+        .unwrap();
+}
+
 #[test]
 fn a_restart_does_not_raise_a_limit_that_was_lowered() {
     let mut rig = Rig::line(2).start(1);
@@ -186,18 +192,7 @@ fn a_balance_past_the_largest_amount_survives_a_restart() {
     let amount = Total::MAX - Rig::FUNDS;
     rig.ask(0, Request::Credit { account, key: "all".into(), method, amount }).unwrap();
     rig.pay(1, 0, units(5));
-    rig.ask(
-        0,
-        Request::Payout {
-            account,
-            key: "rent".into(),
-            method,
-            amount: Total::whole(1),
-            to: None,
-            memo: None,
-        },
-    )
-    .unwrap();
+    pay_out_one_unit(&mut rig);
     restart(&mut rig);
     assert_eq!(rig.balance(0), Total::MAX + units(4));
 }
@@ -212,19 +207,8 @@ fn a_hub_cannot_be_given_a_peers_key() {
 #[test]
 fn a_hub_that_was_sent_a_payout_cannot_be_swapped_for_another() {
     let mut rig = Layout::new(&[]).start(10);
-    let (account, method) = (customer(), Rig::method());
-    rig.ask(
-        0,
-        Request::Payout {
-            account,
-            key: "rent".into(),
-            method,
-            amount: Total::whole(1),
-            to: None,
-            memo: None,
-        },
-    )
-    .unwrap();
+    let method = Rig::method();
+    pay_out_one_unit(&mut rig);
     rig.run(SECOND);
     for other in [Some(Rig::endpoint(Process::Hub(1))), None] {
         let change = Change::Hub(method.hub(), other);
