@@ -75,3 +75,16 @@ remittances, and a drill 9.8. That drill ran on an overloaded machine, with a p9
 
 So CPU agrees within 15%, and the simulator's latency is that of a machine with nothing else to do. It has not been compared with a
 drill of remittances on such a machine.
+
+## Operators with two makers
+
+About one random seed in a thousand (901, 1393, 1993, 5637, 6497) said that a sender could no longer pay. Its probes got T99: with two makers and no
+`trusted_makers`, no second peer confirmed the price. The product was right, and the lab's operator had not followed the guide.
+
+| Option | Result |
+|---|---|
+| Trust all makers when there are up to three, as planned limits do | Dropped in review. 11 of 12 such draws would trust everyone, and one liar among three would waive the delivery floor |
+| Give the probe a stated minimum | Not tried |
+| Trust them when there are one or two | Chosen. Those five seeds are clean, and all 32 broken rules are caught. Such draws no longer meet the refusal, which the engine's tests cover |
+
+`scenarios/training.toml` has two makers, so the counts for a guided build may shift. That was not measured.
