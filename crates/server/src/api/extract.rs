@@ -97,3 +97,10 @@ impl KeyHeader {
         }
     }
 }
+
+/// The `limit` of a list's query.
+pub fn page_size(limit: Option<usize>, max: usize) -> Result<usize, ApiError> {
+    const DEFAULT: usize = 100;
+    let limit = Some(limit.unwrap_or(DEFAULT)).filter(|limit| (1..=max).contains(limit));
+    limit.ok_or_else(|| ApiError::invalid(format!("limit must be from 1 to {max}")))
+}

@@ -19,12 +19,11 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Viewer;
-use super::extract::Query;
+use super::extract::{Query, page_size};
 use super::{Api, ApiError, Cause, Routes, Shared};
 use crate::events::Veil;
 use crate::storage::PageCursor;
 
-const DEFAULT_PAGE: usize = 100;
 const MAX_PAGE: usize = 10_000;
 /// Customers are many, and each page stays in memory until it has been read.
 const MAX_CUSTOMER_PAGE: usize = 1000;
@@ -74,10 +73,7 @@ pub async fn page(
     viewer: Option<Viewer>,
     Paging { before, limit }: Paging,
 ) -> Result<impl IntoResponse, ApiError> {
-    let limit = limit.unwrap_or(DEFAULT_PAGE);
-    if !(1..=MAX_PAGE).contains(&limit) {
-        return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_PAGE}")));
-    }
+    let limit = page_size(limit, MAX_PAGE)?;
     let (account, is_owner) = viewer.map_or((None, false), |it| (Some(it.name), it.is_owner));
     let limit = if is_owner { limit.min(MAX_CUSTOMER_PAGE) } else { limit };
     let veil = api.events.veil;

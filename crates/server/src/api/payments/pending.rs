@@ -10,10 +10,9 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use crate::api::auth::{Operator, Viewer};
-use crate::api::extract::{Json, Query};
+use crate::api::extract::{Json, Query, page_size};
 use crate::api::{Api, ApiError, Routes, Shared};
 
-const DEFAULT_PAGE: usize = 100;
 pub const MAX_PAGE: usize = 1000;
 
 pub fn routes() -> Routes {
@@ -64,10 +63,7 @@ async fn pending_of_node(
 }
 
 async fn page(api: &Api, account: Option<Name>, paging: Paging) -> Result<Json<PendingPage>, ApiError> {
-    let limit = paging.limit.unwrap_or(DEFAULT_PAGE);
-    if !(1..=MAX_PAGE).contains(&limit) {
-        return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_PAGE}")));
-    }
+    let limit = page_size(paging.limit, MAX_PAGE)?;
     let read = |text: String| {
         let cursor = BASE64URL_NOPAD.decode(text.as_bytes()).ok().and_then(|bytes| decode(&bytes).ok());
         cursor.ok_or_else(|| ApiError::invalid("after is not the next of an earlier page"))
