@@ -35,8 +35,10 @@ mod staff;
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
+use utoipa::ToSchema;
 
 pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
@@ -48,6 +50,16 @@ pub use self::sheet::BalanceSheet;
 pub use self::staff::{Action, NamedToken, Tokens};
 use crate::address::Address;
 use crate::order::mode::Mode;
+
+/// What has become of the payouts that a lost hub never answered. The node cannot know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LostPayouts {
+    /// The payees have the money, from the hub or from the operator.
+    Paid,
+    /// They go back to the customers' balances.
+    Returned,
+}
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -61,6 +73,11 @@ pub enum Request {
         amount: Total,
         to: Option<PublicKey>,
         memo: Option<Name>,
+    },
+    /// Stops using a hub that is lost for good, whatever it keeps.
+    RetireHub {
+        hub: Name,
+        payouts: Option<LostPayouts>,
     },
     /// Nothing leaves a frozen account.
     Freeze {

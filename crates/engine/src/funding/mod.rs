@@ -16,6 +16,7 @@ pub mod need;
 mod outbox;
 mod refunds;
 mod reserve;
+mod retirement;
 mod rollback;
 mod sheet;
 mod supply;
@@ -239,10 +240,10 @@ impl Funding {
     }
 
     pub fn view(&self, books: &Books) -> Vec<HubAccountView> {
-        let accounts = self
-            .hubs
-            .values()
-            .flat_map(|client| client.accounts.values().map(|account| account.view(books, client.is_up())));
+        let accounts =
+            self.hubs.values().filter(|client| client.key.is_some()).flat_map(|client| {
+                client.accounts.values().map(|account| account.view(books, client.is_up()))
+            });
         accounts.collect()
     }
 

@@ -199,12 +199,22 @@ impl Outbox {
         let state = match outcome {
             Ok(_) => PayoutState::Paid,
             Err(refusal) if refusal.is_temporary() => return,
-            Err(refusal) => {
-                give_back(cx, parts, payout);
-                PayoutState::Returned(refusal.to_string())
-            }
+            Err(refusal) => PayoutState::Returned(refusal.to_string()),
         };
-        let payout = Payout { state, ..payout.clone() };
+        self.end(cx, parts, Payout { state, ..payout.clone() });
+    }
+
+    /// For a hub that will never answer.
+    pub fn end_all(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, state: &PayoutState) {
+        while let Some((_, payout)) = self.pending.front() {
+            self.end(cx, parts, Payout { state: state.clone(), ..payout.clone() });
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
+        if payout.state != PayoutState::Paid {
+            give_back(cx, parts, &payout);
+        }
         self.write(cx, &payout);
         self.take_refund(cx);
     }

@@ -30,6 +30,7 @@ impl Node {
                 let (at, state) = (cx.now.wall, PayoutState::Pending);
                 self.withdraw_capital(cx, Payout { account, key, method, amount, to, memo, at, state })
             }
+            Request::RetireHub { hub, payouts } => self.retire_hub(cx, hub, payouts).map(|()| Reply::Done),
             Request::Freeze { account, frozen } => {
                 self.account_view(cx, account)?;
                 self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);

@@ -2,6 +2,7 @@
 
 mod file;
 mod removed;
+mod retired;
 mod rules;
 
 use std::borrow::Cow;
@@ -56,11 +57,22 @@ impl Node {
             Change::Maker(Some(maker)) if maker.follow.contains(&self.id) => {
                 "a maker cannot follow itself".into()
             }
-            Change::Hub(name, None) if self.lanes_at(*name).next().is_some() => {
-                format!("hub {name} has lanes, so it cannot be removed")
+            Change::Hub(name, None)
+                if settings.hubs.contains_key(name) && self.lanes_at(*name).next().is_some() =>
+            {
+                format!(
+                    "hub {name} has lanes, so it cannot be removed. If it is lost, see `tallow retire-hub`"
+                )
+            }
+            Change::Hub(name, Some(hub))
+                if self.funding.retired_key(*name).is_some_and(|key| key != hub.key) =>
+            {
+                format!("the books still have a retired hub named {name}: join this one under another name")
             }
             Change::Hub(name, hub) if settings.loses_hub(*name, hub.as_ref()) && self.has_money_at(*name) => {
-                format!("hub {name} keeps this node's money, so only its address can change")
+                format!(
+                    "hub {name} keeps this node's money, so only its address can change. If it is lost, see `tallow retire-hub`"
+                )
             }
             _ => return Ok(()),
         };

@@ -47,6 +47,7 @@ impl Node {
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
+            Record::LowFee(fee) => self.payments.fees.replay(fee),
             Record::Change(change) => {
                 self.apply(change.into_owned());
                 self.switch.had_clients |= !self.settings.accounts.is_empty();
@@ -87,6 +88,7 @@ impl Node {
             .for_each(&mut write);
         self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
         write(Record::ClosedUntil(self.payments.dust.closed_until));
+        self.payments.fees.checkpoint().into_iter().map(Record::LowFee).for_each(&mut write);
         self.prices.checkpoint().map(Record::Prices).for_each(&mut write);
         self.funding.checkpoint().map(Record::Funding).for_each(&mut write);
     }

@@ -75,7 +75,7 @@ pub(crate) struct Payments {
     /// Payments that wait for a maker's snapshot.
     unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
     enquiries: Vec<Enquiry>,
-    fees: LowestFees,
+    pub fees: LowestFees,
     secrets: Secrets,
     pending_by_account: HashMap<Name, usize>,
     corridors: HashMap<CorridorId, Corridor>,

@@ -95,6 +95,7 @@ impl Payments {
             self.note_delivery(sending);
             if let Some(plan) = plan.as_ref().filter(|plan| plan.value > Amount::ZERO) {
                 self.fees.note(now, &sending.want(), plan);
+                self.fees.record(cx, &sending.want());
             }
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {

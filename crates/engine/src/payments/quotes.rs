@@ -17,6 +17,7 @@ use crate::payments::host::Host;
 use crate::request::{Output, Quote, QuoteTerms, QuotedHop, Refusal, Reply, Ticket};
 use crate::routes::{Path, Want};
 
+/// An account may hold no more of these places than it leaves free.
 const MAX_WAITING: usize = 4_096;
 const MAX_FETCHES: u8 = 6;
 /// How long a payment may name a quote. It reserves nothing, and prices move.
@@ -39,12 +40,14 @@ pub(super) struct Enquiry {
     awaited: Option<(NodeId, Path)>,
     avoid: Vec<Path>,
     fetches: u8,
+    /// It has waited before, and keeps its place.
+    has_place: bool,
 }
 
 impl Payments {
     pub(crate) fn quote(
         &mut self,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
         (account, from, to, amount): (Option<Name>, Method, Address, Total),
@@ -52,9 +55,6 @@ impl Payments {
     ) -> Result<(), Refusal> {
         if amount == Total::ZERO {
             return Err(Refusal::Invalid("the amount must be above zero".into()));
-        }
-        if self.enquiries.len() >= MAX_WAITING {
-            return Err(Refusal::Busy("too many quotes are waiting for prices"));
         }
         let schedule = account.and_then(|account| host.parts.accounts.policies.fee(account));
         let tariff = schedule.map(|schedule| schedule.tariff(from)).unwrap_or_default();
@@ -77,6 +77,7 @@ impl Payments {
                 awaited,
                 avoid,
                 fetches: 0,
+                has_place: false,
             },
         );
         Ok(())
@@ -84,7 +85,7 @@ impl Payments {
 
     pub(super) fn resume_quotes(
         &mut self,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
         host: &mut Host<'_>,
         maker: NodeId,
         arrived: bool,
@@ -97,7 +98,7 @@ impl Payments {
         }
     }
 
-    fn enquire(&mut self, cx: &Context<'_>, host: &mut Host<'_>, mut enquiry: Enquiry) {
+    fn enquire(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, mut enquiry: Enquiry) {
         let Enquiry { ticket, from, to, amount, .. } = enquiry;
         let want = Want { from, to: to.node, to_method: to.method, avoid: &enquiry.avoid };
         let (divisible, sets_minimum) = (enquiry.mode != Mode::Whole, enquiry.needs_minimum.is_none());
@@ -115,14 +116,21 @@ impl Payments {
                 .map_or(Ppm::WHOLE, |fee| combined([fee, DEFAULT_SLIPPAGE])),
             sets_minimum,
         };
-        let quote = match host.plan(cx, &shipment) {
+        let refusal = match host.plan(cx, &shipment) {
             Ok(plan) => {
                 self.fees.note(cx.now.time, &want, &plan);
-                self.quote_of(cx, &plan, enquiry)
-                    .ok_or_else(|| Refusal::Invalid("more would arrive than an account can hold".into()))
+                self.fees.record(cx, &want);
+                if let Some(quote) = self.quote_of(cx, &plan, enquiry) {
+                    // Its payment is held to its fees, after a restart too.
+                    return host.parts.gate.output(cx, Output::Reply(ticket, Ok(Reply::Quote(quote))));
+                }
+                Refusal::Invalid("more would arrive than an account can hold".into())
+            }
+            Err(Stuck::Unpriced(..)) if !enquiry.has_place && !self.has_place_for(enquiry.account) => {
+                Refusal::Busy("too many quotes are waiting for prices")
             }
             Err(Stuck::Unpriced(maker, path)) if enquiry.fetches < MAX_FETCHES => {
-                enquiry.fetches += 1;
+                (enquiry.fetches, enquiry.has_place) = (enquiry.fetches + 1, true);
                 enquiry.awaited = Some((maker, path));
                 return self.enquiries.push(enquiry);
             }
@@ -130,9 +138,14 @@ impl Payments {
                 (enquiry.needs_minimum, enquiry.fetches) = (Some(Rejection::from(stuck).reject.message), 0);
                 return self.enquire(cx, host, enquiry);
             }
-            Err(stuck) => Err(Refusal::Unreachable(Rejection::from(stuck).reject.message)),
+            Err(stuck) => Refusal::Unreachable(Rejection::from(stuck).reject.message),
         };
-        host.parts.gate.pass(Output::Reply(ticket, quote.map(Reply::Quote)));
+        host.parts.gate.pass(Output::Reply(ticket, Err(refusal)));
+    }
+
+    fn has_place_for(&self, account: Option<Name>) -> bool {
+        let own = self.enquiries.iter().filter(|enquiry| enquiry.account == account).count();
+        own + self.enquiries.len() < MAX_WAITING
     }
 
     fn quote_of(&self, cx: &Context<'_>, plan: &Plan, enquiry: Enquiry) -> Option<Quote> {

@@ -19,7 +19,7 @@ pub(crate) use self::closed::ClosedAccounts;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
 pub(crate) use self::record::{
-    Attempt, FundingRecord, HubProgress, KeptFulfill, Party, Progress, Record, Stripe, Transfer,
+    Attempt, FundingRecord, HubProgress, KeptFulfill, LowFee, Party, Progress, Record, Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub(crate) use self::rows::entry_key;

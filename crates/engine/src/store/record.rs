@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_ledger::Hold;
-use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{ExchangeKey, Malformed, PublicKey, TokenHash, WallTime};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
 use super::Outside;
@@ -59,6 +59,18 @@ pub(crate) enum Record<'a> {
     Funding(FundingRecord),
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),
+    LowFee(LowFee),
+}
+
+/// The fees of a route that was quoted or delivered, from which a slippage is measured for a while.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LowFee {
+    pub from: Method,
+    pub to: NodeId,
+    pub to_method: Method,
+    pub fee: Ppm,
+    pub largest_bundle: Total,
+    pub until: WallTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -166,6 +178,8 @@ pub(crate) struct HubProgress {
     pub line_at: Option<WallTime>,
     /// The last batch that the hub is known to have answered.
     pub confirmed: u64,
+    /// The hub's key when it was last retired. No other hub may take its name.
+    pub retired_key: Option<PublicKey>,
 }
 
 impl<'a> Record<'a> {

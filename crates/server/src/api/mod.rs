@@ -54,7 +54,7 @@ pub use history::HistoryPage;
 pub use invoices::NewInvoice;
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
-pub use operator::{Capital, Fee, Freeze, Handover, WriteOff};
+pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
 pub(crate) use settings::ApiSettings;
 pub use staff::{TokenTerms, TokenView};
 

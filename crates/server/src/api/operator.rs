@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::{self, LostPayouts};
 use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request};
 use tallow_journal::JournalStatus;
@@ -34,6 +35,7 @@ pub fn routes() -> Routes {
         .routes(routes!(freeze))
         .routes(routes!(write_off))
         .routes(routes!(set_hub, remove_hub))
+        .routes(routes!(retire_hub))
         .routes(routes!(set_route, remove_route))
         .routes(routes!(set_fee))
         .routes(routes!(set_quote_band))
@@ -53,6 +55,13 @@ pub fn routes() -> Routes {
 #[serde(deny_unknown_fields)]
 pub struct Freeze {
     pub frozen: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Retirement {
+    /// Needed if any payout waits for the hub.
+    pub payouts: Option<LostPayouts>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -209,6 +218,17 @@ async fn set_hub(_: Operator, State(api): Shared, Path(name): Path<Name>, Json(h
 #[utoipa::path(delete, path = "/v1/hubs/{hub}", responses((status = NO_CONTENT)))]
 async fn remove_hub(_: Operator, State(api): Shared, Path(name): Path<Name>) -> Done {
     api.order(Request::Change(Change::Hub(name, None))).await
+}
+
+/// Stop using a hub that is lost for good, and close every lane there
+#[utoipa::path(post, path = "/v1/hubs/{hub}/retire", request_body = Retirement, responses((status = NO_CONTENT)))]
+async fn retire_hub(
+    _: Operator,
+    State(api): Shared,
+    Path(hub): Path<Name>,
+    Json(Retirement { payouts }): Json<Retirement>,
+) -> Done {
+    api.order(Request::Business(business::Request::RetireHub { hub, payouts })).await
 }
 
 /// Route an address prefix of another Interledger network

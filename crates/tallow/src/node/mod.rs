@@ -13,6 +13,7 @@ mod maker;
 mod pay;
 mod peers;
 mod remote;
+mod retire;
 mod routes;
 mod sheet;
 mod staff;
@@ -84,6 +85,8 @@ pub enum NodeCommand {
     Export(At<export::Export>),
     /// Join another hub
     Join(At<peers::Join>),
+    /// Stop using a hub that is lost for good
+    RetireHub(At<retire::RetireHub>),
     /// Set the fee for forwarding
     Fee(At<peers::SetFee>),
 }
@@ -129,6 +132,7 @@ impl NodeCommand {
             Self::Actions(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Token(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::RetireHub(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payments(At { args, remote }) => remote.run(async |node| args.run(node).await),

@@ -74,7 +74,9 @@ impl Node {
             Change::Lane(name, method, Some(_)) if !has_lane(name, method) => vec![method],
             Change::Maker(Some(maker)) => maker.methods.iter().filter(|method| !was_made(method)).collect(),
             Change::Capital(method, Some(_)) if !settings.capital.contains_key(method) => vec![method],
-            Change::Hub(hub, None) => return check_unused(settings, *hub),
+            Change::Hub(hub, None) => {
+                return check_unused(settings, *hub).and_then(|()| check_no_capital(settings, *hub));
+            }
             _ => return Ok(()),
         };
         new.into_iter().try_for_each(|method| self.check_method(settings, *method))
@@ -93,13 +95,19 @@ impl Node {
     }
 }
 
-fn check_unused(settings: &Settings, hub: Name) -> Result<(), Refusal> {
+pub(super) fn check_unused(settings: &Settings, hub: Name) -> Result<(), Refusal> {
     let mut methods = settings.maker.iter().flat_map(|maker| &maker.methods);
     let user = match settings.accounts.home_methods().find(|method| method.hub() == hub) {
         Some(method) => format!("an account in {method}"),
         None if methods.any(|method| method.hub() == hub) => "the maker".into(),
-        None if settings.capital.keys().any(|method| method.hub() == hub) => "a capital".into(),
         None => return Ok(()),
     };
     Err(Refusal::Invalid(format!("{user} uses hub {hub}, so it cannot be removed")))
+}
+
+fn check_no_capital(settings: &Settings, hub: Name) -> Result<(), Refusal> {
+    if settings.capital.keys().any(|method| method.hub() == hub) {
+        return Err(Refusal::Invalid(format!("a capital uses hub {hub}, so it cannot be removed")));
+    }
+    Ok(())
 }

@@ -15,6 +15,8 @@ layout!(
         line_at: Option<WallTime>,
         #[since(2, 0)]
         confirmed: u64,
+        #[since(2, None)]
+        retired_key: Option<PublicKey>,
     }
 );
 layout!(

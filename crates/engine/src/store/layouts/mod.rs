@@ -19,7 +19,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 
 use super::codec::{Reader, Stored};
-use super::{Counters, FundingRecord, KeptFulfill, LaneId, Progress, Record, Transfer};
+use super::{Counters, FundingRecord, KeptFulfill, LaneId, LowFee, Progress, Record, Transfer};
 use crate::business::{NamedToken, Policy};
 use crate::frame::BundleId;
 use crate::routes::{Conversions, Offer, Profile};
@@ -48,6 +48,7 @@ layout!(enum<'a> Record<'a> {
     17 => Accounts(terms: Account, tokens: Vec<(Name, TokenHash)>),
     18 => Balances(method: Method, counters: Vec<(Name, (u128, u128))>),
     19 => Token(name: Name, token: Option<NamedToken>),
+    20 => LowFee(fee: LowFee),
 });
 
 layout!(

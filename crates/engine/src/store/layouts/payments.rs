@@ -137,3 +137,13 @@ layout!(
         secret: [u8; 32],
     }
 );
+layout!(
+    struct LowFee {
+        from: Method,
+        to: NodeId,
+        to_method: Method,
+        fee: Ppm,
+        largest_bundle: Total,
+        until: WallTime,
+    }
+);

@@ -1,0 +1,38 @@
+//! Retires a hub that is lost for good. Its counters and its customers' balances stay, so it can be joined again.
+
+use tallow_journal::Context;
+use tallow_money::Name;
+
+use super::rules::check_unused;
+use crate::business::LostPayouts;
+use crate::node::Node;
+use crate::request::Refusal;
+use crate::settings::Change;
+
+impl Node {
+    pub(in crate::node) fn retire_hub(
+        &mut self,
+        cx: &mut Context<'_>,
+        hub: Name,
+        payouts: Option<LostPayouts>,
+    ) -> Result<(), Refusal> {
+        if !self.settings.hubs.contains_key(&hub) {
+            let unknown = || Refusal::NotFound(format!("there is no hub named {hub}"));
+            return self.funding.retired_key(hub).map(drop).ok_or_else(unknown);
+        }
+        self.funding.check_lost(hub, payouts)?;
+        check_unused(&self.settings, hub)?;
+        self.with_funding(cx, |funding, cx, parts| funding.retire(cx, parts, hub, payouts));
+
+        let mut changes = Vec::new();
+        for (name, peer) in &self.settings.peers {
+            let lanes = peer.lanes.keys().filter(|method| method.hub() == hub);
+            changes.extend(lanes.map(|method| Change::Lane(*name, *method, None)));
+        }
+        let capitals = self.settings.capital.keys().filter(|method| method.hub() == hub);
+        changes.extend(capitals.map(|method| Change::Capital(*method, None)));
+        changes.push(Change::Hub(hub, None));
+        changes.into_iter().for_each(|change| self.make(cx, change));
+        Ok(())
+    }
+}

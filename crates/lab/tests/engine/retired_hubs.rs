@@ -1,0 +1,68 @@
+//! A hub that is lost for good.
+
+use tallow_engine::business::{self, LostPayouts};
+use tallow_engine::{Change, Order, PayoutState, Refusal, Reply, Request};
+use tallow_lab::plan::{Process, customer};
+use tallow_lab::scenario::Disk;
+use tallow_lab::sim::Rig;
+use tallow_money::Total;
+use tallow_wire::Endpoint;
+
+use crate::support::*;
+
+const HUB: Process = Process::Hub(0);
+
+fn retire(rig: &mut Rig, payouts: Option<LostPayouts>) -> Result<Reply, Refusal> {
+    rig.ask(0, Request::Business(business::Request::RetireHub { hub: Rig::method().hub(), payouts }))
+}
+
+fn pay_out(rig: &mut Rig) -> PayoutState {
+    let (account, method, amount) = (customer(), Rig::method(), Total::whole(7));
+    match rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount, to: None, memo: None }) {
+        Ok(Reply::Payout(view)) => view.payout.state,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_retired_hub_carries_nothing_more_and_only_it_can_have_its_name_again() {
+    for (payouts, lost) in [(LostPayouts::Paid, 7), (LostPayouts::Returned, 0)] {
+        let layout = Rig::line(2);
+        let (mut file, hub) = (layout.settings[0].clone(), Rig::method().hub());
+        let account = file.accounts[&customer()].clone();
+        let mut rig = layout.start(1);
+        assert!(retire(&mut rig, None).unwrap_err().to_string().contains("is up"));
+        rig.kill(HUB, Disk::Kept);
+        rig.run(SECOND);
+        assert_eq!(pay_out(&mut rig), PayoutState::Pending);
+        assert!(retire(&mut rig, None).unwrap_err().to_string().contains("may have paid"));
+        assert!(retire(&mut rig, Some(payouts)).unwrap_err().to_string().contains("an account in"));
+        rig.ask(0, Request::Change(Change::Account(customer(), None))).unwrap();
+        retire(&mut rig, Some(payouts)).unwrap();
+
+        rig.kill(Process::Node(0), Disk::UnsyncedLost);
+        rig.heal(Process::Node(0));
+        retire(&mut rig, None).expect("a repeat changes nothing");
+        assert_eq!(gain(&mut rig, 0), -i128::from(units(lost).0));
+        assert!(rig.lane(0, 1).limits.is_none() && status(&mut rig, 0).hub_accounts.is_empty());
+        let towards_it = Order { timeout_s: 2, ..rig.order(0, units(1)) };
+        rig.begin(1, towards_it);
+        rig.run(SECOND * 10);
+        assert_eq!(gain(&mut rig, 1), 0);
+
+        file.hubs.clear();
+        file.accounts.remove(&customer());
+        file.peers.values_mut().for_each(|peer| peer.lanes.clear());
+        rig.ask(0, Request::Reload(Box::new(file))).expect("the file can be tidied");
+
+        let namesake = Endpoint { key: Rig::endpoint(Process::Node(9)).key, ..Rig::endpoint(HUB) };
+        assert!(rig.ask(0, Request::Change(Change::Hub(hub, Some(namesake)))).is_err());
+        rig.heal(HUB);
+        rig.ask(0, Request::Change(Change::Hub(hub, Some(Rig::endpoint(HUB))))).unwrap();
+        rig.ask(0, Request::Reopen(customer(), account)).unwrap();
+        rig.run(SECOND * 5);
+        assert!(status(&mut rig, 0).hub_accounts[0].hub_up);
+        assert_eq!(pay_out(&mut rig) == PayoutState::Paid, payouts == LostPayouts::Paid);
+        assert_eq!(gain(&mut rig, 0), -i128::from(units(lost).0));
+    }
+}
