@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use tallow_lab::drill::{self, Record};
-use tallow_lab::mesh::{self, Listing, Site};
+use tallow_lab::mesh::{self, Folder, Listing, Site};
 use tallow_lab::report::Report;
 use tallow_lab::scenario::{self, Scenario};
 use tracing::Level;
@@ -155,8 +155,7 @@ impl LabCommand {
         match self {
             Self::Demo => verdict(&drill::demo()?),
             Self::Up(up) => up.run(),
-            Self::Down { dir } if mesh::down(&dir)? => print("The network is down. Its books are kept."),
-            Self::Down { dir } => print(format_args!("No network is running in {}.", dir.display())),
+            Self::Down { dir } => down(&dir),
             Self::Drill(drill) => drill.run(),
             Self::Merge { records, files } => {
                 let records = records.iter().map(|path| Record::read(path)).collect::<Result<_, _>>()?;
@@ -185,6 +184,25 @@ impl Up {
         mesh::up(&self.dir, asked.transpose()?, text, &self.machines.site(), |listing| {
             print(welcome(listing, &self.dir)).ok();
         })
+    }
+}
+
+/// It signals only the launcher. A process that was started by hand is its owner's to stop.
+fn down(dir: &Path) -> anyhow::Result<()> {
+    let had_launcher = mesh::down(dir)?;
+    let running = Folder::running(dir).into_iter().map(|(name, id)| match id {
+        Some(id) => format!("\n  {name}: stop it with `kill {id}`"),
+        None => format!("\n  {name}"),
+    });
+    let (running, shown) = (running.collect::<String>(), dir.display());
+    ensure!(
+        running.is_empty(),
+        "these are still running in {shown}, since `tallow up` did not start them:{running}"
+    );
+    if had_launcher {
+        print("The network is down. Its books are kept.")
+    } else {
+        print(format_args!("No network is running in {shown}."))
     }
 }
 

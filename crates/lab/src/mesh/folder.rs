@@ -1,7 +1,8 @@
 //! A run's folder: one subfolder for each process, with its key, config, data and log.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -52,11 +53,17 @@ impl Folder {
 
     /// The id of the launcher that has the folder now. Its lock shows that the id is not a stale one.
     pub fn holder(path: &Path) -> anyhow::Result<Option<i32>> {
-        let Ok(mut lock) = File::open(path.join(LOCK)) else { return Ok(None) };
-        let Err(TryLockError::WouldBlock) = lock.try_lock_shared() else { return Ok(None) };
-        let mut id = String::new();
-        lock.read_to_string(&mut id)?;
-        Ok(Some(id.parse().context("the launcher is only just starting: try again")?))
+        let id = read_if_locked(&path.join(LOCK));
+        id.map(|id| id.parse().context("the launcher is only just starting: try again")).transpose()
+    }
+
+    /// The processes that run on the folder's data now, whoever started them: each one's name, and its id if known.
+    pub fn running(path: &Path) -> Vec<(String, Option<u32>)> {
+        let running = fs::read_dir(path).into_iter().flatten().flatten().filter_map(|entry| {
+            let id = read_if_locked(&ProcessFolder(entry.path()).data().join("lock"))?;
+            Some((entry.file_name().to_string_lossy().into_owned(), id.parse().ok()))
+        });
+        Vec::from_iter(BTreeSet::from_iter(running))
     }
 
     /// Deletes what an earlier run left.
@@ -132,6 +139,11 @@ impl Folder {
             }
         }
     }
+}
+
+fn read_if_locked(path: &Path) -> Option<String> {
+    let Err(TryLockError::WouldBlock) = File::open(path).ok()?.try_lock_shared() else { return None };
+    fs::read_to_string(path).ok()
 }
 
 #[derive(Clone, Debug)]

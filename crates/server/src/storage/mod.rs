@@ -5,7 +5,8 @@ mod disk;
 mod files;
 mod history;
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
@@ -27,12 +28,15 @@ impl DataFolder {
     pub fn lock(path: &Path) -> anyhow::Result<Self> {
         let cannot = || format!("cannot use the data folder {}", path.display());
         files::create_folder(path).with_context(cannot)?;
-        let lock = fs::File::create(path.join("lock")).with_context(cannot)?;
+        let mut lock =
+            File::options().create(true).append(true).open(path.join("lock")).with_context(cannot)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => bail!("another process is running on {}", path.display()),
             Err(TryLockError::Error(error)) => return Err(error).with_context(cannot),
         }
+        // Only a hint for whoever looks for this process, so a full disk must not stop the start.
+        lock.set_len(0).and_then(|()| write!(lock, "{}", std::process::id())).ok();
         files::sync_log(path).with_context(cannot)?;
         Ok(Self { path: path.into(), _lock: lock })
     }

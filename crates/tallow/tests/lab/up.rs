@@ -1,8 +1,8 @@
 use std::fs;
 use std::path::Path;
 
-use rustix::process::Signal;
-use tallow_lab::mesh::Listing;
+use rustix::process::{Pid, Signal, kill_process};
+use tallow_lab::mesh::{Folder, Listing};
 
 use crate::{Launcher, processes_in, refusal, run, turn, wait_for};
 
@@ -62,4 +62,25 @@ fn a_folder_that_holds_other_files_is_left_alone() {
     fs::write(folder.path().join("notes"), "mine").unwrap();
     assert!(refusal(folder.path(), "up --dir .").contains("other files"));
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn down_names_a_process_that_was_started_by_hand_and_leaves_it_running() {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let dir = folder.path();
+    let (launcher, listing) = up(dir, "net", " --nodes 3 --hubs 1");
+    let node = &listing.nodes[2];
+    kill_process(Pid::from_raw(node.process.pid.unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    wait_for("the node to go", || Folder::running(&dir.join("net")).len() == 5);
+    let by_hand = Launcher::start(dir, &format!("node --config {}", node.process.config.display()));
+    wait_for("the node to start", || Folder::running(&dir.join("net")).len() == 6);
+
+    let advice = format!("{}: stop it with `kill {}`", node.process.name, by_hand.0.as_ref().unwrap().id());
+    let said = refusal(dir, "down --dir net");
+    assert!(said.trim_end().ends_with(&advice) && said.matches("kill").count() == 1, "{said}");
+    launcher.finish();
+    assert_eq!(processes_in(dir), 1);
+    assert!(refusal(dir, "down --dir net").contains(&advice));
+    drop(by_hand);
+    assert!(run(dir, "down --dir net").contains("No network"));
 }
