@@ -17,7 +17,7 @@ use tallow_wire::{NodeId, PublicKey};
 
 use super::{Folder, Mesh, ProcessFolder, Site, carry_out, runtime, until_interrupted};
 use crate::plan::{Process, customer};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Standbys};
 use crate::treasury::Treasury;
 
 const SCENARIO: &str = "scenario.toml";
@@ -155,7 +155,8 @@ pub fn up(
 ) -> anyhow::Result<()> {
     site.check()?;
     let folder = Folder::lock(dir)?;
-    let (text, scenario) = choose_scenario(&folder, asked, usual)?;
+    let (text, mut scenario) = choose_scenario(&folder, asked, usual)?;
+    scenario.network.standbys.get_or_insert(Standbys::None);
     let plan = site.plan(Scenario { events: Vec::new(), ..scenario });
     let mesh = Arc::new(Mesh::new(plan, &text, site, folder, arguments)?);
     let (runtime, listing) = (runtime()?, Listing::path(mesh.folder.path()));

@@ -32,10 +32,11 @@ impl fmt::Display for Instance {
 impl Plan {
     pub fn has_standby(&self, process: Process) -> bool {
         let network = &self.scenario.network;
+        let standbys = network.standbys.unwrap_or_default();
         let is_asked_for = match process {
             Process::Mirror(_) => false,
-            Process::Hub(_) => network.standbys != Standbys::None,
-            Process::Node(_) => network.standbys == Standbys::All,
+            Process::Hub(_) => standbys != Standbys::None,
+            Process::Node(_) => standbys == Standbys::All,
         };
         is_asked_for && network.mirrors > 0
     }

@@ -67,8 +67,8 @@ pub struct Network {
     pub wan_ms: [f64; 2],
     #[serde(default)]
     pub topology: Topology,
-    #[serde(default)]
-    pub standbys: Standbys,
+    /// A run has the default. `tallow up` has none unless it is asked, so that what is killed there stays down.
+    pub standbys: Option<Standbys>,
     /// How many machines the processes are grouped into, on one host or in the simulator.
     pub machines: Option<usize>,
 }
@@ -77,8 +77,8 @@ pub struct Network {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Standbys {
-    #[default]
     None,
+    #[default]
     Hubs,
     All,
 }

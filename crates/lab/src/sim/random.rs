@@ -78,6 +78,9 @@ impl Draw {
         // A fifth have standbys. They draw nothing more from the dice, so the other runs stay as they are.
         if seed % 5 == 2 && mirrors > 0 {
             scenario = with_standbys(&scenario, &mut Dice(ChaCha8Rng::seed_from_u64(!seed)), seconds, storm);
+        } else if seed % 5 != 4 {
+            // Another fifth keep the default, and have them for their hubs.
+            scenario = scenario.replace("[network]", "[network]\nstandbys = \"none\"");
         }
         let mut hardware = Hardware {
             delay: dice.micros(&[50, 200, 2_000, 10_000]),
