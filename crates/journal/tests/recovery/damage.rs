@@ -191,3 +191,19 @@ fn a_mirror_whose_writes_hang_is_shown_as_behind_until_they_end() {
         assert_eq!(caught_up(&world), [true, true]);
     }
 }
+
+/// With no new history, only the log can show it.
+#[test]
+fn a_mirror_whose_log_alone_hangs_is_shown_as_behind() {
+    for eager in POLICIES {
+        let mut world = busy(2, eager);
+        world.load = 0.0;
+        world.run(30 * SECOND);
+        world.mirrors[1].disk_stuck_until = FOR_EVER;
+        for _ in 0..6 {
+            world.hosts[0].with(world.now, |process, io| process.call(io, |chain, cx| chain.note(cx)));
+            world.run(SECOND);
+        }
+        assert_eq!([0, 1].map(|mirror| world.status(0).mirrors[mirror].caught_up), [true, false]);
+    }
+}

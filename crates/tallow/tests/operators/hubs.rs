@@ -9,7 +9,7 @@ use tallow_money::Total;
 use tallow_server::config::{random_bytes, read_key, write_key};
 use tallow_wire::SecretKey;
 
-use crate::world::{World, eventually};
+use crate::world::{World, eventually, four_free_ports};
 
 /// All that has come into the hub and not left it.
 fn booked(world: &World) -> Total {
@@ -138,4 +138,45 @@ fn p7_a_hub_whose_every_copy_went_back_is_shown_as_down() {
     assert_ne!(deposit["state"], "credited");
     eventually("the node says so", || world.log("alice").contains("the hub has gone back"));
     assert_eq!(world.json("alice", "tallow status")["hub_accounts"][0]["hub_up"], false);
+}
+
+#[test]
+fn a_lane_is_not_funded_between_peers_whose_hubs_only_share_a_name() {
+    let mut world = World::after_the_guide();
+    for (hub, operator) in [("east", "alice"), ("west", "bob")] {
+        let init = format!(
+            "tallow init-hub york --asset USD:2 --no-mirrors --address 127.0.0.1:{}",
+            four_free_ports()
+        );
+        world.run_and_note(hub, &init);
+        world.start(hub, "tallow hub");
+        world.run(operator, &format!("tallow join ${}_INVITE", hub.to_uppercase()));
+        world.run(hub, &format!("tallow ledger deposit ${}_INVITE 5000 USD", operator.to_uppercase()));
+    }
+    world.run("east", "tallow ledger deposit $BOB_INVITE 0 USD");
+    world.run("alice", "tallow peer limits bob USD@york --hold 1000");
+    world.run("bob", "tallow peer limits alice USD@york --hold 1000");
+    // A top-up that is due leaves before a later payout does.
+    world.run("east", "tallow ledger deposit $ALICE_INVITE 1 USD --customer main");
+    eventually("it is credited", || world.run("alice", "tallow balance").contains("USD@york"));
+    world.run("alice", "tallow payout $BOB_KEY 1 USD@york");
+    assert_eq!(world.json("east", "tallow ledger holds"), Value::Array(Vec::new()));
+}
+
+#[test]
+fn a_hub_that_is_lost_for_good_is_retired_and_the_node_starts_without_it() {
+    let mut world = World::after_the_guide();
+    assert!(world.fail("alice", "tallow retire-hub nairobi", 3).contains("is up"));
+    world.kill_all("hub");
+    eventually("Alice sees it", || {
+        world.json("alice", "tallow status")["hub_accounts"][0]["hub_up"] == false
+    });
+    world.run("alice", "tallow account remove main");
+    world.run("alice", "tallow retire-hub nairobi");
+
+    world.stop_node("alice", Signal::KILL);
+    world.start("alice", "tallow node");
+    let status = world.json("alice", "tallow status");
+    assert_eq!([&status["hub_accounts"], &status["problems"]], [&Value::Array(Vec::new()); 2]);
+    assert_eq!(world.json("alice", "tallow books")[0]["owed_to_customers"], "4972.50");
 }
