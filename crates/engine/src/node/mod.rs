@@ -317,6 +317,7 @@ impl Machine for Node {
     fn start(&mut self, cx: &mut Context<'_>) {
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
+        self.payments.fees.start(cx.now);
         self.funding.start(cx, self.key);
         self.accounts.start(&self.settings.accounts);
         self.gate.pass(Output::Tokens(self.tokens.clone()));

@@ -94,7 +94,6 @@ impl LowestFees {
         self.replayed.push(fee);
     }
 
-    #[expect(dead_code, reason = "the node has yet to call it at its start")]
     pub fn start(&mut self, now: Now) {
         for LowFee { from, to, to_method, fee, largest_bundle, until } in std::mem::take(&mut self.replayed) {
             // The clock may have been set back.

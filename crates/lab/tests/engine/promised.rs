@@ -52,6 +52,29 @@ fn fees_count_against_the_slippage_for_a_minute_after_a_quote_or_a_delivery() {
 }
 
 #[test]
+fn fees_still_count_against_the_slippage_after_the_senders_restart() {
+    for (delivered_before, restarts) in [(false, 1), (true, 1), (false, 2)] {
+        let mut rig = cheap_and_dear().start(2);
+        let order = rig.order(3, units(300));
+        if delivered_before {
+            rig.pay(0, 3, units(1));
+        } else {
+            quote(&mut rig, &order).unwrap();
+        }
+        rig.kill(Process::Node(1), Disk::Kept);
+        for _ in 0..restarts {
+            rig.kill(Process::Node(0), Disk::UnsyncedLost);
+            rig.heal(Process::Node(0));
+            rig.run(SECOND * 10);
+        }
+        let refused = pay(&mut rig, 0, order);
+        assert_eq!((refused.state, refused.delivered), (PaymentState::Failed, Total::ZERO));
+        rig.run(SECOND * 70);
+        assert_eq!(rig.pay(0, 3, units(300)).delivered, Total::whole(276));
+    }
+}
+
+#[test]
 fn a_quote_is_refused_if_its_payment_cannot_go() {
     let mut over_its_hold = Rig::line(3);
     limits(&mut over_its_hold, 0, 1).hold = Total::whole(200);
