@@ -43,12 +43,34 @@ impl Tokens {
     }
 
     pub(crate) fn check_room(&self, name: Name) -> Result<(), String> {
-        let is_full = self.0.len() >= MAX_TOKENS && !self.0.contains_key(&name);
+        if self.0.contains_key(&name) {
+            return Ok(());
+        }
+        // Revoking one would leave the other working.
+        if let Some(twin) = self.0.keys().find(|known| known.as_str().eq_ignore_ascii_case(name.as_str())) {
+            return Err(format!("token {name} would be taken for {twin}: choose another name"));
+        }
+        let is_full = self.0.len() >= MAX_TOKENS;
         if is_full { Err(format!("a node has at most {MAX_TOKENS} named tokens")) } else { Ok(()) }
     }
 
     pub(crate) fn replay(&mut self, name: Name, token: Option<NamedToken>) {
         self.0.remove(&name);
         self.0.extend(token.map(|token| (name, token)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_differs_only_in_case_is_refused() {
+        let (mut tokens, [known, twin]) =
+            (Tokens::default(), ["ops", "Ops"].map(|name| name.parse().unwrap()));
+        tokens.replay(known, Some(NamedToken { hash: TokenHash::of("secret"), read_only: false }));
+        assert!(
+            tokens.check_room(known).is_ok() && tokens.check_room(twin).unwrap_err().contains("taken for")
+        );
     }
 }
