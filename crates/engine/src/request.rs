@@ -290,7 +290,7 @@ impl Order {
         if let Minimum::Exact(amount) = self.minimum { Some(amount) } else { None }
     }
 
-    pub(crate) fn check(&self) -> Result<(), Refusal> {
+    pub fn check(&self) -> Result<(), Refusal> {
         check_key(&self.key)?;
         let cause = if self.amount == Total::ZERO || self.packet == Some(Amount::ZERO) {
             "the amount and the packet size must be above zero".into()
@@ -305,16 +305,19 @@ impl Order {
             format!("the receiver's name is over {} bytes", address::MAX_LENGTH)
         } else if self.minimum == Minimum::Exact(Total::ZERO) {
             "the amount to deliver must be above zero".into()
-        } else if self.exact().is_some() && (self.mode != Mode::Whole || self.to.address().is_none()) {
-            "only a whole payment to a Tallow address can deliver an exact amount".into()
+        } else if self.exact().is_some() && self.mode != Mode::Whole && self.to.address().is_some() {
+            "a payment to a Tallow address can deliver an exact amount only whole".into()
+        } else if self.invoice.is_some() && self.to.address().is_none() {
+            "an invoice outside Tallow is paid by its URL, and not by an id".into()
         } else if self.invoice.is_some() && self.exact().is_none() {
             "a payment for an invoice must say how much to deliver".into()
         } else if self.to.address().is_none() && self.refundable {
             "a receiver outside Tallow takes no return address".into()
         } else if self.to.address().is_none() && self.mode == Mode::Whole {
             "a receiver outside Tallow cannot take a payment whole: use the mode auto".into()
-        } else if self.to.address().is_none() && !self.memo.is_empty() {
-            "a receiver outside Tallow takes no memo".into()
+        } else if !self.memo.is_empty() && matches!(&self.to, Payee::Outside(name) if address::is_valid(name))
+        {
+            "outside Tallow, only a wallet address takes a memo".into()
         } else if self.memo.len() > LONGEST_MEMO {
             format!("the memo is over {LONGEST_MEMO} bytes")
         } else if !(1..=LONGEST_TIMEOUT_S).contains(&self.timeout_s) {

@@ -1,7 +1,7 @@
 //! A request to be paid one amount, once.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::Total;
+use tallow_money::{Name, Total};
 use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
@@ -14,14 +14,45 @@ pub struct Invoice {
     pub key: String,
     /// The account that is to be paid, and the method.
     pub address: Address,
-    pub amount: Total,
+    /// Only an Open Payments client can open one without an amount, which takes any.
+    pub amount: Option<Total>,
+    /// What has arrived. Over STREAM it comes in parts.
+    pub received: Total,
     /// For the account's own records. The payer does not see it.
     pub reference: String,
     pub at: WallTime,
     pub expires_at: WallTime,
     pub state: InvoiceState,
-    /// The payment that paid it.
+    /// The payment that paid it, or the latest part of it.
     pub payment: Option<Id>,
+    /// Set if it is not the account's own invoice. Its key and reference are then empty.
+    pub opened_by: Option<Box<Opener>>,
+}
+
+/// The Open Payments client that opened an invoice. It can be anyone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Opener {
+    /// Stands for the key that signed its request.
+    pub client: Id,
+    /// A JSON object as text, or nothing. It is the client's own word.
+    pub metadata: String,
+}
+
+/// What a stranger may ask. `name` is an invoice's id, or the whole invoice under a seal.
+#[derive(Clone, Debug)]
+pub enum Incoming {
+    /// Stores one whose sealed name would be too long.
+    Keep(Box<Invoice>),
+    Read {
+        account: Name,
+        name: String,
+    },
+    /// The client that opened it ends it with what has arrived.
+    Complete {
+        account: Name,
+        name: String,
+        client: Id,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +61,8 @@ pub enum InvoiceState {
     Open,
     Paid,
     Expired,
+    /// The client that opened it has ended it short of its amount.
+    Closed,
 }
 
 /// Why a receiver will not take a payment for an invoice.
@@ -41,7 +74,44 @@ pub(crate) enum Unpayable {
     OtherAmount,
 }
 
+impl Opener {
+    /// From the start of a hash of the client's key. It is short, since each sealed name holds it.
+    pub fn client_id(hash: [u8; 12]) -> Id {
+        Id { bytes: std::array::from_fn(|index| hash.get(index).copied().unwrap_or(0)) }
+    }
+}
+
 impl Invoice {
+    /// It gets its id when it is sealed.
+    pub fn of_stranger(
+        address: Address,
+        amount: Option<Total>,
+        (at, expires_at): (WallTime, WallTime),
+        opener: Opener,
+    ) -> Self {
+        let (id, state) = (Id { bytes: [0; 16] }, InvoiceState::Open);
+        let (key, reference, received, payment) = Default::default();
+        let opened_by = Some(Box::new(opener));
+        Self { id, key, address, amount, received, reference, at, expires_at, state, payment, opened_by }
+    }
+
+    pub fn was_opened_by(&self, client: Id) -> bool {
+        self.opened_by.as_ref().is_some_and(|opener| opener.client == client)
+    }
+
+    /// What is left to pay, if it has an amount.
+    pub fn due(&self) -> Option<Total> {
+        self.amount.map(|amount| amount.saturating_sub(self.received))
+    }
+
+    pub(crate) fn check_open(&self) -> Result<(), Unpayable> {
+        match self.state {
+            InvoiceState::Open => Ok(()),
+            InvoiceState::Paid => Err(Unpayable::Paid),
+            InvoiceState::Expired | InvoiceState::Closed => Err(Unpayable::Expired),
+        }
+    }
+
     /// Nothing is written when an invoice expires, so whoever reads one must ask this.
     pub fn expire_by(&mut self, now: WallTime) {
         if self.state == InvoiceState::Open && now >= self.expires_at {
@@ -56,7 +126,7 @@ impl Unpayable {
             Self::Unknown => "this address has no such invoice",
             Self::Paid => "the invoice has already been paid",
             Self::Expired => "the invoice has expired: ask for a new one",
-            Self::OtherAmount => "the invoice is for another amount",
+            Self::OtherAmount => "the invoice is for another amount, or a part of it has been paid",
         }
     }
 }

@@ -43,7 +43,7 @@ use utoipa::ToSchema;
 pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
 pub(crate) use self::invoice::Unpayable;
-pub use self::invoice::{Invoice, InvoiceState};
+pub use self::invoice::{Incoming, Invoice, InvoiceState, Opener};
 pub(crate) use self::policy::Policy;
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
@@ -115,6 +115,8 @@ pub enum Request {
         account: Name,
         id: Id,
     },
+    /// Answers [`crate::Reply::Invoice`].
+    Incoming(Incoming),
     Receipt {
         account: Name,
         id: Id,
@@ -154,6 +156,13 @@ impl Request {
     }
 
     pub fn only_reads(&self) -> bool {
-        matches!(self, Self::Books | Self::Quote { .. } | Self::Invoice { .. } | Self::Receipt { .. })
+        matches!(
+            self,
+            Self::Books
+                | Self::Incoming(Incoming::Read { .. })
+                | Self::Quote { .. }
+                | Self::Invoice { .. }
+                | Self::Receipt { .. }
+        )
     }
 }

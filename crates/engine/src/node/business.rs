@@ -52,8 +52,20 @@ impl Node {
                 let (id, at) = (self.payments.seals.invoice_id(account, &key), cx.now.wall);
                 let address = Address { node: self.id, method, account };
                 let (expires_at, state) = (at + Duration::from_secs(expires_in_s.into()), InvoiceState::Open);
-                let invoice =
-                    Invoice { id, key, address, amount, reference, at, expires_at, state, payment: None };
+                let (amount, received, payment, opened_by) = (Some(amount), Total::ZERO, None, None);
+                let invoice = Invoice {
+                    id,
+                    key,
+                    address,
+                    amount,
+                    received,
+                    reference,
+                    at,
+                    expires_at,
+                    state,
+                    payment,
+                    opened_by,
+                };
                 invoice.open(cx).map(Reply::Invoice)
             }
             Request::Invoice { account, id } => {
@@ -61,6 +73,7 @@ impl Node {
                     Refusal::NotFound(format!("account {account} has no invoice with the id {id}"))
                 })
             }
+            Request::Incoming(request) => self.payments.on_incoming(cx, self.id, request).map(Reply::Invoice),
             Request::Receipt { account, id } => {
                 Receipt::find(cx, account, id).map(|it| Reply::Receipt(it.into()))
             }

@@ -17,11 +17,15 @@ use crate::allowance::Allowance;
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::host::Host;
+use crate::request::Refusal;
 use crate::store::Record;
 use crate::switch::Passage;
 use crate::upstream::Upstream;
 
 const FREE: Budget = Budget::new(1, 10_000);
+/// Of invoices that strangers have stored: one a minute is free, 100 at once, and one more for each that is paid.
+const FREE_INVOICES: Budget = Budget::new(1, 100 * INVOICE_COST);
+const INVOICE_COST: u32 = 60;
 const MAX_EARNED: u32 = 100_000;
 const DUST_PER_HOLD: u128 = 1_000_000;
 /// How long a payment's date stays open, so that few senders need a new one.
@@ -30,6 +34,7 @@ const GRACE: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub(crate) struct Dust {
     allowance: Allowance,
+    invoices: Allowance,
     /// No bundle with this date or an earlier one can begin a receipt.
     pub closed_until: WallTime,
     /// When that last moved, or was first asked to.
@@ -38,7 +43,19 @@ pub(crate) struct Dust {
 
 impl Dust {
     pub fn new() -> Self {
-        Self { allowance: Allowance::new(FREE, 1, MAX_EARNED), closed_until: WallTime(0), moved_at: None }
+        let [allowance, invoices] = [FREE, FREE_INVOICES].map(|free| Allowance::new(free, 1, MAX_EARNED));
+        Self { allowance, invoices, closed_until: WallTime(0), moved_at: None }
+    }
+
+    pub(super) fn afford_invoice(&mut self, now: Time) -> Result<(), Refusal> {
+        let refusal =
+            Refusal::Busy("too many unpaid incoming payments have long metadata: send less, or wait");
+        self.invoices.take_many(now, INVOICE_COST).then_some(()).ok_or(refusal)
+    }
+
+    /// A stranger's invoice has had its first money.
+    pub(super) fn earn_invoice(&mut self) {
+        self.invoices.earn(INVOICE_COST);
     }
 
     /// The date to use instead, if this one is closed.

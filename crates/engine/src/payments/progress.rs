@@ -78,8 +78,7 @@ impl Progress {
     }
 
     pub(super) fn remaining(&self) -> Total {
-        let has_arrived = self.payment.order.exact().is_some() && self.payment.sent > Total::ZERO;
-        if has_arrived { Total::ZERO } else { self.principal().saturating_sub(self.payment.sent) }
+        self.expected_cost().saturating_sub(self.payment.sent)
     }
 
     /// What the receiver may have taken beyond what the account has paid.
@@ -100,7 +99,7 @@ impl Progress {
     /// The share of the minimum that falls to this much of the amount.
     pub(super) fn least(&self, of: Total, round: Round) -> Total {
         let share = || self.payment.minimum.unwrap_or_default().share(of, self.principal(), round);
-        self.payment.order.exact().unwrap_or_else(share)
+        self.exact_at_once().unwrap_or_else(share)
     }
 
     /// The least that the next bundles must deliver, and for how much. An `auto` payment may use what earlier ones
@@ -136,7 +135,7 @@ impl Progress {
             self.payment.minimum = Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down));
         }
         let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.principal()));
-        let exact = self.payment.order.exact();
+        let exact = self.exact_at_once();
         let share = |round| exact.unwrap_or_else(|| floor.share(plan.value.total(), of, round));
         let stripe = is_stripe.then(|| Stripe {
             index: self.attempts.len() as u8,

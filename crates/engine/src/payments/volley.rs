@@ -115,8 +115,7 @@ impl Payments {
         let taken_lanes = self.taken_lanes(sending);
         let (shipment, unsent) =
             (sending.shipment(cx.now.time, lowest_fee, &taken_lanes), sending.progress.unsent());
-        if let Some(wanted) = sending.progress.payment.order.exact().filter(|_| shipment.value > Total::ZERO)
-        {
+        if let Some(wanted) = sending.progress.exact_at_once().filter(|_| shipment.value > Total::ZERO) {
             return host.plan_exact(cx, &shipment, wanted);
         }
         let plan = host.plan(cx, &shipment)?;

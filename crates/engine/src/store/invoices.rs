@@ -29,7 +29,7 @@ impl Invoice {
                 == (self.address, self.amount, &self.reference, lifetime(&self));
             return if is_same { Ok(first) } else { Err(Refusal::KeyReused(self.key)) };
         }
-        let cause = if self.amount == Total::ZERO {
+        let cause = if self.amount == Some(Total::ZERO) {
             "the amount must be above zero".into()
         } else if self.reference.len() > LONGEST_MEMO {
             format!("the reference is over {LONGEST_MEMO} bytes")
@@ -51,20 +51,39 @@ impl Invoice {
     ) -> Result<Box<Self>, Unpayable> {
         let invoice =
             Self::find(cx, to.account, id).filter(|it| it.address == *to).ok_or(Unpayable::Unknown)?;
-        match invoice.state {
-            InvoiceState::Paid => Err(Unpayable::Paid),
-            InvoiceState::Expired => Err(Unpayable::Expired),
-            InvoiceState::Open if amount != Some(invoice.amount) => Err(Unpayable::OtherAmount),
-            InvoiceState::Open => Ok(invoice),
-        }
+        invoice.check_open()?;
+        if amount.is_some() && amount == invoice.due() { Ok(invoice) } else { Err(Unpayable::OtherAmount) }
+    }
+
+    pub(crate) fn mark_paid(mut self, cx: &mut Context<'_>, payment: Id) {
+        self.receive(cx, payment, self.due().unwrap_or_default());
     }
 
     /// In the round that credits the account, so that both commit or neither.
-    pub(crate) fn mark_paid(self, cx: &mut Context<'_>, payment: Id) {
-        Self { state: InvoiceState::Paid, payment: Some(payment), ..self }.archive(cx);
+    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, payment: Id, amount: Total) {
+        (self.received, self.payment) = ((self.received + amount).min(Total::MAX), Some(payment));
+        if self.due() == Some(Total::ZERO) {
+            self.state = InvoiceState::Paid;
+        }
+        self.archive(cx);
     }
 
-    fn archive(&self, cx: &mut Context<'_>) {
+    /// Only money that has arrived buys the row that this writes.
+    pub(crate) fn complete(mut self: Box<Self>, cx: &mut Context<'_>) -> Result<Box<Self>, Refusal> {
+        let cause = match self.state {
+            InvoiceState::Paid | InvoiceState::Closed => return Ok(self),
+            InvoiceState::Open if self.received > Total::ZERO => {
+                self.state = if self.amount.is_none() { InvoiceState::Paid } else { InvoiceState::Closed };
+                self.archive(cx);
+                return Ok(self);
+            }
+            InvoiceState::Open => "nothing has arrived: the incoming payment ends when it expires",
+            _ => "the incoming payment has already ended",
+        };
+        Err(Refusal::Invalid(cause.into()))
+    }
+
+    pub(crate) fn archive(&self, cx: &mut Context<'_>) {
         Activity::Invoice(Box::new(self.clone())).archive(cx, key_of(self.address.account, self.id));
     }
 }

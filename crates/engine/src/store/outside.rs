@@ -1,6 +1,6 @@
 //! What is journalled of an outside receiver.
 
-use tallow_money::Method;
+use tallow_money::{Method, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use crate::payee::StreamDetails;
@@ -23,6 +23,8 @@ pub(crate) struct Outside {
     pub is_shared: bool,
     /// The packet in doubt was rejected by a peer, so neither this node nor the mesh has paid for it.
     pub is_unpaid: bool,
+    /// What will have been sent when an exact amount has arrived, at the rate that the receiver last showed.
+    pub cost: Option<Total>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -80,6 +80,8 @@ impl Activity {
             Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) => {
                 (credit.account.as_str(), credit.at)
             }
+            // No stranger can put anything before an account's owner without paying.
+            Self::Invoice(it) if it.opened_by.is_some() && it.received == Total::ZERO => ("", it.at),
             Self::Invoice(invoice) => (invoice.address.account.as_str(), invoice.at),
             Self::Action(action) => (Action::OWNER, action.at),
             Self::Payout(payout) => (payout.account.as_str(), payout.at),

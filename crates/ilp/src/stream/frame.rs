@@ -10,6 +10,7 @@ impl ErrorCode {
     pub const NO_ERROR: Self = Self(0x01);
     pub const FLOW_CONTROL_ERROR: Self = Self(0x04);
     pub const PROTOCOL_VIOLATION: Self = Self(0x08);
+    pub const APPLICATION_ERROR: Self = Self(0x09);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

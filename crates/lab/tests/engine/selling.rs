@@ -58,7 +58,7 @@ fn look_up(rig: &mut Rig, node: usize, id: Id) -> Invoice {
 fn order_for(rig: &mut Rig, invoice: &Invoice, most: u32) -> Order {
     Order {
         to: invoice.address.into(),
-        minimum: Minimum::Exact(invoice.amount),
+        minimum: Minimum::Exact(invoice.amount.unwrap()),
         invoice: Some(invoice.id),
         refundable: true,
         ..rig.order(0, units(most))
@@ -95,7 +95,7 @@ fn an_invoice_is_paid_once_and_its_fee_taken_once_whoever_crashes() {
             crash(&mut rig, victim, moment);
 
             let payment = pay(&mut rig, 0, order);
-            assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, invoice.amount));
+            assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, invoice.amount.unwrap()));
             // 20 and the relay's 0.01%, then 2 and 1% of the whole.
             assert!(total("22.224242") < payment.sent && payment.sent < total("22.224243"), "{payment:?}");
             let invoice = look_up(&mut rig, 2, invoice.id);
@@ -154,7 +154,7 @@ fn an_invoice_takes_only_its_amount_and_only_once_and_in_time() {
     let invoice = open_invoice(&mut rig, 2, "a", Rig::method(), Total::whole(20));
     let late = open_invoice(&mut rig, 2, "b", Rig::method(), Total::whole(20));
     for amount in ["20.000000001", "19.99"] {
-        let order = order_for(&mut rig, &Invoice { amount: total(amount), ..invoice.clone() }, 50);
+        let order = order_for(&mut rig, &Invoice { amount: Some(total(amount)), ..invoice.clone() }, 50);
         assert_failed(&pay(&mut rig, 0, order), "another amount");
     }
     let order = order_for(&mut rig, &Invoice { address: Rig::address(1), ..invoice.clone() }, 50);

@@ -57,7 +57,9 @@ pub enum Body {
     CreditReversed(Credit),
     Fee(Credit),
     InvoiceCreated(Box<Invoice>),
+    InvoicePartlyPaid(Box<Invoice>),
     InvoicePaid(Box<Invoice>),
+    InvoiceClosed(Box<Invoice>),
     Payout(Payout),
     #[serde(untagged)]
     Notice(tallow_engine::Event),
@@ -184,6 +186,10 @@ impl Event {
             Activity::Fee(credit) => Body::Fee(credit),
             Activity::Action(_) => return Err(io::Error::other("an action is no event")),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Paid => Body::InvoicePaid(invoice),
+            Activity::Invoice(invoice) if invoice.state == InvoiceState::Closed => {
+                Body::InvoiceClosed(invoice)
+            }
+            Activity::Invoice(invoice) if invoice.payment.is_some() => Body::InvoicePartlyPaid(invoice),
             Activity::Invoice(invoice) => Body::InvoiceCreated(invoice),
             Activity::Payout(payout) => Body::Payout(payout),
         };

@@ -4,7 +4,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tallow_engine::{Change, Request};
+use tallow_engine::{Change, Request, business};
 use tallow_money::Name;
 
 /// For all parties together. One holds no more than it leaves free.
@@ -21,6 +21,8 @@ pub enum Party {
     Account(Name),
     /// Connectors change routes in bulk.
     Routes,
+    /// All who ask about incoming payments.
+    Strangers,
 }
 
 pub trait FromParty {
@@ -42,6 +44,7 @@ impl FromParty for Request {
             | Self::Payout { account, .. }
             | Self::Send { account, .. }
             | Self::Account(account) => Party::Account(account),
+            Self::Business(business::Request::Incoming(_)) => Party::Strangers,
             Self::Business(ref request) => request.customer().map_or(Party::Operator, Party::Account),
             Self::Change(Change::Route(..)) => Party::Routes,
             _ => Party::Operator,

@@ -176,7 +176,7 @@ pub fn cells(activity: &Activity) -> [String; 10] {
                 Total::ZERO,
                 method,
                 "",
-                it.amount,
+                it.amount.unwrap_or(it.received),
                 method,
                 it.id,
                 it.reference

@@ -51,7 +51,8 @@ impl InvoiceAction {
             columns([
                 row!["Invoice", invoice.id],
                 row!["Address", invoice.address],
-                row!["Amount", format!("{} {}", invoice.amount, invoice.address.method)],
+                row!["Amount", format!("{} {}", or_dash(invoice.amount), invoice.address.method)],
+                row!["Received", invoice.received],
                 row!["Reference", invoice.reference],
                 row!["Expires", timestamp(invoice.expires_at)],
                 row!["State", format!("{:?}", invoice.state).to_lowercase()],

@@ -4,6 +4,8 @@
 //! if its Fulfill comes back, or if the receiver's total shows that it arrived.
 
 mod doubt;
+mod exact;
+mod incoming;
 mod packets;
 mod receiver;
 mod sender;

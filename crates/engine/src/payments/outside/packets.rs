@@ -49,9 +49,11 @@ impl Outside {
                 vec![Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() }]
             }
         };
-        let least =
-            if attempt.value > Amount::ZERO { progress.least_to_reach(attempt.end()) } else { Total::ZERO };
-        let amount = rescale(least, SCALE, self.scale.unwrap_or(SCALE), Round::Up).saturating_amount().0;
+        let Amount(amount) = match attempt.value {
+            Amount::ZERO => Amount::ZERO,
+            _ if progress.needs_rate() => Amount::MAX,
+            _ => self.in_own_units(progress.least_to_reach(attempt.end())),
+        };
         let packet = Packet { kind: Kind::Prepare, sequence: self.sequence(attempt), amount, frames };
         envelope.seal(self.nonce.map(u64::to_le_bytes).as_ref().map_or(&[], |nonce| nonce), &packet)
     }
@@ -71,6 +73,11 @@ impl Outside {
         self.nonce.unwrap_or(0) % MAX_FIRST_SEQUENCE + u64::from(attempt.number) + 1
     }
 
+    /// Rounded up.
+    pub(super) fn in_own_units(&self, amount: Total) -> Amount {
+        rescale(amount, SCALE, self.scale.unwrap_or(SCALE), Round::Up).saturating_amount()
+    }
+
     /// An amount in the receiver's units, in billionths of its asset.
     pub(super) fn in_billionths(&self, amount: u64) -> Total {
         rescale(Amount(amount).total(), self.scale.unwrap_or(SCALE), SCALE, Round::Down)
@@ -81,7 +88,7 @@ impl Progress {
     /// What must still arrive for `sent` to reach this. It is counted over the whole payment, so no packet fails
     /// for rounding alone.
     pub(super) fn least_to_reach(&self, sent: Total) -> Total {
-        self.least(sent, Round::Up).saturating_sub(self.payment.delivered)
+        self.least_delivered(sent).saturating_sub(self.payment.delivered)
     }
 
     /// For the bundle whose first part is `sealed`.

@@ -11,6 +11,7 @@ use tallow_wire::{SecretKey, hmac, sha256};
 
 use super::StreamDetails;
 use crate::address::{Address, INVITATION_MARK};
+use crate::business::{Id, Invoice, Unpayable};
 use crate::frame::{Bundle, Part, Rejection};
 use crate::history::{Activity, Receipt};
 use crate::payments::Payments;
@@ -37,7 +38,7 @@ impl Invitations {
         StreamDetails { secret: self.secret(&destination), destination }
     }
 
-    fn secret(&self, destination: &str) -> [u8; 32] {
+    pub(super) fn secret(&self, destination: &str) -> [u8; 32] {
         hmac(&self.0, destination.as_bytes())
     }
 }
@@ -68,21 +69,37 @@ impl Payments {
 
         let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
+        let mut invoice = self.invoice_of(cx, &to, bundle.destination);
+        let credit = match &invoice {
+            Some(invoice) => invoice.as_ref().ok().and_then(|it| it.credit_for(amount)),
+            None => Some(amount),
+        };
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
         let is_taken = sha256(&preimage) == condition
-            && amount.0 >= request.amount
+            && credit.is_some_and(|credit| credit.0 >= request.amount)
             && violation.is_none()
             && receipt.delivered + amount <= Total::MAX;
         let is_paid = is_taken && amount > Amount::ZERO;
+        let (arrived, amount) = (amount, credit.filter(|_| is_taken).unwrap_or(amount));
         if is_paid {
             self.check_ceiling(host, &to, amount)?;
             self.afford_receipt(cx, host, &passage, to.method)?;
             (receipt.delivered, receipt.packets) =
                 (receipt.delivered + amount, receipt.packets.saturating_add(1));
+            if let Some(Ok(invoice)) = &mut invoice {
+                if invoice.opened_by.is_some() && invoice.received == Total::ZERO {
+                    self.dust.earn_invoice();
+                }
+                invoice.receive(cx, Id { bytes: key }, amount.total());
+                receipt.invoice = Some(invoice.id);
+            }
         }
         // Deployed senders close with a packet that nothing fulfils.
         receipt.closed = (closes(&request) || violation.is_some()) && receipt.delivered > Total::ZERO;
-        let frames = reply_frames(&request, &receipt).chain(violation).collect();
+        let room =
+            invoice.as_ref().map_or(Amount::MAX, |it| it.as_ref().map_or(Amount::ZERO, |it| it.room()));
+        let ending = violation.or_else(|| end_of_invoice(invoice?, &receipt));
+        let frames = reply_frames(&request, &receipt, room).chain(ending).collect();
         let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };
         let reply =
             envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames });
@@ -92,7 +109,8 @@ impl Payments {
         }
 
         if is_taken {
-            return Ok(Reception::Taken { preimages: vec![preimage], data: reply, surplus: Amount::ZERO });
+            let surplus = arrived.saturating_sub(amount);
+            return Ok(Reception::Taken { preimages: vec![preimage], data: reply, surplus });
         }
         let reject = Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
         if is_news { Ok(Reception::Declined(reject)) } else { Err(reject.into()) }
@@ -142,8 +160,15 @@ fn violation(request: &Packet) -> Option<Frame> {
     Some(Frame::ConnectionClose { code, message: message.into() })
 }
 
+/// Tells a sender why an invoice takes nothing. One that has helped to pay it is not told, or it would report a failure.
+fn end_of_invoice(invoice: Result<Box<Invoice>, Unpayable>, receipt: &Receipt) -> Option<Frame> {
+    let why = invoice.and_then(|it| it.check_open()).err()?;
+    (why != Unpayable::Paid || receipt.delivered == Total::ZERO)
+        .then(|| Frame::ConnectionClose { code: ErrorCode::APPLICATION_ERROR, message: why.cause().into() })
+}
+
 /// The total is always given, so a sender that has lost an answer can learn what arrived.
-fn reply_frames(request: &Packet, receipt: &Receipt) -> impl Iterator<Item = Frame> + use<> {
+fn reply_frames(request: &Packet, receipt: &Receipt, room: Amount) -> impl Iterator<Item = Frame> + use<> {
     let greets =
         |frame| matches!(frame, &Frame::ConnectionNewAddress { .. } | &Frame::ConnectionAssetDetails { .. });
     let greeting = (receipt.packets <= 1 || request.frames.iter().any(greets)).then(|| {
@@ -156,7 +181,7 @@ fn reply_frames(request: &Packet, receipt: &Receipt) -> impl Iterator<Item = Fra
     let total_received = receipt.delivered.saturating_amount().0;
     greeting.into_iter().flatten().chain([Frame::StreamMaxMoney {
         stream: 1,
-        receive_max: u64::MAX,
+        receive_max: total_received.saturating_add(room.0),
         total_received,
     }])
 }

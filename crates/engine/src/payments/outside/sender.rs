@@ -52,6 +52,7 @@ impl Payments {
             total: None,
             is_shared: false,
             is_unpaid: false,
+            cost: None,
         })))
     }
 
@@ -151,6 +152,7 @@ impl Sending {
             && !self.is_ended_by(now, reply)
         {
             self.fit_window(attempt, reply);
+            self.progress.learn_rate(attempt, reply);
         }
     }
 
@@ -182,9 +184,24 @@ impl Sending {
         if self.is_ended_by(now, reply) {
             return;
         }
-        if self.outside().in_billionths(reply.amount) < self.progress.least_to_reach(attempt.end()) {
+        let arrived = self.outside().in_billionths(reply.amount);
+        let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
+        let keeps_rate =
+            self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
+        if keeps_rate {
+            self.progress.learn_rate(attempt, reply);
+        }
+        if arrived < least {
             let cause = "less than the minimum reached the receiver";
-            return self.fail(now, plan, Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause);
+            return self.fail(
+                now,
+                plan.filter(|_| !keeps_rate),
+                Code::F04_INSUFFICIENT_DESTINATION_AMOUNT,
+                cause,
+            );
+        }
+        if is_probe {
+            return;
         }
         self.fit_window(attempt, reply);
         self.fail(now, None, Code::F07_CANNOT_RECEIVE, "the receiver takes no more");

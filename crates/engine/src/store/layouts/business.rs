@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::address::Address;
-use crate::business::{Action, FeeSchedule, Id, Invoice, InvoiceState, QuoteId, Tariff};
+use crate::business::{Action, FeeSchedule, Id, Invoice, InvoiceState, Opener, QuoteId, Tariff};
 
 layout!(
     struct Policy {
@@ -41,15 +41,23 @@ layout!(
         id: Id,
         key: String,
         address: Address,
-        amount: Total,
+        amount: Option<Total>,
+        received: Total,
         reference: String,
         at: WallTime,
         expires_at: WallTime,
         state: InvoiceState,
         payment: Option<Id>,
+        opened_by: Option<Box<Opener>>,
     }
 );
-layout!(enum InvoiceState { 0 => Open, 1 => Paid, 2 => Expired });
+layout!(
+    struct Opener {
+        client: Id,
+        metadata: String,
+    }
+);
+layout!(enum InvoiceState { 0 => Open, 1 => Paid, 2 => Expired, 4 => Closed });
 layout!(
     struct NamedToken {
         hash: TokenHash,

@@ -125,6 +125,8 @@ layout!(
         is_shared: bool,
         #[since(2, false)]
         is_unpaid: bool,
+        #[since(2, None)]
+        cost: Option<Total>,
     }
 );
 layout!(enum Stage {

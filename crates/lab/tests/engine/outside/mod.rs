@@ -1,6 +1,7 @@
 //! Plain STREAM, as outside senders and receivers speak it, through crashes and cheating hops.
 
 mod doubt;
+mod invoices;
 mod receiving;
 
 use std::time::Duration;

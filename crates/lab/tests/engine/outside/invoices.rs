@@ -1,0 +1,152 @@
+//! Invoices that are paid over STREAM, and exact amounts to outside receivers.
+
+use tallow_engine::business::{self, Incoming, Invoice, InvoiceState, Opener};
+use tallow_engine::{Payment, Refusal, Reply};
+use tallow_money::Total;
+use tallow_wire::WallTime;
+
+use super::*;
+
+const PAYEE: usize = 2;
+
+fn invitations() -> Invitations {
+    Invitations::new(&Rig::secret_key(Process::Node(PAYEE)))
+}
+
+fn client(number: u8) -> business::Id {
+    Opener::client_id([number; 12])
+}
+
+/// An invoice that client 1 has opened, and its sealed name.
+fn opened(amount: Option<u32>, nonce: u8) -> (Invoice, String) {
+    let opener = Opener { client: client(1), metadata: r#"{"description":"tea"}"#.into() };
+    let (amount, lifetime) = (amount.map(|it| units(it).total()), (WallTime(0), WallTime(u64::MAX >> 16)));
+    let mut invoice = Invoice::of_stranger(Rig::address(PAYEE), amount, lifetime, opener);
+    let name = invitations().seal(&mut invoice, [nonce; 12]).unwrap();
+    (invoice, name)
+}
+
+fn ask(rig: &mut Rig, request: Incoming) -> Result<Invoice, Refusal> {
+    let Reply::Invoice(invoice) = rig.ask(PAYEE, business::Request::Incoming(request).into())? else {
+        panic!()
+    };
+    Ok(*invoice)
+}
+
+fn read(rig: &mut Rig, name: &str) -> Result<Invoice, Refusal> {
+    ask(rig, Incoming::Read { account: customer(), name: name.into() })
+}
+
+/// At most `most` from node 0, in packets of 10 at most, on a connection of its own.
+fn begin(rig: &mut Rig, name: &str, key: u8, most: u32, minimum: Minimum) -> Ticket {
+    let to = Payee::Outside("https://wallet.example/incoming-payments/1".into());
+    let usual = Order::new(customer(), key.to_string(), Rig::method(), to, units(most));
+    let order = Order { mode: Mode::Auto, packet: Some(units(10)), minimum, ..usual };
+    let details = invitations().invite_to_invoice(&Rig::address(PAYEE), [key; 16], name).into();
+    rig.send(0, Request::PayOutside { order, details, wait: SECOND * 60 })
+}
+
+fn deliver(rig: &mut Rig, name: &str, key: u8, amount: u32) -> Payment {
+    let ticket = begin(rig, name, key, 200, exactly(amount));
+    rig.payment(ticket)
+}
+
+fn exactly(amount: u32) -> Minimum {
+    Minimum::Exact(units(amount).total())
+}
+
+#[test]
+fn an_invoice_gets_exactly_its_amount_whichever_node_crashes() {
+    for seed in 0..45 {
+        let (mut rig, (_, name)) = (Rig::line(3).start(seed), opened(Some(75), 1));
+        begin(&mut rig, &name, 1, 200, exactly(75));
+        rig.run(Duration::from_micros(1_000 + seed * 1_500));
+        rig.kill(Process::Node(seed as usize % 3), Disk::UnsyncedLost);
+        rig.heal(Process::Node(seed as usize % 3));
+        rig.run(SECOND);
+
+        let (payment, invoice) = (deliver(&mut rig, &name, 1, 75), read(&mut rig, &name).unwrap());
+        let amount = units(75).total();
+        assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, amount), "seed {seed}");
+        assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, amount), "seed {seed}");
+        assert!(payment.packets >= 8 && payment.sent < units(76).total(), "seed {seed}: {payment:?}");
+        let gains = (gain(&mut rig, 0), gain(&mut rig, PAYEE));
+        assert_eq!(gains, (-(payment.sent.0 as i128), amount.0 as i128), "seed {seed}");
+    }
+}
+
+#[test]
+fn payers_at_once_or_later_cannot_overpay_an_invoice() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(75), 1));
+    let tickets = [1, 2].map(|key| begin(&mut rig, &name, key, 100, exactly(75)));
+    let delivered: Total = tickets.map(|ticket| rig.payment(ticket).delivered).into_iter().sum();
+    assert_eq!(
+        (read(&mut rig, &name).unwrap().received, gain(&mut rig, PAYEE)),
+        (delivered, delivered.0 as i128)
+    );
+    assert!(units(70).total() < delivered && delivered <= units(75).total(), "{delivered}");
+
+    let (_, name) = opened(Some(5), 2);
+    assert_eq!(deliver(&mut rig, &name, 3, 5).state, PaymentState::Complete);
+    let late = deliver(&mut rig, &name, 4, 5);
+    assert_eq!((late.state, late.sent), (PaymentState::Failed, Total::ZERO));
+    assert!(late.failure.unwrap().message.contains("already been paid"));
+}
+
+#[test]
+fn a_sender_with_no_minimum_loses_at_most_a_tenth_of_the_invoice() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(2), 1));
+    let ticket = begin(&mut rig, &name, 1, 10, Minimum::Amount(Total::ZERO));
+    let payment = rig.payment(ticket);
+    assert!(
+        payment.delivered <= units(2).total() && payment.sent.0 <= payment.delivered.0 * 11 / 10,
+        "{payment:?}"
+    );
+}
+
+#[test]
+fn an_exact_amount_that_costs_more_than_the_most_sends_nothing() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(None, 1));
+    let ticket = begin(&mut rig, &name, 1, 74, exactly(75));
+    let payment = rig.payment(ticket);
+    assert_eq!((payment.state, code(&payment), gain(&mut rig, 0)), (PaymentState::Failed, "F04", 0));
+}
+
+#[test]
+fn only_its_opener_completes_an_invoice_and_only_once_money_has_come() {
+    let mut rig = Rig::line(3).start(1);
+    for (nonce, amount, state) in [(1, None, InvoiceState::Paid), (3, Some(75), InvoiceState::Closed)] {
+        let (_, name) = opened(amount, nonce);
+        let complete =
+            |by| Incoming::Complete { account: customer(), name: name.clone(), client: client(by) };
+        assert!(matches!(ask(&mut rig, complete(1)), Err(Refusal::Invalid(_))));
+        deliver(&mut rig, &name, nonce, 20);
+        assert!(matches!(ask(&mut rig, complete(2)), Err(Refusal::NotFound(_))));
+        let invoice = ask(&mut rig, complete(1)).unwrap();
+        assert_eq!((invoice.state, invoice.received), (state, units(20).total()));
+        assert_eq!(deliver(&mut rig, &name, nonce + 1, 20).state, PaymentState::Failed);
+    }
+}
+
+#[test]
+fn a_sealed_name_holds_its_invoice_for_one_account_and_cannot_be_edited() {
+    let (mut rig, (invoice, name)) = (Rig::line(3).start(1), opened(Some(75), 1));
+    assert_eq!(read(&mut rig, &name), Ok(invoice.clone()));
+    assert!(read(&mut rig, &invoice.id.to_string()).is_err(), "it was stored");
+    assert!(ask(&mut rig, Incoming::Read { account: "other".parse().unwrap(), name: name.clone() }).is_err());
+    for index in 0..name.len() {
+        let mut edited = name.clone();
+        edited.replace_range(index..=index, if &name[index..=index] == "A" { "B" } else { "A" });
+        assert!(read(&mut rig, &edited).is_err(), "{edited}");
+    }
+}
+
+#[test]
+fn strangers_store_only_so_many_invoices_that_nobody_pays() {
+    let mut rig = Rig::line(3).start(1);
+    let keep = |rig: &mut Rig, nonce| ask(rig, Incoming::Keep(opened(Some(1), nonce).0.into()));
+    assert_eq!((0..200).filter(|nonce| keep(&mut rig, *nonce).is_ok()).count(), 100);
+    deliver(&mut rig, &opened(Some(1), 0).0.id.to_string(), 1, 1);
+    assert!(keep(&mut rig, 200).is_ok());
+    assert!(matches!(keep(&mut rig, 201), Err(Refusal::Busy(_))));
+}
