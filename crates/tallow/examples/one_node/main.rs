@@ -1,7 +1,7 @@
-//! Finds what one node carries on one CPU, and how soon it answers after a crash. It needs Linux and `taskset`.
+//! Finds what one node carries on a few CPUs, and how soon it answers after a crash. It needs Linux and `taskset`.
 //!
-//! It starts a scenario's network with `tallow up`, gives the widest node a CPU to itself, and has all other nodes
-//! pay each other through it as fast as their payments end. A drill would put a witness on that CPU too.
+//! It starts a scenario's network with `tallow up`, gives one node CPUs to itself, and has it relay, send or receive
+//! payments as fast as they end. A drill would put a witness on those CPUs too.
 
 mod process;
 mod senders;
@@ -14,13 +14,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
 use tallow_engine::Status;
 use tallow_lab::mesh::Listing;
 use tallow_server::api::Client;
 use tokio::time::sleep;
 
 use process::{Cpus, Started, Usage, mib_in, pin};
-use senders::{Senders, Shape};
+use senders::{Role, Senders, Shape};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 const LINE_EVERY: Duration = Duration::from_secs(5);
@@ -32,6 +33,14 @@ const LONGEST_START: Duration = Duration::from_secs(60);
 struct Options {
     /// Such as scenarios/one-node.toml
     scenario: PathBuf,
+    #[arg(long, value_enum, default_value_t = Role::Relay)]
+    role: Role,
+    /// For the node
+    #[arg(long, default_value_t = 1)]
+    cpus: usize,
+    /// The program to measure, if not the one that was built with this
+    #[arg(long)]
+    tallow: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
     /// Measure for this long, after the last restart if there are any
@@ -42,12 +51,25 @@ struct Options {
     restart_after: Vec<u64>,
 }
 
+/// The part of a status that every release has.
+#[derive(Deserialize)]
+struct Counts {
+    traffic: Traffic,
+}
+
+#[derive(Deserialize)]
+struct Traffic {
+    packets_sent: u64,
+    packets_received: u64,
+}
+
 struct Subject {
     tallow: PathBuf,
     config: PathBuf,
     api: Client,
     pid: u32,
-    cpu: String,
+    cpus: String,
+    role: Role,
     /// Once it has been restarted, it is no longer the launcher's to stop.
     restarted: Option<Started>,
     /// Packets that it forwarded in earlier lives.
@@ -60,7 +82,9 @@ impl Subject {
     }
 
     async fn forwarded(&self) -> anyhow::Result<u64> {
-        Ok(self.earlier + self.status().await?.traffic.packets_sent)
+        let Counts { traffic } = self.api.get("/v1/status").await?;
+        Ok(self.earlier
+            + if self.role == Role::Receiver { traffic.packets_received } else { traffic.packets_sent })
     }
 
     /// Prints a line at each interval, until `is_over` says so of the packets forwarded.
@@ -77,9 +101,10 @@ impl Subject {
             }
             let (seconds, after) = (since.elapsed().as_secs_f64(), Usage::of(self.pid)?);
             println!(
-                "{:.0}/s, CPU {:.0}%, memory {:.0} MiB, disk {:.0} MiB, {}",
+                "{:.0}/s, CPU {:.0}%, {}, memory {:.0} MiB, disk {:.0} MiB, {}",
                 (last - first) as f64 / seconds,
                 100.0 * (after.cpu_s - before.cpu_s) / seconds,
+                after.describe_each(&before, last - first),
                 after.resident_mib,
                 mib_in(&self.config.with_file_name("data")),
                 senders.take_tally(),
@@ -93,7 +118,7 @@ impl Subject {
         // Its ports and its lock are free once it has gone.
         sleep(POLL).await;
         let (since, mut node) = (Instant::now(), Command::new("taskset"));
-        node.args(["-c", &self.cpu])
+        node.args(["-c", &self.cpus])
             .arg(&self.tallow)
             .args(["node", "--log=error", "--config"])
             .arg(&self.config);
@@ -135,19 +160,20 @@ async fn up(tallow: &Path, scenario: &Path, dir: &Path) -> anyhow::Result<(Start
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<()> {
-    let (options, cpus) = (Options::parse(), Cpus::divide()?);
+    let options = Options::parse();
+    let cpus = Cpus::divide(options.cpus)?;
     pin(std::process::id(), &cpus.others)?;
     let scratch = tempfile::tempdir_in(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()))?;
-    let tallow = std::env::current_exe()?.with_file_name("../tallow");
+    let tallow = options.tallow.unwrap_or(std::env::current_exe()?.with_file_name("../tallow"));
     let (_launcher, listing) = up(&tallow, &options.scenario, scratch.path()).await?;
 
-    let widest = &listing.nodes[0];
-    let (config, pid) = (widest.process.config.clone(), widest.process.pid.context("the node has stopped")?);
-    let api = Client::new(&widest.api, &widest.admin_token)?;
-    let mut node = Subject { tallow, config, api, pid, cpu: cpus.node, restarted: None, earlier: 0 };
-    pin(pid, &node.cpu)?;
+    let (role, listed) = (options.role, &listing.nodes[options.role.place(&listing)]);
+    let (config, pid) = (listed.process.config.clone(), listed.process.pid.context("the node has stopped")?);
+    let api = Client::new(&listed.api, &listed.admin_token)?;
+    let mut node = Subject { tallow, config, api, pid, cpus: cpus.node, role, restarted: None, earlier: 0 };
+    pin(pid, &node.cpus)?;
 
-    let senders = Senders::start(&listing, options.shape)?;
+    let senders = Senders::start(&listing, role, options.shape)?;
     for packets in options.restart_after {
         node.watch(&senders, |forwarded| forwarded >= packets).await?;
         node.restart().await?;

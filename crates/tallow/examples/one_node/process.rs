@@ -1,10 +1,11 @@
 //! What the system says of a process, and where it may run.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -30,16 +31,13 @@ pub struct Cpus {
 }
 
 impl Cpus {
-    /// The first is the node's. The second is left idle, since it may be the other half of that core.
-    pub fn divide() -> anyhow::Result<Self> {
+    /// The first `count` are the node's. If that is odd the next is left idle, since it may be the other half of a core.
+    pub fn divide(count: usize) -> anyhow::Result<Self> {
         let allowed = sched_getaffinity(None)?;
         let cpus = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).map(|cpu| cpu.to_string());
-        match &cpus.collect::<Vec<_>>()[..] {
-            [node, _idle, others @ ..] if !others.is_empty() => {
-                Ok(Self { node: node.clone(), others: others.join(",") })
-            }
-            _ => bail!("this needs at least 3 CPUs"),
-        }
+        let (cpus, kept) = (cpus.collect::<Vec<_>>(), count.next_multiple_of(2));
+        ensure!(cpus.len() > kept, "this needs at least {} CPUs", kept + 1);
+        Ok(Self { node: cpus[..count].join(","), others: cpus[kept..].join(",") })
     }
 }
 
@@ -54,18 +52,43 @@ pub fn pin(pid: u32, cpus: &str) -> anyhow::Result<()> {
 pub struct Usage {
     pub cpu_s: f64,
     pub resident_mib: f64,
+    /// By name. The logic's thread has the program's.
+    thread_s: BTreeMap<String, f64>,
 }
 
 impl Usage {
     pub fn of(pid: u32) -> anyhow::Result<Self> {
-        let line = fs::read_to_string(format!("/proc/{pid}/stat"))?;
-        let after_name: Vec<_> = line.rsplit_once(')').context("no name")?.1.split_whitespace().collect();
+        let (mut usage, _) = Self::read(Path::new(&format!("/proc/{pid}")))?;
+        let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+        for (thread, name) in threads.filter_map(|thread| Self::read(&thread.path()).ok()) {
+            *usage.thread_s.entry(name).or_default() += thread.cpu_s;
+        }
+        Ok(usage)
+    }
+
+    /// The microseconds that each of `count` things has taken since `before`: in all, and on each busy thread.
+    pub fn describe_each(&self, before: &Self, count: u64) -> String {
+        let each = |seconds: f64| seconds * 1e6 / count as f64;
+        let threads = (self.thread_s.iter())
+            .map(|(name, seconds)| (name, each(seconds - before.thread_s.get(name).unwrap_or(&0.0))))
+            .filter(|(_, micros)| *micros >= 0.1)
+            .map(|(name, micros)| format!("{name} {micros:.1}"));
+        format!("{:.1} µs each ({})", each(self.cpu_s - before.cpu_s), threads.collect::<Vec<_>>().join(", "))
+    }
+
+    /// Of a process or a thread, with its name.
+    fn read(folder: &Path) -> anyhow::Result<(Self, String)> {
+        let line = fs::read_to_string(folder.join("stat"))?;
+        let (name, rest) = line.split_once('(').and_then(|it| it.1.rsplit_once(')')).context("no name")?;
+        let after_name: Vec<_> = rest.split_whitespace().collect();
         // Numbered as in proc_pid_stat(5).
         let field = |number: usize| after_name[number - 3].parse::<f64>();
-        Ok(Self {
+        let usage = Self {
             cpu_s: (field(14)? + field(15)?) / clock_ticks_per_second() as f64,
             resident_mib: field(24)? * page_size() as f64 / MIB,
-        })
+            thread_s: BTreeMap::new(),
+        };
+        Ok((usage, name.into()))
     }
 }
 

@@ -1,28 +1,57 @@
-//! The customers of every node but the first. Each pays all the others in turn, with a fixed number in flight.
+//! The customers who pay. Each pays all its receivers in turn, with a fixed number in flight.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::Context;
-use clap::Args;
-use futures_util::{StreamExt, stream};
+use clap::{Args, ValueEnum};
+use futures_util::stream;
 use hdrhistogram::Histogram;
-use tallow_engine::PaymentState;
+use serde::Deserialize;
+use tallow_engine::{Failure, PaymentState};
 use tallow_lab::mesh::Listing;
-use tallow_money::{Amount, Name};
-use tallow_server::api::{Client, Destination, NewPayment, Outcome};
+use tallow_money::Amount;
+use tallow_server::api::{Destination, NewPayment, Problem};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-/// Small enough that no customer needs more money.
-const PACKET_USD: f64 = 0.001;
+/// What the measured node does.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Role {
+    /// All others pay each other, through the widest node
+    Relay,
+    /// The narrowest node pays all others
+    Sender,
+    /// All others pay the narrowest node
+    Receiver,
+}
+
+impl Role {
+    pub fn place(self, listing: &Listing) -> usize {
+        if self == Self::Relay { 0 } else { listing.nodes.len() - 1 }
+    }
+
+    /// Whom the node at `from` pays, beginning with the next.
+    fn receivers(self, listing: &Listing, from: usize) -> impl Iterator<Item = usize> {
+        let measured = self.place(listing);
+        (from + 1..listing.nodes.len()).chain(0..from).filter(move |to| match self {
+            Self::Relay => from != measured && *to != measured,
+            Self::Sender => from == measured,
+            Self::Receiver => *to == measured,
+        })
+    }
+}
 
 #[derive(Args, Clone, Copy)]
 pub struct Shape {
     /// In each payment. Scenarios have 6.1 on average
     #[arg(long, default_value_t = 6)]
     packets: u64,
+    /// Small enough that no customer needs more money, and too large for the receivers to ration as dust
+    #[arg(long, default_value_t = 0.001)]
+    packet_usd: f64,
     /// Payments in flight from each sender
     #[arg(long, default_value_t = 24)]
     in_flight: usize,
@@ -41,27 +70,46 @@ pub struct Senders {
 }
 
 struct Sender {
-    api: Client,
-    account: Name,
+    url: String,
+    token: String,
     receivers: Vec<Destination>,
     packet: Amount,
     shape: Shape,
     tally: Arc<Mutex<Tally>>,
 }
 
+/// The part of an outcome that every release has. Reading all of it would take the load longer than the node.
+#[derive(Deserialize)]
+struct Outcome {
+    line: usize,
+    payment: Option<Ending>,
+    error: Option<Problem>,
+}
+
+#[derive(Deserialize)]
+struct Ending {
+    state: PaymentState,
+    failure: Option<Failure>,
+}
+
 impl Senders {
-    pub fn start(Listing { nodes, methods, .. }: &Listing, shape: Shape) -> anyhow::Result<Self> {
+    pub fn start(listing: &Listing, role: Role, shape: Shape) -> anyhow::Result<Self> {
         let tally = Arc::new(Mutex::new(Tally { latencies: Histogram::new(3)?, failed: BTreeMap::new() }));
-        let (nodes, mut tasks) = (&nodes[1..], JoinSet::new());
+        let (Listing { nodes, methods, .. }, mut tasks) = (listing, JoinSet::new());
         for (at, node) in nodes.iter().enumerate() {
             let method =
                 methods.iter().find(|method| method.name == node.account.method).context("no method")?;
-            let others = nodes[at + 1..].iter().chain(&nodes[..at]);
+            let receivers =
+                role.receivers(listing, at).map(|to| Destination::Address(nodes[to].account.address));
+            let receivers: Vec<_> = receivers.collect();
+            if receivers.is_empty() {
+                continue;
+            }
             let sender = Sender {
-                api: Client::new(&node.api, &node.account.token)?,
-                account: node.account.name,
-                receivers: others.map(|other| Destination::Address(other.account.address)).collect(),
-                packet: Amount((PACKET_USD / method.usd * Amount::whole(1).0 as f64) as u64),
+                url: format!("{}/v1/accounts/{}/batches", node.api, node.account.name),
+                token: node.account.token.clone(),
+                receivers,
+                packet: Amount((shape.packet_usd / method.usd * Amount::whole(1).0 as f64) as u64),
                 shape,
                 tally: tally.clone(),
             };
@@ -83,22 +131,34 @@ impl Senders {
 
 impl Sender {
     async fn pay(self) -> anyhow::Result<()> {
-        let (queue, mut payments) = mpsc::unbounded_channel();
-        let lines = stream::poll_fn(move |cx| payments.poll_recv(cx));
-        let (mut outcomes, mut sent_at) = (self.api.pay_all(self.account, lines).await?, Vec::new());
-        for answered in 0.. {
+        let (queue, mut chunks) = mpsc::unbounded_channel::<Result<Vec<u8>, Infallible>>();
+        let body = reqwest::Body::wrap_stream(stream::poll_fn(move |cx| chunks.poll_recv(cx)));
+        let request = reqwest::Client::new().post(&self.url).bearer_auth(&self.token).body(body);
+        let mut response = request.send().await?.error_for_status()?;
+        let (mut sent_at, mut answered, mut text) = (Vec::new(), 0, Vec::new());
+        loop {
+            let (mut lines, now) = (Vec::new(), Instant::now());
             while sent_at.len() < answered + self.shape.in_flight {
-                queue.send(self.payment(sent_at.len()))?;
-                sent_at.push(Instant::now());
+                serde_json::to_writer(&mut lines, &self.payment(sent_at.len()))?;
+                lines.push(b'\n');
+                sent_at.push(now);
             }
-            let outcome = outcomes.next().await.context("the node ended the batch")??;
-            let mut tally = self.tally.lock().expect("no holder panics");
-            match failure(&outcome) {
-                None => tally.latencies += sent_at[outcome.line as usize].elapsed().as_millis() as u64,
-                Some(cause) => *tally.failed.entry(cause).or_default() += 1,
+            if !lines.is_empty() {
+                queue.send(Ok(lines))?;
             }
+            text.extend_from_slice(&response.chunk().await?.context("the node ended the batch")?);
+            let whole = text.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+            let (mut tally, now) = (self.tally.lock().expect("no holder panics"), Instant::now());
+            for outcome in serde_json::Deserializer::from_slice(&text[..whole]).into_iter() {
+                let outcome: Outcome = outcome?;
+                match failure(&outcome) {
+                    None => tally.latencies += (now - sent_at[outcome.line]).as_millis() as u64,
+                    Some(cause) => *tally.failed.entry(cause).or_default() += 1,
+                }
+                answered += 1;
+            }
+            text.drain(..whole);
         }
-        Ok(())
     }
 
     fn payment(&self, number: usize) -> NewPayment {
