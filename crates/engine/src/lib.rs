@@ -46,5 +46,6 @@ pub use request::{
 pub use settings::{Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings};
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 pub use view::{
-    AccountView, BalanceView, HubAccountView, LaneView, PayoutView, PayoutWait, PeerView, Status, Traffic,
+    AccountView, BalanceView, CodeCounts, HubAccountView, LaneView, PayoutView, PayoutWait, PeerView, Status,
+    Traffic,
 };

@@ -140,6 +140,8 @@ pub enum Request {
     Drain,
 
     Status,
+    /// The status. It also pings the peers and hubs that are quiet, so that the next one names any that hang.
+    Probe,
     Peers,
     Prices,
     Account(Name),

@@ -31,6 +31,13 @@ pub struct Status {
     pub commit_lag_us: u64,
     pub traffic: Traffic,
     pub hub_accounts: Vec<HubAccountView>,
+    /// Peers that have no connection.
+    pub down_peers: Vec<Name>,
+    /// Peers and hubs that are connected, and have left a ping or a request unanswered for over a second.
+    pub hung_peers: Vec<Name>,
+    pub hung_hubs: Vec<Name>,
+    /// This node is a maker, and has no reading of prices that is fresh enough to trade on.
+    pub feed_stalled: bool,
 }
 
 /// This node's own money in one method, as the hub last reported it. What it has put into holds is in the lanes.
@@ -81,8 +88,25 @@ pub struct Traffic {
     pub packets_received: u64,
     /// Bundles that this node refused or let expire, by ILP code.
     pub rejected: BTreeMap<String, u64>,
+    /// Bundles of this node's own customers that came back rejected, by any node.
+    pub own_rejected: CodeCounts,
     pub payments_complete: u64,
     pub payments_incomplete: u64,
+    /// Why those payments stopped. One that found no route is here, though it sent no bundle.
+    pub payment_failures: CodeCounts,
+}
+
+/// Counts by ILP code. Other nodes choose the codes, so those beyond the first 64 count as `other`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CodeCounts(pub BTreeMap<String, u64>);
+
+impl CodeCounts {
+    const MAX_CODES: usize = 64;
+
+    pub(crate) fn add(&mut self, code: String) {
+        let has_room = self.0.len() < Self::MAX_CODES || self.0.contains_key(&code);
+        *self.0.entry(if has_room { code } else { "other".into() }).or_default() += 1;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

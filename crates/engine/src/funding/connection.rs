@@ -12,8 +12,10 @@ use crate::gate::{Gate, Held};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// An idle connection is tested this often, since a hub that lost power closes nothing.
 const PING_EVERY: Duration = Duration::from_secs(30);
-/// How long a connection must have been quiet before a starved lane makes it suspect.
+/// How long a connection must have been quiet before a starved lane or a probe makes it suspect.
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+/// A hub that has owed an answer and said nothing for this long is shown as hung.
+const HUNG: Duration = Duration::from_secs(2);
 
 /// Other accounts decide how much there is to read, so orders never wait behind that.
 #[derive(Clone, Copy)]
@@ -93,6 +95,10 @@ impl HubConnection {
     /// A lane lacks credit, which may be because the hub's news no longer reaches us.
     pub fn suspect(&mut self) {
         self.ping_at = self.ping_at.min(self.heard_at + SUSPECT_AFTER);
+    }
+
+    pub fn is_hung(&self, now: Time) -> bool {
+        self.give_up_at().is_some_and(|at| now + PATIENCE >= at + HUNG) && now >= self.heard_at + HUNG
     }
 
     pub fn close(&mut self, cx: &mut Context<'_>) {

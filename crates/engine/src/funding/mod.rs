@@ -247,6 +247,16 @@ impl Funding {
         accounts.collect()
     }
 
+    /// Has every hub that has been quiet pinged.
+    pub fn probe(&mut self) {
+        self.hubs.values_mut().flat_map(|client| &mut client.connection).for_each(|it| it.suspect());
+    }
+
+    pub fn hung_hubs(&self, now: Time) -> Vec<Name> {
+        let is_hung = |client: &HubClient| client.connection.as_ref().is_some_and(|it| it.is_hung(now));
+        self.hubs.iter().filter(|(_, client)| is_hung(client)).map(|(hub, _)| *hub).collect()
+    }
+
     /// Whether the hub was ever sent an order, or has shown a statement.
     pub fn has_dealt_with(&self, hub: Name) -> bool {
         self.hubs.get(&hub).is_some_and(|client| client.progress != HubProgress::default())

@@ -9,6 +9,8 @@ use tallow_wire::{Conn, Time};
 const PATIENCE: Duration = Duration::from_millis(150);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
 const IDLE: Duration = Duration::from_secs(20);
+/// A probe pings a link that has been quiet for this long, and a peer that takes as long to answer is shown as hung.
+const HUNG: Duration = Duration::from_secs(1);
 const DEAD: Duration = Duration::from_secs(5);
 /// Two monotonic clocks drift apart by no more than one part in this many.
 const CLOCK_TOLERANCE: u64 = 2_000;
@@ -115,6 +117,14 @@ impl Connection {
         let Some((clock, read_at)) = self.reading else { return Time(0) };
         let elapsed = ours.0.saturating_sub(read_at.0);
         Time(clock.0.saturating_add(elapsed - elapsed / CLOCK_TOLERANCE))
+    }
+
+    pub fn is_worth_probing(&self, now: Time) -> bool {
+        self.is_open() && self.pinged.is_none() && now >= self.quiet_since + HUNG
+    }
+
+    pub fn is_hung(&self, now: Time) -> bool {
+        self.pinged.is_some_and(|pinged| now >= pinged + HUNG)
     }
 
     pub fn next_duty(&self, waiting: bool) -> (Time, Duty) {

@@ -87,6 +87,10 @@ impl Link {
         self.open_connection().is_some_and(|connection| !connection.is_silent)
     }
 
+    pub fn is_hung(&self, now: Time) -> bool {
+        self.open_connection().is_some_and(|connection| connection.is_hung(now))
+    }
+
     /// Its last Pong was late. If it is silent as well, it is more likely busy than gone.
     pub fn is_behind(&self) -> bool {
         self.open_connection().is_some_and(|connection| connection.is_behind)
@@ -284,6 +288,17 @@ impl Links {
     pub fn send_to(&mut self, cx: &mut Context<'_>, node: NodeId, frame: &Frame<'_>) {
         if let Some(id) = self.find(node) {
             self[id].send(cx, &encode(frame));
+        }
+    }
+
+    /// Pings every link that has been quiet.
+    pub fn probe(&mut self, cx: &mut Context<'_>) {
+        let is_quiet =
+            |link: &Link| link.connection.as_ref().is_some_and(|it| it.is_worth_probing(cx.now.time));
+        let quiet = self.links.iter().filter(|(_, link)| is_quiet(link)).map(|(id, _)| LinkId(id));
+        for id in quiet.collect::<Vec<_>>() {
+            self[id].ping(cx);
+            self.schedule(id);
         }
     }
 

@@ -271,6 +271,7 @@ impl Engine for Node {
                 Ok(Some(Reply::Done))
             }
             Request::Status => Ok(Some(Reply::Status(Box::new(self.status(cx))))),
+            Request::Probe => Ok(Some(Reply::Status(Box::new(self.probe(cx))))),
             Request::Peers => Ok(Some(Reply::Peers(self.peer_views()))),
             Request::Account(name) => self.account_view(cx, name).map(|view| Some(Reply::Account(view))),
             Request::Accounts { after } => Ok(Some(Reply::Accounts(self.account_views(cx, after)))),

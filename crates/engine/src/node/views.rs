@@ -8,6 +8,7 @@ use tallow_money::{Name, Total};
 
 use super::Node;
 use crate::address::Address;
+use crate::link::Link;
 use crate::request::Refusal;
 use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
 
@@ -17,6 +18,12 @@ impl Node {
     /// It may show what is not yet durable.
     pub fn status(&self, cx: &Context<'_>) -> Status {
         let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());
+        let peers_whose = |holds: &dyn Fn(&Link) -> bool| {
+            let keys: BTreeSet<_> =
+                self.links.iter().filter(|link| holds(link)).map(|link| link.key).collect();
+            let peers = self.settings.peers.iter().filter(|(_, peer)| keys.contains(&peer.key));
+            peers.map(|(name, _)| *name).collect()
+        };
         Status {
             id: self.id,
             key: self.key,
@@ -32,10 +39,22 @@ impl Node {
             traffic: Traffic {
                 payments_complete: self.payments.complete,
                 payments_incomplete: self.payments.incomplete,
+                payment_failures: self.payments.failures.clone(),
                 ..self.switch.traffic().clone()
             },
             hub_accounts: self.funding.view(&self.books),
+            down_peers: peers_whose(&|link| link.conn().is_none()),
+            hung_peers: peers_whose(&|link| link.is_hung(cx.now.time)),
+            hung_hubs: self.funding.hung_hubs(cx.now.time),
+            feed_stalled: self.prices.is_feed_stalled(cx.now),
         }
+    }
+
+    /// An idle connection is otherwise tested only every 20 or 30 s, which keeps an unwatched node asleep.
+    pub(super) fn probe(&mut self, cx: &mut Context<'_>) -> Status {
+        self.links.probe(cx);
+        self.funding.probe();
+        self.status(cx)
     }
 
     pub(super) fn peer_views(&self) -> Vec<PeerView> {

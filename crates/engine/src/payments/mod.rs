@@ -54,6 +54,7 @@ use tallow_wire::{Budget, NodeId, SecretKey, Time, earliest};
 
 use crate::request::{PendingCursor, Ticket};
 use crate::timers::Timers;
+use crate::view::CodeCounts;
 
 /// The retry budget of a node that delivers nothing.
 const FREE_RETRIES: Budget = Budget::new(40, 400);
@@ -64,6 +65,7 @@ pub(crate) struct Payments {
     /// Payments that have ended since the process started.
     pub complete: u64,
     pub incomplete: u64,
+    pub failures: CodeCounts,
     pub dust: Dust,
     pub seals: Seals,
     sending: HashMap<EntryKey, Box<Sending>>,
@@ -94,6 +96,7 @@ impl Payments {
         Self {
             complete: 0,
             incomplete: 0,
+            failures: CodeCounts::default(),
             pending_by_account: HashMap::new(),
             dust: Dust::new(),
             seals: Seals::new(key),

@@ -235,6 +235,7 @@ impl Payments {
                     message: "the payment's time ran out".into(),
                 });
             }
+            payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));
         }
         Record::PaymentEnded(key).append(cx, Urgency::Now);
         self.publish(cx, host, key, payment, sending.waiters);

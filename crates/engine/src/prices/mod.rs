@@ -236,6 +236,10 @@ impl Prices {
         &self.exchange.counters
     }
 
+    pub fn is_feed_stalled(&self, now: Now) -> bool {
+        self.maker.settings.is_some() && self.maker.live(now.time).is_none()
+    }
+
     pub fn view(&self, now: Now) -> PricesView {
         let own = self.maker.current.iter().map(|held| SnapshotView::new(now, held, &self.maker.used));
         let others = self.exchange.cache.makers.values().filter_map(|known| known.held.as_ref());

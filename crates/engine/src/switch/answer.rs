@@ -233,6 +233,9 @@ impl Switch {
         upstream: Upstream,
         rejection: Rejection,
     ) {
+        if !matches!(upstream, Upstream::Peer { .. }) {
+            self.traffic.own_rejected.add(rejection.reject.code.to_string());
+        }
         match upstream {
             Upstream::Peer { link, conn, id, .. } => self.reject_peer(cx, parts, link, conn, id, rejection),
             Upstream::Client { ticket, .. } => {

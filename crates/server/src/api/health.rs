@@ -100,10 +100,10 @@ impl Api {
     }
 
     /// While nothing commits, its counts may include work that is not durable.
-    pub(super) async fn health(&self) -> Result<Health, ApiError> {
+    pub(super) async fn health(&self, request: Request) -> Result<Health, ApiError> {
         let durable = async {
             self.check_ready().await?;
-            Ok::<_, ApiError>(*ask!(self, Request::Status => Status))
+            Ok::<_, ApiError>(*ask!(self, request => Status))
         };
         let status = match durable.await {
             Ok(status) => status,
@@ -120,7 +120,13 @@ impl Api {
         let hubs = BTreeSet::from_iter(hubs).into_iter().map(|hub| format!("hub {hub} is down"));
         let standby =
             journal.standby.filter(|it| !it.can_take_over).map(|_| "no standby could take over now".into());
-        let problems = obstacle(&journal).into_iter().chain(mirrors).chain(standby).chain(hubs).collect();
+        let hung = [("hub", &status.hung_hubs), ("peer", &status.hung_peers)].into_iter().flat_map(
+            |(kind, names)| names.iter().map(move |name| format!("{kind} {name} is not answering")),
+        );
+        let feed =
+            status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
+        let problems = obstacle(&journal).into_iter().chain(mirrors).chain(standby).chain(hubs);
+        let problems = problems.chain(hung).chain(feed).collect();
         Ok(Health { status, journal, problems })
     }
 
@@ -142,7 +148,7 @@ fn handing_over() -> ApiError {
 fn only_reads(request: &Request) -> bool {
     use Request::{Account, Accounts, Payment, Peers, Pending, Prices, Quote, Routes, Settings, Status};
     matches!(request, Status | Peers | Prices | Settings | Routes | Account(_) | Accounts { .. })
-        || matches!(request, Payment { .. } | Pending { .. } | Quote { .. })
+        || matches!(request, Request::Probe | Payment { .. } | Pending { .. } | Quote { .. })
         || matches!(request, Request::Business(request) if request.only_reads())
 }
 

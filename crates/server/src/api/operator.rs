@@ -13,11 +13,11 @@ use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request};
 use tallow_journal::JournalStatus;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Endpoint, NodeId};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::extract::{Json, Path, read_body};
+use super::extract::{Json, Path, Query, read_body};
 use super::{ApiError, Health, Routes, Shared, ask};
 use crate::feed::Skipped;
 
@@ -110,6 +110,14 @@ struct Makers {
     makers: BTreeSet<NodeId>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Watch {
+    /// Also pings the peers and hubs that are quiet, so that a caller who polls hears within seconds of one that hangs.
+    #[serde(default)]
+    probe: bool,
+}
+
 /// Whether the process is running
 #[utoipa::path(get, path = "/health", security(()), responses((status = NO_CONTENT)))]
 async fn health() -> StatusCode {
@@ -125,9 +133,13 @@ async fn ready(State(api): Shared) -> Done {
 }
 
 /// The node's identity, links and traffic, and what is wrong. It answers while nothing can commit, too
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Health)))]
-async fn status(_: Operator, State(api): Shared) -> Result<Json<Health>, ApiError> {
-    api.health().await.map(Json)
+#[utoipa::path(get, path = "/v1/status", params(Watch), responses((status = OK, body = Health)))]
+async fn status(
+    _: Operator,
+    State(api): Shared,
+    Query(watch): Query<Watch>,
+) -> Result<Json<Health>, ApiError> {
+    api.health(if watch.probe { Request::Probe } else { Request::Status }).await.map(Json)
 }
 
 /// The journal and its mirrors. It answers while the node is catching up, too
