@@ -66,6 +66,20 @@ leaves the connector as unpaid as it was. Where there is no such bundle, the sen
 One way to a second delivery was left: the connector delivers and then rejects, and that Reject is lost with the sender or a link. The bundle is
 sent again, to a last node that has not restarted and keeps no Rejects. So that node remembers such bundles' ids for as long as they can live.
 
+## A client's own packets
+
+A client's packets were still given again after the last node's restart, so that a Fulfill which the node had failed to write could be asked
+for again. But no deployed receiver knows a packet that it has had before. This is what one packet of 50 becomes:
+
+| | The client still holds it at the restart | Its Fulfill was lost with the node |
+|---|---|---|
+| Give it again | Taken twice, paid once | Taken twice, paid once |
+| Refuse it | Taken once, not paid | Taken once, not paid |
+| Give it no more, and wait for a late Fulfill | Taken once, paid once | Taken once, and paid only if the client repeats its Fulfill |
+
+The third was built. Request ids do not survive a restart, so a Fulfill finds its bundle by the condition. The cost is that a packet which
+never reached the client waits for its expiry, up to 15 s. Telling those apart would take a commit before every delivery.
+
 ## What an F08 names
 
 `@interledger/pay` probes with 1,000 units and repeats the probe until it passes or gets F08, and then does the same with the amount

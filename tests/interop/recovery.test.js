@@ -12,7 +12,8 @@ const { holdFulfill, overBtp, Packet, sendPrepare, statelessReceiver, streamServ
 
 const mesh = new Mesh();
 after(() => mesh.stop());
-const node = await mesh.addNode("node", [await mesh.addHub(USD)]);
+const hub = await mesh.addHub(USD);
+const node = await mesh.addNode("node", [hub]);
 
 let opened = 0;
 /** @param {string} [balance] */
@@ -70,6 +71,33 @@ test("both ends may reconnect with a packet out, and it is answered and credited
   assert.deepEqual([await payer.balance(), await shop.balance()], [units("5") - 2000n, 2000n]);
 });
 
+test("a client's packet is delivered once though the exit node is killed", async (t) => {
+  const entry = await mesh.addNode("entry", [hub]);
+  await mesh.link(entry, node, USD, { hold: "1000", cap: "500", largest_packet: "100" });
+  const [payer, shop] = [await entry.openAccount("payer", { method: USD }, "5"), await account()];
+  const [from, to] = [await overBtp(t, payer.btp), await overBtp(t, shop.btp)];
+  const fulfillment = randomBytes(32);
+  let delivered = 0;
+  to.registerDataHandler(async () => {
+    delivered++;
+    return Packet.serializeIlpFulfill({ fulfillment, data: Buffer.alloc(0) });
+  });
+  const executionCondition = createHash("sha256").update(fulfillment).digest();
+  const send = () => sendPrepare(from, { destination: shop.address, amount: "1000", executionCondition });
+  await eventually(async () => assert.deepEqual((await send()).fulfillment, fulfillment));
+
+  const [held, answer] = [holdFulfill(to), send()];
+  const release = await held;
+  await node.stop();
+  await node.start();
+  await eventually(() => assert.ok(to.isConnected()));
+  release();
+
+  const isPaid = (await answer).fulfillment !== undefined;
+  assert.deepEqual([delivered, await shop.balance()], [2, isPaid ? 2000n : 1000n]);
+  t.diagnostic(isPaid ? "the Fulfill was in time" : "the packet expired during the restart");
+});
+
 for (const [name, receive, settle] of [
   ["tells its total", streamServer, false],
   ["keeps no total", statelessReceiver, true],
@@ -87,6 +115,7 @@ for (const [name, receive, settle] of [
     await eventually(() => assert.ok(plugin.isConnected()));
 
     const payment = await payer.call("POST", "/payments", order);
+    assert.equal(receiver.received, units("50"));
     assert.deepEqual(
       [payment.state, payment.in_doubt],
       settle ? ["abandoned", "50.00"] : ["complete", "0.00"],

@@ -59,7 +59,7 @@ pub struct Bundle<'a> {
 /// What the last node does with a bundle that is for one of its ILP clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Handover {
-    /// Gives it to the client, and again if it is re-sent after a restart, so that a Fulfill is not lost.
+    /// Gives it to the client, and again only if the client has rejected it. After a restart it waits for the Fulfill.
     #[default]
     Repeatable,
     /// Never gives it twice. The sender will ask the receiver whether it arrived.

@@ -117,6 +117,12 @@ pub enum Request {
         answer: Result<Fulfill, Reject>,
     },
 
+    /// A Fulfill that answers no open delivery, and may answer one from before a restart. Refused if it cannot.
+    LateFulfill {
+        account: Name,
+        fulfill: Fulfill,
+    },
+
     Business(business::Request),
 
     Change(Change),

@@ -243,6 +243,9 @@ impl Engine for Node {
                 self.with_switch(|switch, parts| switch.on_client_answer(cx, parts, id, &answer));
                 return self.gate.pass(Output::Reply(ticket, Ok(Reply::Done)));
             }
+            Request::LateFulfill { account, fulfill } => self
+                .with_switch(|switch, parts| switch.on_late_fulfill(cx, parts, account, fulfill))
+                .map(done),
             Request::Drain => {
                 self.draining.get_or_insert_default().push(ticket);
                 Ok(None)

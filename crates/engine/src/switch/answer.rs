@@ -88,6 +88,7 @@ impl Switch {
     }
 
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        self.forget_late(cx);
         while let Some(flight) = self.flights.pop_expired(cx.now.time) {
             self.land(parts, cx.now.time, &flight);
             let rejection = self.counted(expired());

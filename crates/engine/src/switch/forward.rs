@@ -129,6 +129,7 @@ impl Switch {
 
         let held = matches!(passage.upstream, Upstream::Payment { .. });
         let conditions = self.conditions.of(&bundle);
+        let mut delivered_before = None;
         let frame = match downstream {
             Downstream::Peer { link, lane } => {
                 parts.links[link].check(cx)?;
@@ -154,7 +155,9 @@ impl Switch {
                         "the packet was delivered before",
                     ));
                 }
-                if !held {
+                if bundle.resent && self.had_clients {
+                    delivered_before = Some((account, bundle.parts[0].condition));
+                } else if !held {
                     parts.gate.pass(delivery(cx, account, &bundle, deadline));
                 }
                 encode(&Frame::Prepare(bundle))
@@ -167,6 +170,9 @@ impl Switch {
             id,
             Flight { passage, downstream, since: now, deadline, held, conditions, frame, conn, path: None },
         );
+        if let Some(key) = delivered_before {
+            self.await_late_fulfill(cx, parts, key, id);
+        }
         Ok(())
     }
 

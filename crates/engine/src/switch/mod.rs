@@ -12,6 +12,7 @@ mod client;
 mod conditions;
 mod flights;
 mod forward;
+mod late;
 mod outcome;
 mod parts;
 mod shares;
@@ -29,6 +30,7 @@ use self::admit::Deferred;
 
 use self::conditions::{Conditions, Fingerprint};
 use self::flights::Flights;
+use self::late::Late;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::parts::Parts;
 use self::shares::Shares;
@@ -120,6 +122,7 @@ pub(crate) struct Switch {
     conditions: Conditions,
     shares: Shares,
     deferred: Deferred,
+    late: Late,
     outcomes: VecDeque<(EntryKey, u32, Outcome)>,
     traffic: Traffic,
     /// Keyed, so that no peer can aim an id at another's bundle.
@@ -138,6 +141,7 @@ impl Switch {
             conditions: Conditions::new(key),
             shares: Shares::default(),
             deferred: Deferred::default(),
+            late: Late::default(),
             outcomes: VecDeque::new(),
             traffic: Traffic::default(),
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};
-use tallow_engine::{Event, LONGEST_EXPIRY, MARGIN, Output, Reply, Request, Ticket};
+use tallow_engine::{Event, LONGEST_EXPIRY, MARGIN, Output, Refusal, Reply, Request, Ticket};
 use tallow_ilp::{Answer, Code, Fulfill, MAX_DATA_BYTES, Prepare, Reject, condition_of};
 use tallow_lab::plan::{Condition, Process, customer};
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
 
@@ -281,8 +282,49 @@ fn no_fulfill_leaves_a_node_that_cannot_write_and_it_restarts_cleanly() {
     assert!(rig.halts.iter().any(|(process, _)| *process == Process::Node(1)), "{:?}", rig.halts);
 
     set_disks(&mut rig, Condition::default());
-    let (id, _) = delivery(&mut rig);
-    fulfill(&mut rig, 1, id, PREIMAGE);
+    rig.run(SECOND * 5);
+    fulfill_late(&mut rig, 1, PREIMAGE).unwrap();
     assert!(answer(&mut rig, ticket).is_ok());
     assert_eq!((gain(&mut rig, 1), drift(&mut rig, 0, 1)), (units(1).0.into(), Total::ZERO));
+    assert!(!has_delivery(&rig));
+}
+
+fn fulfill_late(rig: &mut Rig, node: usize, preimage: [u8; 32]) -> Result<Reply, Refusal> {
+    rig.ask(
+        node,
+        Request::LateFulfill { account: customer(), fulfill: Fulfill { preimage, data: Vec::new() } },
+    )
+}
+
+fn has_delivery(rig: &Rig) -> bool {
+    rig.outputs.iter().any(|(_, output)| matches!(output, Output::Deliver { .. }))
+}
+
+#[test]
+fn a_packet_is_not_delivered_again_after_a_restart_and_its_late_fulfill_counts_once() {
+    for (preimage, before_the_bundle) in [(PREIMAGE, true), (PREIMAGE, false), ([8; 32], false)] {
+        let mut rig = Rig::line(3).start(18);
+        let ticket = send(&mut rig, 0, 2, units(50));
+        delivery(&mut rig);
+        if before_the_bundle {
+            pause(&mut rig, 1);
+        }
+        rig.kill(Process::Node(2), Disk::UnsyncedLost);
+        rig.heal(Process::Node(2));
+        rig.run(SECOND);
+        (0..2).for_each(|_| drop(fulfill_late(&mut rig, 2, preimage).unwrap()));
+        rig.mesh.set_condition(Process::Node(1), Condition::default());
+
+        let is_paid = preimage == PREIMAGE;
+        let refusal = answer(&mut rig, ticket).err().map(|reject| reject.code);
+        assert_eq!(refusal, (!is_paid).then_some(Code::R00_TRANSFER_TIMED_OUT));
+        assert!(!has_delivery(&rig));
+        assert_eq!(
+            (gain(&mut rig, 2) > 0, gain(&mut rig, 0)),
+            (is_paid, if is_paid { -i128::from(units(50).0) } else { 0 })
+        );
+        assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
+        rig.run(LONGEST_EXPIRY);
+        assert!(fulfill_late(&mut rig, 2, preimage).is_err());
+    }
 }

@@ -89,7 +89,7 @@ async fn ilp_over_http(
     if let Some(request_id) = request_id
         && let Ok(answer) = decode_answer(&packet)
     {
-        let taken = http::take_answer(&api.links, name, request_id, answer).then(|| ().into_response());
+        let taken = http::take_answer(&api.links, name, request_id, answer).await.then(|| ().into_response());
         return taken
             .ok_or_else(|| ApiError::invalid("no Prepare with this Request-Id is waiting for an answer"));
     }

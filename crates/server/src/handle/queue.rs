@@ -43,6 +43,7 @@ impl FromParty for Request {
             | Self::Pending { account: Some(account), .. }
             | Self::Payout { account, .. }
             | Self::Send { account, .. }
+            | Self::LateFulfill { account, .. }
             | Self::Account(account) => Party::Account(account),
             Self::Business(business::Request::Incoming(_)) => Party::Strangers,
             Self::Business(ref request) => request.customer().map_or(Party::Operator, Party::Account),

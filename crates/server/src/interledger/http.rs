@@ -57,12 +57,20 @@ pub async fn answer(links: &Links, name: Name, account: &Account, packet: &[u8])
     }
 }
 
-/// Takes an answer that a client has posted back, and says whether its Prepare was open.
-pub fn take_answer(links: &Links, name: Name, request_id: &HeaderValue, answer: Answer) -> bool {
+/// Takes an answer that a client has posted back, and says whether its Prepare was open, or may be from before a restart.
+pub async fn take_answer(links: &Links, name: Name, request_id: &HeaderValue, answer: Answer) -> bool {
     let id = Uuid::try_parse_ascii(request_id.as_bytes()).ok();
     let bundle = id.and_then(|id| links.with(name, |link| link.http.open.remove(&id)));
-    links.conclude(bundle.map(|id| (id, answer)));
-    bundle.is_some()
+    match (bundle, answer) {
+        (Some(id), answer) => {
+            links.conclude([(id, answer)]);
+            true
+        }
+        (None, Ok(fulfill)) => {
+            matches!(links.node.ask(Request::LateFulfill { account: name, fulfill }).await, Ok(Ok(_)))
+        }
+        (None, Err(_)) => false,
+    }
 }
 
 /// Where a client wants the answer to one Prepare.

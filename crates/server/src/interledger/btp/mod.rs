@@ -195,12 +195,18 @@ impl Reader<'_> {
             packets.partition(|packet| matches!(packet.call, Call::Response | Call::Error { .. }));
         // Answers go first: a Fulfill that is late upstream has already been paid for here.
         let bundles: Vec<_> = self.links.with(self.name, |link| {
-            responses
-                .iter()
-                .filter_map(|packet| Some((link.btp.open.remove(&packet.request)?, packet)))
-                .collect()
+            responses.iter().map(|packet| (link.btp.open.remove(&packet.request), packet)).collect()
         });
-        self.links.conclude(bundles.into_iter().map(|(id, response)| (id, self.answer_in(response))));
+        self.links
+            .conclude(bundles.iter().filter_map(|(id, response)| Some(((*id)?, self.answer_in(response)))));
+        let late = bundles.iter().filter(|(id, _)| id.is_none()).filter_map(|(_, response)| {
+            Some(Request::LateFulfill { account: self.name, fulfill: self.answer_in(response).ok()? })
+        });
+        let late: Vec<_> = late.collect();
+        if !late.is_empty() {
+            // BTP has no answer to a response.
+            self.links.node.submit(late).ok();
+        }
         self.take_requests(&account, requests).await?;
         burst.into_iter().try_for_each(|message| message.map(drop)).context("the WebSocket failed")
     }
