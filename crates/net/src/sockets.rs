@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Interest, Poll, Registry, Token};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tallow_wire::{
     Budget, Conn, Endpoint, Instance, NetEvent, Network, PublicKey, SecretKey, Time, decode, earliest,
@@ -49,6 +49,9 @@ const LONG_ROUND: usize = 32;
 const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
 const EXPEDITED_WAKER: Token = Token(2);
+/// For [`Sockets::share_poll`], up to the first that a slot can have.
+pub const FIRST_SHARED_TOKEN: Token = Token(3);
+const LAST_SHARED_TOKEN: Token = Token(u32::MAX as usize);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -116,7 +119,10 @@ pub struct Sockets {
     arrivals: Arrivals,
     delivered: Arrivals,
     scratch: Vec<u8>,
+    on_shared_event: Box<OnEvent>,
 }
+
+type OnEvent = dyn FnMut(&Event) + Send;
 
 struct PollWaker(mio::Waker);
 
@@ -162,6 +168,7 @@ impl Sockets {
             arrivals: Arrivals::default(),
             delivered: Arrivals::default(),
             scratch: vec![0; 64 << 10],
+            on_shared_event: Box::new(|_| ()),
         })
     }
 
@@ -177,6 +184,12 @@ impl Sockets {
     /// Ends either kind of wait.
     pub fn expedited_waker(&self) -> Waker {
         self.expedited.waker()
+    }
+
+    /// Lets the caller register sockets of its own, from [`FIRST_SHARED_TOKEN`] on. Their events end a `wait`.
+    pub fn share_poll(&mut self, on_event: impl FnMut(&Event) + Send + 'static) -> io::Result<Registry> {
+        self.on_shared_event = Box::new(on_event);
+        self.poll.registry().try_clone()
     }
 
     /// Why the last try at a kept endpoint failed.
@@ -314,6 +327,7 @@ impl Sockets {
             WAKER => {}
             EXPEDITED_WAKER => self.expedited.reset_waker(),
             LISTENER => self.listener.iter_mut().for_each(|listener| listener.due = Some(now)),
+            token if token <= LAST_SHARED_TOKEN => (self.on_shared_event)(event),
             Token(conn) => self.on_ready(now, Conn(conn as u64), event),
         }
     }

@@ -8,6 +8,7 @@ mod feed;
 mod fetch;
 mod handle;
 mod hub_client;
+mod inline;
 mod interledger;
 mod logs;
 mod runtime;

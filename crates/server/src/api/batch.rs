@@ -2,15 +2,16 @@
 //!
 //! Both directions stream, so the request may be a file or may stay open for days. Whatever is ready
 //! goes to the engine in one hand-over and to the client in one write. An account's batches take turns, so
-//! together they get as much of the API's time as one would.
+//! together they get as much of the API's time as one would. One that trickles is served [inline](crate::inline).
 
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::{Body, BodyDataStream};
 use axum::extract::State;
 use axum::http::header;
@@ -30,6 +31,7 @@ use super::payments::Wait;
 use super::shares::Share;
 use super::{Api, ApiError, Cause, NewPayment, Problem, Routes, Shared};
 use crate::Labelled;
+use crate::inline::Task;
 
 pub const NDJSON: &str = "application/x-ndjson";
 const MAX_LINE: usize = 8 * 1024;
@@ -40,6 +42,8 @@ const MIN_OPEN: usize = 16;
 /// The most lines for one hand-over, and about the most bytes for one write.
 const LINES_AT_ONCE: usize = 1024;
 const BYTES_AT_ONCE: usize = 256 * 1024;
+/// A batch whose lines come in fewer parts than this ends before a move to the logic's thread could pay.
+const TURNS_BEFORE_INLINE: u64 = 4;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(batch))
@@ -60,6 +64,8 @@ struct Batch {
     api: Arc<Api>,
     sender: Customer,
     share: Arc<Share>,
+    task: Arc<Task>,
+    turns: u64,
     wait: Duration,
     /// `None` once nothing more will be read.
     input: Option<BodyDataStream>,
@@ -75,7 +81,12 @@ impl Batch {
     async fn next(&mut self) -> Option<Vec<u8>> {
         loop {
             let can_submit = poll_fn(|cx| self.poll_progress(cx)).await;
-            if can_submit {
+            self.turns += u64::from(can_submit);
+            self.task.allow_inline(self.turns >= TURNS_BEFORE_INLINE);
+            if can_submit && self.task.is_inline() {
+                // The budget for inline work keeps this from crowding anyone out.
+                self.submit_lines();
+            } else if can_submit {
                 let turn = self.share.parsing.clone().lock_owned().await;
                 self.submit_lines();
                 // Every other connection is served before this account has its next turn. A yield in this task
@@ -85,14 +96,21 @@ impl Batch {
                     drop(turn);
                 });
             }
-            if !self.output.is_empty() || !can_submit {
-                return Some(std::mem::take(&mut self.output)).filter(|output| !output.is_empty());
+            if !self.output.is_empty() {
+                return Some(std::mem::take(&mut self.output));
+            }
+            if !can_submit {
+                // The connection's next request may be a slow one.
+                self.task.allow_inline(false);
+                poll_fn(|_| self.task.pace()).await;
+                return None;
             }
         }
     }
 
     /// Ready once there are lines to submit, which it says, or outcomes to write, or nothing left to do.
     fn poll_progress(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+        ready!(self.task.pace());
         self.gather_outcomes(cx);
         let has_room = self.room() > 0;
         while has_room && !self.lines.has_line() && self.read_more(cx) {}
@@ -116,6 +134,7 @@ impl Batch {
             }
         }
         self.share.open.fetch_sub(before - self.open.len(), Relaxed);
+        self.task.count(before - self.open.len());
     }
 
     /// How many more payments it may open.
@@ -155,6 +174,7 @@ impl Batch {
         for line in (self.next_line..).take(LINES_AT_ONCE.min(self.room())) {
             let Some(text) = self.lines.pop() else { break };
             self.next_line += 1;
+            self.task.count(1);
             match self.request(text.trim_ascii()) {
                 Ok(Some(request)) => {
                     numbers.push(line);
@@ -193,6 +213,7 @@ impl Batch {
 
 impl Drop for Batch {
     fn drop(&mut self) {
+        self.task.allow_inline(false);
         self.share.open.fetch_sub(self.open.len(), Relaxed);
     }
 }
@@ -216,12 +237,15 @@ async fn batch(
     sender: Customer,
     State(api): Shared,
     Query(wait): Query<Wait>,
+    Extension(task): Extension<Arc<Task>>,
     body: Body,
 ) -> Result<impl IntoResponse, ApiError> {
     let mut batch = Batch {
         share: api.shares.of(sender.name),
         api,
         sender,
+        task,
+        turns: 0,
         wait: wait.duration()?,
         input: Some(body.into_data_stream()),
         lines: Lines::default(),

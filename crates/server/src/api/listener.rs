@@ -27,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use super::ApiSettings;
 use super::places::{Place, Places};
 use crate::config::TlsConfig;
+use crate::inline::{Host, Socket, Task};
 
 /// HTTP and BTP together.
 const MAX_CONNECTIONS: usize = 8192;
@@ -44,6 +45,7 @@ pub struct Listener {
     socket: TcpListener,
     settings: watch::Receiver<ApiSettings>,
     workers: Option<Handle>,
+    inline: Option<Arc<Host>>,
 }
 
 impl Listener {
@@ -58,7 +60,11 @@ impl Listener {
         if settings.borrow().tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
         }
-        Ok(Self { socket: TcpListener::from_std(socket)?, settings, workers: None })
+        Ok(Self { socket: TcpListener::from_std(socket)?, settings, workers: None, inline: None })
+    }
+
+    pub fn with_inline(self, host: Arc<Host>) -> Self {
+        Self { inline: Some(host), ..self }
     }
 
     pub async fn serve(mut self, router: Router) -> Infallible {
@@ -71,15 +77,15 @@ impl Listener {
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from))) {
                 Ok((stream, from)) if files.allows_caller(&stream) => {
                     let place = Arc::new(places.take(from.ip().into()).await);
-                    let connection =
-                        connect(stream, self.settings.borrow().tls.clone(), router.clone(), place.clone());
+                    let (tls, router, held) =
+                        (self.settings.borrow().tls.clone(), router.clone(), place.clone());
+                    let connection = Task::run(self.inline.clone(), async move |task| {
+                        connect(stream, tls, router, held, task).await.unwrap_or_else(note_end);
+                    });
                     self.runtime_for(places.taken()).spawn(async move {
-                        let ended = tokio::select! {
-                            ended = connection => ended,
-                            evicted = place.evicted() => Err(evicted),
-                        };
-                        if let Err(error) = ended {
-                            tracing::debug!(%error, "an API connection ended");
+                        tokio::select! {
+                            () = connection => {}
+                            evicted = place.evicted() => note_end(evicted),
                         }
                     });
                 }
@@ -108,6 +114,10 @@ impl Listener {
         }
         self.workers.get_or_insert_with(start_workers).clone()
     }
+}
+
+fn note_end(error: anyhow::Error) {
+    tracing::debug!(%error, "an API connection ended");
 }
 
 fn start_workers() -> Handle {
@@ -140,6 +150,7 @@ async fn connect(
     tls: Option<TlsAcceptor>,
     router: Router,
     place: Arc<Place>,
+    task: Arc<Task>,
 ) -> anyhow::Result<()> {
     let stream = TcpStream::from_std(stream)?;
     stream.set_nodelay(true)?;
@@ -147,9 +158,12 @@ async fn connect(
     sockopt::set_socket_keepalive(&stream, true)?;
     #[cfg(target_os = "linux")]
     sockopt::set_tcp_user_timeout(&stream, UNREAD_TIMEOUT_MS)?;
+    let stream = Socket::new(stream, task.clone());
     match tls {
-        Some(tls) => speak_http(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, router, place).await,
-        None => speak_http(stream, router, place).await,
+        Some(tls) => {
+            speak_http(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, router, place, task).await
+        }
+        None => speak_http(stream, router, place, task).await,
     }
 }
 
@@ -157,10 +171,12 @@ async fn speak_http(
     io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
     place: Arc<Place>,
+    task: Arc<Task>,
 ) -> anyhow::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(place.clone());
+        request.extensions_mut().insert(task.clone());
         router.call(request)
     });
     let mut http = http1::Builder::new();

@@ -161,8 +161,8 @@ pub(crate) async fn serve(
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, status, handover, events, history, rounds } = access;
-    let listener = listener::Listener::new(listener, settings.clone())?;
+    let NodeAccess { node, journal, status, handover, events, history, rounds, inline } = access;
+    let listener = listener::Listener::new(listener, settings.clone())?.with_inline(inline);
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
     let (streams, directory): (_, Arc<Directory>) = Default::default();
     let links = Arc::new(Links::new(id, node.clone(), directory.clone()));

@@ -14,10 +14,13 @@ use super::driver::Driver;
 use super::pacing::Intake;
 use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};
+use crate::inline::{Host, Inline};
 use crate::storage::HistoryReader;
 
 /// Taken from the queue together. One that comes later waits for these, however long the queue is.
 const REQUESTS_AT_ONCE: usize = 64;
+/// The payments' ends that a round gives straight to their callers, while some connection is served inline.
+const MAX_DIRECT_REPLIES: usize = 256;
 
 pub type Answer = Result<Reply, Refusal>;
 
@@ -35,6 +38,7 @@ pub struct NodeAccess {
     pub events: Events,
     pub history: HistoryReader,
     pub rounds: mpsc::UnboundedReceiver<Round>,
+    pub inline: Arc<Host>,
 }
 
 /// What one round gives the API. Passing it whole costs the logic one wake-up rather than one for each reply,
@@ -68,11 +72,17 @@ pub struct Dispatcher {
     own: Vec<(Request, Waiter)>,
     waiting: FxHashMap<Ticket, Waiter>,
     last_ticket: Ticket,
+    inline: Inline,
 }
 
 impl Dispatcher {
-    pub fn new(driver: &Driver<'_>, history: HistoryReader, key: &SecretKey) -> (Self, NodeAccess) {
-        let (requests, journal) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
+    pub fn new(
+        driver: &Driver<'_>,
+        inline: Inline,
+        history: HistoryReader,
+        key: &SecretKey,
+    ) -> (Self, NodeAccess) {
+        let (requests, journal) = (Inbox::new(inline.requests_waker()), Inbox::new(driver.waker()));
         let (status, handover) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
         handover.handle().open();
         journal.handle().open();
@@ -88,6 +98,7 @@ impl Dispatcher {
             events,
             history,
             rounds,
+            inline: inline.host(),
         };
         let (backlog, intake, outputs, own, waiting) = Default::default();
         let last_ticket = Ticket(0);
@@ -105,6 +116,7 @@ impl Dispatcher {
                 own,
                 waiting,
                 last_ticket,
+                inline,
             },
             access,
         )
@@ -143,6 +155,7 @@ impl Dispatcher {
     }
 
     pub fn take_in(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
+        self.inline.read();
         for caller in self.journal.take().into_iter().filter_map(|((), caller)| caller) {
             caller.send(process.status(driver.now().time)).ok();
         }
@@ -191,6 +204,12 @@ impl Dispatcher {
                 (Some(Waiter::Loop(caller)), answer) => drop(caller.send(answer)),
                 (None, _) => {}
             }
+        }
+        if (1..=MAX_DIRECT_REPLIES).contains(&round.replies.len()) && self.inline.has_connections() {
+            // Other replies may have to wait until the API has taken in the outputs before them.
+            let is_direct = |answer: &Answer| matches!(answer, Ok(Reply::Payment(_)) | Err(Refusal::Busy(_)));
+            let direct = round.replies.extract_if(.., |(_, answer)| is_direct(answer));
+            self.inline.write(|| direct.for_each(|(caller, answer)| drop(caller.send(answer))));
         }
         if !round.outputs.is_empty() || !round.replies.is_empty() {
             self.rounds.send(round).ok();

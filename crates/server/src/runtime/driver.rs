@@ -46,12 +46,17 @@ impl<'a> Driver<'a> {
         longest_round: Duration,
         harness: &'a dyn Harness,
     ) -> anyhow::Result<Self> {
-        raise_open_file_limit();
-        let sockets =
-            Sockets::new(key, Some(listen)).with_context(|| format!("cannot listen on {listen}"))?;
-        tracing::info!(key = %key.public(), %listen, "starting");
+        Ok(Self::on(open_sockets(key, listen)?, data, longest_round, harness))
+    }
+
+    pub fn on(
+        sockets: Sockets,
+        data: &DataFolder,
+        longest_round: Duration,
+        harness: &'a dyn Harness,
+    ) -> Self {
         let waker = sockets.expedited_waker();
-        Ok(Self {
+        Self {
             harness,
             waker: sockets.waker(),
             net: harness.transport(sockets),
@@ -61,7 +66,7 @@ impl<'a> Driver<'a> {
             rest_until: None,
             ready: false,
             has_committed: false,
-        })
+        }
     }
 
     /// Causes a round, from any thread.
@@ -160,6 +165,13 @@ impl<'a> Driver<'a> {
         }
         Ok(())
     }
+}
+
+pub fn open_sockets(key: &SecretKey, listen: SocketAddr) -> anyhow::Result<Sockets> {
+    raise_open_file_limit();
+    let sockets = Sockets::new(key, Some(listen)).with_context(|| format!("cannot listen on {listen}"))?;
+    tracing::info!(key = %key.public(), %listen, "starting");
+    Ok(sockets)
 }
 
 /// Many systems start a process with 1,024, which a hub outgrows.

@@ -12,7 +12,7 @@ use tallow_wire::Time;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
-use super::driver::{Driver, Round};
+use super::driver::{Driver, Round, open_sockets};
 use super::instance::{Ending, run_instance};
 use super::reload::{Reloader, note_answers, note_baseline, poll_feeds};
 use super::side::{Side, Signal};
@@ -20,6 +20,7 @@ use super::{Harness, journalled, set_mirrors};
 use crate::api::ApiSettings;
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
+use crate::inline::Inline;
 use crate::storage::{Baseline, DataFolder};
 
 /// A node that is told to stop waits no longer than this for its packets. It resumes the rest when it is back.
@@ -49,11 +50,13 @@ fn serve_node<E: Engine>(
     let baseline = Baseline::at(&config.data)?;
     let engine = Node::new(key.clone(), node.clone()).map_err(anyhow::Error::msg)?;
     let engine = wrap(engine.with_baseline(baseline.read(&data, &node)?))?;
-    let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
+    let mut sockets = open_sockets(&key, config.listen)?;
+    let inline = Inline::new(&mut sockets)?;
+    let mut driver = Driver::on(sockets, &data, config.longest_round(), harness);
     let listener =
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
     let history = data.history()?;
-    let (mut dispatcher, access) = Dispatcher::new(&driver, history.reader(), &key);
+    let (mut dispatcher, access) = Dispatcher::new(&driver, inline, history.reader(), &key);
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
     let first_answer = dispatcher.started();

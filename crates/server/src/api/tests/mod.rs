@@ -2,6 +2,7 @@
 
 mod access;
 mod batches;
+mod inline;
 mod requests;
 
 use std::net::TcpListener;
@@ -11,6 +12,7 @@ use std::task::{Wake, Waker};
 use reqwest::{Method as Verb, StatusCode};
 use tallow_engine::{Account, Order, Output, Payment, PaymentState, Refusal, Reply, Request};
 use tallow_money::{Amount, Name};
+use tallow_net::Sockets;
 use tallow_wire::{SecretKey, WallTime};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -18,6 +20,7 @@ use super::{ApiError, ApiSettings, Cause, Client, NewPayment, serve};
 use crate::config::{ApiConfig, TlsConfig};
 use crate::events::Events;
 use crate::handle::Inbox;
+use crate::inline::Inline;
 use crate::storage::HistoryIndex;
 use crate::{NodeAccess, Round};
 
@@ -44,19 +47,28 @@ struct Rig {
     requests: Inbox<Request, Answer>,
     rounds: mpsc::UnboundedSender<Round>,
     settings: watch::Sender<ApiSettings>,
+    /// While there are none, nothing is served inline.
+    logic: Option<(Sockets, Inline)>,
     _folder: tempfile::TempDir,
 }
 
 impl Rig {
     async fn start() -> Self {
-        let rig = Self::starting(None);
-        rig.set_account("amina", AMINA).await;
-        rig.set_account("bruno", BRUNO).await;
-        rig.requests.handle().open();
-        rig
+        Self::starting(None).open().await
+    }
+
+    async fn open(self) -> Self {
+        self.set_account("amina", AMINA).await;
+        self.set_account("bruno", BRUNO).await;
+        self.requests.handle().open();
+        self
     }
 
     fn starting(tls: Option<TlsConfig>) -> Self {
+        Self { logic: None, ..Self::with_logic(tls) }
+    }
+
+    fn with_logic(tls: Option<TlsConfig>) -> Self {
         let (listener, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
         let listen = listener.local_addr().unwrap();
         let token = |text: &str| text.to_string().try_into().unwrap();
@@ -66,6 +78,8 @@ impl Rig {
         let requests = Inbox::new(bell.clone().into());
         let history = HistoryIndex::open(folder.path()).unwrap().reader();
         let key = SecretKey::from_seed([1; 32]);
+        let mut sockets = Sockets::new(&key, None).unwrap();
+        let inline = Inline::new(&mut sockets).unwrap();
         let access = NodeAccess {
             handover: Inbox::new(Waker::noop().clone()).handle(),
             node: requests.handle(),
@@ -74,11 +88,22 @@ impl Rig {
             events: Events::new(history.clone(), &key),
             history,
             rounds: received,
+            inline: inline.host(),
         };
         let settings = watch::Sender::new(ApiSettings::load(config).unwrap());
         tokio::spawn(serve(listener, settings.subscribe(), key, access));
         let http = crate::fetch::client_builder().tls_certs_only([]).build().unwrap();
-        Self { url: format!("http://{listen}"), http, bell, requests, rounds, settings, _folder: folder }
+        let logic = Some((sockets, inline));
+        Self {
+            url: format!("http://{listen}"),
+            http,
+            bell,
+            requests,
+            rounds,
+            settings,
+            logic,
+            _folder: folder,
+        }
     }
 
     async fn set_account(&self, account: &str, token: &str) {
