@@ -11,6 +11,7 @@ use tallow_lab::drill::{self, Record};
 use tallow_lab::mesh::{self, Folder, Listing, Site};
 use tallow_lab::report::Report;
 use tallow_lab::scenario::{self, Scenario};
+use tallow_wire::WallTime;
 use tracing::Level;
 
 use crate::output::print;
@@ -107,6 +108,12 @@ pub struct Drill {
     /// Measure for this long, whatever the file says
     #[arg(long)]
     seconds: Option<f64>,
+    /// Start no earlier than this, so that faults from outside can be timed
+    #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts")]
+    start_at: Option<u32>,
+    /// Leave a machine that the scenario loses running, to be destroyed from outside. Otherwise it freezes itself
+    #[arg(long, requires = "hosts")]
+    real_losses: bool,
     #[command(flatten)]
     edits: Edits,
     #[command(flatten)]
@@ -225,7 +232,9 @@ impl Drill {
         let traffic = [("packets_per_s", self.rate), ("seconds", self.seconds)].into_iter();
         let edits =
             self.edits.and(traffic.filter_map(|(key, value)| Some(format!("traffic.{key}={:?}", value?))));
-        let (text, site) = (scenario::edit(&read_scenario(&self.scenario)?, &edits)?, self.machines.site());
+        let text = scenario::edit(&read_scenario(&self.scenario)?, &edits)?;
+        let start_at = self.start_at.map(|seconds| WallTime(0) + Duration::from_secs(seconds.into()));
+        let site = Site { start_at, real_losses: self.real_losses, ..self.machines.site() };
         let is_alone = site.machines() == 1;
         ensure!(
             is_alone || (self.record.is_some() && self.dir.is_some()),
@@ -262,6 +271,7 @@ impl Machines {
             index: self.index.unwrap_or_default(),
             port: self.port,
             regions: self.regions,
+            ..Site::default()
         }
     }
 }

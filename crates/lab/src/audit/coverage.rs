@@ -25,6 +25,15 @@ pub fn measure(plan: &Plan, evidence: &Evidence) -> Checked {
     }
 }
 
+/// Drift is a difference between two books, so a lane with no witness can still show it.
+pub fn shows_all_drift(plan: &Plan, evidence: &Evidence) -> bool {
+    plan.lanes.iter().all(|lane| {
+        evidence.supplies.contains_key(&lane.method)
+            && (lane.ends.iter().any(|end| evidence.witnessed.contains(end))
+                || lane.ends.iter().all(|end| evidence.questioned.contains(end)))
+    })
+}
+
 fn share(checked: impl Iterator<Item = bool>) -> f64 {
     let (yes, all) = checked.fold((0, 0), |(yes, all), is_checked| (yes + u32::from(is_checked), all + 1));
     if yes == all { 1.0 } else { f64::from(yes) / f64::from(all) }

@@ -182,6 +182,12 @@ impl Evidence {
         self.tallies.extend(busy.map(|(peer, method, tally)| (ends[&(peer, method)], tally)));
     }
 
+    /// For a node that was served from another host too, which its witness did not see.
+    pub fn dismiss_witness(&mut self, node: usize) {
+        self.witnessed.remove(&node);
+        self.prices.remove(&node);
+    }
+
     /// Takes what a witness saw of prices. `epoch` is the wall time at which the run's clock started.
     pub fn add_prices(
         &mut self,

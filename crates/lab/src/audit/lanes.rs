@@ -227,7 +227,7 @@ impl Flow<'_> {
     }
 
     fn measure_drift(&self, largest_packet: Total, found: &mut Findings) {
-        let Some(served) = self.served() else { return };
+        let Some(served) = self.served().or(self.payer.claim.map(|claim| claim.owed)) else { return };
         let answered = self.payee.tally.map_or(Total::ZERO, |tally| tally.answered);
         let claimed = self.payee.claim.map_or(Total::ZERO, |claim| claim.earned);
         let drift = answered.max(claimed).max(self.hold.captured).saturating_sub(served);

@@ -72,14 +72,15 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
     let ratio = |ratio: f64, share: f64| (ratio > 1.0 || share == 1.0).then_some(ratio);
     let money = checked.customers.min(checked.senders).min(checked.ledgers);
     let prices = if evidence.prices.is_empty() { 0.0 } else { checked.witnesses };
+    let shows_all_drift = coverage::shows_all_drift(plan, evidence);
     Audit {
         violations: found.violations,
         worst_loss_over_bound: ratio(found.worst_loss_over_bound, checked.lanes),
         worst_loss_over_capital: ratio(found.worst_loss_over_capital, checked.lanes)
             .filter(|_| plan.scenario.limits.sizing == Sizing::Operator),
-        lanes_with_drift: (checked.lanes == 1.0).then_some(found.lanes_with_drift),
-        drift_usd: (checked.lanes == 1.0).then_some(found.drift_usd),
-        lanes_dead: count(found.lanes_dead, checked.lanes),
+        lanes_with_drift: shows_all_drift.then_some(found.lanes_with_drift),
+        drift_usd: shows_all_drift.then_some(found.drift_usd),
+        lanes_dead: (found.lanes_dead > 0 || shows_all_drift).then_some(found.lanes_dead),
         acknowledged_but_lost: count(found.acknowledged_but_lost, money),
         paid_twice: count(found.paid_twice, money),
         swaps_below_minimum: count(evidence.swaps_below_minimum, checked.senders),

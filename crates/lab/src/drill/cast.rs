@@ -127,8 +127,9 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let cues = Arc::new(Cues { episodes, notes, clock: RunClock::default() });
     let (config, harness) =
         (folder.config(), Drilled { cues: cues.clone(), delays, starts: starts_file(&folder) });
-    // What is told of a node is kept in its first instance's folder.
+    // What is told of a node is kept in its first instance's folder, or one of that name on another host.
     let folder = ProcessFolder(folder.0.join("..").join(process.to_string()));
+    fs::create_dir_all(&folder.0)?;
     match process {
         Process::Mirror(_) => run_mirror(&config, &harness),
         Process::Hub(_) => run_hub(&config, &harness),

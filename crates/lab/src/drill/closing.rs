@@ -84,7 +84,7 @@ async fn on_each<T>(
 
 /// Nothing can settle at a hub whose machine never came back, and its ledger is not audited.
 fn is_lost(mesh: &Mesh, method: &PlannedMethod) -> bool {
-    mesh.roll.is_gone(mesh.plan.placement.machine_of(Process::Hub(method.hub)))
+    mesh.roll.is_gone(mesh.plan.host_of_clients(Process::Hub(method.hub)))
 }
 
 async fn is_paid_out(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
@@ -135,7 +135,7 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
 
 /// The nodes must have stopped.
 pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()> {
-    for node in mesh.nodes() {
+    for node in mesh.own_nodes() {
         let folder = mesh.folder.of(Process::Node(node));
         let witness = Witness::new(&NodeConfig::read(&folder.config())?.node, &Brief::default())
             .read(&witness_file(&folder));
@@ -151,7 +151,7 @@ pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()
 
 /// A witness's file is never synced, so what a power cut leaves of it proves nothing.
 pub fn dismiss_witnesses(mesh: &Mesh) {
-    for node in mesh.nodes() {
+    for node in mesh.own_nodes() {
         fs::remove_file(witness_file(&mesh.folder.of(Process::Node(node)))).ok();
     }
 }

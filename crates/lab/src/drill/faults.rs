@@ -56,6 +56,11 @@ impl<'a> Faults<'a> {
         Self { mesh, changes, copies: copies.into_iter().collect(), killed, started, violations }
     }
 
+    /// Does nothing from that time on.
+    pub fn stop_at(&mut self, end: Duration) {
+        self.changes.retain(|&(at, _)| at < end);
+    }
+
     /// Returns only if it fails.
     pub async fn apply(&mut self) -> anyhow::Result<std::convert::Infallible> {
         loop {

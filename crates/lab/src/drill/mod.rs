@@ -9,6 +9,7 @@ mod demo;
 mod distance;
 mod faults;
 mod load;
+mod losses;
 mod meter;
 mod notes;
 mod progress;
@@ -65,7 +66,10 @@ fn conduct(
     let dir = dir.or(scratch.as_ref().map(|scratch| scratch.path())).expect("one of the two is set");
     let mesh = Arc::new(Mesh::new(plan, scenario, site, Folder::lock(dir)?, cast::arguments)?);
 
-    let run = record::Run { scenario: scenario.into(), machines: site.machines(), start: WallTime(0) };
+    losses::announce(&mesh.plan, site, |loss| say(began.elapsed(), loss));
+
+    let (machines, regions, real_losses) = (site.machines(), site.regions(), site.real_losses);
+    let run = record::Run { scenario: scenario.into(), machines, regions, real_losses, start: WallTime(0) };
     let cores = std::thread::available_parallelism()?.get();
     let record = Record { run, machine: site.index, cores, ..Record::default() };
     let drill =
@@ -114,19 +118,32 @@ impl Drill {
         };
 
         let mut faults = Faults::new(&mesh);
+        if let Some(loss) = mesh.plan.loss_of(mesh.machine) {
+            tokio::spawn(losses::keep_leaving_words(mesh.clone(), self.record.cores));
+            if self.record.run.real_losses {
+                faults.stop_at(loss);
+            }
+        }
         tokio::select! {
             failed = faults.apply() => match failed? {},
             done = self.traffic_and_settlement(rejoined) => done?,
+        }
+        // Now, because standbys take over as the other machines stop their nodes.
+        self.record.starts = cast::starts(&mesh);
+        self.record.last_words = mesh.roll.last_words();
+        // Another machine's customers may still need the instances that are here.
+        tokio::select! {
+            failed = faults.apply() => match failed? {},
+            () = mesh.roll.meet(Stage::Settled) => {}
         }
         self.say("collecting the evidence");
         self.record.violations.extend(faults.violations());
         mesh.children()
             .kill(&Vec::from_iter(mesh.instances().filter(|it| matches!(it.process, Process::Node(_)))));
-        self.record.starts = cast::starts(&mesh);
         if rejoined.is_none() {
             closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
             let measured = self.record.run.start + WARM_UP..self.record.run.start + mesh.plan.end();
-            let meters = mesh.nodes().map(|node| cast::meter_file(&mesh.folder.of(Process::Node(node))));
+            let meters = mesh.own_nodes().map(|node| cast::meter_file(&mesh.folder.of(Process::Node(node))));
             self.record.witness_time = meters.map(|path| meter::spent(&path, &measured)).sum();
         }
         self.record.evidence.senders_heard.extend(mesh.nodes());
@@ -174,6 +191,9 @@ impl Drill {
     fn set_start(&mut self, start: WallTime) -> anyhow::Result<()> {
         self.mesh.roll.set_start(start);
         self.record.run.start = start;
+        if self.mesh.plan.placement.machines() > 1 {
+            self.say(&format!("the run starts at Unix time {:.3}", start.0 as f64 / 1e3));
+        }
         self.notes.set_start(self.mesh.roll.run(), start)
     }
 
@@ -215,7 +235,7 @@ impl Drill {
             self.record.cpu_time = Some(after.all.saturating_sub(before.all));
             self.record.load_time = Some(after.launcher.saturating_sub(before.launcher));
         }
-        for (all, own) in mesh.nodes().filter_map(|node| children.resident_kib(Process::Node(node))) {
+        for (all, own) in mesh.own_nodes().filter_map(|node| children.resident_kib(Process::Node(node))) {
             self.record.node_rss_kib.add(all as i64, 1);
             self.record.node_own_kib.add(own as i64, 1);
         }
@@ -223,7 +243,7 @@ impl Drill {
 
     /// The ledgers are still once every machine's nodes have stopped. Mirrors stay until all are read.
     async fn read_ledgers(mut self) -> anyhow::Result<Record> {
-        self.mesh.roll.meet(Stage::Settled).await;
+        self.mesh.roll.meet(Stage::Stopped).await;
         for treasurer in self.treasurers {
             match tokio::task::spawn_blocking(|| treasurer.close()).await? {
                 Ok(ledger) => self.record.evidence.merge(ledger),

@@ -100,8 +100,20 @@ impl Progress {
 
     /// Whether this machine and those of `processes` were running at `at`, once that is known.
     fn were_present(&self, mesh: &Mesh, processes: [Process; 2], at: Duration) -> Option<bool> {
-        let [first, second] =
-            processes.map(|process| mesh.roll.was_present(mesh.plan.placement.machine_of(process), at));
+        let [first, second] = processes.map(|process| has_a_machine(mesh, process, at));
         Some(first? & second? && !self.outages.iter().any(|outage| outage.contains(&at)))
     }
+}
+
+/// Whether the machine of any of its instances was running at `at`, once that is known.
+fn has_a_machine(mesh: &Mesh, process: Process, at: Duration) -> Option<bool> {
+    let mut verdict = Some(false);
+    for instance in mesh.plan.instances_of(process) {
+        match mesh.roll.was_present(mesh.plan.placement.machine_of(instance), at) {
+            Some(true) => return Some(true),
+            Some(false) => {}
+            None => verdict = None,
+        }
+    }
+    verdict
 }

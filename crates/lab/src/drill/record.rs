@@ -1,5 +1,6 @@
 //! What one machine saw of a drill, and the report that all the machines' records make.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -10,11 +11,13 @@ use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{WallTime, decode, encode};
 
+use super::losses;
 use crate::audit::{Evidence, conclude};
-use crate::plan::{Instance, Plan};
+use crate::mesh::LastWords;
+use crate::plan::{Instance, Plan, Process};
 use crate::report::{Cpu, Histogram, Memory, Report, Tally, judge_takeovers};
 
-const HEADER: &[u8] = b"tallow drill record 3\n";
+const HEADER: &[u8] = b"tallow drill record 4\n";
 const COMPRESSION: u8 = 6;
 const LARGEST: usize = 1 << 30;
 
@@ -28,6 +31,8 @@ pub struct Record {
     pub violations: Vec<String>,
     /// When each instance first committed as a primary.
     pub starts: Vec<(WallTime, Instance)>,
+    /// By machine, from those that the scenario loses.
+    pub last_words: BTreeMap<usize, LastWords>,
     pub cores: usize,
     /// Neither is known on a machine that rejoined. The CPU time covers the measured time.
     pub start_up: Option<Duration>,
@@ -44,6 +49,8 @@ pub struct Record {
 pub struct Run {
     pub scenario: String,
     pub machines: usize,
+    pub regions: usize,
+    pub real_losses: bool,
     pub start: WallTime,
 }
 
@@ -72,12 +79,21 @@ pub fn merge(records: Vec<Record>) -> anyhow::Result<Report> {
         let count = records.iter().filter(|record| record.machine == machine).count();
         ensure!(count <= 1, "{count} of the records are from machine {machine}");
     }
-    Ok(report(&Plan::new(run.scenario.parse()?, run.machines), records))
+    let mut plan = Plan::new(run.scenario.parse()?, run.machines).in_regions(run.regions);
+    let spared =
+        records.iter().map(|record| record.machine).filter(|&machine| plan.loss_of(machine).is_some());
+    let spared = Vec::from_iter(spared.filter(|_| run.real_losses));
+    let lost_machines = losses::retime(&mut plan, &records);
+    let mut report = Report { lost_machines, ..report(&plan, records) };
+    if !spared.is_empty() {
+        report.missed.push(format!("machines {spared:?} were to be destroyed, and ran to the end"));
+    }
+    Ok(report)
 }
 
 pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let machines = 0..plan.placement.machines();
-    let absent: Vec<_> =
+    let mut absent: Vec<_> =
         machines.filter(|&machine| records.iter().all(|record| record.machine != machine)).collect();
     let start_up = records.iter().filter_map(|record| record.start_up).max();
     let sum = |time: fn(&Record) -> Option<Duration>| {
@@ -86,6 +102,13 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let cpu_time = sum(|record| record.cpu_time);
     let (load_time, witness_time) = (sum(|record| record.load_time), sum(|record| record.witness_time));
     let mut all = Record::default();
+    for (machine, words) in losses::last_words(&records) {
+        all.cores += words.cores;
+        all.starts.extend(words.starts);
+        let had_clients =
+            |process| !matches!(process, Process::Mirror(_)) && plan.host_of_clients(process) == machine;
+        absent.retain(|&other| other != machine || plan.processes().any(had_clients));
+    }
     for record in records {
         all.tally.merge(&record.tally);
         all.evidence.merge(record.evidence);
@@ -115,6 +138,11 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     all.starts.sort_unstable();
     let starts = Vec::from_iter(all.starts.iter().map(|(at, instance)| (at.since(all.run.start), *instance)));
     (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
+    for (_, instance) in starts.iter().filter(|(_, instance)| plan.nodes_move() && instance.number > 1) {
+        if let Process::Node(node) = instance.process {
+            all.evidence.dismiss_witness(node);
+        }
+    }
     conclude(plan, &all.evidence, &mut report);
     report.audit.violations.extend(all.violations);
     report.judge(&plan.scenario.expect);

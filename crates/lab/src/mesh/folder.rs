@@ -66,6 +66,11 @@ impl Folder {
         Vec::from_iter(BTreeSet::from_iter(running))
     }
 
+    /// For tokens that must be the same on several machines.
+    pub fn share_secret(&mut self, secret: &[u8]) {
+        self.secret = HEXLOWER.encode(secret);
+    }
+
     /// Deletes what an earlier run left.
     pub fn clear(&self) -> anyhow::Result<()> {
         for entry in fs::read_dir(&self.path)? {
@@ -132,7 +137,7 @@ impl Folder {
                 .write(&folder.config()),
             Process::Node(node) => {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
-                let api = ApiConfig::new(layout.apis(node)[usize::from(instance.number) - 1], admin_token);
+                let api = ApiConfig::new(layout.listen_for_api(instance), admin_token);
                 let node = plan.node_settings(node, &addresses, &self.customer_token(node));
                 NodeConfig { process: common, api, feed: None, webhooks: Default::default(), node }
                     .write(&folder.config())

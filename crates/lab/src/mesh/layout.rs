@@ -6,6 +6,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
+use tallow_wire::WallTime;
 
 use crate::plan::{Instance, Plan, Process};
 use crate::scenario::Scenario;
@@ -27,6 +28,10 @@ pub struct Site {
     pub port: Option<u16>,
     /// Into how many equal groups, far from each other, the hosts fall.
     pub regions: Option<NonZeroUsize>,
+    /// The run starts no earlier, so that something outside it can be timed.
+    pub start_at: Option<WallTime>,
+    /// A host that the scenario loses is left running, for somebody else to destroy.
+    pub real_losses: bool,
 }
 
 impl Site {
@@ -38,7 +43,7 @@ impl Site {
         Plan::new(scenario, self.machines()).in_regions(self.regions())
     }
 
-    fn regions(&self) -> usize {
+    pub fn regions(&self) -> usize {
         self.regions.map_or(1, usize::from)
     }
 
@@ -90,15 +95,13 @@ pub struct Layout {
     /// Each instance's host, its port, and the port of its API if it has one.
     places: BTreeMap<Instance, (String, u16, Option<u16>)>,
     listen_on: IpAddr,
+    /// Otherwise they are on loopback, since each machine drives only its own nodes.
+    shares_apis: bool,
     _claims: Vec<TcpListener>,
 }
 
 impl Layout {
     pub fn new(plan: &Plan, site: &Site) -> anyhow::Result<Self> {
-        ensure!(
-            site.machines() == 1 || !plan.has_standby(Process::Node(0)),
-            "on several hosts only hubs can have standbys: a node's customer and witness stay on its first host"
-        );
         let (mut places, mut claims) = (BTreeMap::new(), Vec::new());
         for (machine, (host, first)) in site.bases()?.into_iter().enumerate() {
             let processes: Vec<_> = plan.instances_on(machine).collect();
@@ -119,7 +122,7 @@ impl Layout {
                 places.insert(process, (host.to_string(), port, api));
             }
         }
-        Ok(Self { places, listen_on: site.listen_on()?, _claims: claims })
+        Ok(Self { places, listen_on: site.listen_on()?, shares_apis: plan.nodes_move(), _claims: claims })
     }
 
     fn places_of(&self, process: Process) -> impl Iterator<Item = &(String, u16, Option<u16>)> {
@@ -137,19 +140,26 @@ impl Layout {
         SocketAddr::new(self.listen_on, self.places[&instance].1)
     }
 
-    /// By instance, and always on loopback: each machine drives only its own nodes.
-    pub fn apis(&self, node: usize) -> Vec<SocketAddr> {
-        let ports = self.places_of(Process::Node(node)).map(|(.., api)| api.expect("a node has an API"));
-        ports.map(|port| (Ipv4Addr::LOCALHOST, port).into()).collect()
+    pub fn listen_for_api(&self, node: Instance) -> SocketAddr {
+        let on = if self.shares_apis { self.listen_on } else { Ipv4Addr::LOCALHOST.into() };
+        SocketAddr::new(on, self.places[&node].2.expect("a node has an API"))
     }
 
-    pub fn api(&self, node: usize) -> SocketAddr {
-        self.apis(node)[0]
+    /// By instance, as `host:port`.
+    fn apis(&self, node: usize) -> impl Iterator<Item = String> {
+        self.places_of(Process::Node(node)).map(|(host, _, api)| {
+            let host = if self.shares_apis { host } else { "127.0.0.1" };
+            format!("{host}:{}", api.expect("a node has an API"))
+        })
+    }
+
+    pub fn api(&self, node: usize) -> String {
+        self.apis(node).next().expect("a node has an instance")
     }
 
     /// As a client takes them.
     pub fn api_urls(&self, node: usize) -> String {
-        Vec::from_iter(self.apis(node).iter().map(|api| format!("http://{api}"))).join(",")
+        Vec::from_iter(self.apis(node).map(|api| format!("http://{api}"))).join(",")
     }
 }
 

@@ -20,7 +20,7 @@ pub use clock::{RunClock, wall_time};
 pub use folder::{Folder, ProcessFolder};
 pub use layout::{Layout, Site};
 use rayon::prelude::*;
-pub use roll::{Roll, Stage};
+pub use roll::{LastWords, Roll, Stage};
 use tallow_engine::AccountView;
 use tallow_ledger::Order;
 use tallow_money::Total;
@@ -53,7 +53,7 @@ pub struct Mesh {
     /// By node: the payouts that it confirmed to its customer.
     pub payouts: Mutex<BTreeMap<usize, Payouts>>,
     arguments: Arguments,
-    /// For this machine's nodes, with their admin tokens.
+    /// For the nodes whose customers are here, with their admin tokens.
     apis: BTreeMap<usize, Client>,
 }
 
@@ -63,19 +63,23 @@ impl Mesh {
         plan: Plan,
         text: &str,
         site: &Site,
-        folder: Folder,
+        mut folder: Folder,
         arguments: Arguments,
     ) -> anyhow::Result<Self> {
         tallow_server::raise_open_file_limit();
         let (layout, clock) = (Layout::new(&plan, site)?, RunClock::default());
+        let roll = Roll::call(site, text, clock.clone())?;
+        if plan.nodes_move() {
+            folder.share_secret(&roll.run());
+        }
         let mut apis = BTreeMap::new();
-        for node in plan.nodes_on(site.index) {
+        for node in plan.customers_on(site.index) {
             apis.insert(node, Client::new(&layout.api_urls(node), &folder.admin_token(node))?);
         }
         Ok(Self {
             market: Market::new(&plan),
             machine: site.index,
-            roll: Roll::call(site, text, clock.clone())?,
+            roll,
             children: Mutex::default(),
             payouts: Mutex::default(),
             plan,
@@ -106,13 +110,19 @@ impl Mesh {
         self.plan.instances_on(self.machine)
     }
 
+    /// Those whose customers are here.
     pub fn nodes(&self) -> impl Iterator<Item = usize> {
         self.apis.keys().copied()
     }
 
+    /// Those whose first instances are here.
+    pub fn own_nodes(&self) -> impl Iterator<Item = usize> {
+        self.plan.nodes_on(self.machine)
+    }
+
+    /// Those whose treasuries are here.
     pub fn hubs(&self) -> impl Iterator<Item = usize> {
-        (0..self.plan.hubs.len())
-            .filter(|&hub| self.plan.placement.machine_of(Process::Hub(hub)) == self.machine)
+        (0..self.plan.hubs.len()).filter(|&hub| self.plan.host_of_clients(Process::Hub(hub)) == self.machine)
     }
 
     pub fn children(&self) -> MutexGuard<'_, Children> {
@@ -149,7 +159,7 @@ impl Mesh {
         Ok(HubClient::new(&self.plan.treasury_key(), endpoint, SLOWEST_ANSWER)?)
     }
 
-    /// One request to a node on this machine, as its operator.
+    /// One request to a node whose customer is here, as its operator.
     pub async fn ask<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         node: usize,

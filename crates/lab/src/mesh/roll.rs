@@ -3,6 +3,7 @@
 //! Each sends the others a small datagram a few times a second that says how far it has got. A beacon is a
 //! fact about its sender and never an order: each machine works out for itself when to start and to go on.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -15,9 +16,14 @@ use tallow_server::config::random_bytes;
 use tallow_wire::{WallTime, decode, encode, sha256};
 
 use super::{RunClock, Site, wall_time};
+use crate::plan::Instance;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const PERIOD: Duration = Duration::from_millis(200);
+/// For a machine that is going to be lost, since its last beacon dates the loss.
+const SHORT_PERIOD: Duration = Duration::from_millis(25);
+/// So many fit in a datagram.
+const MAX_STARTS: usize = 4000;
 /// A machine that is silent for this long was down or cut off, from its last beacon on.
 const ABSENT: Duration = Duration::from_secs(2);
 /// Nobody waits for a machine that has been silent for this long.
@@ -29,10 +35,12 @@ const NOTICE: Duration = Duration::from_millis(600);
 pub enum Stage {
     Launching,
     Launched,
-    /// Since this time.
+    /// To start at this time.
     Ready(WallTime),
     Drained,
     Settled,
+    /// Its nodes are.
+    Stopped,
     Recorded,
 }
 
@@ -48,6 +56,15 @@ struct Beacon {
     start: Option<WallTime>,
 }
 
+/// What a machine that is going to be lost sends with its beacons, since its record may never be written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastWords {
+    pub at: WallTime,
+    pub cores: usize,
+    /// When each of its instances first committed as a primary.
+    pub starts: Vec<(WallTime, Instance)>,
+}
+
 pub struct Roll {
     state: Arc<Mutex<State>>,
 }
@@ -55,6 +72,7 @@ pub struct Roll {
 struct State {
     own: Beacon,
     began: Instant,
+    not_before: WallTime,
     clock: RunClock,
     machines: Vec<Machine>,
 }
@@ -62,6 +80,7 @@ struct State {
 #[derive(Clone, Default)]
 struct Machine {
     last: Option<(Instant, Beacon)>,
+    words: Option<LastWords>,
     /// On the run's clock: when it last showed its processes running, and the times that it did not.
     seen_running: Duration,
     absences: Vec<Range<Duration>>,
@@ -74,7 +93,8 @@ impl Roll {
         let (machine, life) = (site.index, random_bytes());
         let own = Beacon { version: VERSION, run, machine, life, stage: Stage::Launching, start: None };
         let machines = vec![Machine::default(); site.machines()];
-        let state = Arc::new(Mutex::new(State { own, began: Instant::now(), clock, machines }));
+        let not_before = site.start_at.unwrap_or(WallTime(0));
+        let state = Arc::new(Mutex::new(State { own, began: Instant::now(), not_before, clock, machines }));
         if site.machines() > 1 {
             let mut others = site.launchers()?;
             let listen = SocketAddr::new(site.listen_on()?, others.remove(site.index).port());
@@ -115,6 +135,18 @@ impl Roll {
         }
     }
 
+    pub fn leave_words(&self, cores: usize, mut starts: Vec<(WallTime, Instance)>) {
+        starts.sort_unstable_by(|a, b| b.cmp(a));
+        starts.truncate(MAX_STARTS);
+        let state = &mut *self.lock();
+        state.machines[state.own.machine].words = Some(LastWords { at: wall_time(), cores, starts });
+    }
+
+    /// By machine.
+    pub fn last_words(&self) -> BTreeMap<usize, LastWords> {
+        self.lock().others().filter_map(|(index, machine)| Some((index, machine.words.clone()?))).collect()
+    }
+
     /// Gives the others time to hear the last stage.
     pub async fn linger(&self) {
         if self.lock().machines.len() > 1 {
@@ -134,12 +166,12 @@ impl Roll {
         let heard = self.start_heard();
         let mut state = self.lock();
         if state.own.stage <= Stage::Launched {
-            state.own.stage = Stage::Ready(wall_time());
+            state.own.stage = Stage::Ready((wall_time() + NOTICE).max(state.not_before));
         }
         let ready_at = |stage| if let Stage::Ready(at) = stage { Some(at) } else { None };
         let others = state.others().map(|(_, machine)| ready_at(machine.last?.1.stage));
         let all: Option<Vec<_>> = others.chain([ready_at(state.own.stage)]).collect();
-        heard.or_else(|| Some(all?.into_iter().max()? + NOTICE))
+        heard.or_else(|| all?.into_iter().max())
     }
 
     pub fn set_start(&self, start: WallTime) {
@@ -170,12 +202,19 @@ impl State {
         self.machines.iter().enumerate().filter(|&(index, _)| index != self.own.machine)
     }
 
-    fn hear(&mut self, beacon: Beacon) {
+    /// With how long to wait for the next.
+    fn datagram(&mut self) -> (Vec<u8>, Duration) {
+        let words = &mut self.machines[self.own.machine].words;
+        words.iter_mut().for_each(|words| words.at = wall_time());
+        (encode(&(self.own, &words)), if words.is_some() { SHORT_PERIOD } else { PERIOD })
+    }
+
+    fn hear(&mut self, (beacon, words): (Beacon, Option<LastWords>)) {
         let is_ours = (beacon.version, beacon.run) == (VERSION, self.own.run);
         let Some(machine) = self.machines.get_mut(beacon.machine).filter(|_| is_ours) else { return };
         let was_running =
             machine.last.is_none_or(|(_, last)| last.life == beacon.life && last.stage > Stage::Launching);
-        machine.last = Some((Instant::now(), beacon));
+        (machine.last, machine.words) = (Some((Instant::now(), beacon)), words);
         if beacon.stage > Stage::Launching {
             let now = self.clock.now();
             if !was_running || now >= machine.seen_running + ABSENT {
@@ -188,10 +227,11 @@ impl State {
 
 /// Sends and hears beacons until the roll is dropped. A datagram that is lost is made up for by the next.
 fn keep(socket: &UdpSocket, others: &[SocketAddr], state: &Weak<Mutex<State>>) {
-    let mut datagram = [0; 256];
+    let mut datagram = vec![0; u16::MAX.into()];
     while let Some(state) = state.upgrade() {
         let lock = || state.lock().expect("no holder panics");
-        let (own, next) = (encode(&lock().own), Instant::now() + PERIOD);
+        let (own, period) = lock().datagram();
+        let next = Instant::now() + period;
         others.iter().for_each(|other| drop(socket.send_to(&own, other)));
         while socket.set_read_timeout(Some(next.saturating_duration_since(Instant::now()))).is_ok() {
             if let Some(beacon) =

@@ -1,6 +1,7 @@
 //! The programs that run one node or hub: its primary and its standbys.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,32 @@ impl Plan {
     /// In a good order to start them in.
     pub fn instances(&self) -> impl Iterator<Item = Instance> {
         self.processes().flat_map(|process| self.instances_of(process))
+    }
+
+    /// When the scenario loses one of several hosts for good.
+    pub fn loss_of(&self, host: usize) -> Option<Duration> {
+        self.schedule.losses().get(&host).copied().filter(|_| self.placement.machines() > 1)
+    }
+
+    /// The host that plays a node's customer and feed, or a hub's treasury. They outlive the process's machine if it
+    /// has a standby, so they are never on a host that will be lost.
+    pub fn host_of_clients(&self, process: Process) -> usize {
+        let own = self.placement.machine_of(process);
+        if !self.has_standby(process) {
+            return own;
+        }
+        let near = self.instances_of(process).map(|instance| self.placement.machine_of(instance));
+        near.chain(0..self.placement.machines()).find(|&host| self.loss_of(host).is_none()).unwrap_or(own)
+    }
+
+    /// The nodes whose customers a host plays.
+    pub fn customers_on(&self, host: usize) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(move |&node| self.host_of_clients(Process::Node(node)) == host)
+    }
+
+    /// Whether a node may be served from another host than its first.
+    pub fn nodes_move(&self) -> bool {
+        self.placement.machines() > 1 && self.has_standby(Process::Node(0))
     }
 
     pub fn instances_on(&self, host: usize) -> impl Iterator<Item = Instance> {

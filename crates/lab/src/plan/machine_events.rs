@@ -23,6 +23,8 @@ pub struct MachineEvents<'a> {
     back_at: BTreeMap<usize, Duration>,
     pub episodes: Vec<(Target, Episode)>,
     pub replacements: BTreeMap<Process, u8>,
+    /// By machine: when it is lost for good.
+    pub losses: BTreeMap<usize, Duration>,
 }
 
 impl<'a> MachineEvents<'a> {
@@ -37,6 +39,7 @@ impl<'a> MachineEvents<'a> {
             back_at: BTreeMap::new(),
             episodes: Vec::new(),
             replacements: BTreeMap::new(),
+            losses: BTreeMap::new(),
         }
     }
 
@@ -45,6 +48,9 @@ impl<'a> MachineEvents<'a> {
         let machines = self.pick(event, index, from);
         self.back_at.extend(machines.iter().map(|machine| (*machine, until)));
         let (plan, is_loss) = (self.plan, fault != Fault::Pause);
+        if is_loss && event.for_s.is_none() {
+            self.losses.extend(machines.iter().map(|machine| (*machine, from)));
+        }
         for (&process, instances) in &mut self.instances {
             let is_up = |instance: &Instance| {
                 self.back_at.get(&plan.placement.group_of(*instance)).is_none_or(|back| *back <= from)

@@ -105,6 +105,7 @@ fn in_force(episodes: &[Episode], at: Duration) -> impl Iterator<Item = &Fault> 
 pub struct Schedule {
     episodes: BTreeMap<Target, Vec<Episode>>,
     replacements: BTreeMap<Process, u8>,
+    losses: BTreeMap<usize, Duration>,
 }
 
 impl Schedule {
@@ -134,7 +135,21 @@ impl Schedule {
             episodes.entry(target).or_default().push(episode);
         }
         episodes.values_mut().for_each(|episodes| episodes.sort_by_key(|episode| episode.from));
-        Self { episodes, replacements: machines.replacements }
+        Self { episodes, replacements: machines.replacements, losses: machines.losses }
+    }
+
+    /// By machine: when it is lost for good.
+    pub fn losses(&self) -> &BTreeMap<usize, Duration> {
+        &self.losses
+    }
+
+    /// Says when the machine of these instances was really lost.
+    pub fn move_loss(&mut self, machine: usize, instances: &[Instance], to: Duration) {
+        let planned = self.losses.insert(machine, to);
+        for &instance in instances {
+            let episodes = self.episodes.entry(Target::Instance(instance)).or_default().iter_mut();
+            episodes.filter(|it| Some(it.from) == planned).for_each(|loss| loss.from = to);
+        }
     }
 
     /// How many more standbys are started for it as machines are lost.

@@ -11,7 +11,7 @@ use std::fmt;
 pub use histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-pub use takeovers::{Failover, Start, judge_takeovers};
+pub use takeovers::{Failover, LostMachine, Start, judge_takeovers};
 pub use tally::{Answer, Tally};
 
 use crate::scenario::{Act, Bounds};
@@ -35,6 +35,8 @@ pub struct Report {
     pub failover_ms: Failover,
     #[serde(default)]
     pub needless_takeovers: u64,
+    #[serde(default)]
+    pub lost_machines: Vec<LostMachine>,
     pub payments: Payments,
     pub senders_served_share: Option<f64>,
     pub capital: Capital,
@@ -257,6 +259,9 @@ impl fmt::Display for Report {
                 "failover  p50 {p50} ms, max {max} ms; {} needless takeovers",
                 self.needless_takeovers
             )?;
+        }
+        for LostMachine { machine, planned_s, last_heard_s } in &self.lost_machines {
+            writeln!(f, "lost      machine {machine} at {last_heard_s:.2} s, planned for {planned_s:.2} s")?;
         }
         if self.hubs_up.offered < self.offered {
             let HubsUp { offered, fulfilled_share, p99_ms } = self.hubs_up;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Histogram;
-use crate::plan::{Instance, Plan, Process, Target};
+use crate::plan::{Instance, Plan, Process, Target, WARM_UP};
 use crate::scenario::Fault;
 
 /// An instance made its first commit as the primary, at this time on the run's clock.
@@ -16,6 +16,22 @@ pub type Start = (Duration, Instance);
 pub struct Failover {
     pub p50: Option<f64>,
     pub max: Option<f64>,
+}
+
+/// A host that the scenario loses, and that left no record. Times are in seconds, as an event's `at_s` is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostMachine {
+    pub machine: usize,
+    pub planned_s: f64,
+    pub last_heard_s: f64,
+}
+
+impl LostMachine {
+    pub fn new(machine: usize, planned: Duration, last_heard: Duration) -> Self {
+        let [planned_s, last_heard_s] =
+            [planned, last_heard].map(|at| at.as_secs_f64() - WARM_UP.as_secs_f64());
+        Self { machine, planned_s, last_heard_s }
+    }
 }
 
 /// Also returns the needless takeovers. `starts` are in the order in which they happened.

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
+use tallow_lab::plan::Plan;
 use tallow_lab::report::Report;
 use tempfile::TempDir;
 
@@ -80,12 +81,17 @@ fn a_scenario_with_an_unknown_key_is_refused_before_anything_starts() {
     assert!(!folder.path().join("run").exists());
 }
 
-/// Three machines on loopback. Each one's ports lie in a block that is claimed as a launcher claims its own.
-fn three_hosts() -> (String, Vec<TcpListener>) {
+/// Machines on loopback. Each one's ports lie in a block that is claimed as a launcher claims its own.
+fn hosts(count: usize) -> (String, Vec<TcpListener>) {
     let claims =
         (12_000..32_000).step_by(64).rev().filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
-    let claims: Vec<_> = claims.take(3).collect();
+    let claims: Vec<_> = claims.take(count).collect();
     (Vec::from_iter(claims.iter().map(|claim| claim.local_addr().unwrap().to_string())).join(","), claims)
+}
+
+fn start_machine(dir: &Path, hosts: &str, index: usize, options: &str) -> Launcher {
+    let own = format!("--index {index} --dir run{index} --record {index}.record");
+    Launcher::start(dir, &format!("drill scenario.toml --hosts {hosts} {own}{options}"))
 }
 
 #[test]
@@ -99,16 +105,9 @@ fn a_machine_that_loses_its_disk_rejoins_with_nothing_lost() {
 }
 
 fn rejoin_after(harm: fn(&Path)) {
-    let (_turn, folder, (hosts, _claims)) = (turn(), folder_with(NETWORK), three_hosts());
+    let (_turn, folder, (hosts, _claims)) = (turn(), folder_with(NETWORK), hosts(3));
     let dir = folder.path();
-    let machine = |index| {
-        Launcher::start(
-            dir,
-            &format!(
-                "drill scenario.toml --hosts {hosts} --index {index} --dir run{index} --record {index}.record"
-            ),
-        )
-    };
+    let machine = |index| start_machine(dir, &hosts, index, "");
     let mut launchers = [0, 1, 2].map(machine);
     wait_for("the start", || {
         launchers.iter_mut().for_each(Launcher::assert_running);
@@ -149,4 +148,37 @@ fn standbys_take_over_from_a_lost_machine_and_from_a_frozen_one() {
     let report = report(folder.path());
     assert_eq!((report.excluded, report.unanswered), (0, 0));
     assert!(report.failover_ms.max.is_some() && report.fulfilled_share > Some(0.99), "{report}");
+}
+
+#[test]
+fn customers_carry_on_at_the_standbys_when_a_host_is_destroyed_from_outside() {
+    let network =
+        NETWORK.replace("[network]", "[network]\nstandbys = 'all'").replace("seconds = 8", "seconds = 12");
+    let scenario = format!("event = [{{ at_s = 4, kind = 'machine-loss', pick = 'busiest-hub' }}]{network}");
+    let (_turn, folder, (hosts, _claims)) = (turn(), folder_with(&scenario), hosts(5));
+    let (dir, plan) = (folder.path(), Plan::new(scenario.parse().unwrap(), 5));
+    let (&lost, &at) = plan.schedule.losses().first_key_value().unwrap();
+    let mut launchers =
+        Vec::from_iter((0..5).map(|index| start_machine(dir, &hosts, index, " --real-losses")));
+    wait_for("the start", || {
+        launchers.iter_mut().for_each(Launcher::assert_running);
+        dir.join(format!("run{lost}/drill/start")).exists()
+    });
+    sleep(at);
+    drop(launchers.remove(lost));
+    launchers.into_iter().for_each(|launcher| drop(launcher.finish()));
+
+    let records =
+        Vec::from_iter((0..5).filter(|&index| index != lost).map(|index| format!("{index}.record")));
+    run(dir, &format!("merge {} --report report.json", records.join(" ")));
+    let report = report(dir);
+    assert_eq!((report.excluded, report.unanswered, report.missed.len()), (0, 0, 0), "{report}");
+    assert!(report.failover_ms.max.is_some() && report.fulfilled_share > Some(0.99), "{report}");
+    assert_eq!(report.lost_machines[0].machine, lost);
+    let audit = &report.audit;
+    assert_eq!(
+        (audit.paid_twice, audit.acknowledged_but_lost, audit.money_created),
+        (Some(0), Some(0), Some(0))
+    );
+    assert!(audit.drift_usd.is_some() && audit.checked.witnesses < 1.0);
 }
