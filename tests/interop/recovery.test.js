@@ -88,10 +88,13 @@ test("a client's packet is delivered once though the exit node is killed", async
 
   const [held, answer] = [holdFulfill(to), send()];
   const release = await held;
+  // The entry node sends the packet again only once the client is back.
+  entry.children.forEach((child) => child.kill("SIGSTOP"));
   await node.stop();
   await node.start();
   await eventually(() => assert.ok(to.isConnected()));
   release();
+  entry.children.forEach((child) => child.kill("SIGCONT"));
 
   const isPaid = (await answer).fulfillment !== undefined;
   assert.deepEqual([delivered, await shop.balance()], [2, isPaid ? 2000n : 1000n]);

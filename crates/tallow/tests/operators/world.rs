@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -107,7 +107,12 @@ impl World {
     }
 
     pub fn signal(&self, operator: &str, line: &str, signal: Signal) {
-        kill_process(Pid::from_child(&self.running[&(operator.into(), line.into())]), signal).unwrap();
+        let process = Pid::from_child(&self.running[&(operator.into(), line.into())]);
+        kill_process(process, signal).unwrap();
+        // On a busy machine its other threads run on until the one that takes the signal gets a core.
+        if signal == Signal::STOP {
+            waitid(WaitId::Pid(process), WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT).unwrap();
+        }
     }
 
     pub fn signal_node(&self, operator: &str, signal: Signal) {
