@@ -1,7 +1,18 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
-import { assertStaysText, HOSTILE, launch, open, screenshot, shown, TALLOW } from "./support.js";
+import {
+  assertFits,
+  assertStaysText,
+  goTo,
+  HOSTILE,
+  launch,
+  open,
+  PHONE,
+  screenshot,
+  shown,
+  TALLOW,
+} from "./support.js";
 
 const mesh = new Mesh({ binary: TALLOW });
 const browser = await launch();
@@ -12,7 +23,6 @@ const bruno = await east.openAccount("bruno", { method: KES });
 
 const consoleOf = (t, node, token = node.token, options = {}) =>
   open(t, browser, `${node.url}/console/#token=${token}`, options);
-const goTo = (page, name) => page.getByRole("link", { name }).click();
 
 async function quote(page, amount, memo = "") {
   await goTo(page, "Pay");
@@ -22,7 +32,7 @@ async function quote(page, amount, memo = "") {
   await page.getByRole("button", { name: "Get a quote" }).click();
 }
 
-test("only an operator's token opens the console, and it stays out of the address", async (t) => {
+test("only an operator's token opens the operator's pages, and it stays out of the address", async (t) => {
   const page = await open(t, browser, west.url);
   const signIn = async (token) => {
     await page.getByLabel("Token").fill(token);
@@ -60,7 +70,8 @@ test("a quoted payment arrives, and a hostile memo stays text at both ends", asy
   assert.equal(await bruno.balance(), before);
   await screenshot(page, "quote");
   await page.getByRole("button", { name: "Pay 12.50 USD" }).click();
-  const [, arrived] = (await page.locator("#outcome .good").textContent()).match(/and ([\d,.]+) KES arrived/);
+  await shown(page, "#outcome .good", /and 1,5\d\d\.\d\d KES arrived/);
+  const arrived = await page.locator("#outcome [title]").getAttribute("title");
   assert.equal((await bruno.balance()) - before, units(arrived.replace(",", "")));
   await assertStaysText(page, "#statement");
 
@@ -98,17 +109,31 @@ test("it shows exposure against the bound, the holds and the ladders", async (t)
   await goTo(page, "Funding");
   await shown(page, ".card", /KES@nairobi.*hub up.*Free at the hub.*east100%.*1,250,000\.00/);
   await goTo(page, "Prices");
-  await shown(page, ".card", /This node's ladders.* old.*KES@nairobi.*0\.00800000/);
+  await shown(page, ".card", /Ladders of this node.* old.*KES@nairobi.*Ask .*Mid 0\.00800000.*Bid /);
   await shown(page, ".card", /Risk.*Loss in USD.*10,000\.00/);
   await screenshot(page, "prices-light");
 });
 
 test("it fits a telephone", async (t) => {
-  const page = await consoleOf(t, maker, maker.token, { viewport: { width: 390, height: 800 } });
-  for (const name of ["Overview", "Peers", "Funding", "Prices", "Pay"]) {
-    await goTo(page, name);
-    await shown(page, "nav [aria-current]", name);
-    assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 390, name);
+  const pages = {
+    Overview: "#notices td",
+    Peers: "#lanes td",
+    Funding: "#funding-page td",
+    Books: "#books-page td",
+    Prices: "#rates td",
+    Accounts: "#account-list td",
+    Pay: "#history td",
+  };
+  for (const [width, options] of Object.entries({ phone: PHONE, desk: {} })) {
+    for (const [name, content] of Object.entries(pages)) {
+      const page = await consoleOf(t, ["Accounts", "Pay"].includes(name) ? west : maker, undefined, options);
+      await (name === "Pay" ? quote(page, "1") : goTo(page, name));
+      await shown(page, name === "Pay" ? "#confirm" : "nav [aria-current]", name);
+      await shown(page, content);
+      await screenshot(page, `${width}-${name.toLowerCase()}`);
+      await assertFits(page, `${name} on a ${width}`);
+      await page.close();
+    }
   }
 });
 
@@ -116,7 +141,7 @@ test("a node that names its problems is not said to be silent", async (t) => {
   const [page, message] = [await consoleOf(t, west), "no mirror answers"];
   await page.route("**/v1/**", async (route) => {
     if (route.request().url().endsWith("/journal")) return route.continue();
-    if (!route.request().url().endsWith("/status"))
+    if (!route.request().url().includes("/status"))
       return route.fulfill({ status: 503, json: { error: { message } } });
     const status = await (await route.fetch()).json();
     await route.fulfill({ json: { ...status, problems: [message, "the disk is slow"] } });

@@ -19,7 +19,7 @@ const tallow = (...args) => execFileSync(TALLOW, args, { cwd: folder });
 test("the map shows a payment's path and a node's fall, and leads to each console", async (t) => {
   start(TALLOW, ["up", "--dir", join(folder, "net")]);
   t.after(() => tallow("down", "--dir", "net"));
-  const { map, nodes } = await eventually(() => JSON.parse(readFileSync(join(folder, "net/net.json"))));
+  const { map, nodes, hubs } = await eventually(() => JSON.parse(readFileSync(join(folder, "net/net.json"))));
   assert.equal((await fetch(new URL("/v1/map", map))).status, 401);
   const page = await open(t, browser, map);
   await shown(page, ".tile", /Nodes up12 of 12/);
@@ -33,11 +33,45 @@ test("the map shows a payment's path and a node's fall, and leads to each consol
 
   process.kill(to.pid, "SIGKILL");
   await shown(page, "#map .silent", to.name);
+  await shown(page, ".tile", /In holds.*at the 11 nodes that answer/);
+  await page.locator(`#map [href="#${to.name}"] circle`).last().click();
+  await shown(page, "#details tbody tr", /unknown$/);
+
+  await shown(page, ".tile", /Hubs up3 of 3/);
+  process.kill(hubs[0].pid, "SIGSTOP");
+  await shown(page, "#map .hub.bad", hubs[0].hub);
+  await page.locator("#map .hub.bad rect").click();
+  await shown(page, "#details", new RegExp(`Hub ${hubs[0].hub}.*unknown`));
+  await screenshot(page, "map-hub");
+  process.kill(hubs[0].pid, "SIGCONT");
+  await shown(page, ".tile", /Hubs up3 of 3/);
   await page.locator(`#map [href="#${from.name}"] circle`).last().click();
   const opened = page.waitForEvent("popup");
   await page.getByRole("link", { name: "Open its console" }).click();
   await shown(await opened, "#identity", from.id.slice(0, 8));
   await screenshot(page, "map-chosen");
+});
+
+test("a standby says what it is, and its primary says that it has one", async (t) => {
+  const sizes = ["--nodes", "3", "--hubs", "1", "--set", 'network.standbys="all"'];
+  start(TALLOW, ["up", "--dir", join(folder, "twins"), ...sizes]);
+  t.after(() => tallow("down", "--dir", "twins"));
+  const [node] = (await eventually(() => JSON.parse(readFileSync(join(folder, "twins/net.json"))))).nodes;
+  const consoleOf = (name) => {
+    const config = readFileSync(join(folder, "twins", name, "tallow.toml"), "utf8");
+    const [, api] = config.match(/\[api\][^[]*?listen = "(.*)"/);
+    return open(t, browser, `http://${api}/console/#token=${node.admin_token}`);
+  };
+  const [primary, standby] = [await consoleOf(node.name), await consoleOf(`${node.name}-2`)];
+  await shown(primary, "#identity", "primary, instance 1");
+  await shown(primary, ".tile", /Standbys ready1a takeover is possible/);
+  await shown(standby, "#identity", "standby, instance 2");
+  await shown(standby, ".tile", /Primaryup/);
+  await shown(standby, ".tile", /Peers upunknown/);
+  await screenshot(standby, "standby");
+  process.kill(node.pid, "SIGKILL");
+  await shown(standby, "#identity", "primary, instance 2");
+  await shown(standby, "#problems", "no standby could take over");
 });
 
 test("a report is one file with plots, which fetches nothing and keeps a hostile title as text", async (t) => {

@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
 import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
 import { kill } from "../interop/support/processes.js";
-import { launch, open, screenshot, shown, TALLOW } from "./support.js";
+import { fill, launch, open, press, screenshot, shown, TALLOW } from "./support.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -23,14 +23,6 @@ async function payPage(t, node = west) {
   await shown(page, "#statement", "Account ");
   return page;
 }
-
-/** @param {Page} page @param {Record<string, string>} values */
-async function fill(page, values) {
-  for (const [name, value] of Object.entries(values)) await page.locator(`[name=${name}]`).fill(value);
-}
-
-/** @param {Page} page @param {string} name */
-const press = (page, name) => page.getByRole("button", { name }).click();
 
 /** @param {Page} page @param {string} amount */
 async function pay(page, amount) {
@@ -189,7 +181,7 @@ test("when both mirrors are down it says so, and does not blame the node", async
   void west.call("POST", "/v1/accounts/amina/credits", { key: randomUUID(), amount: "1" }).catch(() => {});
   await shown(page, "[role=alert]", /mirror/);
   await page.reload();
-  await shown(page, ".tile", "0 of 2 mirrors");
+  await shown(page, ".tile", /stopped0 of 2 mirrors/);
   await shown(page, "[role=alert]", /mirror/);
   assert.doesNotMatch(await page.locator("#app").innerText(), /no answer from the server/);
   await screenshot(page, "mirrors-down");

@@ -41,9 +41,32 @@ export async function open(test, browser, url, options = {}) {
 export const shown = (page, selector, hasText) =>
   page.locator(selector, { hasText }).filter({ visible: true }).first().waitFor();
 
+/** @param {import("playwright-core").Page} page @param {string} name */
+export const goTo = (page, name) => page.getByRole("link", { name }).click();
+
+/** @param {import("playwright-core").Page} page @param {string} name */
+export const press = (page, name) => page.getByRole("button", { name }).click();
+
+/** @param {import("playwright-core").Page} page @param {Record<string, string>} values By the fields' names. */
+export async function fill(page, values) {
+  for (const [name, value] of Object.entries(values)) await page.locator(`[name=${name}]`).fill(value);
+}
+
+export const PHONE = { viewport: { width: 390, height: 800 } };
+
+/** Nothing on the page, nor any table in it, scrolls sideways. @param {import("playwright-core").Page} page @param {string} what */
+export async function assertFits(page, what) {
+  const tooWide = await page.evaluate(() =>
+    [...document.querySelectorAll("html, .scroll, dialog")]
+      .filter((it) => it.scrollWidth > it.clientWidth)
+      .map((it) => it.textContent.slice(0, 60)),
+  );
+  assert.deepEqual(tooWide, [], what);
+}
+
 export async function assertStaysText(page, selector) {
   await shown(page, selector, HOSTILE);
-  assert.equal(await page.locator("main img, main script").count(), 0);
+  assert.equal(await page.locator(":is(main, dialog) :is(img, script)").count(), 0);
   assert.equal(await page.evaluate("window.attacked"), undefined);
 }
 

@@ -7,6 +7,7 @@ declare namespace Lab {
     country: number;
     home: string;
     maker: boolean;
+    methods: string[];
     console: string | null;
     status: Api.Status | null;
     links: Link[];

@@ -1,8 +1,9 @@
 // The whole network. Each country is a cluster on a ring, with its makers on the side that faces the others.
 
 import { badge, bar, byId, card, el, elWith, show, svg, table, tile } from "./dom.js";
-import { figure, shortId, sum } from "./format.js";
+import { figure, money, shortId, sum } from "./format.js";
 import { call, keepFresh } from "./client.js";
+import { hubDetails, hubLines, hubMarks, hubsOf, linkOf } from "./hubs.js";
 
 const COLOURS = ["blue", "good", "violet", "pink", "teal", "warn"];
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
@@ -12,6 +13,8 @@ const MAX_LABELS = 40;
 const ROWS = 14;
 /** A link stays lit this long, so that a single payment can be seen. */
 const LIT_MS = 3000;
+/** What grew over longer than this, as in a hidden tab, is not traffic of the moment. */
+const MAX_INTERVAL_MS = 4000;
 
 /** @type {{ at: number, nodes: Lab.Node[] }} */
 let before = { at: 0, nodes: [] };
@@ -105,9 +108,9 @@ function details({ name, id, home, maker, status, console, links }, nodes) {
   const rows = links
     .slice(0, ROWS)
     .map(({ peer, up, sent_usd, exposure_usd, bound_usd }) => [
-      [el(`i.dot.${up ? "good" : "bad"}`), nodeLink(nodes[peer])],
-      bar([exposure_usd / bound_usd, "accent"]),
-      figure(sent_usd, 2),
+      [el(`i.dot.${!status ? "note" : up ? "good" : "bad"}`), nodeLink(nodes[peer])],
+      status && bar([exposure_usd / bound_usd, "accent"]),
+      status ? figure(sent_usd, 2) : money(null),
     ]);
   const state = status
     ? badge("up", "good")
@@ -130,7 +133,7 @@ function busiest(nodes) {
     [el(`i.dot.${node.status ? "good" : "bad"}`), nodeLink(node)],
     el("span.note", node.home),
     node.links.length,
-    figure(packetsSent(node)),
+    node.status ? figure(packetsSent(node)) : money(null),
   ]);
   return card(
     ["Nodes", el("span.note", "choose one for its peers and its console")],
@@ -138,10 +141,12 @@ function busiest(nodes) {
   );
 }
 
-/** @param {Lab.Node[]} nodes */
-function tiles(nodes) {
+/** @param {Lab.Node[]} nodes @param {import("./hubs.js").Hub[]} hubs */
+function tiles(nodes, hubs) {
   const here = nodes.filter((node) => node.console);
   const [answering, ends] = [here.filter((node) => node.status), here.flatMap((node) => node.links)];
+  const lost = hubs.filter(({ state }) => state !== "up");
+  const partly = answering.length < nodes.length && `at the ${answering.length} nodes that answer`;
   const down = ends.filter(({ up }) => !up).length;
   const grown = nodes.map((node, index) =>
     before.nodes[index]?.status ? Math.max(0, packetsSent(node) - packetsSent(before.nodes[index])) : 0,
@@ -154,6 +159,12 @@ function tiles(nodes) {
       answering.length < here.length ? "bad" : "plain",
     ),
     tile(
+      "Hubs up",
+      `${hubs.length - lost.length} of ${hubs.length}`,
+      lost.map(({ name, state }) => `${name}: ${state}`).join(", ") || "all up",
+      lost.length > 0 ? "bad" : "plain",
+    ),
+    tile(
       "Links",
       figure(sum(nodes.map(({ links }) => links.length)) / 2),
       down ? `${Math.ceil(down / 2)} down` : "all up",
@@ -161,18 +172,18 @@ function tiles(nodes) {
     ),
     tile(
       "Packets over links",
-      `${figure((1000 * sum(grown)) / (Date.now() - before.at))}/s`,
-      `${figure(sum(nodes.map(packetsSent)))} in all`,
+      before.nodes.length > 0 ? `${figure((1000 * sum(grown)) / (Date.now() - before.at))}/s` : money(null),
+      `${figure(sum(nodes.map(packetsSent)))} ${partly || "in all"}`,
     ),
     tile(
       "Payments complete",
       figure(sum(nodes.map(({ status }) => status?.traffic.payments_complete ?? 0))),
-      "since the nodes started",
+      partly || "since the nodes started",
     ),
     tile(
       "In holds",
       `$${figure(sum(ends.map(({ exposure_usd }) => exposure_usd)))}`,
-      "at the opening prices",
+      partly || "at the opening prices",
     ),
   ];
 }
@@ -192,10 +203,23 @@ await keepFresh(async () => {
   const nodes = await call("/v1/map");
   const chosen = nodes.findIndex(({ name }) => `#${name}` === location.hash);
   const { places, labels } = layOut(nodes);
+  const hubs = hubsOf(nodes);
+  const hub = hubs.find((hub) => linkOf(hub) === location.hash);
+  if (Date.now() - before.at > MAX_INTERVAL_MS) before.nodes = [];
   noteCrossings(nodes);
-  show(byId("tiles"), tiles(nodes));
-  show(byId("map"), lines(nodes, places, chosen), labels, dots(nodes, places, chosen));
-  show(byId("details"), chosen < 0 ? busiest(nodes) : details(nodes[chosen], nodes));
-  show(byId("identity"), chosen >= 0 && elWith("a", { href: "#all" }, "All nodes"));
+  show(byId("tiles"), tiles(nodes, hubs));
+  show(
+    byId("map"),
+    hubLines(hubs, places, chosen),
+    lines(nodes, places, chosen),
+    labels,
+    dots(nodes, places, chosen),
+    hubMarks(hubs),
+  );
+  show(
+    byId("details"),
+    hub ? hubDetails(hub, nodes, ROWS) : chosen < 0 ? busiest(nodes) : details(nodes[chosen], nodes),
+  );
+  show(byId("identity"), (hub || chosen >= 0) && elWith("a", { href: "#all" }, "All nodes"));
   before = { at: Date.now(), nodes };
 });

@@ -16,13 +16,20 @@ declare namespace Api {
     commit_lag_us: number;
     traffic: Traffic;
     hub_accounts: HubAccount[];
-    problems?: string[];
+    down_peers: string[];
+    hung_peers: string[];
+    hung_hubs: string[];
+    feed_stalled: boolean;
+    journal: Journal;
+    problems: string[];
   }
 
   interface Traffic {
     packets_sent: number;
     packets_received: number;
     rejected: Record<string, number>;
+    own_rejected: Record<string, number>;
+    payment_failures: Record<string, number>;
     payments_complete: number;
     payments_incomplete: number;
   }
@@ -33,9 +40,27 @@ declare namespace Api {
     available: Amount;
     owed_in_payouts: Amount;
     short: boolean;
+    capital: Amount | null;
+    committed: Amount;
+    stranded: Amount;
   };
-  type Standby = { instance: number; warm_standbys: number; can_take_over: boolean };
-  type Journal = { mirrors: { connected: boolean; caught_up: boolean }[]; standby?: Standby | null };
+  type BalanceSheet = Record<
+    "owed_to_customers" | "owed_in_payouts" | "in_holds" | "uncaptured" | "stranded",
+    Amount
+  > &
+    Record<"at_hub" | "equity" | "unbacked", Amount | null> & { method: string; reconciled: boolean };
+  type Standby = {
+    instance: number;
+    is_standby: boolean;
+    has_primary: boolean;
+    warm_standbys: number;
+    can_take_over: boolean;
+  };
+  type Journal = {
+    mirrors: { connected: boolean; caught_up: boolean }[];
+    stalled: boolean;
+    standby?: Standby | null;
+  };
   type Notice = {
     at: number;
     type: string;
@@ -46,7 +71,8 @@ declare namespace Api {
 
   interface Lane {
     method: string;
-    limits: { hold: Amount } | null;
+    limits: { hold: Amount; cap: Amount; largest_packet: Amount } | null;
+    agreed: boolean;
     bound: Amount;
     exposure: Amount;
     loss: Amount;
@@ -67,16 +93,35 @@ declare namespace Api {
   };
   type Ladder = { method: string; mid: string | null; bids: Rung[]; asks: Rung[] };
   type Rung = { price: string; value: Amount };
-  type Risk = { unit: string; loss: Amount; loss_budget: Amount; bound: Amount; positions: Position[] };
+  type Risk = {
+    unit: string;
+    loss: Amount;
+    loss_budget: Amount;
+    bound: Amount;
+    paused: boolean;
+    positions: Position[];
+  };
   type Position = { asset: string; long: Amount; short: Amount; limit: Amount };
 
-  type Account = { name: string; address: string; balances: Balance[] };
+  type Account = {
+    name: string;
+    address: string;
+    closed: boolean;
+    frozen: boolean;
+    balances: Balance[];
+    fee: { fixed: Record<string, Amount>; share_ppm: number } | null;
+  };
   type Balance = { method: string; balance: Amount; overdrawn: Amount; reserved: Amount };
   type Quote = {
     from: string;
     to: string;
     amount: Amount;
     delivered: Amount;
+    id: string;
+    fee: Amount;
+    rate: Amount;
+    minimum: Amount;
+    expires_at: number;
     route: Hop[];
     needs_minimum?: string | null;
   };
@@ -87,7 +132,8 @@ declare namespace Api {
     from: string;
     to: string;
     amount: Amount;
-    minimum: Amount;
+    quote?: string;
+    minimum?: Amount;
     mode: string;
     memo: string;
   };
@@ -95,20 +141,49 @@ declare namespace Api {
   interface Payment {
     order: { key: string; from: string; to: string; amount: Amount; memo: string };
     at: number;
+    id: string | null;
     state: string;
+    fee: Amount;
+    minimum: Amount | null;
+    outside_asset: string | null;
+    attempts: number;
     sent: Amount;
     delivered: Amount;
     in_doubt: Amount;
-    failure: { message: string } | null;
+    failure: { code: string; message: string } | null;
   }
 
   interface Activity {
     sent?: Payment;
-    received?: { at: number; method: string; delivered: Amount; memo: string };
+    received?: {
+      at: number;
+      method: string;
+      delivered: Amount;
+      memo: string;
+      id: string | null;
+      invoice: string | null;
+      return_address: string | null;
+    };
     credit?: { at: number; method: string; amount: Amount; key: string };
     reversal?: Activity["credit"];
     fee?: Activity["credit"];
-    invoice?: { at: number; address: string; amount: Amount; state: string; reference: string };
-    payout?: { at: number; method: string; amount: Amount; key: string; state: string | object };
+    invoice?: {
+      id: string;
+      expires_at: number;
+      at: number;
+      address: string;
+      amount: Amount | null;
+      received: Amount;
+      state: string;
+      reference: string;
+    };
+    payout?: {
+      at: number;
+      method: string;
+      amount: Amount;
+      key: string;
+      to: string | null;
+      state: string | { returned: string };
+    };
   }
 }

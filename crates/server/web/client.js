@@ -1,8 +1,10 @@
 // Signing in, calling the server, and keeping a page fresh. The token lasts as long as the tab.
 
 import { byId, show } from "./dom.js";
+import { when } from "./format.js";
 
 const TOKEN = `token for ${location.pathname}`;
+const ACCOUNT = `account for ${location.pathname}`;
 const REFRESH_MS = 1000;
 const READ_TIMEOUT_MS = 5000;
 /** The node answers within 40 s, even if the payment is still pending. */
@@ -17,20 +19,31 @@ export class Refused extends Error {
   }
 }
 
-/** @param {string} path @param {object} [body] Makes it a POST. @returns {Promise<any>} */
-export async function call(path, body) {
+/** The account whose own token is signed in. An operator has none. */
+export const customer = () => sessionStorage.getItem(ACCOUNT) || undefined;
+
+/** @param {string} account */
+export const accountPath = (account) => `/v1/accounts/${encodeURIComponent(account)}`;
+
+/** @param {string} path @param {object} [body] Makes it a change. @param {string} [method] @returns {Promise<any>} */
+export async function call(path, body, method = "POST") {
   const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` };
   const how = body
-    ? { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) }
+    ? { method, body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) }
     : { signal: AbortSignal.timeout(READ_TIMEOUT_MS) };
   const response = await fetch(`..${path}`, { headers, cache: "no-store", ...how });
-  if (response.ok) return response.json();
+  if (response.ok) return response.status === 204 ? undefined : response.json();
   const answer = await response.json().catch(() => undefined);
   throw new Refused(response.status, answer?.error?.message ?? `the server answered ${response.status}`);
 }
 
 /** @param {unknown} error */
 export const explain = (error) => (error instanceof Refused ? error.message : "no answer from the server");
+
+/** For a name that is still being typed. @param {unknown} error @returns {undefined} */
+export function ignoreUnknownName(error) {
+  if (!(error instanceof Refused && [400, 404].includes(error.status))) throw error;
+}
 
 /** @param {string} [complaint] */
 function signOut(complaint) {
@@ -40,12 +53,29 @@ function signOut(complaint) {
   byId("token").focus();
 }
 
+/** Whether the page holds what some token has read. */
+let hasShown = false;
+let liveAt = 0;
+let wake = () => {};
+
+/** Refreshes without waiting for the next second. */
+export const refreshNow = () => wake();
+
+/** @param {string} token @param {string} account */
+function signIn(token, account) {
+  sessionStorage.setItem(TOKEN, token);
+  sessionStorage.setItem(ACCOUNT, account);
+  // Nothing that one token has read may be left for the next.
+  if (hasShown) location.reload();
+}
+
 /** A link may carry the token in its fragment, which no server sees. It is taken out of the address at once. */
 function takeTokenFromLink() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const link = new URLSearchParams(location.hash.slice(1));
+  const token = link.get("token");
   if (!token) return;
-  sessionStorage.setItem(TOKEN, token);
   history.replaceState(null, "", location.pathname);
+  signIn(token, link.get("account") ?? "");
 }
 
 /** @param {() => Promise<void>} refresh */
@@ -54,13 +84,17 @@ async function attempt(refresh) {
   if (!sessionStorage.getItem(TOKEN)) return byId("sign-in").hidden && signOut();
   try {
     await refresh();
+    liveAt = Date.now();
     show(byId("trouble"));
   } catch (error) {
-    if (error instanceof Refused && error.status === 401)
-      return signOut("That token does not open this page.");
-    show(byId("trouble"), `Not live: ${explain(error)}. What is shown may be out of date.`);
+    // 400 and 404 are for a name that no account has.
+    const statuses = customer() && !liveAt ? [400, 401, 404] : [401];
+    if (error instanceof Refused && statuses.includes(error.status))
+      return signOut(`That token does not open ${customer() ? "that account" : "this page"}.`);
+    const age = liveAt ? ` What is shown may be as old as ${when(liveAt)}.` : "";
+    show(byId("trouble"), `Not live: ${explain(error)}.${age}`);
   }
-  [byId("app").hidden, byId("sign-in").hidden] = [false, true];
+  [byId("app").hidden, byId("sign-in").hidden, hasShown] = [false, true, true];
 }
 
 /**
@@ -68,20 +102,22 @@ async function attempt(refresh) {
  * @param {() => Promise<void>} refresh
  */
 export async function keepFresh(refresh) {
-  let wake = () => {};
-  byId("sign-in").addEventListener("submit", (event) => {
+  const form = /** @type {HTMLFormElement} */ (byId("sign-in"));
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const input = /** @type {HTMLInputElement} */ (byId("token"));
-    sessionStorage.setItem(TOKEN, input.value.trim());
-    input.value = "";
+    const [token, account] = [byId("token"), byId("owner")].map(
+      (it) => /** @type {HTMLInputElement | null} */ (it)?.value.trim() ?? "",
+    );
+    form.reset();
+    signIn(token, account);
     wake();
   });
   byId("sign-out").addEventListener("click", () => {
     sessionStorage.removeItem(TOKEN);
     location.reload();
   });
-  addEventListener("hashchange", () => wake());
-  document.addEventListener("visibilitychange", () => wake());
+  addEventListener("hashchange", refreshNow);
+  document.addEventListener("visibilitychange", refreshNow);
   for (;;) {
     const woken = new Promise((resolve) => {
       wake = () => resolve(undefined);

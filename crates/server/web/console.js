@@ -1,31 +1,51 @@
 // The console. Each refresh asks for the status, and for what the open page needs and no more.
 
+import { showAccounts } from "./accounts.js";
+import { showBooks } from "./books.js";
+import { accountPath, call, customer, explain, keepFresh, Refused } from "./client.js";
 import { badge, byId, el, show } from "./dom.js";
-import { shortId } from "./format.js";
+import { hubOf, nodeOf, shortId } from "./format.js";
 import { showFunding } from "./funding.js";
-import { noteTraffic, showOverview } from "./overview.js";
+import { setOwnId } from "./names.js";
 import { followOutbox, showOutbox } from "./outbox.js";
+import { showOverview, showWithoutStatus } from "./overview.js";
 import { showAccount } from "./pay.js";
 import { showPeers } from "./peers.js";
 import { showPrices } from "./prices.js";
-import { call, explain, keepFresh } from "./client.js";
+import { noteTraffic } from "./traffic.js";
+
+const MAX_NAMED_PEERS = 3;
 
 /** @type {Record<string, (status: Api.Status) => Promise<void>>} */
 const PAGES = {
   overview: showOverview,
   peers: showPeers,
   funding: showFunding,
+  books: showBooks,
   prices: showPrices,
+  accounts: showAccounts,
   pay: showAccount,
 };
 
+/** @param {Api.Journal | undefined} journal */
+function role(journal) {
+  const { instance, is_standby: isStandby } = journal?.standby ?? {};
+  return (
+    !!instance &&
+    badge(`${isStandby ? "standby" : "primary"}, instance ${instance}`, isStandby ? "warn" : "plain")
+  );
+}
+
 /** @param {Api.Status} status */
-function identity({ id, hub_accounts: accounts }) {
-  const down = new Set(accounts.filter(({ hub_up }) => !hub_up).map(({ method }) => method.split("@")[1]));
+function identity({ id, hub_accounts: accounts, down_peers: peers, journal }) {
+  const hubs = new Set(accounts.filter(({ hub_up }) => !hub_up).map(({ method }) => hubOf(method)));
   const short = accounts.filter((account) => account.short);
   return [
-    ...[...down].map((hub) => badge(`hub ${hub} down`, "bad")),
+    ...[...hubs].map((hub) => badge(`hub ${hub} down`, "bad")),
+    ...peers.slice(0, MAX_NAMED_PEERS).map((peer) => badge(`peer ${peer} down`, "bad")),
+    peers.length > MAX_NAMED_PEERS && badge(`${peers.length - MAX_NAMED_PEERS} more down`, "bad"),
     ...short.map(({ method }) => badge(`${method} short`, "warn")),
+    role(journal),
     el("span.note", "node ", shortId(id)),
   ];
 }
@@ -36,20 +56,35 @@ function reveal(open) {
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#${open}` ? "page" : null;
   }
+  document.body.classList.toggle("customer", !!customer());
 }
 
-await keepFresh(async () => {
-  const asked = location.hash.slice(1);
-  const open = Object.hasOwn(PAGES, asked) ? asked : "overview";
+/** @returns {Promise<Api.Status>} */
+async function readStatus() {
+  try {
+    return await call("/v1/status?probe=true");
+  } catch (error) {
+    noteTraffic(undefined);
+    // A standby, or a node that is starting, has no status but does know its journal.
+    const isUnavailable = error instanceof Refused && error.status === 503;
+    const journal = isUnavailable ? await call("/v1/journal").catch(() => undefined) : undefined;
+    show(byId("identity"), role(journal));
+    showWithoutStatus(journal);
+    throw error;
+  }
+}
+
+/** @param {string} open */
+async function refreshOperator(open) {
   /** @type {string[]} */
   let problems = [];
   try {
-    /** @type {Api.Status} */
-    const status = await call("/v1/status");
-    problems = status.problems ?? [];
-    noteTraffic(status);
+    const status = await readStatus();
+    problems = status.problems;
+    setOwnId(status.id);
+    noteTraffic(status.traffic);
     show(byId("identity"), identity(status));
-    await Promise.all([followOutbox(status), PAGES[open](status)]);
+    await Promise.all([followOutbox(status.id), PAGES[open](status)]);
   } catch (error) {
     // The error is shown too, and may be one of the problems.
     problems = problems.filter((problem) => !explain(error).includes(problem));
@@ -59,6 +94,24 @@ await keepFresh(async () => {
       byId("problems"),
       problems.map((problem) => el("p", problem)),
     );
+  }
+}
+
+/** It asks for nothing outside the account's own routes. @param {string} name */
+async function refreshCustomer(name) {
+  /** @type {Api.Account} */
+  const { address } = await call(accountPath(name));
+  setOwnId(nodeOf(address));
+  show(byId("identity"), el("span.note", `Signed in as ${name}`));
+  await Promise.all([followOutbox(nodeOf(address)), showAccount()]);
+}
+
+await keepFresh(async () => {
+  const [asked, name] = [location.hash.slice(1), customer()];
+  const open = name ? "pay" : Object.hasOwn(PAGES, asked) ? asked : "overview";
+  try {
+    await (name ? refreshCustomer(name) : refreshOperator(open));
+  } finally {
     showOutbox();
     reveal(open);
   }

@@ -49,7 +49,22 @@ export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(
  * @param {Element} parent @param {(Child | Child[])[]} children
  */
 export function show(parent, ...children) {
-  const [old, wanted] = [[...parent.childNodes], nodes(children)];
+  const focused = document.activeElement;
+  const was = focused instanceof HTMLButtonElement && parent.contains(focused) && purposeOf(focused);
+  reconcile(parent, nodes(children));
+  // Rows change places, and the keyboard must stay with its row.
+  if (was)
+    [...parent.querySelectorAll("button")]
+      .find((it) => purposeOf(it) === was)
+      ?.focus({ preventScroll: true });
+}
+
+/** @param {HTMLButtonElement} button */
+const purposeOf = ({ name, value }) => `${name} ${value}`;
+
+/** @param {Element} parent @param {Node[]} wanted */
+function reconcile(parent, wanted) {
+  const old = [...parent.childNodes];
   wanted.forEach((node, index) => (index < old.length ? patch(old[index], node) : parent.append(node)));
   old.slice(wanted.length).forEach((node) => node.remove());
 }
@@ -65,7 +80,7 @@ function patch(old, wanted) {
     if (!wanted.hasAttribute(name)) old.removeAttribute(name);
   }
   fill(old, Object.fromEntries([...wanted.attributes].map(({ name, value }) => [name, value])), []);
-  show(old, [...wanted.childNodes]);
+  reconcile(old, [...wanted.childNodes]);
 }
 
 /** @typedef {"good" | "warn" | "bad" | "plain"} Tone */
@@ -91,22 +106,57 @@ export function bar(...parts) {
   return el("div.bar", drawn);
 }
 
+/** @param {string} text @param {string} name What it does. @param {string} value To what. @param {string} [label] For a screen reader. */
+export const button = (text, name, value, label) =>
+  elWith("button.small", { type: "button", name, value, "aria-label": label }, text);
+
+/** Serves the buttons that `parent` has now or later. @param {HTMLElement} parent @param {Record<string, (value: string) => unknown>} actions By name. */
+export function onPress(parent, actions) {
+  parent.addEventListener("click", ({ target }) => {
+    if (target instanceof HTMLButtonElement) actions[target.name]?.(target.value);
+  });
+}
+
+/** Options are only added, so the choice never moves. @param {HTMLSelectElement} select @param {string[]} values */
+export function offer(select, values) {
+  const known = new Set([...select.options].map(({ value }) => value));
+  select.append(
+    ...[...new Set(values)].filter((value) => !known.has(value)).map((value) => el("option", value)),
+  );
+}
+
+/** Those without a value are left out. @param {[label: string, value: Child | Child[]][]} pairs */
+export function facts(pairs) {
+  const given = pairs.filter(([, value]) => value || value === 0);
+  return el(
+    "dl",
+    given.flatMap(([label, value]) => [el("dt", label), el("dd", value)]),
+  );
+}
+
 /**
+ * On a narrow screen, each row of a wide table becomes a block.
  * @param {string[]} heads One that starts with `>` is set right, and one that starts with `~` takes spare room.
  * @param {(Child | Child[])[][]} rows @param {string} whenEmpty
+ * @param {{ by: string, isDescending: boolean }} [order] Makes each heading a button named `sort`.
  */
-export function table(heads, rows, whenEmpty) {
+export function table(heads, rows, whenEmpty, order) {
   if (rows.length === 0) return el("p.empty", whenEmpty);
   const classes = heads.map((head) => ({ ">": ".right", "~": ".wide" })[head[0]] ?? "");
-  const head = el(
-    "tr",
-    heads.map((text, column) => el(`th${classes[column]}`, text.replace(/^[>~]/, ""))),
-  );
+  const labels = heads.map((head) => head.replace(/^[>~]/, ""));
+  const head = labels.map((label, column) => {
+    const direction = !!label && order?.by === label && (order.isDescending ? "descending" : "ascending");
+    const content = order && label ? button(label, "sort", label) : label;
+    return elWith(`th${classes[column]}`, { scope: "col", "aria-sort": direction }, content);
+  });
   const body = rows.map((cells) =>
     el(
       "tr",
-      cells.map((cell, column) => el(`td${classes[column]}`, cell)),
+      cells.map((cell, column) =>
+        elWith(`td${classes[column]}`, { "data-label": labels[column] || undefined }, cell),
+      ),
     ),
   );
-  return el("div.scroll", el("table", el("thead", head), el("tbody", body)));
+  const tag = heads.length > 3 ? "table.stacks" : "table";
+  return el("div.scroll", el(tag, el("thead", el("tr", head)), el("tbody", body)));
 }

@@ -42,8 +42,17 @@ export const sum = (values) => values.reduce((total, value) => total + value, 0)
 /** @param {string} amount */
 export const exact = (amount) => amount.replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"));
 
+/** @param {string} method */
+export const assetOf = (method) => method.split("@")[0];
+
+/** @param {string} method */
+export const hubOf = (method) => method.split("@")[1];
+
 /** @param {string} amount @param {string} method */
-export const inFull = (amount, method) => `${exact(amount)} ${method.split("@")[0]}`;
+export const inFull = (amount, method) => `${exact(amount)} ${assetOf(method)}`;
+
+/** @param {string} address */
+export const nodeOf = (address) => address.split(".")[2];
 
 /** @param {string} address */
 export const methodOf = (address) => address.split(".").slice(3, 5).join("@");
@@ -60,11 +69,22 @@ export function fromUnits(units) {
   return `${digits.slice(0, -SCALE)}.${digits.slice(-SCALE).replace(/0{1,7}$/, "")}`;
 }
 
-/** Cut to fit a column, with the exact amount as its tooltip. @param {string} amount */
+/** @param {bigint[]} amounts */
+export const total = (amounts) => fromUnits(amounts.reduce((all, amount) => all + amount, 0n));
+
+/** Cut to cents, or under 1 to three digits, with the exact amount as its tooltip. @param {string | null} amount */
 export function money(amount) {
+  if (amount === null) return elWith("span.note", {}, "unknown");
   const short = amount.replace(Number(amount) < 1 ? /(\.0*\d{3})\d+$/ : /(\.\d\d)\d+$/, "$1");
   return elWith(Number(amount) === 0 ? "span.note" : "span", { title: exact(amount) }, exact(short));
 }
+
+/** @param {string} amount @param {string} method */
+export const moneyIn = (amount, method) => elWith("span", {}, money(amount), ` ${assetOf(method)}`);
+
+/** @param {number} rate */
+export const sixDigits = (rate) =>
+  rate.toLocaleString("en", { minimumSignificantDigits: 6, maximumSignificantDigits: 6 });
 
 /** @param {number} ms */
 export function duration(ms) {

@@ -1,9 +1,10 @@
 // Where the node's money is in each method: at the hub, or split among its peers' holds.
 
-import { badge, bar, byId, card, el, show, table, tile } from "./dom.js";
-import { fromUnits, money, percent, toUnits } from "./format.js";
-import { peerLabel } from "./peers.js";
 import { call } from "./client.js";
+import { ask } from "./dialog.js";
+import { badge, bar, button, byId, card, el, onPress, show, table, tile } from "./dom.js";
+import { assetOf, fromUnits, hubOf, money, percent, toUnits, total } from "./format.js";
+import { peerLabel, readPeers } from "./names.js";
 
 const COLOURS = ["accent", "blue", "good", "violet", "teal", "pink"];
 const MAX_ROWS = 50;
@@ -11,11 +12,21 @@ const MAX_ROWS = 50;
 /** Earned, and not yet captured from the peer's hold. @param {Api.Lane} lane */
 const uncaptured = ({ counters }) => toUnits(counters.earned) - toUnits(counters.hold_in.captured);
 
-/** @param {bigint[]} amounts */
-const total = (amounts) => fromUnits(amounts.reduce((all, amount) => all + amount, 0n));
+/** @type {Api.HubAccount[]} */
+let accounts = [];
 
-/** @param {Api.HubAccount} account @param {Api.Peer[]} peers */
-function methodCard({ method, hub_up, available, owed_in_payouts, short }, peers) {
+/** @param {Api.HubAccount} account @param {Api.Peer[]} peers @param {Api.Status} status */
+function methodCard(
+  { method, hub_up, available, owed_in_payouts, short, capital, committed, stranded },
+  peers,
+  status,
+) {
+  const isHung = status.hung_hubs.includes(hubOf(method));
+  const hub = isHung
+    ? badge("hub not answering", "warn")
+    : hub_up
+      ? badge("hub up", "good")
+      : badge("hub down", "bad");
   const holds = peers
     .flatMap((peer) => peer.lanes.filter((lane) => lane.method === method).map((lane) => ({ peer, lane })))
     .toSorted((one, other) => Number(other.lane.limits?.hold ?? 0) - Number(one.lane.limits?.hold ?? 0));
@@ -28,7 +39,7 @@ function methodCard({ method, hub_up, available, owed_in_payouts, short }, peers
   const rows = holds
     .slice(0, MAX_ROWS)
     .map(({ peer, lane }, index) => [
-      peerLabel(peer),
+      peerLabel(peer, status),
       percent(share(lane)),
       bar([Number(lane.exposure) / Number(lane.limits?.hold), colour(index)]),
       lane.limits ? money(lane.limits.hold) : badge("closed", "plain"),
@@ -46,11 +57,31 @@ function methodCard({ method, hub_up, available, owed_in_payouts, short }, peers
     ">To capture",
   ];
   return card(
-    [method, hub_up ? badge("hub up", "good") : badge("hub down", "bad"), short && badge("short", "warn")],
+    [
+      method,
+      hub,
+      short && badge("short", "warn"),
+      button("Capital", "capital", method, `Capital in ${method}`),
+    ],
     el(
       "div.tiles",
-      tile("Free at the hub", money(available), "for top-ups and payouts", short ? "warn" : "plain"),
+      tile(
+        "Free at the hub",
+        money(hub_up && !isHung ? available : null),
+        "for top-ups and payouts",
+        short ? "warn" : "plain",
+      ),
       tile("In holds", money(inHolds), "prepaid to peers, and split as below"),
+      tile(
+        "Capital committed",
+        money(committed),
+        el(
+          "span",
+          capital === null ? "no limit" : ["of ", money(capital)],
+          Number(stranded) > 0 && [", ", money(stranded), " stranded"],
+        ),
+        Number(stranded) > 0 ? "bad" : "plain",
+      ),
       tile("To capture", money(total(holds.map(({ lane }) => uncaptured(lane)))), "earned from peers"),
       tile("Payouts waiting", money(owed_in_payouts), "owed to customers"),
     ),
@@ -70,12 +101,25 @@ function methodCard({ method, hub_up, available, owed_in_payouts, short }, peers
 }
 
 /** @param {Api.Status} status */
-export async function showFunding({ hub_accounts: accounts }) {
-  /** @type {Api.Peer[]} */
-  const peers = await call("/v1/peers");
-  const cards = accounts.map((account) => methodCard(account, peers));
+export async function showFunding(status) {
+  const peers = await readPeers();
+  accounts = status.hub_accounts;
+  const cards = accounts.map((account) => methodCard(account, peers, status));
   show(
     byId("funding-page"),
     cards.length > 0 ? cards : card("Funding", el("p.empty", "No money at any hub yet.")),
   );
 }
+
+/** @param {string} method */
+function changeCapital(method) {
+  const value = accounts.find((account) => account.method === method)?.capital ?? "";
+  const text =
+    "The most that all peers together are prepaid. Leave it empty to fund each lane to its hold limit.";
+  const fields = [{ name: "capital", label: `Capital, in ${assetOf(method)}`, value, isOptional: true }];
+  ask({ title: `Capital in ${method}`, text, verb: "Save", fields }, async ({ capital }) => {
+    if (capital !== undefined) await call(`/v1/capital/${method}`, { capital }, capital ? "PUT" : "DELETE");
+  });
+}
+
+onPress(byId("funding-page"), { capital: changeCapital });

@@ -3,9 +3,9 @@
 // Each is written to local storage before it is sent. So its key outlives a lost answer, a reload and a closed tab,
 // and every tab shows it.
 
-import { call, explain, Refused } from "./client.js";
+import { accountPath, call, customer, explain, Refused } from "./client.js";
 import { byId, card, el, elWith, show } from "./dom.js";
-import { inFull, methodOf, when } from "./format.js";
+import { inFull, methodOf, moneyIn, when } from "./format.js";
 
 const PREFIX = `payment from ${location.pathname} `;
 /** A request that the node has not seen may still be on its way. The node waits 30 s for a body. */
@@ -34,7 +34,7 @@ const save = (entry) => localStorage.setItem(PREFIX + entry.order.key, JSON.stri
 /** @param {string} key */
 const forget = (key) => localStorage.removeItem(PREFIX + key);
 /** @param {Entry} entry */
-const pathOf = ({ account }) => `/v1/accounts/${encodeURIComponent(account)}/payments`;
+const pathOf = ({ account }) => `${accountPath(account)}/payments`;
 
 /** @param {Api.Payment | undefined} payment @returns {payment is Api.Payment} */
 const hasEnded = (payment) => !!payment && payment.state !== "pending" && !(Number(payment.in_doubt) > 0);
@@ -43,7 +43,7 @@ function entries() {
   const keys = Object.keys(localStorage).filter((name) => name.startsWith(PREFIX));
   return keys
     .flatMap((name) => load(name.slice(PREFIX.length)) ?? [])
-    .filter((entry) => entry.node === (node ?? entry.node))
+    .filter((entry) => entry.node === (node ?? entry.node) && entry.account === (customer() ?? entry.account))
     .toSorted((one, other) => one.order.key.localeCompare(other.order.key));
 }
 
@@ -57,13 +57,19 @@ function update(key, news) {
 export const isOutstanding = (account, to) =>
   entries().some((entry) => entry.account === account && entry.order.to === to);
 
-/** @param {Api.Payment} payment @returns {[string, import("./dom.js").Tone]} */
+/** @param {Api.Payment} payment */
 export function describe({ state, sent, delivered, in_doubt, failure, order }) {
-  const [cost, arrived] = [inFull(sent, order.from), inFull(delivered, methodOf(order.to))];
-  if (state === "complete") return [`Paid ${cost}, and ${arrived} arrived.`, "good"];
-  if (state === "pending") return ["It is still pending.", "warn"];
-  const doubt = Number(in_doubt) > 0 ? ` Another ${inFull(in_doubt, order.from)} is in doubt.` : "";
-  return [`The payment is ${state}${failure ? `: ${failure.message}` : ""}. It cost ${cost}.${doubt}`, "bad"];
+  const [cost, arrived] = [inFull(sent, order.from), moneyIn(delivered, methodOf(order.to))];
+  if (state === "complete") return el("span.good", `Paid ${cost}, and `, arrived, " arrived.");
+  if (state === "pending") return el("span.warn", "It is still pending.");
+  return el(
+    "span.bad",
+    `The payment is ${state}${failure ? `: ${failure.message}` : ""}. It cost `,
+    moneyIn(sent, order.from),
+    Number(delivered) > 0 && [", and ", arrived, " arrived"],
+    ".",
+    Number(in_doubt) > 0 && [" Another ", moneyIn(in_doubt, order.from), " is in doubt."],
+  );
 }
 
 /** Gives the error, if there was one. @param {Entry} entry */
@@ -113,8 +119,8 @@ async function lookUp(entry) {
   }
 }
 
-/** Only reads. Nothing is sent again unless someone asks for that. @param {Api.Status} status */
-export async function followOutbox({ id }) {
+/** Only reads. Nothing is sent again unless someone asks for that. @param {string} id The node's. */
+export async function followOutbox(id) {
   node = id;
   const open = entries().filter(({ payment }) => !hasEnded(payment));
   await Promise.all(open.map(lookUp));
@@ -129,12 +135,11 @@ function entryCard({ account, order, sentAt, payment, isLost, trouble }) {
   const unknown = isLost
     ? "The node has no record of it, so nothing has been paid."
     : `The outcome is unknown${trouble ? `: ${trouble}` : ""}. Sending it again cannot pay it twice.`;
-  const [text, tone] = payment ? describe(payment) : [isUnknown ? unknown : "It is being sent.", "warn"];
   return card(
     [`Payment of ${inFull(order.amount, order.from)}`, el("span.note", `sent at ${when(sentAt)}`)],
     el("p", `From ${account} in ${order.from} to `, el("code", order.to), " ", el("bdi.note", order.memo)),
     el("p", "Key ", el("code", order.key)),
-    el(`p.${tone}`, text),
+    el("p", payment ? describe(payment) : el("span.warn", isUnknown ? unknown : "It is being sent.")),
     isUnknown && !!node && button("Send again", "resend"),
     isUnknown && isLost && button("Discard", "discard"),
     hasEnded(payment) && button("Dismiss", "dismiss"),

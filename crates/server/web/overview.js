@@ -1,12 +1,12 @@
 // The first page: traffic, rejects, lanes in trouble and the latest notices.
 
-import { badge, bar, byId, card, el, show, table, tile } from "./dom.js";
-import { duration, figure, money, percent, REJECTS, shortId, sum, when } from "./format.js";
-import { exposureBar, lanesByTrouble, peerLabel } from "./peers.js";
-import { plot } from "./plot.js";
 import { call } from "./client.js";
+import { badge, byId, card, el, show, table, tile } from "./dom.js";
+import { duration, figure, money, REJECTS, sum, when } from "./format.js";
+import { exposureBar, laneLabel, lanesByUrgency } from "./lanes.js";
+import { nameOf, peerLabel, readPeers } from "./names.js";
+import { sentPerSecond, showTraffic } from "./traffic.js";
 
-const KEPT_SAMPLES = 180;
 const ROWS = 7;
 
 /** @type {Record<string, [string, import("./dom.js").Tone]>} */
@@ -25,68 +25,44 @@ const NOTICES = {
   drift: ["Drift", "bad"],
 };
 
-/** Counts since the node started: sent, received and rejected. @type {{ at: number, counts: number[] }[]} */
-const samples = [];
-
-const chart = plot(
-  byId("traffic"),
-  [
-    { label: "Packets sent", colour: "accent", filled: true },
-    { label: "Packets received", colour: "blue", filled: true },
-    { label: "Bundles rejected", colour: "bad" },
-  ],
-  { isClock: true },
-);
-
-/** @param {Api.Status} status */
-export function noteTraffic({ traffic }) {
-  const at = Date.now() / 1000;
-  // A rate over the instant between two clicks would be noise.
-  if (at - (samples.at(-1)?.at ?? 0) < 0.5) return;
-  samples.push({
-    at,
-    counts: [traffic.packets_sent, traffic.packets_received, sum(Object.values(traffic.rejected))],
-  });
-  samples.splice(0, samples.length - KEPT_SAMPLES);
-}
-
-/** A count that fell means a restart, which leaves a gap. @param {number} which */
-function rates(which) {
-  return samples.slice(1).map(({ at, counts }, index) => {
-    const grown = counts[which] - samples[index].counts[which];
-    return grown < 0 ? null : grown / (at - samples[index].at);
-  });
-}
-
 /** @param {Api.Status} status */
 export async function showOverview(status) {
-  chart.setData([samples.slice(1).map(({ at }) => at), rates(0), rates(1), rates(2)]);
-  show(byId("rejects"), card(["Rejects", el("span.note", "bundles, since the start")], rejects(status)));
-  /** @type {Api.Journal} */
-  const journal = await call("/v1/journal");
-  /** @type {Api.Peer[]} */
-  const peers = await call("/v1/peers").catch((error) => {
+  showTraffic();
+  show(byId("rejects"), card(["Rejects", el("span.note", "since the node started")], rejects(status)));
+  const peers = await readPeers().catch((error) => {
     // The books cannot be read while the mirrors are down, which is when the tiles matter most.
-    show(byId("tiles"), tiles(status, undefined, journal));
+    show(byId("tiles"), tiles(status, undefined));
     throw error;
   });
-  show(byId("tiles"), tiles(status, peers, journal));
+  show(byId("tiles"), tiles(status, peers));
   show(
     byId("exposures"),
-    card(["Exposure", el("span.note", "against the bound, with lanes in trouble first")], exposures(peers)),
+    card(["Exposure", el("span.note", "lanes nearest their bound first")], exposures(peers, status)),
   );
-  show(byId("notices"), card("Notices", latest(await call("/v1/notices"), peers)));
+  show(byId("notices"), card("Notices", latest(await call("/v1/notices"))));
 }
 
-/** @param {Api.Status} status @param {Api.Peer[] | undefined} peers @param {Api.Journal} journal */
-function tiles(status, peers, { mirrors, standby }) {
+/** @param {Api.Journal | undefined} journal */
+export function showWithoutStatus(journal) {
+  showTraffic();
+  const unknown = ["Packets sent", "Payments complete", "Peers up", "Lanes funded"];
+  show(
+    byId("tiles"),
+    unknown.map((label) => tile(label, money(null), "")),
+    journal && mirrorsTile(journal),
+    journal?.standby && standbyTile(journal.standby),
+  );
+}
+
+/** @param {Api.Status} status @param {Api.Peer[] | undefined} peers */
+function tiles(status, peers) {
   const { payments_complete: complete, payments_incomplete: incomplete } = status.traffic;
   const losing = peers?.flatMap((peer) => peer.lanes).filter((lane) => Number(lane.loss) > 0).length;
-  const good = mirrors.filter((mirror) => mirror.connected && mirror.caught_up).length;
+  const [rate, { standby }] = [sentPerSecond(), status.journal];
   return [
     tile(
       "Packets sent",
-      `${figure(rates(0).at(-1))}/s`,
+      rate === null ? money(null) : `${figure(rate)}/s`,
       `${figure(status.bundles_in_flight)} bundles in flight`,
     ),
     tile(
@@ -106,54 +82,68 @@ function tiles(status, peers, { mirrors, standby }) {
       losing ? `${losing} with a loss` : peers && "none with a loss",
       losing ? "bad" : "plain",
     ),
-    tile(
-      "Commit lag",
-      duration(status.commit_lag_us / 1000),
-      mirrors.length ? `${good} of ${mirrors.length} mirrors caught up` : "no mirrors",
-      good < mirrors.length ? "warn" : "plain",
-    ),
-    ...(standby ? [standbyTile(standby)] : []),
+    lagTile(status),
+    standby && standbyTile(standby),
   ];
 }
 
+/** @param {Api.Status} status */
+function lagTile({ commit_lag_us: lag, journal: { mirrors, stalled } }) {
+  const good = mirrors.filter((mirror) => mirror.connected && mirror.caught_up).length;
+  const note = mirrors.length ? `${good} of ${mirrors.length} mirrors caught up` : "no mirrors";
+  // With nothing to commit the lag is zero, even if nothing could be.
+  if (stalled) return tile("Commit lag", "stopped", note, "bad");
+  return tile("Commit lag", duration(lag / 1000), note, good < mirrors.length ? "warn" : "plain");
+}
+
+/** @param {Api.Journal} journal */
+function mirrorsTile({ mirrors }) {
+  const up = mirrors.filter(({ connected }) => connected).length;
+  return tile("Mirrors up", `${up} of ${mirrors.length}`, "", up < mirrors.length ? "warn" : "plain");
+}
+
 /** @param {Api.Standby} standby */
-function standbyTile({ instance, warm_standbys: ready, can_take_over: possible }) {
-  const note = `instance ${instance}; a takeover is ${possible ? "possible" : "not possible"}`;
+function standbyTile({ is_standby, has_primary, warm_standbys: ready, can_take_over: possible }) {
+  const note = `a takeover is ${possible ? "possible" : "not possible"}`;
+  if (is_standby)
+    return tile("Primary", has_primary ? "up" : "not heard", note, has_primary ? "plain" : "bad");
   return tile("Standbys ready", figure(ready), note, possible ? "plain" : "warn");
 }
 
 /** @param {Api.Status} status */
 function rejects({ traffic }) {
-  const counts = Object.entries(traffic.rejected).toSorted(([, one], [, other]) => other - one);
-  const rows = counts
+  const kinds = [traffic.payment_failures, traffic.own_rejected, traffic.rejected];
+  const rows = [...new Set(kinds.flatMap(Object.keys))]
+    .map((code) => ({ code, counts: kinds.map((kind) => kind[code] ?? 0) }))
+    .toSorted((one, other) => other.counts[0] - one.counts[0] || sum(other.counts) - sum(one.counts))
     .slice(0, ROWS)
-    .map(([code, count]) => [
-      [el("code", code), " ", REJECTS[code]],
-      bar([count / counts[0][1], code.startsWith("F") ? "bad" : "warn"]),
-      figure(count),
+    .map(({ code, counts }) => [
+      el("span.memo", el("code", code), " ", REJECTS[code]),
+      ...counts.map((count) => el(count ? "span" : "span.note", figure(count))),
     ]);
-  return table(["Code", "~", ">Count"], rows, "Nothing has been rejected.");
+  return table(
+    ["~Code", ">Failed payments", ">Own bundles", ">Refused here"],
+    rows,
+    "Nothing has been rejected.",
+  );
 }
 
-/** @param {Api.Peer[]} peers */
-function exposures(peers) {
-  const rows = lanesByTrouble(peers)
+/** @param {Api.Peer[]} peers @param {Api.Status} status */
+function exposures(peers, status) {
+  const rows = lanesByUrgency(peers)
     .slice(0, ROWS)
-    .map(({ peer, lane, share }) => [
-      peerLabel(peer),
-      lane.method,
+    .map(({ peer, lane }) => [
+      peerLabel(peer, status),
+      laneLabel(lane),
       exposureBar(lane),
-      percent(share),
       money(lane.exposure),
       money(lane.bound),
     ]);
-  return table(["Peer", "Method", "~", ">", ">Exposure", ">Bound"], rows, "No lanes yet: add a peer.");
+  return table(["Peer", "Method", "~Of its bound", ">Exposure", ">Bound"], rows, "No lanes yet: add a peer.");
 }
 
-/** @param {Api.Notice[]} notices @param {Api.Peer[]} peers */
-function latest(notices, peers) {
-  /** @param {string} key */
-  const nameOf = (key) => peers.find((peer) => peer.key === key)?.name ?? shortId(key);
+/** @param {Api.Notice[]} notices */
+function latest(notices) {
   const rows = notices
     .slice(0, ROWS)
     .map(({ at, type, data = {} }) => [

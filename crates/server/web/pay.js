@@ -1,26 +1,26 @@
 // Quote, then pay. The Pay button sends the order that the quote shows, and goes when the form no longer matches it.
 
-import { call, explain, Refused } from "./client.js";
-import { badge, byId, card, el, elWith, show, table, tile } from "./dom.js";
-import { exact, fromUnits, inFull, methodOf, money, shortId, toUnits, when } from "./format.js";
+import { accountPath, call, customer, explain, ignoreUnknownName, refreshNow } from "./client.js";
+import { badge, byId, el, facts, offer as offerOptions, show, table, tile } from "./dom.js";
+import { assetOf, fromUnits, inFull, methodOf, money, moneyIn, sixDigits, toUnits, when } from "./format.js";
+import { showHistory } from "./history.js";
+import { nameOf, payee, readNames } from "./names.js";
 import { describe, isOutstanding, send, showOutbox } from "./outbox.js";
 
 const MILLION = 1_000_000n;
-const HISTORY_ROWS = 12;
-
-/** @type {Record<string, import("./dom.js").Tone>} */
-const TONES = { complete: "good", paid: "good", pending: "warn", partial: "warn" };
+const USUAL_SLIPPAGE = 10_000n;
+/** How long the list of accounts is reused. */
+const LIST_MS = 10_000;
 
 const form = /** @type {HTMLFormElement} */ (byId("order"));
 const fields = /** @type {HTMLFieldSetElement} */ (byId("fields"));
 const methods = /** @type {HTMLSelectElement} */ (byId("methods"));
+const chooser = /** @type {HTMLSelectElement} */ (byId("chooser"));
 const confirmation = /** @type {HTMLButtonElement} */ (byId("confirm"));
 
 /** @param {string} name */
 const field = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
 const accountName = () => field("account").value.trim();
-/** @param {string} account */
-const pathOf = (account) => `/v1/accounts/${encodeURIComponent(account)}`;
 const formValues = () =>
   JSON.stringify(["account", "from", "to", "amount", "slippage", "memo"].map((name) => field(name).value));
 
@@ -28,7 +28,7 @@ const formValues = () =>
 let offer;
 /** The account whose methods "From" lists. @type {string | undefined} */
 let methodsOwner;
-let hasListedAccounts = false;
+let listedAt = 0;
 
 function withdrawOffer() {
   [offer, confirmation.hidden] = [undefined, true];
@@ -42,39 +42,61 @@ const say = (text, tone) => show(byId("outcome"), el(`span.${tone}`, text));
 function listMethods(name, { address, balances }) {
   if (methodsOwner !== name) methods.replaceChildren();
   methodsOwner = name;
-  for (const method of [methodOf(address), ...balances.map(({ method }) => method)]) {
-    if (![...methods.options].some(({ value }) => value === method)) methods.append(el("option", method));
-  }
+  offerOptions(methods, [methodOf(address), ...balances.map(({ method }) => method)]);
 }
 
 async function quote() {
   const name = accountName();
-  if (methodsOwner !== name) listMethods(name, await call(pathOf(name)));
+  if (methodsOwner !== name) listMethods(name, await call(accountPath(name)));
   const [from, to, amount] = ["from", "to", "amount"].map((name) => field(name).value.trim());
   const [slippage, memo, asked] = [BigInt(field("slippage").value), field("memo").value, formValues()];
   const mode = "auto";
   /** @type {Api.Quote} */
-  const quoted = await call(`${pathOf(name)}/quote?${new URLSearchParams({ from, to, amount, mode })}`);
-  const minimum = fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
+  const quoted = await call(`${accountPath(name)}/quote?${new URLSearchParams({ from, to, amount, mode })}`);
   const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
-  const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, minimum, mode, memo };
+  // Naming the quote holds the node to its fee too, but its minimum is for the usual slippage only.
+  const isUsual = slippage === USUAL_SLIPPAGE;
+  const minimum = isUsual
+    ? quoted.minimum
+    : fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
+  const terms = isUsual ? { quote: quoted.id } : { minimum };
+  const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, mode, memo, ...terms };
   offer = { account: name, order, formValues: asked };
+  show(byId("quote"), quoteView(name, { ...quoted, minimum }, isUsual));
+  show(confirmation, `Pay ${inFull(order.amount, order.from)}`);
+  confirmation.hidden = false;
+}
 
-  const method = methodOf(quoted.to);
-  const hops = quoted.route.map((hop) => [shortId(hop.node), hop.method, exact(hop.amount)]);
-  show(
-    byId("quote"),
-    el("p", `From ${name} in ${order.from} to `, el("code", order.to)),
-    el("div.tiles", tile("Arrives", inFull(quoted.delivered, method), `at least ${inFull(minimum, method)}`)),
+/** @param {string} name @param {Api.Quote} quote @param {boolean} expires */
+function quoteView(
+  name,
+  { from, to, amount, fee, rate, delivered, minimum, expires_at, needs_minimum, route },
+  expires,
+) {
+  const [sold, bought] = [assetOf(from), assetOf(methodOf(to))];
+  const inverse =
+    Number(rate) < 0.1 && Number(rate) > 0 && ` (1 ${bought} = ${sixDigits(1 / Number(rate))} ${sold})`;
+  const hops = route.map((hop) => [nameOf(hop.node), hop.method, money(hop.amount)]);
+  return [
+    el(
+      "div.tiles",
+      tile("Arrives", moneyIn(delivered, bought), el("span", "at least ", moneyIn(minimum, bought))),
+    ),
+    facts([
+      ["From", `${name} in ${from}`],
+      ["To", [payee(to), el("div", el("code.note", to))]],
+      ["You pay", inFull(amount, from)],
+      ["Fee, included", Number(fee) > 0 ? moneyIn(fee, from) : "none"],
+      ["Rate", [`1 ${sold} = ${sixDigits(Number(rate))} ${bought}`, inverse]],
+      ["Good until", expires && when(expires_at)],
+    ]),
     el(
       "p.note",
       "It may go in pieces. If the network runs out of room, only part arrives, and you pay only for that part.",
     ),
-    quoted.needs_minimum && el("p.warn", `Check this rate yourself: ${quoted.needs_minimum}.`),
-    table(["Node", "~Method", ">Reaches it"], hops, "It stays on this node."),
-  );
-  show(confirmation, `Pay ${inFull(order.amount, order.from)}`);
-  confirmation.hidden = false;
+    needs_minimum && el("p.warn", `Check this rate yourself: ${needs_minimum}.`),
+    !customer() && table(["Node", "~Method", ">Reaches it"], hops, "It stays on this node."),
+  ];
 }
 
 async function pay() {
@@ -94,24 +116,41 @@ async function pay() {
   withdrawOffer();
   say(`Paying ${inFull(order.amount, order.from)}…`, "plain");
   const payment = await send(account, order);
-  if (payment) say(...describe(payment));
+  if (payment) show(byId("outcome"), describe(payment));
   else show(byId("outcome"));
 }
 
 /** The form cannot change under a request that was made from it. @param {() => Promise<void>} work @param {string} failure */
 async function locked(work, failure) {
+  const focused = document.activeElement;
   fields.disabled = confirmation.disabled = true;
   show(byId("outcome"));
   await work().catch((error) => say(`${failure}: ${explain(error)}.`, "bad"));
   fields.disabled = confirmation.disabled = false;
+  // Disabling took the focus away. It never goes to Pay, or a second Enter would pay unseen.
+  if (document.activeElement !== document.body && document.activeElement !== focused) return;
+  const isRefusedQuote = work === quote && !offer && focused instanceof HTMLElement;
+  (isRefusedQuote ? focused : byId("result")).focus();
 }
 
-form.addEventListener("input", () => {
+function noteEdit() {
   withdrawOffer();
+  chooser.value = accountName();
   if (methodsOwner === accountName()) return;
   methodsOwner = undefined;
   methods.replaceChildren();
-});
+}
+
+/** A payment that is being sent keeps its form. @param {string} name */
+export function chooseAccount(name) {
+  if (fields.disabled) return;
+  field("account").value = name;
+  noteEdit();
+  refreshNow();
+}
+
+chooser.addEventListener("input", () => chooseAccount(chooser.value));
+form.addEventListener("input", noteEdit);
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -119,89 +158,46 @@ form.addEventListener("submit", (event) => {
   void locked(quote, "No quote");
 });
 
-// The next refresh reports any failure.
-field("account").addEventListener("change", () => showAccount().catch(() => {}));
-
+field("account").addEventListener("change", refreshNow);
 confirmation.addEventListener("click", () => locked(pay, "Refused"));
 
-/** @param {Api.Activity} activity */
-function historyRow({ sent, received, credit, payout, reversal, fee, invoice }) {
-  /** @param {{ at: number, method: string }} what @param {string} kind @param {string} amount @param {string} state @param {string} text */
-  const row = ({ at, method }, kind, amount, state, text) => [
-    el("span.note", when(at)),
-    kind,
-    badge(state, TONES[state] ?? "bad"),
-    el("bdi.memo", text),
-    [money(amount), " ", el("span.note", method)],
-  ];
-  if (sent)
-    return row({ at: sent.at, method: sent.order.from }, "Sent", sent.sent, sent.state, sent.order.memo);
-  if (received) return row(received, "Received", received.delivered, "paid", received.memo);
-  if (credit) return row(credit, "Credit", credit.amount, "paid", credit.key);
-  if (reversal) return row(reversal, "Reversal", reversal.amount, "paid", reversal.key);
-  if (fee) return row(fee, "Fee", fee.amount, "paid", fee.key);
-  if (invoice) {
-    const { at, address, amount, state, reference } = invoice;
-    const method = address.split(".").slice(3, 5).join("@");
-    return row({ at, method }, "Invoice", amount, state === "open" ? "pending" : state, reference);
-  }
-  if (!payout) return [];
-  return row(
-    payout,
-    "Payout",
-    payout.amount,
-    typeof payout.state === "string" ? payout.state : "returned",
-    payout.key,
-  );
-}
-
+/** The first thousand. Any other is typed. */
 async function listAccounts() {
   /** @type {{ accounts: Api.Account[] }} */
   const { accounts } = await call("/v1/accounts");
-  show(
-    byId("accounts"),
-    accounts.map(({ name }) => elWith("option", { value: name })),
-  );
-  field("account").value ||= (accounts.find(({ name }) => name === "main") ?? accounts[0])?.name ?? "";
-  hasListedAccounts = true;
+  const names = accounts.map(({ name }) => name);
+  offerOptions(chooser, names);
+  if (!listedAt) field("account").value ||= names.includes("main") ? "main" : (names[0] ?? "");
+  [chooser.value, listedAt] = [accountName(), Date.now()];
 }
 
-/** @param {string} name */
-async function statement(name) {
-  /** @type {[Api.Account, { entries: Api.Activity[] }, { payments: Api.Payment[] }]} */
-  const [account, history, pending] = await Promise.all([
-    call(pathOf(name)),
-    call(`${pathOf(name)}/history?limit=${HISTORY_ROWS}`),
-    call(`${pathOf(name)}/payments?limit=${HISTORY_ROWS}`),
-  ]);
-  if (name === accountName()) listMethods(name, account);
-  const balances = account.balances.map(({ method, balance, overdrawn, reserved }) =>
+/** @param {Api.Account} account */
+function summary({ name, address, balances, frozen, closed }) {
+  const tiles = balances.map(({ method, balance, overdrawn, reserved }) =>
     Number(overdrawn) > 0
       ? tile(method, money(overdrawn), "overdrawn", "warn")
       : tile(method, money(balance), el("span", money(reserved), " reserved")),
   );
-  // Those that were sent from elsewhere are only here, so each shows its key and its whole amount.
-  const open = pending.payments.map(({ order, ...payment }) => ({
-    sent: { ...payment, sent: order.amount, order: { ...order, memo: `${order.memo} (key ${order.key})` } },
-  }));
-  const rows = [...open, ...history.entries].map(historyRow);
-  return card(
-    [`Account ${account.name}`, el("code.note", account.address)],
-    el("div.tiles", balances),
-    table(["Time", "What", "State", "~Memo", ">Amount"], rows, "No payments yet."),
-  );
+  const states = [frozen && badge("frozen", "warn"), closed && badge("closed", "plain")];
+  return [el("h2", `Account ${name}`, states, el("code.note", address)), el("div.tiles", tiles)];
 }
 
 export async function showAccount() {
-  if (!hasListedAccounts) await listAccounts();
-  const unknown = card("Account", el("p.empty", "Name an account of this node to see its balances."));
+  const own = customer();
+  if (own) Object.assign(field("account"), { value: own, readOnly: true });
+  else if (Date.now() - listedAt > LIST_MS) await listAccounts();
   const name = accountName();
-  let shown = unknown;
-  try {
-    if (name) shown = await statement(name);
-  } catch (error) {
-    if (!(error instanceof Refused && [400, 404].includes(error.status))) throw error;
-  }
+  /** @type {[Api.Account | undefined, void]} */
+  const [account] = await Promise.all([
+    name ? call(accountPath(name)).catch(ignoreUnknownName) : undefined,
+    readNames(),
+  ]);
   // Another name may have been typed meanwhile.
-  if (name === accountName()) show(byId("statement"), shown);
+  if (name !== accountName()) return;
+  if (account) listMethods(name, account);
+  show(
+    byId("balances"),
+    account ? summary(account) : el("p.empty", "Name an account of this node to see its balances."),
+  );
+  await showHistory(account?.name);
 }

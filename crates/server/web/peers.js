@@ -1,102 +1,202 @@
-// Each lane's exposure against its bound.
+// Each peer's and each lane's exposure against its bound, and the operator's controls over them.
 
-import { badge, bar, byId, el, elWith, show, table } from "./dom.js";
-import { figure, money, percent, shortId } from "./format.js";
-import { call } from "./client.js";
+import { call, Refused } from "./client.js";
+import { ask } from "./dialog.js";
+import { button, byId, el, onPress, show, table } from "./dom.js";
+import { assetOf, figure, money, moneyIn, toUnits, total } from "./format.js";
+import { exposureBar, laneLabel, lanesByUrgency, NAMES, shareOf } from "./lanes.js";
+import { peerLabel, readPeers } from "./names.js";
+
+/** @typedef {import("./dom.js").Child} Child */
+/** @typedef {{ peer: Api.Peer, lane: Api.Lane }} Row For a peer's total, the lane is its most urgent. */
+/** @typedef {[head: string, cell: (row: Row) => Child | Child[], key?: (row: Row) => string | number]} Column */
+/** @typedef {"exposure" | "bound" | "loss"} Figure */
 
 /** The filter finds the rest. */
 const MAX_ROWS = 100;
-/** The share of its limit under which the node itself calls a hold low. */
-const LOW = 0.25;
-const NAMES = new Intl.Collator("en", { numeric: true });
+const MAX_TOTALS = 12;
 
 const filter = /** @type {HTMLInputElement} */ (byId("filter"));
-/** @type {Api.Peer[]} */
-let known = [];
+/** @type {{ peers: Api.Peer[], status: Api.Status, prices: Api.Snapshot | undefined }} */
+let known;
 
-/** @param {Api.Peer} peer */
-export function peerLabel({ name, id, up, frozen }) {
-  const state = up ? "up" : "down";
-  const dot = elWith(`i.dot.${up ? "good" : "bad"}`, { title: state, role: "img", "aria-label": state });
-  return [dot, name ?? shortId(id), !name && badge("removed", "plain"), frozen && badge("frozen", "warn")];
+/** In the unit of the latest prices, if they cover every lane. @param {Api.Peer} peer @param {Figure} what */
+function valueOf({ lanes }, what) {
+  /** @param {string} asset */
+  const mid = (asset) =>
+    known.prices?.ladders.find(({ method, mid }) => mid && assetOf(method) === asset)?.mid;
+  const value = lanes.reduce((all, lane) => all + Number(lane[what]) * Number(mid(assetOf(lane.method))), 0);
+  return Number.isFinite(value) ? value : undefined;
 }
 
-/** @param {Api.Lane} lane */
-export function exposureBar(lane) {
-  const [loss, exposure, bound] = [lane.loss, lane.exposure, lane.bound].map(Number);
-  const flying = Math.min(Number(lane.flying_out.value), exposure - loss);
-  return bar(
-    [loss / bound, "bad", "Lost"],
-    [flying / bound, "blue", "In flight"],
-    [(exposure - loss - flying) / bound, "accent", "Prepaid"],
+/** Exact in each currency, since no price is exact. @param {Api.Peer} peer @param {Figure} what */
+function totalOf(peer, what) {
+  const byAsset = [...Map.groupBy(peer.lanes, ({ method }) => assetOf(method))];
+  const sums = byAsset.map(([asset, lanes]) =>
+    el("div", moneyIn(total(lanes.map((lane) => toUnits(lane[what]))), asset)),
   );
+  const value = byAsset.length > 1 && valueOf(peer, what);
+  return [...sums, !!value && el("div.note", `about ${figure(value)} ${known.prices?.unit} in all`)];
 }
 
-/** @param {Api.Peer} peer @param {Api.Lane} lane */
-function trouble(peer, lane) {
-  if (Number(lane.loss) > 0) return 3;
-  if (!lane.limits) return 0;
-  return peer.up ? Number(Number(lane.exposure) < LOW * Number(lane.limits.hold)) : 2;
+/** @type {Column} */
+const PEER = ["Peer", ({ peer }) => peerLabel(peer, known.status), ({ peer }) => peer.name ?? peer.id];
+
+/** @param {string} head @param {Figure} what @returns {Column} */
+const totalColumn = (head, what) => [
+  `>${head}`,
+  ({ peer }) => totalOf(peer, what),
+  ({ peer }) => valueOf(peer, what) ?? Number(total(peer.lanes.map((lane) => toUnits(lane[what])))),
+];
+
+/** @param {string} head @param {(lane: Api.Lane) => string} read @returns {Column} */
+const laneColumn = (head, read) => [
+  `>${head}`,
+  ({ lane }) => money(read(lane)),
+  ({ lane }) => Number(read(lane)),
+];
+
+/** @param {Row} row */
+const inFlight = ({ lane }) => lane.flying_out.count + lane.flying_in.count;
+
+/** @param {Row} row */
+function freezeButton({ peer: { name, frozen } }) {
+  const verb = frozen ? "Unfreeze" : "Freeze";
+  return name && button(verb, "freeze", name, `${verb} ${name}`);
 }
 
 /**
- * Losses, then peers that are down, then low holds. A healthy lane is always near its hold limit, so exposure
- * alone would rank the dullest first. The rest go by name, and keep their places.
- * @param {Api.Peer[]} peers
+ * A table that its headings sort. Until one is pressed, the rows stay as they are given.
+ * @param {string} id @param {Column[]} columns @param {number} limit
  */
-export function lanesByTrouble(peers) {
-  const lanes = peers.flatMap((peer) =>
-    peer.lanes.map((lane) => ({
-      peer,
-      lane,
-      share: Number(lane.exposure) / Number(lane.bound) || 0,
-      rank: trouble(peer, lane),
-    })),
-  );
-  return lanes.toSorted(
-    (one, other) => other.rank - one.rank || NAMES.compare(one.peer.name ?? "", other.peer.name ?? ""),
-  );
+function sortedTable(id, columns, limit) {
+  let order = { by: "", isDescending: false };
+  /** @param {string} label */
+  const keyOf = (label) => columns.find(([head]) => head.replace(/^[>~]/, "") === label)?.[2];
+  onPress(byId(id), {
+    sort(by) {
+      order = { by, isDescending: by === order.by ? !order.isDescending : !["Peer", "Method"].includes(by) };
+      draw();
+    },
+  });
+  /** @param {Row[]} rows @param {string} whenEmpty */
+  return (rows, whenEmpty) => {
+    const [key, sign] = [keyOf(order.by) ?? (() => 0), order.isDescending ? -1 : 1];
+    const sorted = rows
+      .map((row) => ({ row, value: key(row) }))
+      .sort(
+        ({ value: one }, { value: other }) =>
+          sign * (typeof one === "string" ? NAMES.compare(one, String(other)) : one - Number(other)),
+      );
+    const cells = sorted.slice(0, limit).map(({ row }) => columns.map(([, cell]) => cell(row)));
+    const more =
+      rows.length > limit && el("p.empty", `${rows.length - limit} more: sort or filter to see them.`);
+    show(
+      byId(id),
+      table(
+        columns.map(([head]) => head),
+        cells,
+        whenEmpty,
+        order,
+      ),
+      more,
+    );
+  };
 }
+
+const showTotals = sortedTable(
+  "totals",
+  [
+    PEER,
+    ["~Most urgent lane", ({ lane }) => exposureBar(lane), ({ lane }) => shareOf(lane)],
+    [">Lanes", ({ peer }) => peer.lanes.length, ({ peer }) => peer.lanes.length],
+    totalColumn("Exposure", "exposure"),
+    totalColumn("Bound", "bound"),
+    totalColumn("Lost", "loss"),
+    [">", freezeButton],
+  ],
+  MAX_TOTALS,
+);
+
+const showLanes = sortedTable(
+  "lanes",
+  [
+    PEER,
+    ["Method", ({ lane }) => laneLabel(lane), ({ lane }) => lane.method],
+    ["~Of its bound", ({ lane }) => exposureBar(lane), ({ lane }) => shareOf(lane)],
+    laneColumn("Exposure", (lane) => lane.exposure),
+    laneColumn("Bound", (lane) => lane.bound),
+    [
+      ">Lost",
+      ({ lane }) => el(Number(lane.loss) > 0 ? "span.bad" : "span", money(lane.loss)),
+      ({ lane }) => Number(lane.loss),
+    ],
+    laneColumn("Sent", (lane) => lane.counters.owed),
+    laneColumn("Received", (lane) => lane.counters.earned),
+    [">In flight", (row) => figure(inFlight(row)), inFlight],
+    [
+      ">",
+      ({ peer: { name }, lane: { method, limits } }) =>
+        name && limits && button("Limits", "limits", `${name} ${method}`, `Limits of ${name} in ${method}`),
+    ],
+  ],
+  MAX_ROWS,
+);
 
 function draw() {
   const wanted = filter.value.trim().toLowerCase();
-  const lanes = lanesByTrouble(known).filter(({ peer, lane }) =>
+  const lanes = lanesByUrgency(known.peers).filter(({ peer, lane }) =>
     `${peer.name ?? peer.id} ${lane.method}`.toLowerCase().includes(wanted),
   );
-  const rows = lanes
-    .slice(0, MAX_ROWS)
-    .map(({ peer, lane, share }) => [
-      peerLabel(peer),
-      [lane.method, !lane.limits && badge("closed", "plain")],
-      exposureBar(lane),
-      percent(share),
-      money(lane.exposure),
-      money(lane.bound),
-      el(Number(lane.loss) > 0 ? "span.bad" : "span", money(lane.loss)),
-      money(lane.counters.owed),
-      money(lane.counters.earned),
-      figure(lane.flying_out.count + lane.flying_in.count),
-    ]);
-  const heads = [
-    "Peer",
-    "Method",
-    "~",
-    ">",
-    ">Exposure",
-    ">Bound",
-    ">Lost",
-    ">Sent",
-    ">Received",
-    ">In flight",
-  ];
-  const more =
-    lanes.length > MAX_ROWS && el("p.empty", `${lanes.length - MAX_ROWS} more: filter to see them.`);
-  show(byId("lanes"), table(heads, rows, wanted ? "No lane matches." : "No lanes yet."), more);
+  const whenEmpty = wanted ? "No lane matches." : "No lanes yet.";
+  showTotals(
+    [...Map.groupBy(lanes, ({ peer }) => peer).values()].map(([first]) => first),
+    whenEmpty,
+  );
+  showLanes(lanes, whenEmpty);
 }
 
-export async function showPeers() {
-  known = await call("/v1/peers");
+/** @param {Api.Status} status */
+export async function showPeers(status) {
+  /** @type {[Api.Peer[], Api.Prices]} */
+  const [peers, { snapshots }] = await Promise.all([readPeers(), call("/v1/prices")]);
+  known = { peers, status, prices: snapshots.find(({ left_ms }) => left_ms > 0) };
   draw();
 }
 
-filter.addEventListener("input", draw);
+/** @param {string} name */
+function freeze(name) {
+  const peer = known.peers.find((peer) => peer.name === name);
+  if (!peer) return;
+  const [verb, text] = peer.frozen
+    ? ["Unfreeze", "New packets and top-ups with this peer go on."]
+    : ["Freeze", "No new packet or top-up goes to or from this peer. What is in flight still ends."];
+  ask({ title: `${verb} peer ${name}`, text, verb }, () =>
+    call(`/v1/peers/${name}/freeze`, { frozen: !peer.frozen }, "PUT"),
+  );
+}
+
+/** @param {string} nameAndMethod */
+function changeLimits(nameAndMethod) {
+  const [name, method] = nameAndMethod.split(" ");
+  /** @param {Api.Peer[]} peers */
+  const limitsIn = (peers) =>
+    peers.find((peer) => peer.name === name)?.lanes.find((lane) => lane.method === method)?.limits;
+  const limits = limitsIn(known.peers);
+  if (!limits) return;
+  const fields = [
+    { name: "hold", label: "Hold limit: the most that is prepaid", value: limits.hold },
+    { name: "cap", label: "Cap: the most in flight to the peer", value: limits.cap },
+    { name: "largest_packet", label: "Largest packet", value: limits.largest_packet },
+  ];
+  const text = `In ${assetOf(method)}. The most that the peer can cost is the hold limit plus the cap.`;
+  ask({ title: `Limits of ${name} in ${method}`, text, verb: "Save", fields }, async (edits) => {
+    // The request sets every limit, and must not undo what someone else has changed meanwhile.
+    const latest = limitsIn(await readPeers());
+    if (!latest) throw new Refused(404, "the lane has been closed");
+    await call(`/v1/peers/${name}/lanes/${method}`, { ...latest, ...edits }, "PUT");
+  });
+}
+
+filter.addEventListener("input", () => known && draw());
+onPress(byId("peers-page"), { freeze, limits: changeLimits });

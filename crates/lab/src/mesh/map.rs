@@ -33,6 +33,8 @@ struct MappedNode {
     country: usize,
     home: Method,
     maker: bool,
+    /// Where it keeps money.
+    methods: Vec<Method>,
     /// A link that signs in. A node on another machine has none.
     console: Option<String>,
     /// `None` if it did not answer.
@@ -63,6 +65,7 @@ pub async fn serve(mesh: Arc<Mesh>) -> anyhow::Result<String> {
         web::CLIENT,
         asset!("index.html"),
         asset!("map.js"),
+        asset!("hubs.js"),
         asset!("map.css"),
     ];
     let router = web::pages("map", assets).route("/v1/map", get(map)).with_state(mesh);
@@ -106,6 +109,7 @@ async fn look_at(mesh: &Mesh, node: usize) -> MappedNode {
         country: planned.country,
         home: plan.home(node).name,
         maker: planned.is_maker(),
+        methods: plan.methods_of(node).into_iter().map(|method| plan.methods[method].name).collect(),
         console: mesh.apis.contains_key(&node).then(console),
         status,
         links: planned.peers.iter().copied().map(link).collect(),
@@ -114,7 +118,7 @@ async fn look_at(mesh: &Mesh, node: usize) -> MappedNode {
 
 async fn views(mesh: &Mesh, node: usize) -> Option<(Status, Vec<PeerView>)> {
     let api = mesh.apis.get(&node)?;
-    timeout(SLOWEST_NODE, async { tokio::try_join!(api.get("/v1/status"), api.get("/v1/peers")) })
+    timeout(SLOWEST_NODE, async { tokio::try_join!(api.get("/v1/status?probe=true"), api.get("/v1/peers")) })
         .await
         .ok()?
         .ok()

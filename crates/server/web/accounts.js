@@ -1,0 +1,103 @@
+// The node's accounts, by name, and the operator's control over them.
+
+import { accountPath, call, ignoreUnknownName, refreshNow } from "./client.js";
+import { ask } from "./dialog.js";
+import { badge, button, byId, el, onPress, show, table } from "./dom.js";
+import { figure, inFull, money } from "./format.js";
+import { chooseAccount } from "./pay.js";
+
+const ROWS = 25;
+
+const search = /** @type {HTMLInputElement} */ (byId("account-search"));
+/** The last name on each earlier page. @type {string[]} */
+let earlier = [];
+/** @type {Api.Account[]} */
+let listed = [];
+
+/** The names that start with `prefix` and come after `after`, and perhaps more. @param {string} prefix @param {string} [after] */
+async function read(prefix, after) {
+  const start = after ?? prefix;
+  /** @type {[Api.Account | undefined, { accounts: Api.Account[] } | undefined]} */
+  const [same, page] = await Promise.all([
+    prefix && !after ? call(accountPath(prefix)).catch(ignoreUnknownName) : undefined,
+    call(`/v1/accounts?${new URLSearchParams(start ? { after: start } : {})}`).catch(ignoreUnknownName),
+  ]);
+  return [same ?? [], page?.accounts ?? []].flat().filter(({ name }) => name?.startsWith(prefix));
+}
+
+/** @param {Api.Account} account */
+function row({ name, closed, frozen, balances, fee }) {
+  const held = balances.map(({ method, balance, overdrawn }) =>
+    el(
+      "div",
+      Number(overdrawn) > 0 ? el("span.bad", "−", money(overdrawn)) : money(balance),
+      " ",
+      el("span.note", method),
+    ),
+  );
+  const fixed = Object.entries(fee?.fixed ?? {}).map(([method, amount]) => inFull(amount, method));
+  const parts = [fixed.join(" or "), fee?.share_ppm && `${figure(fee.share_ppm / 1e4, 2)}%`].filter(Boolean);
+  const verb = frozen ? "Unfreeze" : "Freeze";
+  return [
+    name,
+    [
+      closed && badge("closed", "plain"),
+      frozen && badge("frozen", "warn"),
+      !closed && !frozen && badge("open", "good"),
+    ],
+    parts.join(" + ") || el("span.note", "none"),
+    held.length > 0 ? held : el("span.note", "nothing"),
+    [
+      button("View", "view", name, `View ${name}`),
+      !closed && button(verb, "freeze", name, `${verb} ${name}`),
+    ],
+  ];
+}
+
+export async function showAccounts() {
+  const [prefix, after] = [search.value.trim(), earlier.at(-1)];
+  const found = await read(prefix, after);
+  if (prefix !== search.value.trim() || after !== earlier.at(-1)) return;
+  listed = found.slice(0, ROWS);
+  show(
+    byId("account-list"),
+    table(
+      ["Account", "State", "~Fee", ">Balances", ">"],
+      listed.map(row),
+      prefix ? "No name starts so." : "No accounts yet.",
+    ),
+    el(
+      "div.buttons",
+      !!after && button("Previous", "previous", ""),
+      found.length > ROWS && button("Next", "next", ""),
+    ),
+  );
+}
+
+/** @param {string} name */
+function freeze(name) {
+  const frozen = !listed.find((account) => account.name === name)?.frozen;
+  const [verb, text] = frozen
+    ? ["Freeze", "Nothing more leaves the account, and its pending payments stop. It can still receive."]
+    : ["Unfreeze", "The account can pay again."];
+  ask({ title: `${verb} account ${name}`, text, verb }, () =>
+    call(`${accountPath(name)}/freeze`, { frozen }, "PUT"),
+  );
+}
+
+/** @param {string[]} names */
+function turnTo(names) {
+  earlier = names;
+  refreshNow();
+}
+
+search.addEventListener("input", () => turnTo([]));
+onPress(byId("accounts-page"), {
+  freeze,
+  next: () => turnTo([...new Set([...earlier, listed[ROWS - 1].name])]),
+  previous: () => turnTo(earlier.slice(0, -1)),
+  view(name) {
+    chooseAccount(name);
+    location.hash = "pay";
+  },
+});

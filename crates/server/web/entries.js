@@ -1,0 +1,121 @@
+// What each kind of entry in a history shows: in its row, and in full.
+
+import { el } from "./dom.js";
+import { assetOf, inFull, methodOf, REJECTS, sixDigits, when } from "./format.js";
+import { nameOf, payee } from "./names.js";
+
+/** @typedef {import("./dom.js").Child} Child */
+
+/**
+ * @typedef {object} Entry
+ * @property {string} id Apart from every other in the account.
+ * @property {number} at
+ * @property {string} kind
+ * @property {string} state
+ * @property {string} method
+ * @property {Api.Amount} amount
+ * @property {"+" | "−" | ""} sign Empty if the amount did not move.
+ * @property {string} text Written by a payer or an operator.
+ * @property {Child} [party]
+ * @property {[string, Child | Child[]][]} details Amounts here are exact.
+ */
+
+/** @param {string | null} text */
+const code = (text) => text && el("code", text);
+
+/** @param {Api.Payment} payment @returns {Entry} */
+function sent({
+  order,
+  at,
+  id,
+  state,
+  sent,
+  delivered,
+  fee,
+  minimum,
+  in_doubt,
+  failure,
+  attempts,
+  outside_asset,
+}) {
+  const [method, target] = [order.from, outside_asset ?? methodOf(order.to)];
+  const hasPaid = state !== "pending" && Number(sent) > 0;
+  const rate = Number(delivered) / (Number(sent) - Number(fee));
+  return {
+    ...{ id: `sent ${order.key}`, at, kind: "Sent", state, method, party: payee(order.to) },
+    // A pending payment may have been sent from elsewhere, and its key is how to find it there.
+    text: state === "pending" ? `${order.memo} (key ${order.key})` : order.memo,
+    ...(hasPaid ? { amount: sent, sign: "−" } : { amount: order.amount, sign: "" }),
+    details: [
+      ["To", code(order.to)],
+      ["Amount asked", inFull(order.amount, method)],
+      [state === "pending" ? "Paid so far" : "Paid", inFull(sent, method)],
+      ["Fee, included", hasPaid && (Number(fee) > 0 ? inFull(fee, method) : "none")],
+      ["Rate", hasPaid && rate > 0 && `1 ${assetOf(method)} = ${sixDigits(rate)} ${assetOf(target)}`],
+      ["Arrived", inFull(delivered, target)],
+      ["Minimum", minimum && inFull(minimum, target)],
+      ["In doubt", Number(in_doubt) > 0 && inFull(in_doubt, method)],
+      ["Why it stopped", failure && `${failure.message} (${failure.code} ${REJECTS[failure.code] ?? ""})`],
+      ["Attempts", attempts],
+      ["Key", code(order.key)],
+      ["Id", code(id)],
+    ],
+  };
+}
+
+/** @param {NonNullable<Api.Activity["received"]>} receipt @returns {Entry} */
+const received = ({ at, id, method, delivered, memo, invoice, return_address: from }) => ({
+  ...{ id: `received ${id ?? `${at} ${delivered}`}`, at, kind: "Received", state: "complete", method },
+  ...{ amount: delivered, sign: "+", text: memo, party: from && payee(from) },
+  details: [
+    ["Arrived", inFull(delivered, method)],
+    ["From, by its own word", code(from)],
+    ["Invoice", code(invoice)],
+    ["Id", code(id)],
+  ],
+});
+
+/** @param {string} kind @param {Entry["sign"]} sign @param {NonNullable<Api.Activity["credit"]>} credit @returns {Entry} */
+const booked = (kind, sign, { at, method, amount, key }) => ({
+  ...{ id: `${kind} ${key}`, at, kind, state: "complete", method, amount, sign, text: key },
+  details: [["Amount", inFull(amount, method)]],
+});
+
+/** @param {NonNullable<Api.Activity["payout"]>} payout @returns {Entry} */
+function paidOut(payout) {
+  const returned = typeof payout.state === "object" && payout.state.returned;
+  const entry = booked("Payout", returned ? "" : "−", payout);
+  return {
+    ...entry,
+    state: returned ? "returned" : payout.state === "paid" ? "complete" : String(payout.state),
+    party: payout.to && nameOf(payout.to),
+    details: [...entry.details, ["To", code(payout.to) || "out of the hub"], ["Why it came back", returned]],
+  };
+}
+
+/** @param {NonNullable<Api.Activity["invoice"]>} invoice @returns {Entry} */
+function invoiced({ id, at, address, amount, received, state, reference, expires_at }) {
+  const method = methodOf(address);
+  return {
+    ...{ id: `invoice ${id}`, at, kind: "Invoice", state, method, text: reference },
+    ...{ amount: amount ?? received, sign: "" },
+    details: [
+      ["Amount", amount ? inFull(amount, method) : "any"],
+      ["Received", inFull(received, method)],
+      ["Expires", when(expires_at)],
+      ["Id", code(id)],
+    ],
+  };
+}
+
+/** A kind that this page does not know gives nothing. @param {Api.Activity} activity @returns {Entry[]} */
+export const entriesOf = (activity) =>
+  [
+    activity.sent && sent(activity.sent),
+    activity.received && received(activity.received),
+    activity.credit && booked("Credit", "+", activity.credit),
+    activity.reversal && booked("Reversal", "−", activity.reversal),
+    activity.fee && booked("Fee", "+", activity.fee),
+    activity.payout && paidOut(activity.payout),
+    activity.invoice && invoiced(activity.invoice),
+  ].filter((entry) => !!entry);

@@ -1,0 +1,38 @@
+# A console for a day's work
+
+The first console could watch and pay, and nothing else. A lane at 97% of its bound was listed behind lanes at 67%, a hung peer
+looked well for 20 s, a hub that was down had a balance, and a sender whose payments all failed had no rejects.
+
+## Noticing a hang
+
+A stopped process keeps its connections, and its kernel acknowledges everything, so only an unanswered request shows it.
+
+| Option | Notices in | Cost while nobody watches |
+|---|---|---|
+| Keep the idle pings | Up to 25 s for a peer, 35 s for a hub | One ping a link each 20 or 30 s |
+| Ping every 2 s | About 4 s | Ten times the pings, on every link of every idle node |
+| Ping when the status is asked for | About 4 s | None, unless something polls the status, as the lab does while a network starts |
+| The same, only with `?probe=true` | About 4 s | None |
+
+We chose the last. The times follow from the timers. A ping is not free of effects: a late Pong marks a link as behind, so it
+should come only from someone who wants the answer. A link stops taking bundles after 150 ms of silence, which is too short to
+show to a person, so a peer is called hung after 1 s.
+
+Mirrors are not probed. They are asked after 5 s of silence and dropped after 5 s more.
+
+## A customer's sign-in
+
+A token does not say whose it is, and an operator may give two accounts the same one. An index from token to account would cost
+memory for each of a million accounts, and a search would let any stranger cost the node a pass over them. So a customer gives
+its account's name too, and the console uses only that account's routes. The API needed no new route.
+
+## The order of lanes
+
+The first console ranked by trouble and then by name, because a healthy lane stands at two thirds of its bound. Our first
+replacement kept empty and unreachable lanes ahead of healthy ones, and put a lane at 0% at the top of a table headed
+"nearest their bound first". Now the share decides, in whole percents so that rows keep their places, and a badge says that a lane is low.
+
+## A sender's rejects
+
+We expected one count by code to do. But a receiver's refusal travels as F99 with its reason sealed, and a payment with no route
+sends no bundle. So the status counts both the bundles that came back and the payments' own failures.
