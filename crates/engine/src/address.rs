@@ -14,6 +14,7 @@ pub const PREFIX: &str = "g.tallow";
 pub(crate) const PAYMENT_MARK: &str = "~1";
 /// Starts the segment after the account in an address that this node gave out.
 pub(crate) const INVITATION_MARK: &str = "~s";
+const LONGEST: usize = 101;
 
 /// One account's balance in one method at one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,18 @@ impl Address {
         let account = segments.next()?.parse().ok()?;
         Some((Self { node, method, account }, segments.next().unwrap_or("")))
     }
+
+    /// Each payment writes its address twice, and this is several times as fast as a format string.
+    pub(crate) fn push_to(&self, text: &mut String) {
+        text.push_str(PREFIX);
+        text.push('.');
+        self.node.push_to(text);
+        let (asset, hub) = (self.method.asset(), self.method.hub());
+        for segment in [&asset, &hub, &self.account] {
+            text.push('.');
+            text.push_str(segment.as_str());
+        }
+    }
 }
 
 impl FromStr for Address {
@@ -50,7 +63,9 @@ impl FromStr for Address {
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{PREFIX}.{}.{}.{}.{}", self.node, self.method.asset(), self.method.hub(), self.account)
+        let mut text = String::with_capacity(LONGEST);
+        self.push_to(&mut text);
+        f.write_str(&text)
     }
 }
 

@@ -197,11 +197,18 @@ impl FromStr for Amount {
 impl fmt::Display for Total {
     /// Exact, with at least two decimals.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (mut fraction, mut digits) = ((self.0 % ONE) as u32, usize::from(SCALE));
-        while digits > 2 && fraction.is_multiple_of(10) {
-            (fraction, digits) = (fraction / 10, digits - 1);
+        // Nearly every amount fits, and then needs no 128-bit division.
+        let (units, mut fraction) = match u64::try_from(self.0) {
+            Ok(small) => ((small / ONE as u64).into(), small % ONE as u64),
+            Err(_) => (self.0 / ONE, (self.0 % ONE) as u64),
+        };
+        let mut decimals = [b'.'; 1 + SCALE as usize];
+        for digit in decimals[1..].iter_mut().rev() {
+            (*digit, fraction) = (b'0' + (fraction % 10) as u8, fraction / 10);
         }
-        write!(f, "{}.{fraction:0digits$}", self.0 / ONE)
+        let last = decimals.iter().rposition(|digit| *digit != b'0').unwrap_or(0).max(2);
+        f.write_str(itoa::Buffer::new().format(units))?;
+        f.write_str(str::from_utf8(&decimals[..=last]).expect("digits are ASCII"))
     }
 }
 

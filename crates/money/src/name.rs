@@ -62,7 +62,13 @@ impl Method {
     pub const FIRST: Self = Self(Text::FIRST_METHOD);
 
     pub fn new(asset: &str, hub: &str) -> Result<Self, NameError> {
-        [asset, "@", hub].concat().parse()
+        let mut joined = [b'@'; LONGEST];
+        let Some(bytes) = joined.get_mut(..asset.len() + 1 + hub.len()) else {
+            return Err(NameError::Method([asset, "@", hub].concat()));
+        };
+        bytes[..asset.len()].copy_from_slice(asset.as_bytes());
+        bytes[asset.len() + 1..].copy_from_slice(hub.as_bytes());
+        Self::from_bytes(bytes)
     }
 
     pub fn asset(&self) -> Name {

@@ -89,6 +89,12 @@ public_bytes!(
 );
 public_bytes!(Signature, 64, "a signature");
 
+impl NodeId {
+    pub fn push_to(&self, text: &mut String) {
+        BASE32.encode_append(&self.0, text);
+    }
+}
+
 impl TokenHash {
     pub fn of(token: &str) -> Self {
         Self(sha256(token.as_bytes()))
