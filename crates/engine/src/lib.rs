@@ -14,6 +14,7 @@ pub mod frame;
 pub mod funding;
 mod gate;
 mod history;
+mod lazy_set;
 mod link;
 mod node;
 mod order;

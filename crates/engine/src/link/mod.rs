@@ -3,9 +3,9 @@
 mod connection;
 mod reply_cache;
 
-use std::collections::HashMap;
 use std::ops::{Index, IndexMut};
 
+use foldhash::HashMap;
 use rustc_hash::FxHashMap;
 use tallow_ilp::Code;
 use tallow_journal::Context;

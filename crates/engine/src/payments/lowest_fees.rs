@@ -5,9 +5,9 @@
 //!
 //! They are journalled, so that a restart does not let in the dear relay either.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, Now, Time, WallTime};

@@ -32,7 +32,9 @@ mod sender;
 mod sending;
 mod volley;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashMapExt};
 
 use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;
@@ -52,8 +54,9 @@ use tallow_journal::EntryKey;
 use tallow_money::Name;
 use tallow_wire::{Budget, NodeId, SecretKey, Time, earliest};
 
+use crate::lazy_set::LazySet;
 use crate::request::{PendingCursor, Ticket};
-use crate::timers::Timers;
+use crate::timers::LazyTimers;
 use crate::view::CodeCounts;
 
 /// The retry budget of a node that delivers nothing.
@@ -70,10 +73,10 @@ pub(crate) struct Payments {
     pub seals: Seals,
     sending: HashMap<EntryKey, Box<Sending>>,
     /// The same payments, in the order in which they are listed.
-    listed: BTreeSet<PendingCursor>,
-    retries: Timers<EntryKey>,
+    listed: LazySet<PendingCursor>,
+    retries: LazyTimers<EntryKey>,
     /// Callers who would rather hear "pending" than wait longer.
-    waits: Timers<(EntryKey, Ticket)>,
+    waits: LazyTimers<(EntryKey, Ticket)>,
     /// Payments that wait for a maker's snapshot.
     unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
     enquiries: Vec<Enquiry>,
@@ -101,10 +104,10 @@ impl Payments {
             dust: Dust::new(),
             seals: Seals::new(key),
             sending: HashMap::new(),
-            listed: BTreeSet::new(),
+            listed: LazySet::default(),
             fees: LowestFees::default(),
-            retries: Timers::default(),
-            waits: Timers::default(),
+            retries: LazyTimers::default(),
+            waits: LazyTimers::default(),
             unpriced: BTreeMap::new(),
             enquiries: Vec::new(),
             secrets: Secrets::new(key),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::{Amount, Name, Total};
-use tallow_wire::{Time, WallTime};
+use tallow_wire::WallTime;
 
 use super::Payments;
 use super::sending::Sending;
@@ -16,6 +16,7 @@ use crate::payments::host::Host;
 use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket};
 use crate::store::Record;
 use crate::store::entry_key;
+use crate::timers::Timer;
 
 const MAX_PENDING: usize = 262_144;
 const MAX_PENDING_PER_ACCOUNT: usize = 65_536;
@@ -39,8 +40,7 @@ impl Payments {
             order.check_repeats(&sending.progress.payment.order)?;
             let waits = sending.waiters.len() < MAX_WAITERS && !sending.progress.is_abandoned();
             let until = if waits { until } else { cx.now.time };
-            sending.waiters.push((until, ticket));
-            self.waits.set(until, (key, ticket));
+            sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
             return Ok(());
         }
         if let Some(Activity::Sent(payment)) = Activity::find(cx, &key) {
@@ -55,8 +55,7 @@ impl Payments {
         self.set_fee(cx, host, &mut sending.progress)?;
         self.check_load(cx, &sending)?;
         self.join_connection(cx, &mut sending.progress)?;
-        sending.waiters.push((until, ticket));
-        self.waits.set(until, (key, ticket));
+        sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
         self.advance(cx, host, key, sending);
         Ok(())
@@ -84,7 +83,7 @@ impl Payments {
         let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
         under_way.reserved += sending.progress.reserved();
         *self.pending_by_account.entry(order.account).or_default() += 1;
-        self.listed.insert(PendingCursor(order.account, *at, key));
+        sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
         let timeout = Duration::from_secs(order.timeout_s.into());
         sending.taken_at = cx.now.time;
@@ -135,14 +134,14 @@ impl Payments {
         self.reserve_only_doubt(host, &mut sending.progress);
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
-            self.end(cx, host, entry, *sending, state);
+            self.end(cx, host, entry, sending, state);
         } else if doubt != Doubt::Reserve {
             if doubt == Doubt::Charge {
                 self.charge_doubt(cx, host, &mut sending);
             } else {
                 sending.progress.payment.written_off = sending.progress.doubt();
             }
-            self.end(cx, host, entry, *sending, PaymentState::Abandoned);
+            self.end(cx, host, entry, sending, PaymentState::Abandoned);
         } else {
             self.publish_doubt(cx, host, entry, &mut sending);
             self.sending.insert(entry, sending);
@@ -167,7 +166,13 @@ impl Payments {
         sending: &mut Sending,
     ) {
         sending.record(cx);
-        self.publish(cx, host, key, sending.progress.payment.clone(), std::mem::take(&mut sending.waiters));
+        self.publish(
+            cx,
+            host,
+            key,
+            sending.progress.payment.clone().into(),
+            std::mem::take(&mut sending.waiters),
+        );
     }
 
     /// Tells callers who have waited long enough that their payment is still pending.
@@ -190,7 +195,7 @@ impl Payments {
         self.give_up_place(sending);
         self.connections.remove(&sending.progress, key);
         let Payment { order, at, .. } = &sending.progress.payment;
-        self.listed.remove(&PendingCursor(order.account, *at, key));
+        self.listed.remove(sending.spot, &PendingCursor(order.account, *at, key));
         host.parts.accounts.under_way_mut(order.account, order.from).reserved -= sending.progress.reserved();
         let pending = self.pending_by_account.get_mut(&order.account).expect("it was taken on");
         *pending -= 1;
@@ -203,8 +208,8 @@ impl Payments {
     pub(super) fn turn_away(&mut self, host: &mut Host<'_>, key: EntryKey, mut sending: Sending) {
         assert!(sending.is_untouched(), "a payment in the journal keeps its key");
         self.let_go(host, key, &mut sending);
-        for (until, ticket) in sending.waiters {
-            self.waits.cancel(until, (key, ticket));
+        for (timer, ticket) in sending.waiters {
+            self.waits.cancel(timer, (key, ticket));
             host.parts
                 .gate
                 .pass(Output::Reply(ticket, Err(Refusal::Busy("the routes to the receiver are full"))));
@@ -216,11 +221,11 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
-        mut sending: Sending,
+        mut sending: Box<Sending>,
         state: PaymentState,
     ) {
         self.let_go(host, key, &mut sending);
-        let mut payment = sending.progress.collect_fee(cx, host);
+        let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
 
         (payment.state, payment.in_doubt) = (state, Total::ZERO);
@@ -247,24 +252,27 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
-        payment: Payment,
-        waiters: Vec<(Time, Ticket)>,
+        payment: Box<Payment>,
+        waiters: Vec<(Timer, Ticket)>,
     ) {
-        let payment = Box::new(payment);
-        Activity::Sent(payment.clone()).archive(cx, key);
-        for (until, ticket) in waiters {
-            self.waits.cancel(until, (key, ticket));
-            host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(payment.clone())));
+        let row = Activity::Sent(payment);
+        row.archive(cx, key);
+        let Activity::Sent(payment) = row else { unreachable!("it was just made") };
+        let copies = std::iter::repeat_n(payment, waiters.len());
+        for ((timer, ticket), payment) in waiters.into_iter().zip(copies) {
+            self.waits.cancel(timer, (key, ticket));
+            host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(payment)));
         }
     }
 }
 
 impl Payments {
     /// It promises nothing: a payment of which nothing was sent may yet be refused as busy.
-    pub fn list(&self, account: Option<Name>, after: Option<PendingCursor>, limit: usize) -> Reply {
+    pub fn list(&mut self, account: Option<Name>, after: Option<PendingCursor>, limit: usize) -> Reply {
         let first = account.map(|account| PendingCursor(account, WallTime(0), EntryKey::default()));
         let start = after.max(first).map_or(Bound::Unbounded, Bound::Excluded);
-        let mut places = (self.listed.range((start, Bound::Unbounded)))
+        self.listed.sort(|_| true);
+        let mut places = (self.listed.sorted().range((start, Bound::Unbounded)))
             .take_while(|place| account.is_none_or(|account| place.0 == account));
         let page: Vec<_> = places.by_ref().take(limit).collect();
         let next = places.next().and(page.last()).map(|last| **last);

@@ -177,7 +177,7 @@ impl Payments {
             if state == PaymentState::Failed && sending.was_crowded_out && sending.is_untouched() {
                 return self.turn_away(host, key, *sending);
             }
-            return self.end(cx, host, key, *sending, state);
+            return self.end(cx, host, key, sending, state);
         }
         if host.parts.is_draining {
             return self.park(key, sending, None);

@@ -18,10 +18,12 @@ use super::plan::{Plan, Shipment};
 use crate::books::{LaneId, Load};
 use crate::frame::Rejection;
 use crate::history::{Failure, Payment, PaymentState};
+use crate::lazy_set::Spot;
 use crate::request::{Minimum, Mode, Ticket};
 use crate::routes::{Outcome, Path, Refusal, Want};
 use crate::store::Record;
 use crate::switch::{MAX_LAG, lesson};
+use crate::timers::Timer;
 
 /// After a restart, how long the bundle that was in flight waits for its first link.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
@@ -42,8 +44,10 @@ pub(super) struct Sending {
     pub flights: Vec<Flight>,
     /// The ILP address and the keys, once something has been sent.
     pub envelope: Option<Box<(String, Envelope)>>,
-    pub waiters: Vec<(Time, Ticket)>,
-    pub retry_at: Option<Time>,
+    pub waiters: Vec<(Timer, Ticket)>,
+    pub retry_at: Option<Timer>,
+    /// In the list of pending payments.
+    pub spot: Spot,
     pub taken_at: Time,
     pub tried_at: Time,
     pub tried_value: Amount,
@@ -128,6 +132,7 @@ impl Sending {
             envelope: None,
             waiters: Vec::new(),
             retry_at: None,
+            spot: Spot::default(),
             taken_at: Time(0),
             tried_at: Time(0),
             tried_value: Amount::ZERO,

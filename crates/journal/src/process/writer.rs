@@ -1,8 +1,9 @@
 //! The [`Journal`] that a machine writes to: a few batches in flight, and the next gathering behind them.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tallow_wire::Time;
 
 use super::batch::Records;

@@ -6,9 +6,9 @@
 
 mod build;
 
-use std::collections::HashMap;
 use std::ops::Range;
 
+use foldhash::HashMap;
 use tallow_money::{Method, Ppm};
 use tallow_wire::NodeId;
 
