@@ -23,12 +23,16 @@ pub struct Query<T>(pub T);
 pub struct KeyHeader(Option<String>);
 
 pub async fn read_body(body: Body) -> Result<Bytes, ApiError> {
+    read_body_up_to(body, MAX_BODY).await
+}
+
+pub async fn read_body_up_to(body: Body, limit: usize) -> Result<Bytes, ApiError> {
     let read = async {
         let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             whole.extend_from_slice(&chunk.map_err(ApiError::invalid)?);
-            if whole.len() > MAX_BODY {
-                return Err(ApiError::new(Cause::TooLarge, format!("the body is over {MAX_BODY} bytes")));
+            if whole.len() > limit {
+                return Err(ApiError::new(Cause::TooLarge, format!("the body is over {limit} bytes")));
             }
         }
         Ok(whole.into())

@@ -1,6 +1,7 @@
 //! The routes that other Interledger software uses: BTP, ILP over HTTP and SPSP.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -13,18 +14,20 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallow_engine::{Account, Address};
 use tallow_ilp::{decode_answer, encode_answer};
-use tallow_money::Name;
+use tallow_money::{Name, Total};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::auth::Customer;
 use super::extract::{Json, Path, read_body};
+use super::open_payments::Origin;
 use super::places::{Holder, Place};
 use super::{Api, ApiError, Cause, Routes, Shared};
 use crate::config::random_bytes;
 use crate::interledger::btp;
 use crate::interledger::http::{self, CALLBACK_URL, Callback, OCTET_STREAM, REQUEST_ID};
-use crate::interledger::pointer::{PointerError, Resolved, SpspResponse};
+use crate::interledger::open_payments::{Resolved, WalletAddress, Wish};
+use crate::interledger::pointer::{PointerError, SpspResponse};
 
 const SPSP_HEADERS: [(HeaderName, &str); 2] =
     [(header::CONTENT_TYPE, "application/spsp4+json"), (header::CACHE_CONTROL, "no-cache, no-store")];
@@ -33,6 +36,9 @@ const CORS_HEADERS: [(HeaderName, &str); 2] = [
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
     (header::ACCESS_CONTROL_ALLOW_HEADERS, "web-monetization-id"),
 ];
+
+/// Of an incoming payment that is opened for a caller to look at, and to pay by itself.
+const RESOLVED_LIFETIME: Duration = Duration::from_secs(3600);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -114,14 +120,16 @@ async fn own_spsp(customer: Customer, State(api): Shared) -> Response {
 }
 
 /// The payment pointer `$host/pay/{account}`, of an account that has `spsp` set
+///
+/// To a caller that accepts `application/json` and not SPSP, it is also an Open Payments wallet address.
 #[utoipa::path(
     get,
     path = "/pay/{account}",
     security(()),
     responses((status = OK, body = SpspResponse, content_type = "application/spsp4+json")),
 )]
-async fn public_spsp(State(api): Shared, Path(name): Path<String>) -> impl IntoResponse {
-    (CORS_HEADERS, invite_anyone(&api, name.parse().ok()))
+async fn public_spsp(State(api): Shared, Path(name): Path<String>, headers: HeaderMap) -> impl IntoResponse {
+    (CORS_HEADERS, invite_anyone(&api, &headers, name.parse().ok()))
 }
 
 /// The payment pointer `$host`, of the account that the config names as `pointer_account`
@@ -131,8 +139,9 @@ async fn public_spsp(State(api): Shared, Path(name): Path<String>) -> impl IntoR
     security(()),
     responses((status = OK, body = SpspResponse, content_type = "application/spsp4+json")),
 )]
-async fn bare_spsp(State(api): Shared) -> impl IntoResponse {
-    (CORS_HEADERS, invite_anyone(&api, api.settings.borrow().config.pointer_account))
+async fn bare_spsp(State(api): Shared, headers: HeaderMap) -> impl IntoResponse {
+    let name = api.settings.borrow().config.pointer_account;
+    (CORS_HEADERS, invite_anyone(&api, &headers, name))
 }
 
 /// Lets a web page ask the pointer
@@ -147,7 +156,15 @@ async fn bare_preflight() -> impl IntoResponse {
     public_preflight().await
 }
 
-fn invite_anyone(api: &Api, name: Option<Name>) -> Result<Response, ApiError> {
+#[derive(Serialize)]
+struct WalletView {
+    #[serde(flatten)]
+    wallet: WalletAddress,
+    #[serde(flatten)]
+    spsp: SpspResponse,
+}
+
+fn invite_anyone(api: &Api, headers: &HeaderMap, name: Option<Name>) -> Result<Response, ApiError> {
     api.node.ready()?;
     let account = name.and_then(|name| api.directory.get(name)).filter(|account| account.interledger.spsp);
     let Some((name, account)) = name.zip(account) else {
@@ -156,7 +173,13 @@ fn invite_anyone(api: &Api, name: Option<Name>) -> Result<Response, ApiError> {
         let body = json!({"id": "InvalidReceiverError", "message": error.message, "error": error});
         return Ok((StatusCode::NOT_FOUND, SPSP_HEADERS, Json(body)).into_response());
     };
-    Ok((SPSP_HEADERS, invite(api, name, &account)).into_response())
+    let (Json(spsp), accepted) = (invite(api, name, &account), headers.get(header::ACCEPT));
+    let accepted = accepted.and_then(|it| it.to_str().ok()).unwrap_or_default();
+    if !accepted.contains("application/json") || accepted.contains("spsp") {
+        return Ok((SPSP_HEADERS, Json(spsp)).into_response());
+    }
+    let wallet = Origin::of(api, headers)?.wallet_address(name, &account);
+    Ok(([(header::CACHE_CONTROL, "no-store")], Json(WalletView { wallet, spsp })).into_response())
 }
 
 fn invite(api: &Api, name: Name, account: &Account) -> Json<SpspResponse> {
@@ -174,6 +197,9 @@ struct PointerQuery {
 struct PointerView {
     /// The pointer's own URL, and then each that it was redirected to. The last one answered.
     urls: Vec<String>,
+    /// What an incoming payment still lacks, in its own asset, if it has an amount.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    due: Option<Total>,
     #[serde(flatten)]
     receiver: SpspResponse,
 }
@@ -190,8 +216,14 @@ async fn resolve_pointer(
     State(api): Shared,
     Json(query): Json<PointerQuery>,
 ) -> Result<Json<PointerView>, ApiError> {
-    let Resolved { urls, details } = api.resolver.resolve(customer.name, &query.pointer).await?;
-    Ok(Json(PointerView { urls: urls.into_iter().map(String::from).collect(), receiver: details.into() }))
+    let wish = Wish { amount: None, memo: "", lifetime: RESOLVED_LIFETIME };
+    let Resolved { urls, details, due, .. } =
+        api.payer(customer.name).resolve(customer.name, &query.pointer, &wish).await?;
+    Ok(Json(PointerView {
+        urls: urls.into_iter().map(String::from).collect(),
+        due,
+        receiver: details.into(),
+    }))
 }
 
 impl From<PointerError> for ApiError {

@@ -1,7 +1,7 @@
 //! A customer's routes for being paid: invoices, receipts and refunds.
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, Invoice, Request};
 use tallow_engine::{Payment, Receipt};
@@ -11,8 +11,9 @@ use utoipa_axum::routes;
 
 use super::auth::{Customer, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
+use super::open_payments::Origin;
 use super::payments::{Wait, answer};
-use super::{ApiError, Routes, Shared, ask};
+use super::{Api, ApiError, Routes, Shared, ask};
 
 const DEFAULT_LIFETIME_S: u32 = 30 * 86_400;
 
@@ -40,20 +41,38 @@ pub struct NewInvoice {
     pub expires_in_s: Option<u32>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct InvoiceView {
+    #[serde(flatten)]
+    pub invoice: Invoice,
+    /// The incoming payment by which any Open Payments wallet can pay it, if the account is public.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
+}
+
+fn view(api: &Api, headers: &HeaderMap, invoice: Invoice) -> Json<InvoiceView> {
+    let account = invoice.address.account;
+    let origin = Origin::of(api, headers)
+        .ok()
+        .filter(|_| api.directory.get(account).is_some_and(|it| it.interledger.spsp));
+    Json(InvoiceView { url: origin.map(|it| it.incoming_payment(account, &invoice.id.to_string())), invoice })
+}
+
 /// Ask to be paid an exact amount, once for each key
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/invoices",
     params(("Idempotency-Key" = Option<String>, Header)),
     request_body = NewInvoice,
-    responses((status = OK, body = Invoice)),
+    responses((status = OK, body = InvoiceView)),
 )]
 async fn open_invoice(
     customer: Customer,
     State(api): Shared,
     key: KeyHeader,
+    headers: HeaderMap,
     Json(new): Json<NewInvoice>,
-) -> Result<Json<Invoice>, ApiError> {
+) -> Result<Json<InvoiceView>, ApiError> {
     let request = Request::OpenInvoice {
         account: customer.name,
         key: key.or_field(new.key)?,
@@ -62,17 +81,18 @@ async fn open_invoice(
         reference: new.reference,
         expires_in_s: new.expires_in_s.unwrap_or(DEFAULT_LIFETIME_S),
     };
-    Ok(Json(*ask!(api, request.into() => Invoice)))
+    Ok(view(&api, &headers, *ask!(api, request.into() => Invoice)))
 }
 
 /// One invoice
-#[utoipa::path(get, path = "/v1/accounts/{account}/invoices/{id}", responses((status = OK, body = Invoice)))]
+#[utoipa::path(get, path = "/v1/accounts/{account}/invoices/{id}", responses((status = OK, body = InvoiceView)))]
 async fn invoice(
     _: Viewer,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
-) -> Result<Json<Invoice>, ApiError> {
-    Ok(Json(*ask!(api, Request::Invoice { account, id }.into() => Invoice)))
+    headers: HeaderMap,
+) -> Result<Json<InvoiceView>, ApiError> {
+    Ok(view(&api, &headers, *ask!(api, Request::Invoice { account, id }.into() => Invoice)))
 }
 
 /// What has arrived of one payment, by the id that its payer has too

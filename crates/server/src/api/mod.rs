@@ -17,6 +17,7 @@ mod listener;
 mod metrics;
 mod monitor;
 mod new_payment;
+mod open_payments;
 mod openapi;
 mod operator;
 mod payments;
@@ -51,7 +52,7 @@ pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
 pub use health::Health;
 pub use history::HistoryPage;
-pub use invoices::NewInvoice;
+pub use invoices::{InvoiceView, NewInvoice};
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
@@ -84,6 +85,7 @@ pub(crate) struct Api {
     links: Arc<Links>,
     invitations: Invitations,
     resolver: Resolver,
+    open_payments: open_payments::OpenPayments,
 }
 
 pub(crate) type Shared = axum::extract::State<Arc<Api>>;
@@ -185,9 +187,11 @@ pub(crate) async fn serve(
         links,
         invitations,
         resolver,
+        open_payments: open_payments::OpenPayments::new(&key),
     });
     let recorder = axum::middleware::from_fn_with_state(api.clone(), staff::record);
     let router = Router::from(unrecorded_routes().merge(recorded_routes().route_layer(recorder)))
+        .merge(open_payments::router())
         .merge(crate::web::console())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {

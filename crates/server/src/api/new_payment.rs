@@ -33,7 +33,8 @@ pub struct NewPayment {
     /// Defaults to the account's home method.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from: Option<Method>,
-    /// A Tallow address, a method such as `EUR@frankfurt` for a swap, a payment pointer, or any ILP address.
+    /// A Tallow address, a method such as `EUR@frankfurt` for a swap, a payment pointer, a wallet address, an incoming
+    /// payment's URL, or any ILP address.
     #[schema(value_type = String)]
     pub to: Destination,
     /// With an ILP address that is not a Tallow account's: the receiver's STREAM secret, in base64.

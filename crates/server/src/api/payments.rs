@@ -1,5 +1,6 @@
 //! The routes for quotes, payments and swaps.
 
+mod outside;
 pub(super) mod pending;
 
 use std::time::Duration;
@@ -7,14 +8,14 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Doubt, Mode, Order, Payee, Payment, PaymentState, Quote, Request, business};
+use tallow_engine::{Doubt, Mode, Payee, Payment, PaymentState, Quote, Request, business};
 use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::auth::{Customer, Operator, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
-use super::{Api, ApiError, Cause, Destination, NewPayment, Routes, Shared, ask};
+use super::{ApiError, Destination, NewPayment, Routes, Shared, ask};
 
 const USUAL_WAIT_S: u32 = 40;
 const LONGEST_WAIT_S: u32 = 3660;
@@ -104,28 +105,15 @@ async fn pay(
     Json(new): Json<NewPayment>,
 ) -> Result<(StatusCode, Json<Payment>), ApiError> {
     let (new, wait) = (NewPayment { key: key.or_field(new.key)?, ..new }, wait.duration()?);
-    let request = if new.is_to_pointer() {
-        request_to_pointer(&api, new.into_order(&api, &sender)?, wait).await?
-    } else {
-        new.into_request(&api, &sender, wait)?
-    };
-    Ok(answer(*ask!(api, request => Payment)))
+    if new.is_to_pointer() {
+        return outside::pay(&api, &sender, new, wait).await.map(answer);
+    }
+    Ok(answer(*ask!(api, new.into_request(&api, &sender, wait)? => Payment)))
 }
 
 pub fn answer(payment: Payment) -> (StatusCode, Json<Payment>) {
     let pending = payment.state == PaymentState::Pending;
     (if pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(payment))
-}
-
-/// A repeat is answered from the books, even if the receiver's server has gone since.
-async fn request_to_pointer(api: &Api, order: Order, wait: Duration) -> Result<Request, ApiError> {
-    match api.ask(Request::Payment { account: order.account, key: order.key.clone() }).await {
-        Ok(_) => return Ok(Request::Pay { order, wait }),
-        Err(unknown) if unknown.error.code == Cause::NotFound => {}
-        Err(other) => return Err(other),
-    }
-    let details = api.resolver.resolve(order.account, &order.to.to_string()).await?.details.into();
-    Ok(Request::PayOutside { order, details, wait })
 }
 
 /// One payment, by its key

@@ -42,6 +42,7 @@ struct State {
 
 /// One connection's place. Whoever keeps it must close the connection once it is [`Place::evicted`].
 pub struct Place {
+    pub source: Source,
     id: u64,
     places: Arc<Places>,
     is_claimed: AtomicBool,
@@ -69,7 +70,7 @@ impl Places {
         let id = state.last_id;
         state.strangers.insert(id, source, id);
         state.leases.insert(id, sender);
-        Place { id, places: self.clone(), is_claimed: false.into(), lease, _permit: permit }
+        Place { source, id, places: self.clone(), is_claimed: false.into(), lease, _permit: permit }
     }
 
     pub fn evict(&self) {

@@ -166,7 +166,10 @@ pub struct ApiConfig {
     pub tls: Option<TlsConfig>,
     /// The account that the bare payment pointer `$host` names.
     pub pointer_account: Option<Name>,
-    /// Lets customers' payment pointers use plain HTTP, and name hosts on private networks and on this machine.
+    /// Where strangers reach the API, if a proxy changes the `Host` header. Open Payments' URLs start with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_url: Option<String>,
+    /// Lets payment pointers and Open Payments clients use plain HTTP, and name hosts on private networks and on this machine.
     #[serde(default)]
     pub private_pointers: bool,
     /// The APIs of the node's other instances, which commands try when this one does not serve.
@@ -182,6 +185,7 @@ impl ApiConfig {
             read_token: None,
             tls: None,
             pointer_account: None,
+            public_url: None,
             private_pointers: false,
             other_urls: Vec::new(),
         }
@@ -266,6 +270,7 @@ impl Config for NodeConfig {
             admin_token: _,
             read_token: _,
             pointer_account: _,
+            public_url: _,
             other_urls: _,
         } = api;
         (process.fixed())
@@ -278,6 +283,17 @@ impl Config for NodeConfig {
         if let Some((name, _)) = self.webhooks.iter().find(|(_, webhook)| !webhook.has_http_url()) {
             let place = ["webhooks", name.as_str(), "url"];
             return Some(Fault::new(&place, "a webhook's url starts with http:// or https://"));
+        }
+        let is_plain = |text: &String| {
+            let is_as_given =
+                |url: reqwest::Url| url.as_str().trim_end_matches('/') == text.trim_end_matches('/');
+            text.starts_with("http") && !text.contains(['?', '#', '@']) && text.parse().is_ok_and(is_as_given)
+        };
+        if !self.api.public_url.iter().all(is_plain) {
+            return Some(Fault::new(
+                &["api", "public_url"],
+                "write it as https://host, in lower case and with no query",
+            ));
         }
         self.process.fault().or_else(|| self.node.first_fault().map(Fault::in_settings))
     }

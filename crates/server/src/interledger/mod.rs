@@ -1,4 +1,4 @@
-//! Where other Interledger software meets the node: BTP, ILP over HTTP, ILDCP, route broadcast and payment pointers.
+//! Where other Interledger software meets the node: BTP, ILP over HTTP, ILDCP, route broadcast, SPSP and Open Payments.
 //!
 //! A client or a connector is an account. The engine admits its packets against its balance and counts
 //! them, so this module only carries them. The API's routes call it, and it knows nothing of them.
@@ -7,6 +7,7 @@ mod broadcast;
 pub(crate) mod btp;
 pub(crate) mod http;
 mod links;
+pub(crate) mod open_payments;
 mod open_requests;
 pub(crate) mod pointer;
 

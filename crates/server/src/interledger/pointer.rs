@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use data_encoding::{BASE64, BASE64URL_NOPAD};
 use reqwest::header::{ACCEPT, LOCATION};
-use reqwest::{Client, Url};
+use reqwest::{Client, Response, Url};
 use serde::{Deserialize, Serialize};
 use tallow_engine::StreamDetails;
 use tallow_money::Name;
@@ -20,7 +20,7 @@ const ACCEPTED_TYPES: &str = "application/spsp4+json, application/spsp+json";
 const WELL_KNOWN: &str = "/.well-known/pay";
 const MAX_RESPONSE_BYTES: usize = 16 * 1024;
 const MAX_REDIRECTS: usize = 5;
-/// For a query with all its redirects.
+/// For a query with all its requests and redirects.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// An account has no more queries open than it leaves free.
 const MAX_QUERIES: usize = 512;
@@ -38,10 +38,11 @@ impl From<StreamDetails> for SpspResponse {
     }
 }
 
-pub struct Resolved {
-    /// The pointer's own URL, and then each that it was redirected to.
-    pub urls: Vec<Url>,
-    pub details: StreamDetails,
+impl TryFrom<SpspResponse> for StreamDetails {
+    type Error = anyhow::Error;
+    fn try_from(found: SpspResponse) -> anyhow::Result<Self> {
+        stream_details(found.destination_account, &found.shared_secret)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +65,10 @@ pub fn stream_details(destination: String, secret: &str) -> anyhow::Result<Strea
     let secret = secret.trim_end_matches('=').replace('+', "-").replace('/', "_");
     let secret = BASE64URL_NOPAD.decode(secret.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
     Ok(StreamDetails { destination, secret: secret.context("the shared secret is not 32 bytes in base64")? })
+}
+
+pub(super) async fn read_answer(response: Response) -> anyhow::Result<Vec<u8>> {
+    read_up_to(response, MAX_RESPONSE_BYTES).await
 }
 
 fn url_of(pointer: &str) -> anyhow::Result<Url> {
@@ -108,15 +113,20 @@ impl Resolver {
         Self { allows_private, client: OnceLock::new(), queries: Mutex::default() }
     }
 
-    pub async fn resolve(&self, account: Name, pointer: &str) -> Result<Resolved, PointerError> {
+    pub(super) async fn within_limits<T, Query: Future<Output = anyhow::Result<T>>>(
+        &self,
+        account: Name,
+        pointer: &str,
+        query: impl FnOnce(Url) -> Query,
+    ) -> Result<T, PointerError> {
         let url = url_of(pointer).and_then(|url| self.check(url, None)).map_err(PointerError::Refused)?;
         let _slot = Slot::take(self, account).ok_or(PointerError::Busy)?;
-        let answer = timeout(QUERY_TIMEOUT, self.query(url)).await.context("it gave no answer in time");
+        let answer = timeout(QUERY_TIMEOUT, query(url)).await.context("it gave no answer in time");
         answer.flatten().map_err(PointerError::Failed)
     }
 
     /// A customer chooses the pointer, and its server the redirects, so each URL is held to the same rules.
-    fn check(&self, url: Url, from: Option<&Url>) -> anyhow::Result<Url> {
+    pub(super) fn check(&self, url: Url, from: Option<&Url>) -> anyhow::Result<Url> {
         ensure!(
             url.username().is_empty() && url.password().is_none(),
             "it must not hold a user or a password"
@@ -131,22 +141,28 @@ impl Resolver {
         Ok(url)
     }
 
-    async fn query(&self, mut url: Url) -> anyhow::Result<Resolved> {
+    /// Only for URLs that have passed [`Self::check`].
+    pub(super) fn client(&self) -> anyhow::Result<&Client> {
         let builder = if self.allows_private { client_builder } else { public_client_builder };
         let client = self.client.get_or_init(|| builder().build()).as_ref();
-        let client = client.ok().context("the node cannot load its TLS roots")?;
+        client.ok().context("the node cannot load its TLS roots")
+    }
+
+    pub(super) async fn ask_spsp(&self, url: Url) -> anyhow::Result<(Vec<Url>, StreamDetails)> {
+        let (urls, response) = self.get(url, ACCEPTED_TYPES).await?;
+        let body = read_answer(response.error_for_status()?).await?;
+        let found: SpspResponse = serde_json::from_slice(&body).ok().context("the answer is not SPSP")?;
+        Ok((urls, found.try_into()?))
+    }
+
+    /// With `url`, and then each that it was redirected to.
+    pub(super) async fn get(&self, mut url: Url, accepted: &str) -> anyhow::Result<(Vec<Url>, Response)> {
         let mut urls = Vec::new();
         while urls.len() <= MAX_REDIRECTS {
             urls.push(url.clone());
-            let response = client.get(url.clone()).header(ACCEPT, ACCEPTED_TYPES).send().await?;
+            let response = self.client()?.get(url.clone()).header(ACCEPT, accepted).send().await?;
             let location = response.headers().get(LOCATION).filter(|_| response.status().is_redirection());
-            let Some(location) = location else {
-                let body = read_up_to(response.error_for_status()?, MAX_RESPONSE_BYTES).await?;
-                let found: SpspResponse =
-                    serde_json::from_slice(&body).ok().context("the answer is not SPSP")?;
-                let details = stream_details(found.destination_account, &found.shared_secret)?;
-                return Ok(Resolved { urls, details });
-            };
+            let Some(location) = location else { return Ok((urls, response)) };
             let next = location.to_str().ok().and_then(|location| url.join(location).ok());
             let next = next.context("it redirects to what is not a URL")?;
             url = self.check(next, Some(&url)).context("its redirect is refused")?;

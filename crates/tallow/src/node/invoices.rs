@@ -1,8 +1,8 @@
 //! Being paid: invoices, and refunds of receipts.
 
 use clap::{Args, Subcommand};
-use tallow_engine::business::{Id, Invoice};
-use tallow_server::api::NewInvoice;
+use tallow_engine::business::Id;
+use tallow_server::api::{InvoiceView, NewInvoice};
 
 use super::pay;
 use super::remote::{Node, explain};
@@ -37,7 +37,7 @@ pub struct Refund {
 
 impl InvoiceAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let invoice: Invoice = match self {
+        let view: InvoiceView = match self {
             Self::Add { sum, reference, expires_in: expires_in_s, key } => {
                 let sum = sum.sum()?;
                 let method = Some(sum.currency.among(&node.account_methods().await?)?);
@@ -47,17 +47,24 @@ impl InvoiceAction {
             }
             Self::Show { id } => node.get(&node.account_path(&format!("/invoices/{id}"))).await?,
         };
-        node.format.show(&invoice, |invoice| {
-            columns([
-                row!["Invoice", invoice.id],
-                row!["Address", invoice.address],
-                row!["Amount", format!("{} {}", or_dash(invoice.amount), invoice.address.method)],
-                row!["Received", invoice.received],
-                row!["Reference", invoice.reference],
-                row!["Expires", timestamp(invoice.expires_at)],
-                row!["State", format!("{:?}", invoice.state).to_lowercase()],
-                row!["Payment", or_dash(invoice.payment)],
-            ])
+        node.format.show(&view, |InvoiceView { invoice, url }| {
+            let url = url.iter().map(|url| row!["URL", url]);
+            let opener = invoice.opened_by.iter().map(|it| row!["Payer's note", it.metadata]);
+            columns(
+                [
+                    row!["Invoice", invoice.id],
+                    row!["Address", invoice.address],
+                    row!["Amount", format!("{} {}", or_dash(invoice.amount), invoice.address.method)],
+                    row!["Received", invoice.received],
+                    row!["Reference", invoice.reference],
+                    row!["Expires", timestamp(invoice.expires_at)],
+                    row!["State", format!("{:?}", invoice.state).to_lowercase()],
+                    row!["Payment", or_dash(invoice.payment)],
+                ]
+                .into_iter()
+                .chain(url)
+                .chain(opener),
+            )
         })
     }
 }

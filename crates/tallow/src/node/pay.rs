@@ -38,7 +38,7 @@ pub struct Quote {
     override_usage = "tallow pay [OPTIONS] <TO> <AMOUNT> <ASSET>\n       tallow pay [OPTIONS] --file <CSV>"
 )]
 pub struct Pay {
-    /// The receiver's Tallow address, or with --auto a payment pointer such as '$wallet.example/amina'
+    /// The receiver's Tallow address, or with --auto a wallet address such as '$wallet.example/amina', or an incoming payment's URL
     #[arg(required_unless_present = "file")]
     to: Option<Destination>,
     /// What you pay, fees included, such as 12.50 USD. It is never rounded
@@ -70,7 +70,7 @@ struct Single {
     #[arg(long, value_name = "AMOUNT", conflicts_with = "slippage")]
     min: Option<String>,
     /// Exactly what is to arrive. The amount that you pay is then the most, and you are charged only what it takes
-    #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["min", "slippage", "auto", "streamed"])]
+    #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["min", "slippage"])]
     deliver: Option<String>,
     /// Pay at the fee and the minimum of a `tallow quote` for the same receiver and amount
     #[arg(long, value_name = "ID", conflicts_with_all = ["min", "slippage", "deliver"])]

@@ -17,6 +17,10 @@ use crate::request::Refusal;
 
 /// The last packet may bring one such part of the invoice's amount too much, since a sender rounds up to its own unit.
 const MAX_SURPLUS_PART: u128 = 10;
+/// A packet that leaves less than this, and less than one such part of itself, was meant to be the last. Fees would round so
+/// small a rest to nothing, and the invoice would never be paid. Declined, its sender corrects the rate and sends a little more.
+const CRUMB: Total = Total::unit(3);
+const CRUMB_PART: u64 = 100_000;
 
 /// A stored format, since payers keep the name: the method, the amount, the two times, the client and its metadata.
 type Sealed = (Method, Option<Total>, WallTime, u64, [u8; 12], String);
@@ -122,10 +126,12 @@ impl Invoice {
         }
     }
 
-    /// What the account gets of a packet that brings `arrived`, or `None` if that is too much.
+    /// What the account gets of a packet that brings `arrived`, or `None` if that is too much or just too little.
     pub(super) fn credit_for(&self, arrived: Amount) -> Option<Amount> {
         let (room, surplus) = (self.room(), arrived.saturating_sub(self.room()));
         let tolerated = self.amount.filter(|_| room > Amount::ZERO).unwrap_or_default().0 / MAX_SURPLUS_PART;
-        (surplus.total().0 <= tolerated).then_some(arrived.min(room))
+        let rest = room.saturating_sub(arrived);
+        let leaves_crumb = rest > Amount::ZERO && rest.total() < CRUMB && rest.0 < arrived.0 / CRUMB_PART;
+        (surplus.total().0 <= tolerated && !leaves_crumb).then_some(arrived.min(room))
     }
 }

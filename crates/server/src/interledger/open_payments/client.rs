@@ -1,0 +1,165 @@
+//! Turns a wallet address or an incoming payment into an ILP address and a STREAM secret.
+//!
+//! Nothing here moves money, so a crash leaves at most an unpaid incoming payment, which expires.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use aws_lc_rs::signature::Ed25519KeyPair;
+use reqwest::header::{ACCEPT, AUTHORIZATION};
+use reqwest::{Method, Request, StatusCode, Url};
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::{Value, json};
+use tallow_engine::StreamDetails;
+use tallow_money::Total;
+
+use super::signature::{Jwk, sign};
+use super::{
+    INCOMING_PAYMENT, IncomingPayment, Money, NewIncomingPayment, PaymentMethod, WalletAddress, now,
+    timestamp,
+};
+use crate::interledger::pointer::{Resolver, read_answer, stream_details};
+
+/// What an incoming payment should say, if one has to be opened.
+pub struct Wish<'a> {
+    pub amount: Option<Total>,
+    pub memo: &'a str,
+    pub lifetime: Duration,
+}
+
+/// An incoming payment that this node opened without an amount, which does not complete by itself.
+pub struct Opened {
+    url: Url,
+    token: String,
+}
+
+/// One account's requests, which are signed with a key of its own.
+pub struct Payer<'a> {
+    pub resolver: &'a Resolver,
+    pub key: Ed25519KeyPair,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it answers {status}{reason}")]
+struct Refused {
+    status: StatusCode,
+    reason: String,
+}
+
+impl Payer<'_> {
+    /// `None` if the wallet gives this node no grant.
+    pub async fn open(
+        &self,
+        from: &Url,
+        wallet: WalletAddress,
+        wish: &Wish<'_>,
+    ) -> anyhow::Result<Option<(StreamDetails, Option<Opened>)>> {
+        let WalletAddress { id, asset_code, asset_scale, auth_server, resource_server } = wallet;
+        let too_fine =
+            || format!("it cannot take this amount: it counts {asset_code:.16?} to {asset_scale} decimals");
+        let amount =
+            wish.amount.map(|it| Money::at_scale(it, &asset_code, asset_scale).with_context(too_fine));
+        let description = || [("description".into(), wish.memo.into())].into_iter().collect();
+        let new = NewIncomingPayment {
+            wallet_address: id,
+            incoming_amount: amount.transpose()?,
+            expires_at: Some(timestamp(now() + wish.lifetime)),
+            metadata: (!wish.memo.is_empty()).then(description),
+        };
+        let Some(token) = self.grant(from, &auth_server, &["create", "complete"]).await? else {
+            return Ok(None);
+        };
+        let url = self.url(from, &format!("{}/incoming-payments", resource_server.trim_end_matches('/')))?;
+        let opened: IncomingPayment = self.call(Method::POST, url, Some(&token), Some(json!(new))).await?;
+        let url = self.url(from, &format!("{}/complete", opened.id))?;
+        Ok(Some((details_of(opened)?, wish.amount.is_none().then_some(Opened { url, token }))))
+    }
+
+    /// With what is still due, if the incoming payment has an amount.
+    pub async fn read(&self, url: &Url, auth_server: &str) -> anyhow::Result<(StreamDetails, Option<Total>)> {
+        let token =
+            self.grant(url, auth_server, &["read-all"]).await?.context("it gives this node no grant")?;
+        let found: IncomingPayment = self.call(Method::GET, url.clone(), Some(&token), None).await?;
+        let received = found.received_amount.total()?;
+        let due = found
+            .incoming_amount
+            .as_ref()
+            .map(Money::total)
+            .transpose()?
+            .map(|it| it.saturating_sub(received));
+        ensure!(!found.completed && due != Some(Total::ZERO), "the incoming payment is already complete");
+        ensure!(found.expires_at.is_none_or(|at| at > timestamp(now())), "the incoming payment has expired");
+        Ok((details_of(found)?, due))
+    }
+
+    pub async fn complete(&self, Opened { url, token }: Opened) -> anyhow::Result<()> {
+        self.call::<IgnoredAny>(Method::POST, url, Some(&token), None).await.map(drop)
+    }
+
+    /// The node names itself by its key, so it needs no wallet address that the server could reach.
+    async fn grant(&self, from: &Url, auth_server: &str, actions: &[&str]) -> anyhow::Result<Option<String>> {
+        #[derive(Deserialize)]
+        struct Grant {
+            access_token: Option<Token>,
+        }
+        #[derive(Deserialize)]
+        struct Token {
+            value: String,
+        }
+        let access = json!([{"type": INCOMING_PAYMENT, "actions": actions}]);
+        let body = json!({"access_token": {"access": access}, "client": {"jwk": Jwk::of(&self.key)}});
+        match self.call(Method::POST, self.url(from, auth_server)?, None, Some(body)).await {
+            Ok(Grant { access_token }) => Ok(access_token.map(|token| token.value)),
+            Err(error) if error.downcast_ref().is_some_and(Refused::is_for_good) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The receiver's server chooses these, so each is held to the rules for pointers.
+    fn url(&self, from: &Url, text: &str) -> anyhow::Result<Url> {
+        let url = Url::parse(text).context("it names a server by what is not a URL")?;
+        self.resolver.check(url, Some(from)).context("a server that it names is refused")
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        url: Url,
+        token: Option<&str>,
+        body: Option<Value>,
+    ) -> anyhow::Result<T> {
+        let mut request = Request::new(method, url);
+        request.headers_mut().insert(ACCEPT, "application/json".parse()?);
+        if let Some(token) = token {
+            request.headers_mut().insert(AUTHORIZATION, format!("GNAP {token}").parse()?);
+        }
+        *request.body_mut() = body.map(|body| body.to_string().into());
+        sign(&mut request, &self.key, now())?;
+        let response = self.resolver.client()?.execute(request).await?;
+        let (status, body) = (response.status(), read_answer(response).await?);
+        if !status.is_success() {
+            let said: Value = serde_json::from_slice(&body).unwrap_or_default();
+            let cut = |text: &str| format!(": {:?}", &text[..text.floor_char_boundary(200)]);
+            let reason = said["error"]["description"].as_str().map(cut).unwrap_or_default();
+            return Err(Refused { status, reason }.into());
+        }
+        serde_json::from_slice(&body).map_err(|_| anyhow!("the answer is not Open Payments"))
+    }
+}
+
+impl Refused {
+    fn is_for_good(&self) -> bool {
+        matches!(self.status, StatusCode::BAD_REQUEST | StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
+    }
+}
+
+fn details_of(payment: IncomingPayment) -> anyhow::Result<StreamDetails> {
+    let found = payment.methods.into_iter().flatten().find_map(|method| match method {
+        PaymentMethod::Ilp { ilp_address, shared_secret } => {
+            Some(stream_details(ilp_address, &shared_secret))
+        }
+        PaymentMethod::Other => None,
+    });
+    found.context("the incoming payment cannot be paid over Interledger")?
+}
