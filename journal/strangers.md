@@ -23,5 +23,23 @@ Reading is rationed for all strangers together, not for each: keys cost nothing,
 **A wrong guess.** Evicting silent handshakes before those that had spoken looked fairer. But every caller is silent when it is
 accepted, so a set of callers that stall after their first message would have evicted each newcomer at once. The oldest goes first.
 
-**What is left.** Before a handshake, a member cannot be told from a stranger at the same address. A flood of more than 500 new
-connections a second from a member's own address makes that member's dials take several tries.
+## Strangers at a member's own address
+
+Idle keys were not the worst case. Strangers that dial again when they are evicted make a storm of handshakes, and on loopback they share
+an address with the members. With 16,400 of those, six of six deposits gave up after 10 s, both before and after the changes above.
+
+| Option | |
+|---|---|
+| A larger budget for the address | The hub spends its one thread on strangers' cryptography |
+| Resumption tickets | They are lost when a member restarts, and a command never has one |
+| **A pass in the hello, which the listener learns** | The member derives it from its secret, so it needs no state. It is in the clear, so each has a budget |
+
+Seconds for `ledger deposit --customer`, six of each, on a busy machine. The new code was a debug build.
+
+| Flood | First release | A share for strangers | And passes |
+|---|---|---|---|
+| 16,400 keys that dial again | All gave up | All gave up | 0.25 to 0.43 |
+| 200 keys that stream Pings | 12 to 14, and two gave up | Not run | 0.40 to 0.51 |
+
+**What is left.** A listener forgets the passes when it restarts. Until a member has connected once, a flood of more than 500 new
+connections a second from its own address makes its dials take many tries.

@@ -23,6 +23,12 @@ impl Client {
         Ok(Self { sockets, endpoint, conn: None, frames: VecDeque::new() })
     }
 
+    /// For a key that lives only as long as this client: the listener knows its dials as the member's.
+    pub fn acting_for(mut self, member: &SecretKey) -> Self {
+        self.sockets.show_passes_of(member);
+        self
+    }
+
     /// Dials until `deadline` if no connection is up.
     pub fn send(&mut self, frame: &[u8], deadline: Instant) -> io::Result<()> {
         loop {

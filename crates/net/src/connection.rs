@@ -9,6 +9,8 @@ use rustix::net::sockopt;
 use rustls::AlertDescription;
 use tallow_wire::{LARGEST_FRAME, PublicKey};
 
+use crate::passes::Pass;
+
 /// A connection with more bytes than this waiting to be written is closed.
 pub const MAX_UNSENT: usize = 8 << 20;
 /// What one connection may bring in one round. The rest waits in the kernel.
@@ -114,6 +116,12 @@ impl Connection {
     /// The other end's key, once the handshake is over.
     pub fn proven_key(&self) -> Result<Option<PublicKey>, Fault> {
         Ok((!self.tls.is_handshaking()).then(|| crate::tls::proven_key(&self.tls)).transpose()?)
+    }
+
+    /// What a caller showed in its hello.
+    pub fn pass(&self) -> Option<Pass> {
+        let rustls::Connection::Server(tls) = &*self.tls else { return None };
+        Pass::in_server_name(tls.server_name()?)
     }
 
     pub fn unsent(&self) -> usize {

@@ -13,6 +13,7 @@ mod expedited;
 mod files;
 mod greeting;
 mod listener;
+mod passes;
 mod resolver;
 mod sockets;
 mod strangers;

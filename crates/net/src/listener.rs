@@ -8,14 +8,18 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
-use tallow_wire::{Budget, Time};
+use tallow_wire::{Budget, Time, earliest};
 
 use crate::eviction::Source;
+use crate::files::FileLimit;
+use crate::passes::{Pass, Passes};
 
 const HANDSHAKES: Budget = Budget::new(1000, 4000);
 const HANDSHAKES_BY_ADDRESS: Budget = Budget::new(500, 2000);
 /// Handshakes are slow beside packets, so a round takes only a few.
 const ACCEPTS_PER_ROUND: usize = 32;
+/// Turning a caller away is quick. If it were slower than callers come, the kernel would drop members too.
+const CALLERS_PER_ROUND: usize = 1024;
 const BACKLOG: i32 = 4096;
 /// How long to leave the socket alone when the process is out of files or memory.
 const ERROR_PAUSE: Duration = Duration::from_millis(100);
@@ -50,6 +54,7 @@ pub struct Listener {
     /// Where members have called from. Strangers elsewhere cannot spend the budget that these share.
     known: HashSet<Source>,
     known_handshakes: Budget,
+    passes: Passes,
 }
 
 impl Listener {
@@ -64,6 +69,7 @@ impl Listener {
             by_address: Budgets::new(HANDSHAKES_BY_ADDRESS),
             known: HashSet::new(),
             known_handshakes: HANDSHAKES,
+            passes: Passes::new(FileLimit::of_process()),
         })
     }
 
@@ -71,17 +77,29 @@ impl Listener {
         self.socket.local_addr()
     }
 
-    pub fn note_member(&mut self, source: Source) {
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.due, self.passes.deadline()])
+    }
+
+    pub fn note_member(&mut self, source: Source, pass: Option<Pass>) {
+        pass.into_iter().for_each(|pass| self.passes.learn(pass));
         if self.known.len() >= MAX_KNOWN_SOURCES {
             self.known.clear();
         }
         self.known.insert(source);
     }
 
-    /// A caller over budget is dropped before it costs any cryptography.
+    /// A caller over budget is dropped before it costs any cryptography, unless it shows a member's pass.
     pub fn accept(&mut self, now: Time) -> Vec<(TcpStream, SocketAddr)> {
         let mut accepted = Vec::new();
-        for _ in 0..ACCEPTS_PER_ROUND {
+        for _ in 0..CALLERS_PER_ROUND {
+            if accepted.len() == ACCEPTS_PER_ROUND {
+                break;
+            }
+            if let Some(member) = self.passes.next_member(now) {
+                accepted.push(member);
+                continue;
+            }
             if self.due.is_none_or(|due| due > now) {
                 break;
             }
@@ -95,6 +113,8 @@ impl Listener {
                     };
                     if self.by_address.take(now, source) && shared.take(now, 1) {
                         accepted.push((socket, from));
+                    } else {
+                        self.passes.wait_for_hello(now, socket, from);
                     }
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,

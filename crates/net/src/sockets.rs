@@ -176,6 +176,10 @@ impl Sockets {
         self.listener.as_ref()?.address().ok()
     }
 
+    pub(crate) fn show_passes_of(&mut self, member: &SecretKey) {
+        self.tls.pass_holder = member.clone();
+    }
+
     /// Ends a `wait` from another thread.
     pub fn waker(&self) -> Waker {
         self.waker.clone()
@@ -218,7 +222,7 @@ impl Sockets {
             self.dialler.deadline(),
             self.instances.dialler.deadline(),
             self.strangers.deadline(),
-            self.listener.as_ref().and_then(|listener| listener.due),
+            self.listener.as_ref().and_then(Listener::deadline),
             self.coming_up.first().map(|(deadline, _)| *deadline),
         ])
     }
@@ -361,11 +365,11 @@ impl Sockets {
     }
 
     fn note_member(&mut self, conn: Conn) {
-        if let Some(Slot { origin: Origin::Caller(from), .. }) = self.slots.get(slot_of(conn))
+        if let Some(Slot { origin: Origin::Caller(from), connection, .. }) = self.slots.get(slot_of(conn))
             && !self.strangers.restricted.contains(conn)
             && let Some(listener) = &mut self.listener
         {
-            listener.note_member(from.ip().into());
+            listener.note_member(from.ip().into(), connection.pass());
         }
     }
 

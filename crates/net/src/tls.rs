@@ -1,6 +1,5 @@
 //! TLS 1.3 with raw Ed25519 keys at both ends (RFC 7250): no certificates, authorities or resumption.
 
-use std::net::Ipv4Addr;
 use std::sync::{Arc, LazyLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -16,6 +15,8 @@ use rustls::{
     Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 use tallow_wire::{PublicKey, SecretKey};
+
+use crate::passes::Pass;
 
 /// Names the version of the framing and of every frame. Features are added in the greeting, and leave it as it is.
 const ALPN: &[u8] = b"tallow/2";
@@ -37,6 +38,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 pub struct Tls {
     client: ClientConfig,
     server: Arc<ServerConfig>,
+    /// Whose passes its dials show.
+    pub pass_holder: SecretKey,
 }
 
 impl Tls {
@@ -65,13 +68,15 @@ impl Tls {
         server.alpn_protocols = vec![ALPN.into()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        Ok(Self { client, server: Arc::new(server) })
+        Ok(Self { client, server: Arc::new(server), pass_holder: key.clone() })
     }
 
     pub fn dial(&self, pinned: PublicKey) -> Result<Connection, Error> {
         let mut config = self.client.clone();
         config.dangerous().set_certificate_verifier(Arc::new(Verifier { pinned: Some(pinned) }));
-        ClientConnection::new(Arc::new(config), Ipv4Addr::UNSPECIFIED.into()).map(Connection::Client)
+        let name = Pass::new(&self.pass_holder, pinned).server_name();
+        ClientConnection::new(Arc::new(config), name.try_into().expect("a pass is a valid name"))
+            .map(Connection::Client)
     }
 
     pub fn accept(&self) -> Result<Connection, Error> {

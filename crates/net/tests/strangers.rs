@@ -146,6 +146,34 @@ fn a_member_is_read_in_full_while_strangers_stream() {
 }
 
 #[test]
+fn a_member_gets_in_at_its_first_try_while_strangers_at_its_address_use_up_the_handshakes() {
+    let (_turn, mut hub) = (limit_files(), Hub::new());
+    let address = hub.sockets.address().unwrap();
+    let knock = || (0..100).for_each(|_| drop(TcpStream::connect(address).unwrap()));
+    drop(hub.call(1));
+    for _ in 0..40 {
+        knock();
+        (0..4).for_each(|_| hub.round());
+    }
+    for _ in 0..5 {
+        hub.run_until(|hub| hub.up.is_empty());
+        let mut member = Sockets::new(&key(1), None).unwrap();
+        member.keep(&Endpoint { key: key(0).public(), address: address.to_string() });
+        knock();
+        hub.run_until(|hub| {
+            // One turn dials, and the next says hello.
+            for _ in 0..2 {
+                member.wait(Some(Duration::ZERO)).unwrap();
+                member.deliver(&mut |_, _| ());
+                member.flush();
+            }
+            !hub.up.is_empty()
+        });
+        assert_eq!(member.fault(key(0).public()), None);
+    }
+}
+
+#[test]
 fn idle_callers_never_evict_a_dial() {
     let (_turn, mut hub) = (limit_files(), Hub::new());
     let slow = TcpListener::bind("127.0.0.1:0").unwrap();

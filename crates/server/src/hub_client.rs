@@ -52,7 +52,7 @@ impl HubClient {
     pub fn new(key: &SecretKey, hub: Endpoint, timeout: Duration) -> io::Result<Self> {
         let proxy = SecretKey::from_seed(random_bytes());
         let introduction = ToHub { id: 0, request: Request::act_for(key, proxy.public()) }.to_bytes();
-        Ok(Self { client: Client::new(&proxy, hub)?, introduction, timeout, last_id: 0 })
+        Ok(Self { client: Client::new(&proxy, hub)?.acting_for(key), introduction, timeout, last_id: 0 })
     }
 
     pub fn make(&mut self, key: MovementKey, movement: Movement) -> Result<Total, HubError> {
