@@ -20,7 +20,9 @@ pub use disk::{Completion, Disk, FileId, Write};
 pub use failure::{is_damage, is_fenced};
 pub use gate::Gate;
 pub use history::History;
-pub use machine::{Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Machine, Position, Urgency};
+pub use machine::{
+    Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position, Urgency,
+};
 pub use mirror::{Mirror, MirrorLoad};
 pub use process::{JournalStatus, MirrorStatus, Process, StandbyStatus};
 pub use service::{Io, Service};

@@ -92,11 +92,20 @@ pub type Checkpoint<'a> = dyn FnMut(&[u8]) + 'a;
 /// The end of a checkpoint, as the state was when that began.
 pub type LaterRecords = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
+/// As [`Journal::find`], in as much of the history as a process has before its start.
+pub type Lookup<'a> = dyn FnMut(&EntryKey) -> Option<Vec<u8>> + 'a;
+
 pub trait Machine {
     /// Whether these records could be replayed and started from. It is asked before the process fences its earlier
     /// runs, so that a program which cannot take over leaves them running.
-    fn check(&self, _records: &[&[u8]]) -> Result<(), Malformed> {
+    fn check(&self, _records: &[&[u8]], _history: &mut Lookup<'_>) -> Result<(), Malformed> {
         Ok(())
+    }
+
+    /// Drops all that was replayed, and says whether it could. A standby replays a long log ahead of its start only
+    /// for a machine that can.
+    fn forget(&mut self) -> bool {
+        false
     }
 
     /// Applies one record of a checkpoint or of the log, before [`Machine::start`]. An error stops the process.

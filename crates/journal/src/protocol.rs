@@ -118,6 +118,8 @@ pub struct Presence {
     pub is_served: bool,
     /// Those that are heard from, and hold nearly all of the history.
     pub warm_standbys: u8,
+    /// The log would take too long to fetch and replay at a takeover, so standbys follow it.
+    pub is_long: bool,
 }
 
 /// Sent when asked, when the [`Presence`] changes, and to a writer whenever more is durable.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
-use tallow_journal::{Checkpoint, Context, LaterRecords, Machine};
+use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, Network, Now, PublicKey, Time, earliest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,8 +118,12 @@ impl<L: Layer> Layered<L> {
 }
 
 impl<L: Layer> Machine for Layered<L> {
-    fn check(&self, records: &[&[u8]]) -> Result<(), Malformed> {
-        self.inner.check(records)
+    fn check(&self, records: &[&[u8]], history: &mut Lookup<'_>) -> Result<(), Malformed> {
+        self.inner.check(records, history)
+    }
+
+    fn forget(&mut self) -> bool {
+        self.inner.forget()
     }
 
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallow_journal::{Checkpoint, Context, JournalStatus, Machine};
+use tallow_journal::{Checkpoint, Context, JournalStatus, Lookup, Machine};
 use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, Time};
 
@@ -254,10 +254,15 @@ impl Hub {
 }
 
 impl Machine for Hub {
-    fn check(&self, stored: &[&[u8]]) -> Result<(), Malformed> {
+    fn check(&self, stored: &[&[u8]], _: &mut Lookup<'_>) -> Result<(), Malformed> {
         let mut trial = Self::new(self.settings.clone()).expect("they passed before").named(self.name);
         stored.iter().try_for_each(|record| trial.replay(record))?;
         trial.unfit_settings().map(Malformed).map_or(Ok(()), Err)
+    }
+
+    fn forget(&mut self) -> bool {
+        self.ledger = Ledger::default();
+        true
     }
 
     fn replay(&mut self, bytes: &[u8]) -> Result<(), Malformed> {

@@ -12,7 +12,7 @@ mod switching;
 mod views;
 
 use crate::gate::{Gate, Held};
-use tallow_journal::{Checkpoint, Context, LaterRecords, Machine};
+use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
 use self::operator::RemovedPeers;
@@ -58,6 +58,7 @@ pub trait Engine: Machine {
 ///    5. opens the gate again, for what needed no commit.
 /// 3. The caller takes the outputs, starts one commit, and sleeps until [`Machine::deadline`] or more input.
 pub struct Node {
+    secret: SecretKey,
     key: PublicKey,
     id: NodeId,
     settings: Settings,
@@ -91,12 +92,16 @@ impl Node {
     /// `settings` are the file's. What was edited since the journal last saw them is applied at start.
     pub fn new(key: SecretKey, settings: Settings) -> Result<Self, String> {
         settings.check()?;
-        Ok(Self {
+        Ok(Self::blank(key, Some(settings)))
+    }
+
+    fn blank(key: SecretKey, unapplied: Option<Settings>) -> Self {
+        Self {
             key: key.public(),
             id: key.public().node_id(),
             settings: Settings::default(),
             filed: Settings::default(),
-            unapplied: Some(settings),
+            unapplied,
             baseline: None,
             books: Books::default(),
             accounts: Accounts::default(),
@@ -115,7 +120,8 @@ impl Node {
 
             draining: None,
             halted: None,
-        })
+            secret: key,
+        }
     }
 
     /// Names the version from which the file was edited, in case that is not the one that the journal last read.
@@ -305,8 +311,13 @@ impl Machine for Node {
         Ok(())
     }
 
-    fn check(&self, records: &[&[u8]]) -> Result<(), Malformed> {
-        self.try_start(records)
+    fn check(&self, records: &[&[u8]], history: &mut Lookup<'_>) -> Result<(), Malformed> {
+        self.try_start(records, history)
+    }
+
+    fn forget(&mut self) -> bool {
+        *self = Self::blank(self.secret.clone(), self.unapplied.take()).with_baseline(self.baseline.take());
+        true
     }
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {

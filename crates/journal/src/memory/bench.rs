@@ -125,9 +125,18 @@ pub struct Bench<M> {
 impl<M: Machine> Bench<M> {
     /// Starts `machine` on an empty journal.
     pub fn new(machine: M) -> Self {
+        Self::with_history(machine, Vec::new())
+    }
+
+    pub fn with_history(machine: M, entries: Vec<Entry>) -> Self {
+        let entries = entries.into_iter().map(|entry| (Position::default(), entry)).collect();
         let now = Now { time: Time(1_000_000), wall: WallTime(1_800_000_000_000) };
-        let mut bench =
-            Self { machine, journal: MemoryJournal::default(), net: RecordingNetwork::default(), now };
+        let mut bench = Self {
+            machine,
+            journal: MemoryJournal { entries, ..MemoryJournal::default() },
+            net: RecordingNetwork::default(),
+            now,
+        };
         bench.call(M::start);
         bench
     }

@@ -13,11 +13,14 @@ use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 use crate::failure::Failure;
 use crate::log::Epoch;
 use crate::protocol::Presence;
-use crate::store::Store;
+use crate::store::{Replica, Store};
 use crate::{Io, Service, Sizes};
 use client::Client;
 use liveness::Liveness;
 use space::Space;
+
+/// Standbys follow a log of this many times [`Sizes::log_bytes`]. A shorter one is not worth a copy of every commit.
+const FOLLOWED_LOG: usize = 16;
 
 pub struct Mirror {
     sizes: Sizes,
@@ -114,7 +117,10 @@ impl Mirror {
             self.store.as_ref().is_some_and(|store| client.is_primary() && client.holds_journal(store))
         };
         let is_served = !is_vacant && self.clients.range(key.instances()).any(|(_, client)| serves(client));
-        let presence = Presence { is_vacant, is_served, warm_standbys };
+        let log_bytes =
+            self.store.as_ref().and_then(|store| store.replica(key)).map_or(0, Replica::log_bytes);
+        let is_long = log_bytes >= FOLLOWED_LOG * self.sizes.log_bytes;
+        let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
         for (name, client) in self.clients.range_mut(key.instances()) {
             if std::mem::replace(&mut client.presence, presence) != presence {
                 client.report_due = true;

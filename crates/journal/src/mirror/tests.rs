@@ -74,7 +74,7 @@ fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
     assert!(net.closed.is_empty());
     assert_eq!(
         net.sent,
-        [(conn, vec![2, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0])],
+        [(conn, vec![2, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0])],
         "an empty report with that token"
     );
 }

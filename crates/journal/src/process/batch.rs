@@ -34,6 +34,12 @@ pub struct Replayed {
     pub archive: Archive,
     pub checkpoint_bytes: usize,
     pub everywhere: u64,
+    /// The mirrors that it last named.
+    pub members: Option<Members>,
+    base: u64,
+    /// How many batches were read, and the last of them.
+    batches: usize,
+    last: Option<Bytes>,
 }
 
 /// Part of the checkpoint that stands for the batches up to number `base`.
@@ -129,48 +135,67 @@ impl Draft {
     }
 }
 
-/// Gives `replay` the machine's records, and the mirrors that the log last named.
+impl Replayed {
+    /// Whether `log` begins with all that was read. No run seals two batches under one number, so the last vouches for
+    /// those before it.
+    pub fn leads_to(&self, log: &Log) -> bool {
+        log.base == self.base
+            && log.batches.get(..self.batches).is_some_and(|read| read.last() == self.last.as_ref())
+    }
+}
+
+/// Gives `replay` the machine's records, or only those that follow `earlier`, which must lead to this log.
 pub fn read_log(
     sealer: &Sealer,
     log: &Log,
-    replay: impl FnOnce(&[&[u8]], Option<Members>) -> Result<(), Malformed>,
+    earlier: Option<Replayed>,
+    replay: impl FnOnce(&[&[u8]], &Replayed) -> Result<(), Malformed>,
 ) -> Result<Replayed, Failure> {
     let numbers = (1..).map(|count| log.base.saturating_add(count));
-    let opened = numbers.zip(&log.batches).map(|(number, batch)| sealer.open(Place::Batch { number }, batch));
+    let unread = numbers.zip(&log.batches).skip(earlier.as_ref().map_or(0, |earlier| earlier.batches));
+    let opened = unread.map(|(number, batch)| sealer.open(Place::Batch { number }, batch));
     let batches: Vec<_> = opened.collect::<Option<_>>().ok_or(Failure::WrongKey)?;
-    read_batches(log.base, &batches, replay).map_err(Failure::Replay)
+    read_batches(log, &batches, earlier, replay).map_err(Failure::Replay)
 }
 
 fn read_batches(
-    base: u64,
+    log: &Log,
     batches: &[(Vec<u8>, &[u8])],
-    replay: impl FnOnce(&[&[u8]], Option<Members>) -> Result<(), Malformed>,
+    earlier: Option<Replayed>,
+    replay: impl FnOnce(&[&[u8]], &Replayed) -> Result<(), Malformed>,
 ) -> Result<Replayed, Malformed> {
-    let (mut checkpoint, mut later, mut everywhere) = (Vec::new(), Vec::new(), 0);
-    let mut members = None;
+    let (base, mut checkpoint, mut later) = (log.base, Vec::new(), Vec::new());
+    let mut read = earlier.unwrap_or(Replayed {
+        archive: Archive::new(0, Vec::new()),
+        checkpoint_bytes: 0,
+        everywhere: 0,
+        members: None,
+        base,
+        batches: 0,
+        last: None,
+    });
     for (plain, _) in batches {
         later.extend(split_records(plain));
         let mut last = later.pop().unwrap_or_default();
         let trailer: Trailer<'_> = take(&mut last)?;
         if !last.is_empty() {
-            members = Some(decode(last)?);
+            read.members = Some(decode(last)?);
         }
-        everywhere = trailer.everywhere;
+        read.everywhere = trailer.everywhere;
         // A piece of any other checkpoint is of one that was never finished.
         checkpoint.extend_from_slice(
             trailer.piece.filter(|piece| piece.base == base).map_or(&[], |piece| piece.bytes),
         );
     }
     let mut records = split_records(&checkpoint);
-    let head =
-        if base == 0 { Head { settled: 0, tail: &[] } } else { decode(records.next().unwrap_or_default())? };
-    replay(&records.chain(later).collect::<Vec<_>>(), members)?;
-    let groups: Vec<_> = [head.tail].into_iter().chain(batches.iter().map(|(_, group)| *group)).collect();
-    Ok(Replayed {
-        archive: Archive::new(head.settled, groups.concat()),
-        checkpoint_bytes: checkpoint.len(),
-        everywhere,
-    })
+    if base > 0 && read.batches == 0 {
+        let head: Head<'_> = decode(records.next().unwrap_or_default())?;
+        (read.archive, read.checkpoint_bytes) =
+            (Archive::new(head.settled, head.tail.into()), checkpoint.len());
+    }
+    batches.iter().for_each(|(_, group)| read.archive.tail.extend_from_slice(group));
+    (read.batches, read.last) = (log.batches.len(), log.batches.last().cloned());
+    replay(&records.chain(later).collect::<Vec<_>>(), &read).map(|()| read)
 }
 
 fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -13,6 +13,7 @@ mod members;
 mod mirrors;
 mod pace;
 mod recovery;
+mod replayer;
 mod running;
 mod standby;
 mod startup;
@@ -29,7 +30,7 @@ use crate::{Context, History, Io, Journal, JournalSettings, Machine, Service};
 use copies::Copies;
 use lobby::Lobby;
 use mirrors::{Link, Mirrors};
-use recovery::Hearing;
+use replayer::Reading;
 use standby::Standby;
 use startup::{Stage, Startup};
 pub use status::{JournalStatus, MirrorStatus, StandbyStatus};
@@ -133,7 +134,7 @@ impl<M: Machine> Process<M> {
                 let sealer = Sealer::new(&self.settings.key, Epoch::default());
                 Stage::StandingBy(Box::new(Standby::new(io.now.time, sealer, standby)))
             }
-            _ => Stage::Choosing(Hearing::default()),
+            _ => Stage::Choosing(Box::default()),
         };
         let mut store = Store::open(io.disk, self.settings.sizes)?;
         if store.holds_other_than(key) {
@@ -178,7 +179,8 @@ impl<M: Machine> Process<M> {
         stage: Stage,
     ) -> Result<Stage, Failure> {
         let (settings, history) = (&self.settings, &mut *self.writer.history);
-        let stage = Startup { settings, copies, history, machine: &mut self.machine }.advance(io, stage)?;
+        let reading = Reading { settings, history, machine: &mut self.machine };
+        let stage = Startup { copies, reading }.advance(io, stage)?;
         if matches!(stage, Stage::Ready(_)) {
             copies.mirrors.sends_heartbeats = self.settings.standby.is_some();
             self.announce(io.net, copies.mirrors.epoch);

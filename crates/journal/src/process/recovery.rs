@@ -3,20 +3,19 @@
 //! The own disk may be old and cannot know it. But every commit is on one of any two mirrors, and once they have
 //! promised the new epoch, no earlier run can commit again. So the furthest log holds all that was ever committed.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use tallow_wire::{Conn, Network, Time, WallTime};
 
-use super::batch::read_log;
 use super::copies::Copies;
 use super::download::Download;
-use super::members::{Members, Seat};
 use super::mirrors::{Link, Mirrors};
+use super::replayer::{Reading, Replayer};
 use crate::failure::Failure;
 use crate::log::{Epoch, Log, Mark};
-use crate::seal::Sealer;
 use crate::store::Summary;
-use crate::{Io, JournalSettings, Machine};
+use crate::{Disk, FileId, Io, Machine};
 
 pub enum Choice {
     /// No copy has a log: this is the first start.
@@ -33,6 +32,7 @@ pub struct Hearing {
     pub deadline: Option<Time>,
     grace_is_over: bool,
     download: Download,
+    pub replayer: Replayer,
     is_checked: bool,
     has_tried_disk: bool,
     /// How far the last log that was checked reached.
@@ -52,20 +52,20 @@ impl Hearing {
     pub fn hear(
         &mut self,
         copies: &mut Copies,
-        settings: &JournalSettings,
-        machine: &impl Machine,
+        reading: &mut Reading<'_, impl Machine>,
         io: &mut Io<'_>,
     ) -> Result<Option<Vec<Summary>>, Failure> {
         let now = io.now;
-        self.is_checked = self.is_checked || self.check(io.net, copies, settings, machine)?;
-        // A start that claims an epoch and then fails leaves no instance whose disk can vouch for the journal.
-        let tries_disk = settings.standby.is_some();
+        self.is_checked = self.is_checked || self.check(io.net, copies, reading)?;
+        // A start that claims an epoch and then fails has stopped the running copy, and its own disk vouches for nothing.
+        let tries_disk = copies.mirrors.exist();
         if tries_disk && self.is_checked && !std::mem::replace(&mut self.has_tried_disk, true) {
+            check_room(copies, io.disk)?;
             copies.store.change(copies.key);
             copies.store.flush(io.disk);
         }
         if self.is_checked && copies.mirrors.epoch.is_none() && !(tries_disk && copies.store.is_writing()) {
-            copies.mirrors.epoch = choose_epoch(copies, settings.entropy, now.wall);
+            copies.mirrors.epoch = choose_epoch(copies, reading.settings.entropy, now.wall);
         }
         let claims = copies.mirrors.links.iter().filter_map(|link| Some(link.report()?.claimed));
         self.previous =
@@ -101,14 +101,13 @@ impl Hearing {
         &mut self,
         net: &mut dyn Network,
         copies: &mut Copies,
-        settings: &JournalSettings,
-        machine: &impl Machine,
+        reading: &mut Reading<'_, impl Machine>,
     ) -> Result<bool, Failure> {
         let has_quorum = |copies: &Copies| quorum(&copies.mirrors, reported).is_some();
         if self.download.receive(&mut copies.mirrors) {
             let log = self.download.log().expect("a download ends with a log");
             self.checked = self.checked.max(Some(end(log.mark())));
-            self.everywhere = check_log(net, &mut copies.mirrors, log, settings, machine)?;
+            self.everywhere = self.replayer.check(net, &mut copies.mirrors, log, reading)?;
             if self.had_quorum && has_quorum(copies) {
                 return Ok(true);
             }
@@ -117,7 +116,7 @@ impl Hearing {
             return Ok(false);
         }
         // The mirrors that the config names may have been replaced, and only a log can say so.
-        if has_quorum(copies) || settings.records_members() {
+        if has_quorum(copies) || reading.settings.records_members() {
             let heard: Vec<_> = copies.mirrors.links.iter().filter_map(reported).collect();
             if let Some(mark) = further_than_own(copies, &heard).filter(|mark| self.is_news(*mark)) {
                 self.had_quorum = has_quorum(copies);
@@ -127,7 +126,7 @@ impl Hearing {
             let own = copies.store.replica(copies.key).and_then(|own| own.log());
             if let Some(log) = own.filter(|own| copies.mirrors.exist() && self.is_news(own.mark())) {
                 self.checked = Some(end(log.mark()));
-                self.everywhere = check_log(net, &mut copies.mirrors, log, settings, machine)?;
+                self.everywhere = self.replayer.check(net, &mut copies.mirrors, log, reading)?;
             }
         }
         Ok(has_quorum(copies))
@@ -142,9 +141,11 @@ impl Hearing {
         self.download.is_running()
     }
 
-    /// Frees the log that was checked.
+    /// Frees the log that was checked, unless it is followed.
     pub fn discard(&mut self) {
-        self.download.take_log();
+        if !self.replayer.follows {
+            self.download.take_log();
+        }
     }
 
     /// None while the log is being fetched.
@@ -168,34 +169,13 @@ impl Hearing {
     }
 }
 
-fn check_log(
-    net: &mut dyn Network,
-    mirrors: &mut Mirrors,
-    log: &Log,
-    settings: &JournalSettings,
-    machine: &impl Machine,
-) -> Result<u64, Failure> {
-    let read = read_log(&Sealer::new(&settings.key, log.epoch), log, |records, members| {
-        take_members(net, mirrors, members, settings);
-        machine.check(records)
-    });
-    read.map(|replayed| replayed.everywhere)
-}
-
-/// Returns whether the log's list is another than the one in use. An operator who accepts a loss names the mirrors anew.
-pub fn take_members(
-    net: &mut dyn Network,
-    mirrors: &mut Mirrors,
-    members: Option<Members>,
-    settings: &JournalSettings,
-) -> bool {
-    let configured =
-        || Members(settings.mirrors.iter().map(|mirror| (mirror.clone(), Seat::Member)).collect());
-    match members {
-        Some(members) if !settings.accept_loss => mirrors.set_members(net, &members),
-        None if !mirrors.are_recorded => false,
-        _ => mirrors.set_members(net, &configured()),
+/// The part of the archive that the own disk lacks must fit there.
+fn check_room(copies: &Copies, disk: &mut dyn Disk) -> Result<(), Failure> {
+    let archived = copies.mirrors.links.iter().filter_map(reported).map(|copy| copy.archived).max();
+    if archived.unwrap_or(0).saturating_sub(copies.store.archive_end(copies.key)) > disk.free_bytes() {
+        return Err(Failure::Write(FileId::Archive(copies.key), ErrorKind::StorageFull.into()));
     }
+    Ok(())
 }
 
 fn end(mark: Mark) -> (Epoch, u64) {

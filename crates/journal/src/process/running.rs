@@ -46,7 +46,7 @@ enum Checkpointing {
 
 impl Running {
     pub fn new(sealer: Sealer, replayed: Replayed, sizes: Sizes, now: Time) -> Self {
-        let Replayed { archive, checkpoint_bytes, everywhere } = replayed;
+        let Replayed { archive, checkpoint_bytes, everywhere, .. } = replayed;
         let (upkeep, checkpointing) = (Upkeep::new(now), Checkpointing::Idle);
         Self {
             sealer,

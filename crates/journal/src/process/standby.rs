@@ -1,4 +1,4 @@
-//! A standby: it keeps the archive and the history warm from the mirrors, and says when to start.
+//! A standby: it keeps the archive, the history and any long log warm from the mirrors, and says when to start.
 //!
 //! It claims nothing and writes to no mirror. What follows is an ordinary start, so a wrong decision here costs time,
 //! and never a record.
@@ -12,6 +12,7 @@ use super::connection::Standing;
 use super::copies::Copies;
 use super::mirrors::Link;
 use super::recovery::{Hearing, quorum, reported};
+use super::replayer::Reading;
 use super::startup::Startup;
 use crate::failure::Failure;
 use crate::log::Epoch;
@@ -63,12 +64,16 @@ impl Standby {
     pub fn step(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<bool, Failure> {
         let now = io.now.time;
         self.yields_until.take_if(|until| now >= *until);
+        let mut reports = parts.copies.mirrors.links.iter().filter_map(Link::report);
+        let follows = reports.clone().any(|report| report.presence.is_long);
+        self.hearing.replayer.follows = follows;
         let has_news = |report: Report| {
-            report.presence.is_vacant && report.durable.log.is_some_and(|mark| self.hearing.is_news(mark))
+            (follows || report.presence.is_vacant)
+                && report.durable.log.is_some_and(|mark| self.hearing.is_news(mark))
         };
-        let has_news = parts.copies.mirrors.links.iter().filter_map(Link::report).any(has_news);
+        let has_news = reports.any(has_news);
         if !self.has_checked || has_news || self.hearing.is_downloading() {
-            self.has_checked |= self.hearing.check(io.net, parts.copies, parts.settings, parts.machine)?;
+            self.has_checked |= self.hearing.check(io.net, parts.copies, &mut parts.reading)?;
         } else if now >= self.poll_at && self.asked.is_none() {
             self.hearing.discard();
         }
@@ -101,7 +106,7 @@ impl Standby {
     }
 
     fn catch_up(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<(), Failure> {
-        let Startup { copies, history, .. } = parts;
+        let Startup { copies, reading: Reading { history, .. } } = parts;
         let (indexed, archived) = (history.indexed(), copies.store.archive_end(copies.key));
         let end = furthest_archive(copies);
         if self.catching_up.is_none() && indexed.min(archived) < end && io.now.time >= self.retry_at {

@@ -3,21 +3,21 @@
 use tallow_wire::Time;
 
 use super::archive::{Restore, index_groups};
-use super::batch::read_log;
 use super::copies::Copies;
-use super::recovery::{Choice, Hearing, is_last_copy, take_members};
+use super::recovery::{Choice, Hearing, is_last_copy};
+use super::replayer::Reading;
 use super::running::Running;
 use super::standby::Standby;
 use crate::failure::Failure;
 use crate::log::{Epoch, Log};
 use crate::seal::Sealer;
 use crate::store::Summary;
-use crate::{History, Io, JournalSettings, Machine};
+use crate::{Io, Machine};
 
 pub enum Stage {
     StandingBy(Box<Standby>),
     /// Hearing from the mirrors, and fetching the furthest log.
-    Choosing(Hearing),
+    Choosing(Box<Hearing>),
     /// The machine has replayed this log; the archive and the history catch up with it.
     Restoring(Running, Log, Restore),
     /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
@@ -26,10 +26,8 @@ pub enum Stage {
 }
 
 pub struct Startup<'a, M> {
-    pub settings: &'a JournalSettings,
     pub copies: &'a mut Copies,
-    pub history: &'a mut dyn History,
-    pub machine: &'a mut M,
+    pub reading: Reading<'a, M>,
 }
 
 impl Stage {
@@ -63,13 +61,13 @@ impl<M: Machine> Startup<'_, M> {
                     return Ok(Stage::StandingBy(standby));
                 }
                 tracing::info!("no other instance has the journal: starting as the primary");
-                self.advance(io, Stage::Choosing(standby.hearing))
+                self.advance(io, Stage::Choosing(Box::new(standby.hearing)))
             }
             Stage::Choosing(mut hearing) => {
-                if let Some(heard) = hearing.hear(self.copies, self.settings, self.machine, io)?
+                if let Some(heard) = hearing.hear(self.copies, &mut self.reading, io)?
                     && let Some(choice) = hearing.choose_log(self.copies, &heard)
                 {
-                    let next = self.adopt(io, choice, &heard, hearing.previous)?;
+                    let next = self.adopt(io, choice, &heard, &mut hearing)?;
                     return self.advance(io, next.unwrap_or(Stage::Choosing(hearing)));
                 }
                 Ok(Stage::Choosing(hearing))
@@ -78,7 +76,7 @@ impl<M: Machine> Startup<'_, M> {
                 if !restore.step(
                     io.disk,
                     self.copies,
-                    (self.history, &running.sealer),
+                    (self.reading.history, &running.sealer),
                     running.archive.settled,
                 )? {
                     return Ok(Stage::Restoring(running, log, restore));
@@ -103,37 +101,35 @@ impl<M: Machine> Startup<'_, M> {
         io: &mut Io<'_>,
         choice: Choice,
         heard: &[Summary],
-        previous: Epoch,
+        hearing: &mut Hearing,
     ) -> Result<Option<Stage>, Failure> {
         let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
-        let (sealer, mirrored) = (Sealer::new(&self.settings.key, epoch), self.copies.mirrors.exist());
+        let (sealer, mirrored) =
+            (Sealer::new(&self.reading.settings.key, epoch), self.copies.mirrors.exist());
         let log = match choice {
             Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new(), adopted: None },
             Choice::Adopt(log) => Log { epoch, mirrored, adopted: Some(log.mark()), ..log },
         };
-        let mut has_other_mirrors = false;
-        let replayed = read_log(&sealer, &log, |records, members| {
-            has_other_mirrors = take_members(io.net, &mut self.copies.mirrors, members, self.settings);
-            records.iter().filter(|_| !has_other_mirrors).try_for_each(|record| self.machine.replay(record))
-        })?;
-        if has_other_mirrors {
+        let Some(replayed) =
+            hearing.replayer.adopt(io.net, &mut self.copies.mirrors, &log, &mut self.reading)?
+        else {
             return Ok(None);
-        }
+        };
         // With one instance, a later promise than the own log's is only that of a start which failed.
-        let since = if self.settings.standby.is_some() { previous } else { Epoch::default() };
-        if is_last_copy(self.copies, &log, replayed.everywhere, since) && !self.settings.accept_loss {
+        let since = if self.reading.settings.standby.is_some() { hearing.previous } else { Epoch::default() };
+        if is_last_copy(self.copies, &log, replayed.everywhere, since) && !self.reading.settings.accept_loss {
             return Err(Failure::TwoCopiesLost);
         }
         let archived = heard.iter().map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
-        if archived.max(self.history.indexed()) > replayed.archive.end() {
+        if archived.max(self.reading.history.indexed()) > replayed.archive.end() {
             return Err(Failure::HistoryAhead);
         }
         self.copies.mirrors.committed_to_log = true;
         self.copies.mirrors.release_spares(io.net);
         let archived = self.copies.store.archive_end(self.copies.key);
-        let restore = Restore::new(self.history.indexed(), archived, replayed.archive.settled);
+        let restore = Restore::new(self.reading.history.indexed(), archived, replayed.archive.settled);
         Ok(Some(Stage::Restoring(
-            Running::new(sealer, replayed, self.settings.sizes, io.now.time),
+            Running::new(sealer, replayed, self.reading.settings.sizes, io.now.time),
             log,
             restore,
         )))
@@ -156,9 +152,9 @@ impl<M: Machine> Startup<'_, M> {
             // So that the first scrub covers all that the files hold.
             archive.wanted = archive.committed;
         }
-        let unindexed = &archive.tail[(self.history.indexed() - archive.settled) as usize..];
-        index_groups(self.history, &running.sealer, unindexed)?;
-        match self.history.indexed() {
+        let unindexed = &archive.tail[(self.reading.history.indexed() - archive.settled) as usize..];
+        index_groups(self.reading.history, &running.sealer, unindexed)?;
+        match self.reading.history.indexed() {
             indexed if indexed == archive.end() => Ok(running),
             indexed => Err(Failure::ArchiveLost(indexed)),
         }

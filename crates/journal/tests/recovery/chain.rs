@@ -1,6 +1,6 @@
 //! A machine whose whole past is a hash chain, so that any lost, extra or reordered record shows.
 
-use tallow_journal::{Checkpoint, Context, Entry, Gate, Machine, Urgency};
+use tallow_journal::{Checkpoint, Context, Entry, Gate, Lookup, Machine, Urgency};
 use tallow_wire::{Malformed, NetEvent, Time, decode, encode};
 
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub struct Chain {
     pub recovered: Option<Vec<u64>>,
     /// Makes the checkpoint larger.
     pub ballast_bytes: usize,
+    pub replayed_bytes: usize,
     /// It knows no [`Record::Link`].
     pub is_older: bool,
 }
@@ -70,11 +71,17 @@ impl Chain {
 }
 
 impl Machine for Chain {
-    fn check(&self, records: &[&[u8]]) -> Result<(), Malformed> {
+    fn check(&self, records: &[&[u8]], _: &mut Lookup<'_>) -> Result<(), Malformed> {
         records.iter().try_for_each(|record| self.read(record).map(drop))
     }
 
+    fn forget(&mut self) -> bool {
+        (self.length, self.hash) = (0, 0);
+        true
+    }
+
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
+        self.replayed_bytes += record.len();
         match self.read(record)? {
             Record::State(length, hash) => (self.length, self.hash) = (length, hash),
             Record::Link(value) => self.link(value),

@@ -80,6 +80,18 @@ fn a_standby_holds_the_archive_before_it_is_needed() {
 }
 
 #[test]
+fn a_standby_replays_a_large_checkpoint_before_it_is_needed() {
+    let mut world = pair(11, 2);
+    world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = 1 << 20;
+    world.run(20 * SECOND);
+    let replayed = |world: &World| world.hosts[1].service.as_ref().unwrap().machine().replayed_bytes;
+    let before = replayed(&world);
+    world.hosts[0].paused_until = FOR_EVER;
+    time_until_ready(&mut world, 1);
+    assert!(before > 1 << 20 && replayed(&world) < before + 10_000, "{before}, then {}", replayed(&world));
+}
+
+#[test]
 fn trouble_at_the_mirrors_or_an_idle_primary_causes_no_takeover() {
     let mut world = pair(4, 2);
     let epoch = world.status(0).epoch;
@@ -173,6 +185,18 @@ fn a_standby_whose_disk_is_full_fences_nothing() {
 }
 
 #[test]
+fn a_second_copy_whose_disk_is_full_fences_nothing() {
+    let mut world = World::new(12, 1, 2, Eager::Mirrors);
+    world.run(3 * SECOND);
+    let twin = world.add_host(0);
+    world.boot(twin);
+    world.hosts[twin].disk_full = true;
+    crate::expect_halt(&mut world, twin, "cannot write");
+    world.run(3 * SECOND);
+    assert!(world.is_ready(0), "{:?}", world.hosts[0].halted);
+}
+
+#[test]
 fn a_standby_that_finds_a_mirror_old_leaves_the_journal_to_its_frozen_primary() {
     let mut world = pair(10, 2);
     let backup = world.mirrors[1].disk.files.clone();
@@ -195,6 +219,9 @@ fn nothing_confirmed_is_lost_under_random_takeovers() {
 
 fn run(seed: u64) {
     let mut world = pair_with_spares(seed, [2, 2, 3][seed as usize % 3], seed as usize % 4);
+    // With such a checkpoint the log is long enough to be followed, always or at times.
+    world.ballast_bytes = [0, 0, 0, 50_000, 150_000][seed as usize % 5];
+    world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = world.ballast_bytes;
     for _ in 0..5 {
         for _ in 0..world.random.random_range(1..10) {
             strike(&mut world);

@@ -52,10 +52,12 @@ fn a_hub_knows_before_it_starts_whether_it_could() {
     let (hub, mut records) = (Rig::opened(), Vec::new());
     hub.0.machine.checkpoint(&mut |record| records.push(record.to_vec()));
     let mut records: Vec<_> = records.iter().map(Vec::as_slice).collect();
-    assert_eq!(new_hub().check(&records), Ok(()));
+    assert_eq!(new_hub().check(&records, &mut |_| None), Ok(()));
 
     let settings = Settings { operator: key(OPERATOR), assets: [("EUR".parse().unwrap(), 2)].into() };
-    assert!(Hub::new(settings).unwrap().check(&records).unwrap_err().0.contains("cannot move"));
+    assert!(
+        Hub::new(settings).unwrap().check(&records, &mut |_| None).unwrap_err().0.contains("cannot move")
+    );
     records.push(&[99, 99]);
-    assert!(new_hub().check(&records).is_err());
+    assert!(new_hub().check(&records, &mut |_| None).is_err());
 }

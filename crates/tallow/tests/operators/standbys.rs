@@ -93,6 +93,21 @@ fn p7_a_hubs_standby_takes_over_and_its_nodes_follow() {
 }
 
 #[test]
+fn a_standby_whose_config_opens_a_closed_account_stops_and_fences_nothing() {
+    let mut world = World::after_the_guide();
+    let pair = Pair::set_up(&mut world, "alice", "node");
+    world.run("alice", "tallow account add shop KES");
+    world.run("alice", "tallow account remove shop");
+    let epoch = pair.journal(&world)["epoch"].take();
+    world.kill("alice", &pair.lines[1]);
+    let account =
+        format!("method = 'KES@nairobi'\nlargest_packet = '10'\ntoken_sha256 = '{}'", "07".repeat(32));
+    world.edit("alice/standby/tallow.toml", |text| format!("{text}\n[node.accounts.shop]\n{account}\n"));
+    assert!(world.fail("alice", &pair.lines[1], 1).contains("a closed account named shop"));
+    assert_eq!(pair.journal(&world)["epoch"], epoch);
+}
+
+#[test]
 fn a_standby_is_refused_where_it_could_not_follow() {
     let world = World::empty();
     let init = "tallow init-hub nairobi --asset KES:2 --address 127.0.0.1:7700";

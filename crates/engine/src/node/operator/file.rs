@@ -3,22 +3,26 @@
 use std::borrow::Cow;
 
 use tallow_journal::memory::Bench;
-use tallow_journal::{Context, Machine, Urgency};
-use tallow_wire::{Malformed, SecretKey};
+use tallow_journal::{Context, Lookup, Machine, Urgency};
+use tallow_wire::Malformed;
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::node::Node;
 use crate::request::Refusal;
 use crate::settings::{Change, Settings};
-use crate::store::Record;
+use crate::store::{ClosedAccounts, Record};
 
 /// Entries that one line of the log names.
 const MAX_LOGGED: usize = 20;
 
 impl Node {
     /// Whether these records can be read, and the file applied after them. If it was edited, a copy of the node is
-    /// started on them, with no network and no history.
-    pub(in crate::node) fn try_start(&self, records: &[&[u8]]) -> Result<(), Malformed> {
+    /// started on them, with no network, and with what the history has on the accounts that the file would open.
+    pub(in crate::node) fn try_start(
+        &self,
+        records: &[&[u8]],
+        history: &mut Lookup<'_>,
+    ) -> Result<(), Malformed> {
         let mut filed = Settings::default();
         for record in records {
             if let Record::Filed(change) = Record::read(record)? {
@@ -26,14 +30,14 @@ impl Node {
             }
         }
         let Some(file) = self.unapplied.as_ref().filter(|file| **file != filed) else { return Ok(()) };
-        // No rule about settings needs the secret.
-        let blank = Self::new(SecretKey::from_seed([0; 32]), file.clone()).map_err(Malformed)?;
-        let mut trial = Self { key: self.key, id: self.id, baseline: self.baseline.clone(), ..blank };
+        let mut trial =
+            Self::blank(self.secret.clone(), Some(file.clone())).with_baseline(self.baseline.clone());
         let halted = with_default(NoSubscriber::new(), || {
-            records
-                .iter()
-                .try_for_each(|record| trial.replay(record))
-                .map(|()| Bench::new(trial).machine.halted)
+            records.iter().try_for_each(|record| trial.replay(record))?;
+            let names = file.accounts.snapshot().map(|(name, _)| name);
+            let unopened = names.filter(|name| !trial.settings.accounts.contains_key(name));
+            let closed = unopened.filter_map(|name| ClosedAccounts::entry(history, name)).collect();
+            Ok(Bench::with_history(trial, closed).machine.halted)
         });
         halted?.map(Malformed).map_or(Ok(()), Err)
     }
