@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { KES, Mesh, USD } from "../interop/support/mesh.js";
+import { eventually } from "../interop/support/processes.js";
 import { assertFits, fill, goTo, launch, open, PHONE, press, screenshot, shown, TALLOW } from "./support.js";
 
 const mesh = new Mesh({ binary: TALLOW });
@@ -101,9 +102,11 @@ test("an account is found, frozen and opened, and the read token freezes nothing
 });
 
 test("the bid is what a seller gets and the ask what a buyer pays, and a peer has one name", async (t) => {
-  await west.call("PUT", "/v1/subscriptions", { makers: [maker.id] });
+  await eventually(async () =>
+    assert.ok((await west.call("GET", "/v1/prices")).snapshots.every((it) => it.left_ms === 0)),
+  );
   const page = await pageOf(t, west, "Prices");
-  await shown(page, "#rates tr", /^maker.* old/);
+  await shown(page, "#rates tr", /^maker[\d.]+ m?s old/);
   await shown(page, "#rates", "In KES for 1 USD");
   await shown(page, "#ladders h2", "Ladders of maker");
   /** @param {string} label */

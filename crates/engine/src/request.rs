@@ -150,6 +150,8 @@ pub enum Request {
     Probe,
     Peers,
     Prices,
+    /// The same. It also asks the nearest makers for their snapshots, which the next one shows.
+    FetchPrices,
     Account(Name),
     /// A page of accounts, by name.
     Accounts {

@@ -159,7 +159,7 @@ function draw() {
 /** @param {Api.Status} status */
 export async function showPeers(status) {
   /** @type {[Api.Peer[], Api.Prices]} */
-  const [peers, { snapshots }] = await Promise.all([readPeers(), call("/v1/prices")]);
+  const [peers, { snapshots }] = await Promise.all([readPeers(), call("/v1/prices?fetch=true")]);
   known = { peers, status, prices: snapshots.find(({ left_ms }) => left_ms > 0) };
   draw();
 }

@@ -131,7 +131,7 @@ function riskCard({ unit, loss, loss_budget, bound, paused, positions }) {
 /** @param {Api.Status} status */
 export async function showPrices({ feed_stalled: isStalled }) {
   /** @type {[Api.Prices, void]} */
-  const [{ snapshots, risk }] = await Promise.all([call("/v1/prices"), readNames()]);
+  const [{ snapshots, risk }] = await Promise.all([call("/v1/prices?fetch=true"), readNames()]);
   known = snapshots;
   // The dearest first, so that the rate which comes up is above 1.
   const ladders = snapshots.flatMap((it) =>
@@ -146,7 +146,7 @@ export async function showPrices({ feed_stalled: isStalled }) {
   const cards = snapshots.slice(0, MAX_MAKERS).map(snapshotCard);
   const why = isStalled
     ? "The feed has stalled, so this maker has no prices."
-    : "No prices are held. A quote between two methods fetches some.";
+    : "No maker has given its prices yet.";
   const more = snapshots.length > MAX_MAKERS && el("p.empty", "`tallow prices` lists the other makers.");
   show(
     byId("ladders"),

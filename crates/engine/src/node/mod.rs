@@ -285,6 +285,7 @@ impl Engine for Node {
             Request::Account(name) => self.account_view(cx, name).map(|view| Some(Reply::Account(view))),
             Request::Accounts { after } => Ok(Some(Reply::Accounts(self.account_views(cx, after)))),
             Request::Prices => Ok(Some(Reply::Prices(Box::new(self.prices.view(cx.now))))),
+            Request::FetchPrices => Ok(Some(Reply::Prices(Box::new(self.fetch_prices(cx))))),
             Request::Routes => Ok(Some(Reply::Routes(self.settings.routes.clone()))),
             Request::Settings => Ok(Some(Reply::Settings(Box::new(self.settings.clone())))),
         };

@@ -9,10 +9,12 @@ use tallow_money::{Name, Total};
 use super::Node;
 use crate::address::Address;
 use crate::link::Link;
+use crate::prices::PricesView;
 use crate::request::Refusal;
 use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
 
 const ACCOUNTS_PAGE: usize = 1_000;
+const FETCHED_MAKERS: usize = 3;
 
 impl Node {
     /// It may show what is not yet durable.
@@ -55,6 +57,14 @@ impl Node {
         self.links.probe(cx);
         self.funding.probe();
         self.status(cx)
+    }
+
+    /// A node that makes no prices otherwise holds some only while it pays.
+    pub(super) fn fetch_prices(&mut self, cx: &Context<'_>) -> PricesView {
+        for via in self.routes.nearest_makers(cx.now, FETCHED_MAKERS, &[], &self.settings.trusted_makers) {
+            self.prices.fetch(cx.now, &via);
+        }
+        self.prices.view(cx.now)
     }
 
     pub(super) fn peer_views(&self) -> Vec<PeerView> {

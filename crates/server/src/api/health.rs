@@ -148,7 +148,10 @@ fn handing_over() -> ApiError {
 fn only_reads(request: &Request) -> bool {
     use Request::{Account, Accounts, Payment, Peers, Pending, Prices, Quote, Routes, Settings, Status};
     matches!(request, Status | Peers | Prices | Settings | Routes | Account(_) | Accounts { .. })
-        || matches!(request, Request::Probe | Payment { .. } | Pending { .. } | Quote { .. })
+        || matches!(
+            request,
+            Request::Probe | Request::FetchPrices | Payment { .. } | Pending { .. } | Quote { .. }
+        )
         || matches!(request, Request::Business(request) if request.only_reads())
 }
 

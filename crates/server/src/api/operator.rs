@@ -118,6 +118,14 @@ struct Watch {
     probe: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Fetch {
+    /// Also asks the nearest makers for their snapshots, which a later request shows.
+    #[serde(default)]
+    fetch: bool,
+}
+
 /// Whether the process is running
 #[utoipa::path(get, path = "/health", security(()), responses((status = NO_CONTENT)))]
 async fn health() -> StatusCode {
@@ -320,9 +328,13 @@ async fn stop_making(_: Operator, State(api): Shared) -> Done {
 }
 
 /// The node's own ladders and risk, and the snapshots that it holds
-#[utoipa::path(get, path = "/v1/prices", responses((status = OK, body = PricesView)))]
-async fn prices(_: Operator, State(api): Shared) -> Result<Json<PricesView>, ApiError> {
-    Ok(Json(*ask!(api, Request::Prices => Prices)))
+#[utoipa::path(get, path = "/v1/prices", params(Fetch), responses((status = OK, body = PricesView)))]
+async fn prices(
+    _: Operator,
+    State(api): Shared,
+    Query(Fetch { fetch }): Query<Fetch>,
+) -> Result<Json<PricesView>, ApiError> {
+    Ok(Json(*ask!(api, if fetch { Request::FetchPrices } else { Request::Prices } => Prices)))
 }
 
 /// Pull a maker's quotes, or let one that has stopped go on
