@@ -97,13 +97,18 @@ fn a_standby_whose_config_opens_a_closed_account_stops_and_fences_nothing() {
     let mut world = World::after_the_guide();
     let pair = Pair::set_up(&mut world, "alice", "node");
     world.run("alice", "tallow account add shop KES");
+    world.run("alice", "tallow deposit 5 KES --account shop");
+    world.run("alice", "tallow pay $BOB_ADDRESS 5 KES --account shop");
     world.run("alice", "tallow account remove shop");
     let epoch = pair.journal(&world)["epoch"].take();
     world.kill("alice", &pair.lines[1]);
-    let account =
-        format!("method = 'KES@nairobi'\nlargest_packet = '10'\ntoken_sha256 = '{}'", "07".repeat(32));
+    let account = format!(
+        "method = 'KES@nairobi'\nlargest_packet = '10'\ntoken_sha256 = '{}'",
+        tallow_wire::TokenHash::of("secret")
+    );
     world.edit("alice/standby/tallow.toml", |text| format!("{text}\n[node.accounts.shop]\n{account}\n"));
-    assert!(world.fail("alice", &pair.lines[1], 1).contains("a closed account named shop"));
+    let error = world.fail("alice", &pair.lines[1], 1);
+    assert!(error.contains("a closed account named shop"), "{error}");
     assert_eq!(pair.journal(&world)["epoch"], epoch);
 }
 
