@@ -23,9 +23,10 @@ const { generateJwk, validateSignature } = require("@interledger/http-signature-
 const mesh = new Mesh();
 after(() => mesh.stop());
 const { west, east, maker } = await mesh.corridor("private_pointers = true");
-await east.stop();
+await Promise.all([west.stop(), east.stop()]);
+west.configureApi(`public_url = "${west.url}"`);
 east.configureApi("private_pointers = true");
-await east.start();
+await Promise.all([west.start(), east.start()]);
 
 let opened = 0;
 /** @param {string} balance */
@@ -287,7 +288,9 @@ test("the official library accepts the node's signatures, and a wallet that give
     const reply = (value, status = 200) => response.writeHead(status).end(JSON.stringify(value));
     if (headers.accept.includes("spsp")) return reply({ destination_account: ilpAddress, shared_secret: sharedSecret });
     if (method === "GET") return reply({ id: host + url, ...money, authServer: `${host}/auth`, resourceServer: host });
-    key = body?.client?.jwk ?? key;
+    // As an older server does, it knows a client only by a URL.
+    if (body?.client?.jwk) return reply({}, 400);
+    if (body?.client) [key] = (await (await fetch(`${body.client}/jwks.json`)).json()).keys;
     const isSigned = await validateSignature(key, { method, url: host + url, headers, body: JSON.stringify(body) });
     calls.push(`${url} ${isSigned}`);
     if (url === "/auth") return grants ? reply({ access_token: { value: "token" } }) : reply({}, 400);

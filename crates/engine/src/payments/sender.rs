@@ -231,6 +231,12 @@ impl Payments {
                 }
                 sending.halve(*value);
             }
+            // A plan knows nothing of the limit of this node's own client.
+            Stuck::AtFirstLane(value, None, rejection)
+                if code == Code::F08_AMOUNT_TOO_LARGE && sending.progress.outside.is_some() =>
+            {
+                sending.fit_packet(*value, rejection);
+            }
             Stuck::AtFirstLane(value, None, rejection) => sending.narrow(*value, rejection),
             // Half a remittance is worse than none, and prices and routes change.
             Stuck::ForGood(_) if !sending.start_afresh() && !sending.is_part_paid() => {

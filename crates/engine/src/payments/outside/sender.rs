@@ -233,13 +233,10 @@ impl Sending {
     }
 
     fn refused_outside(&mut self, now: Time, attempt: &Attempt, plan: Option<&Plan>, rejection: &Rejection) {
-        let (reject, half) = (&rejection.reject, Amount(attempt.value.0.div_ceil(2)));
+        let reject = &rejection.reject;
         match reject.code {
             Code::F08_AMOUNT_TOO_LARGE if attempt.value.0 > 1 => {
-                let limit = reject.limit().filter(|(received, largest)| largest < received);
-                let share =
-                    |(received, largest)| attempt.value.share(Amount(largest), Amount(received), Round::Down);
-                self.packet = limit.map_or(half, share).max(Amount(1));
+                self.fit_packet(attempt.value, rejection);
                 self.set_back(now, None, rejection);
             }
             code if code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT => {
@@ -251,6 +248,13 @@ impl Sending {
             }
             code => self.fail(now, plan, code, &reject.message),
         }
+    }
+
+    /// After an F08 for a packet of `value`.
+    pub(in crate::payments) fn fit_packet(&mut self, value: Amount, rejection: &Rejection) {
+        let limit = rejection.reject.limit().filter(|(received, largest)| largest < received);
+        let share = |(received, largest)| value.share(Amount(largest), Amount(received), Round::Down);
+        self.packet = limit.map_or(Amount(value.0.div_ceil(2)), share).max(Amount(1));
     }
 
     /// Any hop may be lying, so even a final Reject gets a few more tries, on other routes.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tallow_engine::{Doubt, Payment, Reply};
+use tallow_engine::{Account, Change, Doubt, Payment, Reply};
 use tallow_ilp::{Answer, Code, Reject};
 use tallow_money::{Ppm, Total};
 
@@ -166,6 +166,14 @@ impl World {
             self.counting
         );
     }
+}
+
+#[test]
+fn packets_shrink_to_the_limit_of_the_senders_own_connector() {
+    let mut world = World::new(0, Counting::Never);
+    let terms = Account { largest_packet: units(7), ..Account::new(Rig::method(), "token") };
+    world.rig.ask(0, Request::Change(Change::Account(customer(), Some(terms)))).unwrap();
+    world.assert_paid_once("key");
 }
 
 #[test]

@@ -29,7 +29,7 @@ use self::tokens::Tokens;
 use super::extract::{Json, Path, read_body_up_to};
 use super::places::Place;
 use super::{Api, ApiError, Cause};
-use crate::interledger::open_payments::signature::{Message, Signed};
+use crate::interledger::open_payments::signature::{Jwk, Message, Signed};
 use crate::interledger::open_payments::{Payer, WalletAddress, now};
 
 const MAX_BODY: usize = 4 * 1024;
@@ -53,10 +53,10 @@ impl OpenPayments {
 impl Api {
     pub(super) fn payer(&self, account: Name) -> Payer<'_> {
         let seed = hmac(&self.open_payments.payers_seed, account.as_str().as_bytes());
-        Payer {
-            resolver: &self.resolver,
-            key: Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed"),
-        }
+        let key = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        let url = Origin::configured(self)
+            .map(|origin| format!("{}/keys/{}", origin.auth_server(), Jwk::of(&key).kid));
+        Payer { resolver: &self.resolver, key, url }
     }
 }
 
@@ -65,6 +65,7 @@ pub fn router() -> Router<Arc<Api>> {
         .route("/pay/{account}/jwks.json", get(keys))
         .route("/auth", post(grants::request))
         .route("/auth/", post(grants::request))
+        .route("/auth/keys/{key}/jwks.json", get(client_key))
         .route("/auth/token/{id}", post(grants::rotate).delete(grants::revoke))
         .route("/auth/continue/{id}", delete(grants::cancel))
         .route("/incoming-payments", post(incoming::create).get(incoming::list))
@@ -78,15 +79,18 @@ pub(super) struct Origin(String);
 impl Origin {
     /// A caller that lies about it misleads only itself: no answer is cached, and a token is bound to a key.
     pub fn of(api: &Api, headers: &HeaderMap) -> Result<Self, ApiError> {
-        let settings = api.settings.borrow();
-        if let Some(url) = &settings.config.public_url {
-            return Ok(Self(url.trim_end_matches('/').into()));
+        if let Some(origin) = Self::configured(api) {
+            return Ok(origin);
         }
         let host = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
         let host = host.ok_or_else(|| ApiError::invalid("the request names no host"))?;
-        let is_secure =
-            settings.tls.is_some() || headers.get("x-forwarded-proto").is_some_and(|it| it == "https");
+        let is_secure = api.settings.borrow().tls.is_some()
+            || headers.get("x-forwarded-proto").is_some_and(|it| it == "https");
         Ok(Self(format!("{}://{host}", if is_secure { "https" } else { "http" })))
+    }
+
+    fn configured(api: &Api) -> Option<Self> {
+        api.settings.borrow().config.public_url.as_ref().map(|url| Self(url.trim_end_matches('/').into()))
     }
 
     pub fn wallet_address(&self, name: Name, account: &Account) -> WalletAddress {
@@ -163,7 +167,13 @@ impl Call {
     }
 }
 
-/// An account signs nothing as a client, so it has no keys.
+/// The URL holds the key, so it says nothing of who has it.
+async fn client_key(Path(key): Path<String>, _: Call) -> Result<Response, Failure> {
+    let key = Some(Jwk::named(key)).filter(|key| key.ed25519().is_some()).ok_or_else(no_wallet)?;
+    Ok(answer(StatusCode::OK, json!({"keys": [key]})))
+}
+
+/// No account signs under its wallet address, so that has no keys.
 async fn keys(Path(name): Path<String>, call: Call) -> Result<Response, Failure> {
     call.public_account(name.parse().ok()).ok_or_else(no_wallet)?;
     Ok(answer(StatusCode::OK, json!({"keys": []})))

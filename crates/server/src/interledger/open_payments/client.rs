@@ -38,6 +38,8 @@ pub struct Opened {
 pub struct Payer<'a> {
     pub resolver: &'a Resolver,
     pub key: Ed25519KeyPair,
+    /// Where this node serves that key, if it knows its public URL.
+    pub url: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -78,8 +80,9 @@ impl Payer<'_> {
 
     /// With what is still due, if the incoming payment has an amount.
     pub async fn read(&self, url: &Url, auth_server: &str) -> anyhow::Result<(StreamDetails, Option<Total>)> {
-        let token =
-            self.grant(url, auth_server, &["read-all"]).await?.context("it gives this node no grant")?;
+        let token = self.grant(url, auth_server, &["read-all"]).await?.context(
+            "it gives this node no grant. An older server needs the node's api.public_url to be set",
+        )?;
         let found: IncomingPayment = self.call(Method::GET, url.clone(), Some(&token), None).await?;
         let received = found.received_amount.total()?;
         let due = found
@@ -97,7 +100,7 @@ impl Payer<'_> {
         self.call::<IgnoredAny>(Method::POST, url, Some(&token), None).await.map(drop)
     }
 
-    /// The node names itself by its key, so it needs no wallet address that the server could reach.
+    /// The node names itself by its key, so the server need not reach it. Older servers take only a URL.
     async fn grant(&self, from: &Url, auth_server: &str, actions: &[&str]) -> anyhow::Result<Option<String>> {
         #[derive(Deserialize)]
         struct Grant {
@@ -108,12 +111,17 @@ impl Payer<'_> {
             value: String,
         }
         let access = json!([{"type": INCOMING_PAYMENT, "actions": actions}]);
-        let body = json!({"access_token": {"access": access}, "client": {"jwk": Jwk::of(&self.key)}});
-        match self.call(Method::POST, self.url(from, auth_server)?, None, Some(body)).await {
-            Ok(Grant { access_token }) => Ok(access_token.map(|token| token.value)),
-            Err(error) if error.downcast_ref().is_some_and(Refused::is_for_good) => Ok(None),
-            Err(error) => Err(error),
+        for client in
+            [json!({"jwk": Jwk::of(&self.key)})].into_iter().chain(self.url.as_deref().map(Value::from))
+        {
+            let body = json!({"access_token": {"access": access}, "client": client});
+            match self.call(Method::POST, self.url(from, auth_server)?, None, Some(body)).await {
+                Ok(Grant { access_token }) => return Ok(access_token.map(|token| token.value)),
+                Err(error) if error.downcast_ref().is_some_and(Refused::is_for_good) => {}
+                Err(error) => return Err(error),
+            }
         }
+        Ok(None)
     }
 
     /// The receiver's server chooses these, so each is held to the rules for pointers.

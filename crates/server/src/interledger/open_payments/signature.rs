@@ -51,7 +51,11 @@ pub struct Signed {
 
 impl Jwk {
     pub fn of(key: &Ed25519KeyPair) -> Self {
-        let x = BASE64URL_NOPAD.encode(key.public_key().as_ref());
+        Self::named(BASE64URL_NOPAD.encode(key.public_key().as_ref()))
+    }
+
+    /// This node's keys are their own ids.
+    pub fn named(x: String) -> Self {
         Self { kid: x.clone(), alg: "EdDSA".into(), kty: "OKP".into(), crv: "Ed25519".into(), x }
     }
 
