@@ -18,6 +18,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 
+use rustc_hash::FxHashSet;
 use tallow_journal::{Entry, EntryKey, History};
 use tokio::sync::Notify;
 
@@ -31,10 +32,13 @@ use stored::Stored;
 const FLUSH_BYTES: usize = 2 << 20;
 /// With this much waiting behind a flush, `add` waits for it.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
+const MAX_ABSENT: usize = 28_000;
 
 pub struct HistoryIndex {
     reader: HistoryReader,
     flush: Option<JoinHandle<io::Result<()>>>,
+    /// Keys that were looked for in vain. Most are added soon after, and need not be looked for again then.
+    absent: FxHashSet<Name>,
 }
 
 /// Sees every committed entry, from any thread.
@@ -60,6 +64,7 @@ impl HistoryIndex {
         Ok(Self {
             reader: HistoryReader { salt, layers: Arc::new(Mutex::new(layers)), grown: Arc::default() },
             flush: None,
+            absent: FxHashSet::default(),
         })
     }
 
@@ -102,14 +107,24 @@ impl History for HistoryIndex {
 
     fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
         let salt = self.reader.salt;
+        // A busy node's rows are mostly one account's.
+        let mut last: Option<(String, Name, u64)> = None;
         for entry in entries {
-            let (key, owner) = (salt.name_key(&entry.key), salt.name_owner(&entry.owner));
-            let row = Row { previous: self.reader.locate(owner)?, entry }.encode(salt);
-            let replaced = self.reader.locate(key)?;
-            let recent = &mut self.reader.layers().recent;
-            let link = replaced.map(|replaced| (salt.name_replaced_by(recent.end()), replaced));
-            recent.names.extend(link);
-            recent.push(&row, [key, owner]);
+            let key = salt.name_key(&entry.key);
+            let replaced = if self.absent.remove(&key) { None } else { self.reader.locate(key)? };
+            let (owner, previous) = match last {
+                Some((ref same, owner, offset)) if *same == entry.owner => (owner, Some(offset)),
+                _ => {
+                    let owner = salt.name_owner(&entry.owner);
+                    (owner, self.reader.locate(owner)?)
+                }
+            };
+            let (row, recent) = (Row { previous, entry }, &mut self.reader.layers().recent);
+            let offset = recent.end();
+            recent.names.extend(replaced.map(|replaced| (salt.name_replaced_by(offset), replaced)));
+            recent.names.extend([(key, offset), (owner, offset)]);
+            row.encode_into(salt, &mut recent.rows);
+            last = Some((row.entry.owner, owner, offset));
         }
         let gathered = {
             let recent = &mut self.reader.layers().recent;
@@ -127,7 +142,15 @@ impl History for HistoryIndex {
     }
 
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.reader.find(key)?.map(|entry| entry.value))
+        let name = self.reader.salt.name_key(key);
+        let Some(offset) = self.reader.locate(name)? else {
+            if self.absent.len() == MAX_ABSENT {
+                self.absent.clear();
+            }
+            self.absent.insert(name);
+            return Ok(None);
+        };
+        Ok(Some(self.reader.known_row(offset)?.entry.value))
     }
 }
 

@@ -27,12 +27,6 @@ impl Recent {
         Self::new(self.end(), self.indexed)
     }
 
-    pub fn push(&mut self, row: &[u8], names: [Name; 2]) {
-        let offset = self.end();
-        self.names.extend(names.map(|name| (name, offset)));
-        self.rows.extend_from_slice(row);
-    }
-
     pub fn rows_from(&self, offset: u64) -> Option<&[u8]> {
         self.rows.get(offset.checked_sub(self.start)? as usize..)
     }

@@ -47,6 +47,10 @@ impl Row {
         encode_checked(self, salt.0 as u32)
     }
 
+    pub fn encode_into(&self, salt: Salt, bytes: &mut Vec<u8>) {
+        append_checked(self, salt.0 as u32, bytes);
+    }
+
     /// The row that `bytes` begin with.
     pub fn decode(bytes: &[u8], salt: Salt) -> Option<Self> {
         decode_checked(bytes, salt.0 as u32)
@@ -58,12 +62,17 @@ pub const HEADER_BYTES: usize = 8;
 
 pub fn encode_checked(value: &impl Serialize, seed: u32) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
-    bytes.resize(HEADER_BYTES, 0);
-    tallow_wire::encode_into(value, &mut bytes);
-    let (header, body) = bytes.split_at_mut(HEADER_BYTES);
+    append_checked(value, seed, &mut bytes);
+    bytes
+}
+
+fn append_checked(value: &impl Serialize, seed: u32, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.extend([0; HEADER_BYTES]);
+    tallow_wire::encode_into(value, bytes);
+    let (header, body) = bytes[start..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&checksum(body, seed));
-    bytes
 }
 
 pub fn decode_checked<T: DeserializeOwned>(bytes: &[u8], seed: u32) -> Option<T> {

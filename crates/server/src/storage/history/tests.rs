@@ -65,6 +65,17 @@ fn a_later_entry_replaces_one_with_the_same_key() {
 }
 
 #[test]
+fn a_key_that_was_once_missing_is_replaced_like_any_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = HistoryIndex::open(folder.path()).unwrap();
+    let newer = Entry { value: vec![7], ..entry(3) };
+    assert_eq!(index.find(&newer.key).unwrap(), None);
+    index.add(vec![entry(0), entry(3), entry(1), entry(6), newer.clone()], 1).unwrap();
+    assert_eq!(index.find(&newer.key).unwrap(), Some(vec![7]));
+    assert_eq!(listed(&index.reader(), "ana"), [newer, entry(6), entry(0)]);
+}
+
+#[test]
 fn an_entry_that_changes_between_two_pages_is_listed_once() {
     let folder = tempfile::tempdir().unwrap();
     let mut index = filled(folder.path());
