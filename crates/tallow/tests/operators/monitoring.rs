@@ -11,7 +11,7 @@ use serde_json::Value;
 use tallow_server::config::{Config, NodeConfig};
 use tallow_wire::hmac;
 
-use crate::world::{World, eventually};
+use crate::world::{World, eventually, four_free_ports};
 
 const SECRET: &str = "what-only-the-shop-and-the-node-know";
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -247,4 +247,36 @@ fn a_paid_invoice_raises_an_event_and_an_unbacked_credit_a_notice_and_a_metric()
     assert_eq!(stream.first_of("unbacked").1["data"]["amount"], "700.00");
     let metrics = ask_bob(&world, "/metrics", None).body();
     assert!(metrics.contains(r#"tallow_books_unbacked{method="KES@nairobi"} 700.0"#), "{metrics}");
+}
+
+#[test]
+fn the_metrics_say_that_the_feed_has_stopped_naming_an_asset() {
+    let mut world = World::after_the_guide();
+    let init =
+        format!("tallow init-hub york --asset USD:2 --no-mirrors --address 127.0.0.1:{}", four_free_ports());
+    world.run_and_note("york", &init);
+    world.run("bob", "tallow join $YORK_INVITE");
+    let maker = r#"
+        [node.maker]
+        unit = "USD"
+        methods = ["USD@york", "KES@nairobi"]
+        depth = "100"
+        loss_budget = "10"
+        position_limits = { USD = "100", KES = "10000" }
+        [feed]
+        source = "prices.json"
+        every_ms = 100
+    "#;
+    world.edit("bob/tallow.toml", |config| config + maker);
+    let feed = |world: &World, asset| {
+        fs::write(world.path("bob/prices.json"), format!(r#"{{"prices": {{"{asset}": "0.01"}}}}"#)).unwrap();
+    };
+    feed(&world, "KES");
+    restart_bob(&mut world, Signal::TERM);
+    for (asset, live) in [("KES", "1"), ("TZS", "0"), ("KES", "1")] {
+        eventually(&format!("price_live is {live}"), || {
+            feed(&world, asset);
+            ask_bob(&world, "/metrics", None).body().contains(&format!("\ntallow_price_live {live}"))
+        });
+    }
 }
