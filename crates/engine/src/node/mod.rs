@@ -15,7 +15,7 @@ use crate::gate::{Gate, Held};
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
-use self::operator::RemovedPeers;
+use self::operator::{Reloads, RemovedPeers};
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::books::Books;
@@ -66,6 +66,7 @@ pub struct Node {
     filed: Settings,
     unapplied: Option<Settings>,
     baseline: Option<Settings>,
+    reloads: Reloads,
 
     books: Books,
     accounts: Accounts,
@@ -103,6 +104,7 @@ impl Node {
             filed: Settings::default(),
             unapplied,
             baseline: None,
+            reloads: Reloads::default(),
             books: Books::default(),
             accounts: Accounts::default(),
             links: Links::default(),
@@ -270,7 +272,7 @@ impl Engine for Node {
             Request::Business(request) => self.on_business(cx, ticket, request),
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
-            Request::Reload(settings) => self.reload(cx, &settings).map(done),
+            Request::Reload(settings) => return self.begin_reload(cx, ticket, settings),
             Request::Freeze { peer, frozen } => self.freeze(cx, peer, frozen).map(done),
             Request::WriteOff { peer, method, amount } => self.write_off(cx, peer, method, amount).map(done),
             Request::Feed(reading) => self.prices.feed(cx.now, reading).map(done).map_err(Refusal::Invalid),
@@ -370,6 +372,7 @@ impl Machine for Node {
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
         self.release(cx);
+        self.advance_reload(cx);
         self.with_switch(|switch, parts| switch.expire(cx, parts));
         self.links.fire_timers(cx);
         self.note_silences();
@@ -399,6 +402,7 @@ impl Machine for Node {
             self.switch.deadline(),
             self.links.deadline(),
             self.removed.deadline(),
+            self.reloads.deadline(),
             self.payments.deadline(),
             self.funding.deadline(),
             self.prices.deadline(),

@@ -1,6 +1,7 @@
 //! What an operator does to a running node. All of it is journalled, and nothing else changes a limit.
 
 mod file;
+mod reload;
 mod removed;
 mod retired;
 mod rules;
@@ -11,6 +12,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
+pub(crate) use self::reload::Reloads;
 pub(crate) use self::removed::RemovedPeers;
 use crate::books::{Lane, LaneId};
 use crate::node::Node;

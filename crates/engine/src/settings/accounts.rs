@@ -5,7 +5,6 @@ use std::fmt;
 use std::ops::{Index, RangeBounds};
 use std::sync::{Arc, LazyLock};
 
-use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tallow_money::{Method, Name};
 
@@ -55,23 +54,6 @@ impl OpenAccounts {
     /// The accounts as they are now, however long the reading takes.
     pub fn snapshot(&self) -> impl Iterator<Item = (Name, Arc<Account>)> + use<> {
         snapshot(&self.by_name)
-    }
-
-    /// The names that are gone, and the accounts that are new or differ. It takes one pass over both.
-    pub(super) fn differences_from(
-        &self,
-        old: &Self,
-    ) -> (impl Iterator<Item = Name> + use<>, impl Iterator<Item = (Name, Account)> + use<>) {
-        let (mut gone, mut changed) = (Vec::new(), Vec::new());
-        for difference in old.by_name.diff(&self.by_name) {
-            match difference {
-                DiffItem::Remove(name, _) => gone.push(*name),
-                DiffItem::Add(name, new) | DiffItem::Update { new: (name, new), .. } => {
-                    changed.push((*name, Account::clone(new)));
-                }
-            }
-        }
-        (gone.into_iter(), changed.into_iter())
     }
 
     pub fn home_methods(&self) -> impl Iterator<Item = Method> {

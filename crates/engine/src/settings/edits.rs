@@ -11,15 +11,25 @@ use crate::prices::MakerSettings;
 impl Settings {
     /// The changes that turn `old` into `self`, in an order in which each is valid.
     pub(crate) fn changes_since(&self, old: &Self) -> Vec<Change> {
+        self.compare_with(old).flatten().collect()
+    }
+
+    /// The same, to be read at leisure. It gives a `None` for each account that it passes over.
+    pub(crate) fn compare_with(&self, old: &Self) -> impl Iterator<Item = Option<Change>> + use<> {
         let (hubs_gone, hubs) = differences(&old.hubs, &self.hubs);
         let (peers_gone, peers) = differences(&old.peers, &self.peers);
-        let (accounts_gone, accounts) = self.accounts.differences_from(&old.accounts);
+        let (new_accounts, old_accounts) = (self.accounts.clone(), old.accounts.clone());
+        let accounts_gone = (old.accounts.snapshot())
+            .map(move |(name, _)| (!new_accounts.contains_key(&name)).then_some(Change::Account(name, None)));
+        let accounts = self.accounts.snapshot().map(move |(name, account)| {
+            let differs = old_accounts.get(&name) != Some(&account);
+            differs.then(|| Change::Account(name, Some(Account::clone(&account))))
+        });
         let (capital_gone, capital) = differences(&old.capital, &self.capital);
         let (routes_gone, routes) = differences(&old.routes, &self.routes);
 
-        let mut changes: Vec<_> = routes_gone.map(|prefix| Change::Route(prefix, None)).collect();
-        changes.extend(accounts_gone.map(|name| Change::Account(name, None)));
-        changes.extend(peers_gone.map(|name| Change::Peer(name, None)));
+        let first: Vec<_> = routes_gone.map(|prefix| Change::Route(prefix, None)).collect();
+        let mut changes: Vec<_> = peers_gone.map(|name| Change::Peer(name, None)).collect();
         changes.extend((self.fee_ppm != old.fee_ppm).then_some(Change::Fee(self.fee_ppm)));
         changes.extend(
             (self.quote_band_ppm != old.quote_band_ppm).then_some(Change::QuoteBand(self.quote_band_ppm)),
@@ -35,7 +45,7 @@ impl Settings {
             changes.extend(lanes_gone.map(|method| Change::Lane(name, method, None)));
             changes.extend(lanes.map(|(method, limits)| Change::Lane(name, method, Some(limits))));
         }
-        changes.extend(accounts.map(|(name, account)| Change::Account(name, Some(account))));
+        let middle = std::mem::take(&mut changes);
         changes.extend(routes.map(|(prefix, gateway)| Change::Route(prefix, Some(gateway))));
         changes.extend((self.maker != old.maker).then(|| Change::Maker(self.maker.clone())));
         changes.extend((self.subscribe != old.subscribe).then(|| Change::Subscribe(self.subscribe.clone())));
@@ -45,7 +55,8 @@ impl Settings {
         changes.extend(capital.map(|(method, capital)| Change::Capital(method, Some(capital))));
         changes.extend(capital_gone.map(|method| Change::Capital(method, None)));
         changes.extend(hubs_gone.map(|name| Change::Hub(name, None)));
-        changes
+        let [first, middle, last] = [first, middle, changes].map(|changes| changes.into_iter().map(Some));
+        first.chain(accounts_gone).chain(middle).chain(accounts).chain(last)
     }
 
     /// A change replaces a whole entry. This makes one that came from the file replace only the fields that differ

@@ -14,6 +14,7 @@ mod packets;
 mod payments;
 mod promised;
 mod quotes;
+mod reloads;
 mod removed_peers;
 mod reserves;
 mod restarts;

@@ -42,25 +42,35 @@ impl Node {
         halted?.map(Malformed).map_or(Ok(()), Err)
     }
 
-    /// Applies all that was edited in the file, or none of it.
+    /// Applies all that was edited in the file, or none of it, in one step. That is for a start, when nothing waits.
     pub(in crate::node) fn reload(&mut self, cx: &mut Context<'_>, file: &Settings) -> Result<(), Refusal> {
-        let edits = file.changes_since(&self.filed);
-        if edits.is_empty() {
-            return Ok(());
-        }
-        let changes: Vec<_> =
-            edits.iter().map(|edit| self.settings.narrow_edit(&self.filed, edit.clone())).collect();
+        self.make_edits(cx, file.changes_since(&self.filed))
+    }
+
+    /// All of them, or none.
+    pub(super) fn make_edits(&mut self, cx: &mut Context<'_>, edits: Vec<Change>) -> Result<(), Refusal> {
         let mut trial = self.settings.clone();
-        for change in &changes {
-            self.check_not_closed(cx, &trial, change)?;
-            self.check_change(cx, &trial, change)?;
-            trial.apply(change.clone());
-        }
+        let changes: Vec<_> =
+            edits.iter().map(|edit| self.try_edit(cx, &mut trial, edit)).collect::<Result<_, _>>()?;
         for (edit, change) in edits.into_iter().zip(changes) {
             self.file(cx, edit);
             self.make(cx, change);
         }
         Ok(())
+    }
+
+    /// Returns the change that the edit comes to.
+    pub(super) fn try_edit(
+        &self,
+        cx: &mut Context<'_>,
+        trial: &mut Settings,
+        edit: &Change,
+    ) -> Result<Change, Refusal> {
+        let change = self.settings.narrow_edit(&self.filed, edit.clone());
+        self.check_not_closed(cx, trial, &change)?;
+        self.check_change(cx, trial, &change)?;
+        trial.apply(change.clone());
+        Ok(change)
     }
 
     /// A file that is fresh, or comes from a backup, does not descend from the version that the journal last read.
