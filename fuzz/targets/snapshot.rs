@@ -12,7 +12,7 @@ fuzz_target!(|input: ([Number; 3], [[Number; 3]; 2], Vec<Damage>, Number)| {
     let ladder = |euros, [mid, bid, ask]: [Number; 3]| Ladder {
         method: method(euros),
         mid: Price::from_steps(mid.amount().0.into()),
-        depth: Sides { bid: bid.amount(), ask: ask.amount() },
+        room: Sides { bid: bid.amount(), ask: ask.amount() },
     };
     let board = Board {
         unit: method(false).asset(),

@@ -33,6 +33,8 @@ pub(super) struct Shipment<'a> {
     pub value: Total,
     /// Less than `value` will do.
     pub divisible: bool,
+    /// The whole payment, if none of it has left yet. It begins only if the makers have room for it all.
+    pub unbegun: Option<Total>,
     pub packet: Amount,
     /// Lanes of this node for which other payments have waited longer. They count as full.
     pub taken_lanes: &'a [LaneId],
@@ -70,6 +72,8 @@ enum Unfit {
     Unpriced(NodeId),
     /// It might fit if it were cut into this many bundles, which is at least two.
     Size(u64, Stuck),
+    /// The makers would run out before the payment's end.
+    NoRoom,
     Other(Stuck),
 }
 
@@ -160,6 +164,10 @@ impl Surveyor<'_, '_> {
                 }
                 // If it was cut to dust, then what made it too large is the real reason.
                 Err(Unfit::Size(_, stuck) | Unfit::Other(stuck)) => return Err(too_large.unwrap_or(stuck)),
+                Err(Unfit::NoRoom) => {
+                    let message = "the makers have too little room under their limits for the whole payment";
+                    return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
+                }
                 Err(Unfit::Unpriced(maker)) => {
                     self.fetch_prices(path, &shipment.want);
                     return Err(Stuck::Unpriced(maker, path.clone()));
@@ -264,6 +272,14 @@ impl Surveyor<'_, '_> {
                     self.prices.shop_around(now, maker).map_err(unfit)?;
                 }
                 amount = self.prices.quote(now, maker, from, to, taken).map_err(unfit)?;
+                if let Some(total) =
+                    shipment.unbegun.filter(|total| *total > value.total() && taken > Amount::ZERO)
+                {
+                    let total = total.scale(taken.total(), value.total(), Round::Down).unwrap_or(Total::MAX);
+                    if !self.prices.has_room(now, from, to, total) {
+                        return Err(Unfit::NoRoom);
+                    }
+                }
                 if shipment.minimum.is_none() {
                     let via: Vec<_> = path.steps[..index].iter().map(|step| step.node).collect();
                     let needs_backing = shipment.sets_minimum;

@@ -108,6 +108,7 @@ impl Payments {
             account: None,
             value: amount,
             divisible,
+            unbegun: Some(amount),
             packet: Amount::MAX,
             taken_lanes: &[],
             minimum: None,

@@ -341,6 +341,9 @@ impl Sending {
             account: Some(order.account),
             value,
             divisible: order.mode != Mode::Whole,
+            // The amount of an exact payment is only the most that it may cost.
+            unbegun: Some(order.amount)
+                .filter(|amount| self.progress.unsent() == *amount && order.exact().is_none()),
             packet: self.packet,
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
             sets_minimum: payment.minimum.is_none(),

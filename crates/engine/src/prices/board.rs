@@ -4,7 +4,7 @@
 //! in value at the mid price, and all share one shape, so a method takes only three numbers to publish.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Method, Name, Ppm};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
 use super::Price;
@@ -37,7 +37,8 @@ pub struct Ladder {
     pub method: Method,
     /// None while the maker has no price that it believes.
     pub mid: Option<Price>,
-    pub depth: Sides,
+    /// All that the maker's position limits and money allow, over any number of repricings.
+    pub room: Sides,
 }
 
 /// A value in the maker's unit for each side of a ladder.
@@ -105,6 +106,11 @@ impl Shape {
         u128::from(self.spread.0) + u128::from(self.step.0) * u128::from(rung)
     }
 
+    /// The value that all rungs hold.
+    fn depth(&self) -> Amount {
+        Amount(self.rung.0.saturating_mul(RUNGS.into()))
+    }
+
     /// The two sides together never take a whole swap.
     pub(super) fn is_sound(&self) -> bool {
         2 * self.offset(RUNGS - 1) < MILLION
@@ -152,6 +158,20 @@ impl Board {
         self.ladders.binary_search_by(|ladder| ladder.method.cmp(&method)).or(Err(Refusal::UnknownPair))
     }
 
+    /// What a ladder offers until the next repricing.
+    pub fn depth(&self, ladder: &Ladder) -> Sides {
+        Sides { bid: ladder.room.bid.min(self.shape.depth()), ask: ladder.room.ask.min(self.shape.depth()) }
+    }
+
+    /// The most of `from` that the maker would convert, however slowly it came.
+    pub(super) fn room(&self, from: Method, to: Method) -> Option<Total> {
+        let (bid, ask) = (&self.ladders[self.find(from).ok()?], &self.ladders[self.find(to).ok()?]);
+        let value = bid.room.bid.min(ask.room.ask);
+        // A room that is too large to state has no bound.
+        let room = (value < Amount::MAX).then_some(u128::from(value.0) * Price::STEPS / bid.mid?.steps());
+        Some(room.map_or(Total::MAX, |room| Total(room).min(Total::MAX)))
+    }
+
     /// What `amount` buys at the top of the ladders.
     pub fn quote(&self, from: Method, to: Method, amount: Amount) -> Result<Amount, Refusal> {
         let swap = self.swap(from, to, amount, &[])?;
@@ -160,8 +180,7 @@ impl Board {
 
     /// For a swap that does not fit. A ladder that has been drawn down fills again, but never beyond its last rung.
     pub(super) fn why_not(&self, swap: &Swap) -> Refusal {
-        let is_over = u128::from(swap.value.0) > u128::from(self.shape.rung.0) * u128::from(RUNGS);
-        if is_over { Refusal::OverDepth } else { Refusal::NoDepth }
+        if swap.value > self.shape.depth() { Refusal::OverDepth } else { Refusal::NoDepth }
     }
 
     /// `used` is the depth already taken from each ladder. Every rounding favours the maker.
@@ -185,7 +204,8 @@ impl Board {
         if given == Amount::ZERO && amount != Amount::ZERO {
             return Err(Refusal::Nothing);
         }
-        let room = bid.depth.bid.saturating_sub(bid_used).min(ask.depth.ask.saturating_sub(ask_used));
+        let room =
+            self.depth(bid).bid.saturating_sub(bid_used).min(self.depth(ask).ask.saturating_sub(ask_used));
         Ok(Swap { given, value, fits: value <= room, bid_ladder, ask_ladder })
     }
 }

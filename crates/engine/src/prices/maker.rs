@@ -201,12 +201,13 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk, port: &impl Port) -
     let ladder = |&method: &Method| {
         let mid = mids.prices.get(&method.asset()).copied();
         let room = risk.room(settings, method.asset());
-        let depth = mid.filter(|_| !risk.is_over_budget(settings) && !risk.positions.is_paused).map(|mid| {
-            let offer = |quantity: Total| worth(quantity, mid).saturating_amount().min(settings.depth);
-            let payable = port.own_funds(method).saturating_sub(risk.promised(method));
-            Sides { bid: offer(room.inward), ask: offer(room.outward.min(payable)) }
-        });
-        Ladder { method, mid, depth: depth.unwrap_or_default() }
+        let offered =
+            mid.filter(|_| !risk.is_over_budget(settings) && !risk.positions.is_paused).map(|mid| {
+                let offer = |quantity: Total| worth(quantity, mid).saturating_amount();
+                let payable = port.own_funds(method).saturating_sub(risk.promised(method));
+                Sides { bid: offer(room.inward), ask: offer(room.outward.min(payable)) }
+            });
+        Ladder { method, mid, room: offered.unwrap_or_default() }
     };
     let listed: BTreeSet<_> = settings.methods.iter().map(Method::asset).chain([settings.unit]).collect();
     let others = mids.prices.iter().filter(|(asset, _)| !listed.contains(asset));

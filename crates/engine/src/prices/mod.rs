@@ -27,7 +27,7 @@ mod view;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallow_money::{Amount, Method, Ppm};
+use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, WallTime, earliest};
 
 pub use board::{Board, Ladder, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
@@ -202,6 +202,15 @@ impl Prices {
         let recent = cache.wanted().filter(move |(_, held)| now.time < held.until + RANKS_FOR);
         let boards = own.into_iter().chain(recent).map(|(maker, held)| (maker, &held.snapshot.board));
         (cache.version + self.exchange.counters.published, boards)
+    }
+
+    /// Whether the makers in [`Prices::recent_boards`] could convert all of `total` between them, however slowly it came.
+    pub fn has_room(&self, now: Now, from: Method, to: Method, total: Total) -> bool {
+        let mut left = total;
+        self.recent_boards(now).1.filter_map(|(_, board)| board.room(from, to)).any(|room| {
+            left = left.saturating_sub(room);
+            left == Total::ZERO
+        })
     }
 
     /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about

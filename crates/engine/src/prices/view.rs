@@ -105,8 +105,8 @@ impl SnapshotView {
             LadderView {
                 method: ladder.method,
                 mid: ladder.mid,
-                bids: side(used.bid, ladder.depth.bid, |mid, kept| mid * kept / MILLION),
-                asks: side(used.ask, ladder.depth.ask, |mid, kept| (mid * MILLION).div_ceil(kept)),
+                bids: side(used.bid, board.depth(ladder).bid, |mid, kept| mid * kept / MILLION),
+                asks: side(used.ask, board.depth(ladder).ask, |mid, kept| (mid * MILLION).div_ceil(kept)),
             }
         });
         Self {

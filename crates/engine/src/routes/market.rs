@@ -169,9 +169,8 @@ fn read(
     let mut sides = vec![[Side::default(); 2]; announced.vertices.len()];
     for ladder in &board.ladders {
         let Some((port, mid)) = graph.port_of(node, ladder.method).zip(ladder.mid) else { continue };
-        let mid = float(mid) * scale;
-        for (side, rate, depth) in [(BID, kept * mid, ladder.depth.bid), (ASK, kept / mid, ladder.depth.ask)]
-        {
+        let (mid, depth) = (float(mid) * scale, board.depth(ladder));
+        for (side, rate, depth) in [(BID, kept * mid, depth.bid), (ASK, kept / mid, depth.ask)] {
             sides[(port - announced.vertices.start) as usize][side].depth = depth.0 as f32 * scale;
             let group = (graph.method_index(port), side);
             entries.push(Entry { group, rate, mid, port, is_reliable: is_reliable && depth.0 > 0 });

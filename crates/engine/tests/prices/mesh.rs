@@ -305,7 +305,7 @@ impl Mesh {
         let sequence = first_number(wall).saturating_add(nth);
         let expires = wall + Duration::from_secs(3);
         let depth = Sides { bid: Amount::MAX, ask: Amount::MAX };
-        let ladder = |(method, mid): (Method, &str)| Ladder { method, mid: mid.parse().ok(), depth };
+        let ladder = |(method, mid): (Method, &str)| Ladder { method, mid: mid.parse().ok(), room: depth };
         Snapshot {
             head: Head { maker: key(maker).public(), sequence, issued: wall, read_at: wall, expires },
             board: Board {

@@ -261,7 +261,7 @@ proptest! {
         snapshot.board.shape = Shape { spread: Ppm(spread), step: Ppm(step), rung: Amount(rung) };
         for (ladder, mid) in snapshot.board.ladders.iter_mut().zip([from, to]) {
             ladder.mid = Price::from_steps(mid.into());
-            ladder.depth = Sides { bid: Amount(depth), ask: Amount(depth) };
+            ladder.room = Sides { bid: Amount(depth), ask: Amount(depth) };
         }
         prop_assert_eq!(mesh.push(MAKER, READER, &snapshot.seal(&key(MAKER))), Ok(()));
         prop_assert_eq!(mesh.view(READER).snapshots.len(), 1);

@@ -87,7 +87,7 @@ fn board(plan: &Plan, node: usize) -> Option<(NodeId, Board)> {
     let mut ladders = Vec::from_iter(plan.traded(node).into_iter().map(|method| Ladder {
         method: plan.methods[method].name,
         mid: Price::from_steps((plan.methods[method].usd * Price::STEPS as f64) as u128),
-        depth: Sides { bid: terms.depth, ask: terms.depth },
+        room: Sides { bid: terms.depth, ask: terms.depth },
     }));
     ladders.sort_by_key(|ladder| ladder.method);
     let shape = Shape { spread: terms.spread_ppm, step: terms.step_ppm, rung: Amount(terms.depth.0 / 4) };

@@ -64,6 +64,29 @@ fn a_steep_ladder_gets_small_payments_and_a_deep_one_large_ones() {
 }
 
 #[test]
+fn a_payment_in_pieces_begins_only_if_the_makers_have_room_for_all_of_it() {
+    for mode in [Mode::Auto, Mode::Streamed] {
+        let mut rig = two_makers(|_, terms| {
+            terms.depth = units(400);
+            terms.position_limits.insert(Rig::method().asset(), Total::whole(600));
+        })
+        .start(4);
+        let sent = [1_300, 1_100, 200, 50].map(|dollars| {
+            feed(&mut rig, ["1.25"; 2]);
+            let order = Order { mode, timeout_s: 5, ..in_euros(&mut rig, 3, units(dollars)) };
+            let ticket = rig.begin(0, order);
+            while rig.reply(ticket).is_none() {
+                feed(&mut rig, ["1.25"; 2]);
+            }
+            let payment = rig.payment(ticket);
+            assert!(payment.state == PaymentState::Complete || code(&payment) == "T04", "{payment:?}");
+            payment.sent
+        });
+        assert_eq!(sent, [0, 1_100, 0, 50].map(Total::whole), "{mode:?}");
+    }
+}
+
+#[test]
 fn a_large_payment_takes_the_dearer_route_that_has_room_for_it() {
     let mut layout = Rig::diamond();
     layout.settings[2].fee_ppm = Ppm(2_000);
