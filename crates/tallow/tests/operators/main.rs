@@ -18,7 +18,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
-use world::{World, eventually, four_free_ports};
+use world::{World, eventually, four_free_ports, maker_with_a_feed};
 
 #[test]
 fn two_operators_who_follow_the_guide_pay_each_other_in_six_commands() {
@@ -166,19 +166,7 @@ fn a_swap_goes_through_a_peer_that_has_become_a_maker() {
         world.run("york", &format!("tallow ledger deposit ${}_INVITE 500 USD", operator.to_uppercase()));
         world.run(operator, &format!("tallow peer limits {peer} USD@york --hold 100"));
     }
-    let maker = r#"
-        [node.maker]
-        unit = "USD"
-        methods = ["USD@york", "KES@nairobi"]
-        depth = "100"
-        loss_budget = "10"
-        position_limits = { USD = "100", KES = "10000" }
-        valid_ms = 60000
-        [feed]
-        source = "prices.json"
-        every_ms = 100
-    "#;
-    world.edit("bob/tallow.toml", |config| config + maker);
+    world.edit("bob/tallow.toml", |config| config + &maker_with_a_feed(60_000));
     fs::write(world.path("bob/prices.json"), r#"{"prices": {"KES": "0.01"}}"#).unwrap();
     world.stop_node("bob", Signal::TERM);
     world.start("bob", "tallow node");

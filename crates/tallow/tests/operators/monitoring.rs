@@ -11,7 +11,7 @@ use serde_json::Value;
 use tallow_server::config::{Config, NodeConfig};
 use tallow_wire::hmac;
 
-use crate::world::{World, eventually, four_free_ports};
+use crate::world::{World, eventually, four_free_ports, maker_with_a_feed};
 
 const SECRET: &str = "what-only-the-shop-and-the-node-know";
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -256,18 +256,7 @@ fn the_metrics_say_that_the_feed_has_stopped_naming_an_asset() {
         format!("tallow init-hub york --asset USD:2 --no-mirrors --address 127.0.0.1:{}", four_free_ports());
     world.run_and_note("york", &init);
     world.run("bob", "tallow join $YORK_INVITE");
-    let maker = r#"
-        [node.maker]
-        unit = "USD"
-        methods = ["USD@york", "KES@nairobi"]
-        depth = "100"
-        loss_budget = "10"
-        position_limits = { USD = "100", KES = "10000" }
-        [feed]
-        source = "prices.json"
-        every_ms = 100
-    "#;
-    world.edit("bob/tallow.toml", |config| config + maker);
+    world.edit("bob/tallow.toml", |config| config + &maker_with_a_feed(3_000));
     let feed = |world: &World, asset| {
         fs::write(world.path("bob/prices.json"), format!(r#"{{"prices": {{"{asset}": "0.01"}}}}"#)).unwrap();
     };

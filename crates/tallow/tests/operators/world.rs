@@ -198,3 +198,21 @@ pub fn four_free_ports() -> u16 {
         }
     }
 }
+
+/// For the end of a config. The maker trades dollars at `york` for shillings, by `prices.json`.
+pub fn maker_with_a_feed(valid_ms: u32) -> String {
+    format!(
+        r#"
+        [node.maker]
+        unit = "USD"
+        methods = ["USD@york", "KES@nairobi"]
+        depth = "100"
+        loss_budget = "10"
+        position_limits = {{ USD = "100", KES = "10000" }}
+        valid_ms = {valid_ms}
+        [feed]
+        source = "prices.json"
+        every_ms = 100
+    "#
+    )
+}
