@@ -39,7 +39,7 @@ pub use history::{
 };
 pub use node::{Engine, Node};
 pub use payee::Payee;
-pub use payments::{Invitations, StreamDetails};
+pub use payments::{Invitations, PreparedOrder, Preparer, StreamDetails};
 pub use request::{
     Doubt, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Quote, QuoteTerms,
     QuotedHop, Refusal, Reply, Request, Ticket,

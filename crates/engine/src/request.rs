@@ -19,6 +19,7 @@ use crate::history::{Credit, Payment, Receipt};
 use crate::order::DEFAULT_SLIPPAGE;
 pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
+use crate::payments::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
 use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings};
 use crate::view::{AccountView, PayoutView, PeerView, Status};
@@ -63,6 +64,11 @@ pub enum Request {
     /// Answers [`Reply::Payment`] when the payment ends, or after `wait` with the payment still pending.
     Pay {
         order: Order,
+        wait: Duration,
+    },
+    /// The same, with some of its work done by a [`Preparer`].
+    PayPrepared {
+        order: Box<PreparedOrder>,
         wait: Duration,
     },
     /// The same for a [`Payee::Outside`]. A repeat needs no details, and can be a [`Request::Pay`].
@@ -260,6 +266,8 @@ pub enum Output {
     Account(Name, Option<Arc<Account>>),
     /// All of the operator's named tokens, at start and when one changes.
     Tokens(Tokens),
+    /// At start.
+    Preparer(Preparer),
     Event(Event),
 }
 

@@ -239,10 +239,15 @@ impl Engine for Node {
                 })
                 .map(later),
             Request::Pay { order, wait } => self
-                .with_payments(|payments, host| payments.pay(cx, host, ticket, order, None, wait))
+                .with_payments(|payments, host| payments.pay(cx, host, ticket, order.into(), None, wait))
+                .map(later),
+            Request::PayPrepared { order, wait } => self
+                .with_payments(|payments, host| payments.pay(cx, host, ticket, *order, None, wait))
                 .map(later),
             Request::PayOutside { order, details, wait } => self
-                .with_payments(|payments, host| payments.pay(cx, host, ticket, order, Some(*details), wait))
+                .with_payments(|payments, host| {
+                    payments.pay(cx, host, ticket, order.into(), Some(*details), wait)
+                })
                 .map(later),
             Request::Send { account, prepare } => {
                 self.on_client_prepare(cx, ticket, account, &prepare).map(later)
@@ -339,6 +344,7 @@ impl Machine for Node {
         self.funding.start(cx, self.key);
         self.accounts.start(&self.settings.accounts);
         self.gate.pass(Output::Tokens(self.tokens.clone()));
+        self.gate.pass(Output::Preparer(self.payments.preparer()));
         self.connect_all(cx);
         if let Some(file) = self.unapplied.take() {
             self.baseline.take().into_iter().for_each(|baseline| self.rebase_file(cx, &file, baseline));

@@ -1,18 +1,15 @@
 //! What a sender and a receiver say to each other inside STREAM, where no hop can read or change it.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-use std::fmt::Write;
 
 use data_encoding::BASE64URL_NOPAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siphasher::sip128::SipHasher24;
 use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
-use tallow_journal::EntryKey;
 use tallow_money::{Amount, Total};
-use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac};
+use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac, sha256};
 
+use super::prepared::{Preparer, Receiver};
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, Unpayable};
 use crate::order::Order;
@@ -21,8 +18,7 @@ use crate::order::Order;
 const TALLOW_FRAME: u8 = 0x70;
 const STRIPE_FRAME: u8 = 0x71;
 const PARTICULARS_FRAME: u8 = 0x72;
-const USUAL_DESTINATION: usize = 160;
-const MAX_SECRETS: usize = 8_192;
+pub(super) const MAX_SECRETS: usize = 8_192;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,14 +89,19 @@ pub(super) struct Envelope {
     keys: Keys,
 }
 
+#[derive(Debug)]
+pub(super) struct SealedPart {
+    pub data: Vec<u8>,
+    pub condition: [u8; 32],
+}
+
 /// This node's exchange key, and the secrets that it has agreed on lately.
 #[derive(Debug)]
 pub(super) struct Secrets {
     key: SecretKey,
-    own: ExchangeKey,
-    blind: SipHasher24,
+    home: NodeId,
     agreed: HashMap<ExchangeKey, [u8; 32]>,
-    receivers: HashMap<NodeId, ExchangeKey>,
+    pub preparer: Preparer,
 }
 
 pub(super) fn sender_of(destination: &str) -> Option<ExchangeKey> {
@@ -122,39 +123,26 @@ impl Secrets {
     pub fn new(key: &SecretKey) -> Self {
         Self {
             key: key.clone(),
-            own: key.exchange_key(),
-            blind: SipHasher24::new_with_key(
-                key.derive("payment ids").first_chunk().expect("32 bytes hold 16"),
-            ),
+            home: key.public().node_id(),
             agreed: HashMap::new(),
-            receivers: HashMap::from([(key.public().node_id(), key.exchange_key())]),
+            preparer: Preparer::new(key),
         }
     }
 
-    /// It tells the receiver whose key to agree with, and gives the payment a name that hides its key.
-    pub fn destination(&self, to: &Address, key: &EntryKey) -> String {
-        let mut token = [0; 48];
-        token[..32].copy_from_slice(&self.own.0);
-        token[32..].copy_from_slice(&self.blind.hash(key).as_bytes());
-        let mut destination = String::with_capacity(USUAL_DESTINATION);
-        write!(destination, "{to}.{PAYMENT_MARK}").expect("a string takes any text");
-        BASE64URL_NOPAD.encode_append(&token, &mut destination);
-        destination
-    }
-
-    /// A node's exchange key never changes, so `announced` is asked only once.
+    /// `announced` is asked only for a node that has not been paid lately.
     pub fn receiver(
         &mut self,
         node: NodeId,
         announced: impl FnOnce() -> Option<ExchangeKey>,
     ) -> Option<ExchangeKey> {
-        if self.receivers.len() > MAX_SECRETS {
-            self.receivers.retain(|_, key| *key == self.own);
+        if let Some(known) = self.preparer.receiver(node) {
+            return Some(known.key);
         }
-        match self.receivers.entry(node) {
-            Entry::Occupied(known) => Some(*known.get()),
-            Entry::Vacant(place) => Some(*place.insert(announced()?)),
+        let key = if node == self.home { self.preparer.own_key() } else { announced()? };
+        if let Some(secret) = self.agree(&key) {
+            self.preparer.learn(node, Receiver { key, secret });
         }
+        Some(key)
     }
 
     pub fn knows(&self, other: &ExchangeKey) -> bool {
@@ -162,19 +150,31 @@ impl Secrets {
     }
 
     pub fn envelope(&mut self, other: &ExchangeKey, destination: &str) -> Option<Envelope> {
-        if !self.knows(other) {
+        Some(Envelope::for_payment(&self.agree(other)?, destination))
+    }
+
+    fn agree(&mut self, other: &ExchangeKey) -> Option<[u8; 32]> {
+        self.agreed.get(other).copied().or_else(|| {
             if self.agreed.len() >= MAX_SECRETS {
                 self.agreed.clear();
             }
-            self.agreed.insert(*other, self.key.agree(other)?);
-        }
-        Some(Envelope::new(hmac(&self.agreed[other], destination.as_bytes())))
+            self.key.agree(other).inspect(|secret| _ = self.agreed.insert(*other, *secret))
+        })
     }
 }
 
 impl Envelope {
     pub fn new(secret: [u8; 32]) -> Self {
         Self { secret, keys: Keys::new(&secret) }
+    }
+
+    /// `agreed` is what its sender and its receiver share.
+    pub fn for_payment(agreed: &[u8; 32], destination: &str) -> Self {
+        Self::new(hmac(agreed, destination.as_bytes()))
+    }
+
+    pub fn with_condition(&self, data: Vec<u8>) -> SealedPart {
+        SealedPart { condition: sha256(&self.preimage(&data)), data }
     }
 
     /// The same sequence is only ever sealed with the same contents, so it can serve as the IV.

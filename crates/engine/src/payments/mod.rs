@@ -22,6 +22,7 @@ mod orders;
 mod outcome;
 mod outside;
 mod plan;
+mod prepared;
 mod probe;
 mod progress;
 mod quotes;
@@ -45,6 +46,8 @@ use self::line::Line;
 use self::lowest_fees::LowestFees;
 use self::outside::Connections;
 pub use self::outside::{Invitations, StreamDetails};
+use self::prepared::Sealing;
+pub use self::prepared::{PreparedOrder, Preparer};
 pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
 use self::seals::Seals;
@@ -82,6 +85,8 @@ pub(crate) struct Payments {
     enquiries: Vec<Enquiry>,
     pub fees: LowestFees,
     secrets: Secrets,
+    /// What came prepared with the order that is being taken on. A payment that must wait does not keep it.
+    sealing: Option<(EntryKey, Sealing)>,
     pending_by_account: HashMap<Name, usize>,
     corridors: HashMap<CorridorId, Corridor>,
     swept_at: Time,
@@ -111,6 +116,7 @@ impl Payments {
             unpriced: BTreeMap::new(),
             enquiries: Vec::new(),
             secrets: Secrets::new(key),
+            sealing: None,
             corridors: HashMap::new(),
             swept_at: Time(0),
             lines: BTreeMap::new(),
@@ -120,6 +126,10 @@ impl Payments {
             invitations: Invitations::new(key),
             connections: Connections::default(),
         }
+    }
+
+    pub fn preparer(&self) -> Preparer {
+        self.secrets.preparer.clone()
     }
 
     pub fn pending(&self) -> usize {

@@ -10,7 +10,7 @@ use tallow_wire::WallTime;
 
 use super::Payments;
 use super::sending::Sending;
-use super::{Progress, StreamDetails};
+use super::{PreparedOrder, Progress, StreamDetails};
 use crate::history::{Activity, Failure, Payment, PaymentState};
 use crate::payments::host::Host;
 use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket};
@@ -30,12 +30,12 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        order: Order,
+        PreparedOrder { order, key, sealing }: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
         order.check()?;
-        let (key, until) = (order.entry_key(), cx.now.time + wait);
+        let until = cx.now.time + wait;
         if let Some(sending) = self.sending.get_mut(&key) {
             order.check_repeats(&sending.progress.payment.order)?;
             let waits = sending.waiters.len() < MAX_WAITERS && !sending.progress.is_abandoned();
@@ -57,7 +57,9 @@ impl Payments {
         self.join_connection(cx, &mut sending.progress)?;
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
+        self.sealing = sealing.map(|sealing| (key, sealing));
         self.advance(cx, host, key, sending);
+        self.sealing = None;
         Ok(())
     }
 

@@ -74,7 +74,7 @@ impl Payments {
         };
         let key = u128::from(id.0).to_le_bytes();
         let receiver = self.secrets.receiver(node, || Some(host.parts.routes.node(node)?.exchange_key))?;
-        let destination = &self.secrets.destination(&to, &key);
+        let destination = &self.secrets.preparer.destination(&to, &key);
         let envelope = self.secrets.envelope(&receiver, destination)?;
         let data = &envelope.seal_part(0, Amount::ZERO, None);
         let hops =

@@ -6,7 +6,7 @@ use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use super::corridor::CorridorId;
-use super::envelope::{Envelope, Particulars, StripeTerms, Terms};
+use super::envelope::{Envelope, Particulars, SealedPart, StripeTerms, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
 use crate::frame::{Hop, MAX_PARTS};
@@ -155,14 +155,17 @@ impl Progress {
     }
 
     /// Each part's amount and data. The same attempt always gives the same bytes.
+    ///
+    /// `ahead` are some of its parts from the second on, if they are sealed already.
     pub(super) fn seal(
         &self,
         home: NodeId,
         envelope: &Envelope,
         attempt: &Attempt,
-    ) -> Vec<(Amount, Vec<u8>)> {
+        ahead: Vec<SealedPart>,
+    ) -> Vec<(Amount, SealedPart)> {
         if let Some(outside) = &self.outside {
-            return vec![(attempt.value, outside.seal(self, envelope, attempt))];
+            return vec![(attempt.value, envelope.with_condition(outside.seal(self, envelope, attempt)))];
         }
         let order = &self.payment.order;
         let terms = Terms {
@@ -180,7 +183,7 @@ impl Progress {
             memo: order.memo.clone(),
             particulars: Particulars::of(home, order),
         };
-        let parts = u64::from(attempt.parts);
+        let (parts, mut ahead) = (u64::from(attempt.parts), ahead.into_iter());
         let seal = |index| {
             let amount = Amount(attempt.value.0 / parts + u64::from(index < attempt.value.0 % parts));
             let least = if order.mode == Mode::Streamed {
@@ -188,9 +191,11 @@ impl Progress {
             } else {
                 Amount::ZERO
             };
+            let (sequence, terms) = (attempt.first_sequence() + index, (index == 0).then_some(&terms));
+            let sealed = if index == 0 { None } else { ahead.next() };
             (
                 amount,
-                envelope.seal_part(attempt.first_sequence() + index, least, (index == 0).then_some(&terms)),
+                sealed.unwrap_or_else(|| envelope.with_condition(envelope.seal_part(sequence, least, terms))),
             )
         };
         (0..parts).map(seal).collect()

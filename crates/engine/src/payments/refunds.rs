@@ -35,6 +35,6 @@ impl Payments {
         let key =
             key.ok_or_else(|| invalid("the refund has failed too often: pay the return address yourself"))?;
         let order = Order::new(account, key, receipt.method, *to, receipt.delivered);
-        self.pay(cx, host, ticket, Order { memo: format!("refund of {id}"), ..order }, None, wait)
+        self.pay(cx, host, ticket, Order { memo: format!("refund of {id}"), ..order }.into(), None, wait)
     }
 }

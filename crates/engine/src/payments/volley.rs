@@ -6,7 +6,6 @@
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Ppm, Total};
-use tallow_wire::sha256;
 
 use super::Payments;
 use super::envelope::Envelope;
@@ -145,7 +144,9 @@ impl Payments {
         let progress = &mut sending.progress;
         let (to, _) = progress.exit();
         let announced = || Some(host.parts.routes.node(to)?.exchange_key);
-        progress.receiver = progress.receiver.or_else(|| self.secrets.receiver(to, announced));
+        let prepared =
+            self.sealing.as_ref().filter(|(of, _)| *of == key).map(|(_, sealing)| sealing.receiver);
+        progress.receiver = progress.receiver.or(prepared).or_else(|| self.secrets.receiver(to, announced));
         let attempt = progress
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
@@ -160,7 +161,7 @@ impl Payments {
         if let Some(outside) = &progress.outside {
             return Some((outside.details.destination.clone(), Envelope::new(outside.details.secret)));
         }
-        let destination = self.secrets.destination(progress.payment.order.to.address()?, key);
+        let destination = self.secrets.preparer.destination(progress.payment.order.to.address()?, key);
         let envelope = self.secrets.envelope(&progress.receiver?, &destination)?;
         Some((destination, envelope))
     }
@@ -180,7 +181,12 @@ impl Payments {
         let deadline = progress
             .begin_packet(cx.now, attempt, plan.is_none(), nonce)
             .unwrap_or(now + expiry(attempt.route.len()));
-        if sending.envelope.is_none() {
+        let mut sealed_ahead = Vec::new();
+        if let Some((_, sealing)) = self.sealing.take_if(|(of, _)| *of == key) {
+            assert_eq!(number, 0, "a payment is prepared only for its first bundle");
+            (sending.envelope, progress.payment.id) = (Some(sealing.envelope), Some(sealing.id));
+            sealed_ahead = sealing.later_parts;
+        } else if sending.envelope.is_none() {
             sending.envelope = self.envelope_of(progress, &key).map(Box::new);
         }
         let (destination, envelope) = sending.envelope.as_deref().ok_or_else(|| {
@@ -191,17 +197,18 @@ impl Payments {
             progress.payment.id =
                 progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
         }
-        let (order, sealed) = (&progress.payment.order, progress.seal(host.parts.id, envelope, attempt));
-        let parts = sealed.iter().map(|(amount, data)| Part {
+        let (order, sealed) =
+            (&progress.payment.order, progress.seal(host.parts.id, envelope, attempt, sealed_ahead));
+        let parts = sealed.iter().map(|(amount, part)| Part {
             amount: *amount,
-            condition: sha256(&envelope.preimage(data)),
-            data,
+            condition: part.condition,
+            data: &part.data,
         });
         let bundle = Bundle {
             id: bundle_id(host.switch, key, number),
             deadline,
             resent: plan.is_none(),
-            handover: progress.handover(envelope, &sealed[0].1),
+            handover: progress.handover(envelope, &sealed[0].1.data),
             method: order.from,
             route: attempt.route.clone(),
             destination,

@@ -12,6 +12,7 @@ mod outages;
 mod outside;
 mod packets;
 mod payments;
+mod prepared;
 mod promised;
 mod quotes;
 mod reloads;

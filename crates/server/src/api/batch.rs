@@ -178,7 +178,7 @@ impl Batch {
             match self.request(text.trim_ascii()) {
                 Ok(Some(request)) => {
                     numbers.push(line);
-                    requests.push(request);
+                    requests.push(self.prepare(request));
                 }
                 Ok(None) => {}
                 Err(error) => self.refuse(line, error),
@@ -203,6 +203,16 @@ impl Batch {
                 parse_json::<NewPayment>(text)?.into_request(&self.api, &self.sender, self.wait).map(Some)
             }
             _ => Err(line_too_long()),
+        }
+    }
+
+    /// Takes what work it can off the logic's thread, unless this is that thread.
+    fn prepare(&self, request: Request) -> Request {
+        match (request, self.api.preparer.get().filter(|_| !self.task.is_inline())) {
+            (Request::Pay { order, wait }, Some(preparer)) => {
+                Request::PayPrepared { order: preparer.prepare(order).into(), wait }
+            }
+            (request, _) => request,
         }
     }
 

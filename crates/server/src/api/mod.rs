@@ -30,13 +30,13 @@ mod staff;
 mod tests;
 
 use std::net::TcpListener;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use axum::Router;
 use axum::http::StatusCode;
 use tallow_engine::business::Tokens;
-use tallow_engine::{Invitations, Output, Request, Status};
+use tallow_engine::{Invitations, Output, Preparer, Request, Status};
 use tallow_journal::JournalStatus;
 use tallow_wire::{NodeId, SecretKey};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -84,6 +84,7 @@ pub(crate) struct Api {
     tokens: watch::Sender<Tokens>,
     links: Arc<Links>,
     invitations: Invitations,
+    preparer: OnceLock<Preparer>,
     resolver: Resolver,
     open_payments: open_payments::OpenPayments,
 }
@@ -123,6 +124,7 @@ impl Api {
                         self.directory.set(name, account);
                     }
                     Output::Tokens(tokens) => _ = self.tokens.send_replace(tokens),
+                    Output::Preparer(preparer) => _ = self.preparer.set(preparer),
                     Output::Deliver { id, account, prepare } => self.links.send(account, prepare, Some(id)),
                     Output::Reply(..) | Output::Event(_) => {}
                 }
@@ -186,6 +188,7 @@ pub(crate) async fn serve(
         tokens: watch::Sender::default(),
         links,
         invitations,
+        preparer: OnceLock::new(),
         resolver,
         open_payments: open_payments::OpenPayments::new(&key),
     });

@@ -1,0 +1,137 @@
+//! The part of a payment's work that needs no books, so that another thread can do it.
+//!
+//! It only saves time: a payment sends the same bytes whether or not it was prepared. See `journal/busiest-sender.md`.
+
+use std::fmt::{self, Debug};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use data_encoding::BASE64URL_NOPAD;
+use foldhash::HashMap;
+use siphasher::sip128::SipHasher24;
+use tallow_journal::EntryKey;
+use tallow_money::Amount;
+use tallow_wire::{ExchangeKey, NodeId, SecretKey};
+
+use super::envelope::{Envelope, MAX_SECRETS, SealedPart};
+use crate::address::{Address, PAYMENT_MARK};
+use crate::business::Id;
+use crate::order::{Mode, Order};
+
+const USUAL_DESTINATION: usize = 176;
+/// The parts that are sealed ahead wait in memory with their order.
+const MAX_PARTS_AHEAD: u128 = 32;
+
+/// Cheap to clone, and for any thread.
+#[derive(Clone)]
+pub struct Preparer {
+    own: ExchangeKey,
+    blind: SipHasher24,
+    /// The nodes that this one has paid lately. A node's exchange key never changes.
+    receivers: Arc<RwLock<HashMap<NodeId, Receiver>>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Receiver {
+    pub key: ExchangeKey,
+    pub secret: [u8; 32],
+}
+
+#[derive(Debug)]
+pub struct PreparedOrder {
+    pub(super) order: Order,
+    pub(super) key: EntryKey,
+    pub(super) sealing: Option<Sealing>,
+}
+
+#[derive(Debug)]
+pub(super) struct Sealing {
+    pub receiver: ExchangeKey,
+    pub id: Id,
+    /// The ILP address and the keys.
+    pub envelope: Box<(String, Envelope)>,
+    /// Of the first bundle, from its second part on. Only the first part says anything that depends on the route.
+    pub later_parts: Vec<SealedPart>,
+}
+
+impl Preparer {
+    pub(super) fn new(key: &SecretKey) -> Self {
+        let blind =
+            SipHasher24::new_with_key(key.derive("payment ids").first_chunk().expect("32 bytes hold 16"));
+        Self { own: key.exchange_key(), blind, receivers: Arc::default() }
+    }
+
+    pub fn prepare(&self, order: Order) -> PreparedOrder {
+        let PreparedOrder { order, key, .. } = order.into();
+        PreparedOrder { sealing: self.sealing(&order, &key), order, key }
+    }
+
+    fn sealing(&self, order: &Order, key: &EntryKey) -> Option<Sealing> {
+        let to = order.to.address()?;
+        let (receiver, destination) = (self.receiver(to.node)?, self.destination(to, key));
+        let envelope = Envelope::for_payment(&receiver.secret, &destination);
+        // Each part of a streamed payment states its share of the minimum, which the route may set.
+        let packet = order.packet.filter(|packet| order.mode != Mode::Streamed && *packet > Amount::ZERO);
+        let parts = packet.map_or(1, |packet| order.amount.0.div_ceil(packet.0.into()).min(MAX_PARTS_AHEAD));
+        let seal = |sequence| envelope.with_condition(envelope.seal_part(sequence, Amount::ZERO, None));
+        Some(Sealing {
+            receiver: receiver.key,
+            id: Id::of_payment(to, &destination),
+            later_parts: (1..parts as u64).map(seal).collect(),
+            envelope: Box::new((destination, envelope)),
+        })
+    }
+
+    /// It tells the receiver whose key to agree with, and gives the payment a name that hides its key.
+    pub(super) fn destination(&self, to: &Address, key: &EntryKey) -> String {
+        let mut token = [0; 48];
+        token[..32].copy_from_slice(&self.own.0);
+        token[32..].copy_from_slice(&self.blind.hash(key).as_bytes());
+        let mut destination = String::with_capacity(USUAL_DESTINATION);
+        to.push_to(&mut destination);
+        destination.push('.');
+        destination.push_str(PAYMENT_MARK);
+        BASE64URL_NOPAD.encode_append(&token, &mut destination);
+        destination
+    }
+
+    pub(super) fn own_key(&self) -> ExchangeKey {
+        self.own
+    }
+
+    pub(super) fn receiver(&self, node: NodeId) -> Option<Receiver> {
+        self.receivers.read().unwrap_or_else(PoisonError::into_inner).get(&node).copied()
+    }
+
+    pub(super) fn learn(&self, node: NodeId, receiver: Receiver) {
+        let mut receivers = self.receivers.write().unwrap_or_else(PoisonError::into_inner);
+        if receivers.len() >= MAX_SECRETS {
+            receivers.clear();
+        }
+        receivers.insert(node, receiver);
+    }
+}
+
+impl Debug for Preparer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Preparer").finish_non_exhaustive()
+    }
+}
+
+impl PreparedOrder {
+    pub fn order(&self) -> &Order {
+        &self.order
+    }
+}
+
+impl From<Order> for PreparedOrder {
+    fn from(order: Order) -> Self {
+        Self { key: order.entry_key(), order, sealing: None }
+    }
+}
+
+impl Clone for PreparedOrder {
+    /// The keys cannot be copied, so the copy's are left to the node.
+    fn clone(&self) -> Self {
+        self.order.clone().into()
+    }
+}
