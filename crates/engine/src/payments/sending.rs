@@ -320,9 +320,9 @@ impl Sending {
             _ if let Some(value) = self.progress.value_while_in_doubt() => value,
             (true, _) => Total::ZERO,
             // An outside receiver is first asked for its scale, and then gets one packet at a time.
-            _ if let Some(outside) = &self.progress.outside => {
-                outside.scale.map_or(Total::ZERO, |_| self.next_step(self.packet))
-            }
+            _ if let Some(outside) = &self.progress.outside => outside.scale.map_or(Total::ZERO, |scale| {
+                self.progress.in_whole_units(self.next_step(self.packet), scale)
+            }),
             (false, true) => self.next_step(Amount::MAX),
             (false, false) => self.progress.remaining(),
         }

@@ -91,6 +91,13 @@ impl Progress {
         self.least_delivered(sent).saturating_sub(self.payment.delivered)
     }
 
+    /// A receiver that counts in cents rounds each packet down, so in its own asset only the last has a part of one.
+    pub(in crate::payments) fn in_whole_units(&self, step: Total, scale: u8) -> Total {
+        let is_same_asset = self.payment.outside_asset == Some(self.payment.order.from.asset());
+        let whole = step.round_to(scale.min(SCALE), Round::Down);
+        if is_same_asset && step < self.unsent() && whole > Total::ZERO { whole } else { step }
+    }
+
     /// For the bundle whose first part is `sealed`.
     pub(in crate::payments) fn handover(&self, envelope: &Envelope, sealed: &[u8]) -> Handover {
         match self.outside.as_ref().map(|outside| outside.stage) {

@@ -31,6 +31,7 @@ struct World {
     stream_total: Option<u64>,
     conditions: HashSet<[u8; 32]>,
     closes: usize,
+    scale: u8,
 }
 
 impl World {
@@ -38,7 +39,7 @@ impl World {
         let mut layout = Rig::line(3);
         layout.settings[1].fee_ppm = Ppm(0);
         let (rig, conditions) = (layout.start(1), HashSet::new());
-        Self { rig, exit, counting, received: 0, stream_total: None, conditions, closes: 0 }
+        Self { rig, exit, counting, received: 0, stream_total: None, conditions, closes: 0, scale: SCALE }
     }
 
     fn request(&self, key: &str, pointer: Option<&str>) -> Request {
@@ -71,9 +72,16 @@ impl World {
             .iter()
             .filter(|frame| matches!(frame, stream::Frame::ConnectionClose { .. }))
             .count();
-        self.received += prepare.amount;
+        let amount = prepare.amount / 10u64.pow((SCALE - self.scale).into());
+        let iv = *prepare.condition.first_chunk().unwrap();
+        if amount < request.amount {
+            let data =
+                keys.seal_packet(iv, &Packet { kind: Kind::Reject, amount, frames: Vec::new(), ..request });
+            return Err(Reject { data, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") });
+        }
+        self.received += amount;
         if is_named {
-            *self.stream_total.get_or_insert(0) += prepare.amount;
+            *self.stream_total.get_or_insert(0) += amount;
         }
         let total = match self.counting {
             Counting::Remembers => self.stream_total,
@@ -86,11 +94,12 @@ impl World {
             receive_max: u64::MAX,
             total_received,
         };
-        let asset =
-            stream::Frame::ConnectionAssetDetails { code: Rig::method().asset().to_string(), scale: SCALE };
+        let asset = stream::Frame::ConnectionAssetDetails {
+            code: Rig::method().asset().to_string(),
+            scale: self.scale,
+        };
         let frames = total.map(window).into_iter().chain([asset]).collect();
-        let reply = Packet { kind: Kind::Fulfill, amount: prepare.amount, frames, ..request };
-        let iv = *prepare.condition.first_chunk().unwrap();
+        let reply = Packet { kind: Kind::Fulfill, amount, frames, ..request };
         Ok(Fulfill { preimage: keys.preimage(&prepare.data), data: keys.seal_packet(iv, &reply) })
     }
 
@@ -166,6 +175,17 @@ impl World {
             self.counting
         );
     }
+}
+
+#[test]
+fn a_receiver_that_counts_in_cents_gets_an_exact_amount_for_no_more_than_that() {
+    let mut world = World { scale: 2, ..World::new(0, Counting::Never) };
+    let Request::PayOutside { order, details, wait } = world.request("key", None) else { unreachable!() };
+    let amount = "7.77".parse().unwrap();
+    let order = Order { amount, minimum: Minimum::Exact(amount), packet: Some(units(2)), ..order };
+    let ticket = world.rig.send(0, Request::PayOutside { order, details, wait });
+    let payment = world.finish(ticket);
+    assert_eq!((payment.state, payment.sent, world.received), (PaymentState::Complete, amount, 777));
 }
 
 #[test]
