@@ -163,7 +163,7 @@ impl Connection {
         self.queued = 0;
         self.unsent = 0;
         while self.tls.wants_write() && self.unsent == 0 {
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut Sender(&self.socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.unsent = self.tls.process_new_packets()?.tls_bytes_to_write();
                 }
@@ -218,6 +218,26 @@ impl Connection {
                 return Err(Fault::Closed);
             }
         }
+        Ok(())
+    }
+}
+
+/// Most writes are of one record, for which `send` skips the layer of files that `writev` goes through.
+struct Sender<'a>(&'a TcpStream);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [only] => self.0.write(only),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

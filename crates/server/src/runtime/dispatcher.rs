@@ -154,13 +154,19 @@ impl Dispatcher {
         (!self.own.is_empty() || self.backlog.len() > 0) && process.is_ready()
     }
 
-    pub fn take_in(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
-        self.inline.read();
+    fn answer_questions(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
         for caller in self.journal.take().into_iter().filter_map(|((), caller)| caller) {
             caller.send(process.status(driver.now().time)).ok();
         }
         for caller in self.status.take().into_iter().filter_map(|((), caller)| caller) {
             caller.send(process.call(&mut driver.io(), |engine, cx| engine.node().status(cx))).ok();
+        }
+    }
+
+    pub fn take_in(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
+        self.inline.read();
+        if driver.was_called() {
+            self.answer_questions(process, driver);
         }
         let Ticket(before) = self.last_ticket;
         process.call(&mut driver.io(), |engine, cx| {

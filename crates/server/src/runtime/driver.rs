@@ -1,8 +1,13 @@
 //! The two halves of a round, which are the same for a node, a hub and a mirror.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::net::SocketAddr;
-use std::task::Waker;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Wake, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
@@ -18,18 +23,32 @@ use crate::storage::{DataFolder, ThreadedDisk};
 /// One mirror's answer gets no round of its own for this long, while the commit waits for another's.
 const OTHER_ANSWERS: Duration = Duration::from_millis(5);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Round {
     Full,
     /// It lets out what has become durable. It takes in no new work, which would start a commit and so cause another.
     Commit,
 }
 
+/// Signals and questions from other threads are rare, and looking for each in every round would touch cold memory.
+struct Bell {
+    has_rung: AtomicBool,
+    waker: Waker,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.has_rung.store(true, Ordering::SeqCst);
+        self.waker.wake_by_ref();
+    }
+}
+
 pub struct Driver<'a> {
     harness: &'a dyn Harness,
     net: Box<dyn Transport>,
     disk: ThreadedDisk,
-    waker: Waker,
+    bell: Arc<Bell>,
+    was_called: bool,
     started: Instant,
     pace: Pace,
     /// When the next full round may begin. It is not known until the last has ended.
@@ -58,7 +77,8 @@ impl<'a> Driver<'a> {
         let waker = sockets.expedited_waker();
         Self {
             harness,
-            waker: sockets.waker(),
+            bell: Arc::new(Bell { has_rung: false.into(), waker: sockets.waker() }),
+            was_called: false,
             net: harness.transport(sockets),
             disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
             started: Instant::now(),
@@ -71,7 +91,12 @@ impl<'a> Driver<'a> {
 
     /// Causes a round, from any thread.
     pub fn waker(&self) -> Waker {
-        self.waker.clone()
+        self.bell.clone().into()
+    }
+
+    /// Whether that waker was called for this round.
+    pub fn was_called(&self) -> bool {
+        self.was_called
     }
 
     pub fn now(&self) -> Now {
@@ -95,9 +120,11 @@ impl<'a> Driver<'a> {
             *self.rest_until.get_or_insert_with(|| now + self.pace.rest(now, latest, cpus::read));
         let rest_until = latest.map_or(rest_until, |latest| latest.min(rest_until));
         let mut latest = latest;
+        self.was_called = false;
         loop {
             if !self.wait(service, rest_until, latest).context("cannot wait for the network")? {
                 self.rest_until = None;
+                self.was_called = self.bell.has_rung.swap(false, Ordering::SeqCst);
                 self.pace.begin_round(self.now().time);
                 self.deliver(service);
                 return Ok(Round::Full);

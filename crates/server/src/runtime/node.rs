@@ -89,13 +89,15 @@ fn serve_node<E: Engine>(
         let at_once = dispatcher.wants_round(&process).then_some(Time(0));
         let round =
             driver.receive(&mut process, at_once.or(drain.as_ref().map(|(deadline, _)| *deadline)))?;
-        match side.signal()? {
+        match if driver.was_called() { side.signal()? } else { None } {
             Some(Signal::Stop) if drain.is_some() || !process.is_ready() => {
                 ending = Ending::Stopped;
                 break;
             }
             Some(Signal::Stop) => {
                 tracing::info!("draining");
+                // A second signal may have come with the first.
+                driver.waker().wake();
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
             }
             Some(Signal::Reload(config)) => {
@@ -104,7 +106,7 @@ fn serve_node<E: Engine>(
             }
             None => {}
         }
-        if dispatcher.is_asked_to_hand_over() && drain.is_none() {
+        if driver.was_called() && dispatcher.is_asked_to_hand_over() && drain.is_none() {
             tracing::info!("draining, to hand over");
             (ending, drain) =
                 (Ending::HandedOver, Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain())));

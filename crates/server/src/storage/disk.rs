@@ -26,6 +26,8 @@ pub struct ThreadedDisk {
     archives: Option<Sender<Write>>,
     completions: Receiver<Completion>,
     next: Option<Completion>,
+    /// Writes whose completions have not been received. Most rounds have none, and need not touch the channel.
+    pending: usize,
 }
 
 #[derive(Clone)]
@@ -40,7 +42,7 @@ impl ThreadedDisk {
     pub fn new(device: Arc<dyn Device>, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, completions) = channel();
         let writer = Writer { device, completions: sender, wake: Arc::new(wake) };
-        Self { writer, log: None, archives: None, completions, next: None }
+        Self { writer, log: None, archives: None, completions, next: None, pending: 0 }
     }
 
     pub fn has_completed(&mut self) -> bool {
@@ -69,6 +71,7 @@ impl Writer {
 
 impl Disk for ThreadedDisk {
     fn write(&mut self, write: Write) {
+        self.pending += 1;
         let (thread, name) = match write.file {
             FileId::Log(_) => (&mut self.log, "journal"),
             FileId::Archive(_) => (&mut self.archives, "archive"),
@@ -80,7 +83,10 @@ impl Disk for ThreadedDisk {
     }
 
     fn completed(&mut self) -> Option<Completion> {
-        self.next.take().or_else(|| self.completions.try_recv().ok())
+        if self.next.is_some() || self.pending == 0 {
+            return self.next.take();
+        }
+        self.completions.try_recv().ok().inspect(|_| self.pending -= 1)
     }
 
     fn read(&mut self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
