@@ -21,6 +21,10 @@ impl Policies {
         self.0.get(&account)?.fee.as_deref()
     }
 
+    pub fn collects_fees(&self, account: Name) -> bool {
+        self.0.values().any(|policy| policy.fee.as_ref().is_some_and(|fee| fee.credit_to == account))
+    }
+
     pub fn check_not_frozen(&self, account: Name) -> Result<(), Refusal> {
         if self.is_frozen(account) { Err(Refusal::Frozen(account)) } else { Ok(()) }
     }

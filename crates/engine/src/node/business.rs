@@ -41,7 +41,11 @@ impl Node {
                 self.account_view(cx, account)?;
                 if let Some(fee) = &fee {
                     fee.check().map_err(Refusal::Invalid)?;
-                    self.account(fee.credit_to)?;
+                    if self.account(fee.credit_to)?.ceiling.is_some() {
+                        let cause =
+                            format!("account {} has a ceiling, so it cannot collect fees", fee.credit_to);
+                        return Err(Refusal::Invalid(cause));
+                    }
                     fee.fixed.keys().try_for_each(|method| self.check_holdable(account, *method))?;
                 }
                 self.accounts.policies.amend(cx, account, |policy| policy.fee = fee.map(Box::new));

@@ -56,6 +56,16 @@ impl Node {
             Change::Peer(name, Some(peer)) if peer.key == self.key => {
                 format!("peer {name} has this node's own key")
             }
+            // A fee is owed whatever its collector holds.
+            Change::Account(name, Some(Account { ceiling: Some(_), .. }))
+                if settings
+                    .accounts
+                    .get(name)
+                    .map_or_else(|| self.accounts.has_books(cx, *name), |known| known.ceiling.is_none())
+                    && self.accounts.policies.collects_fees(*name) =>
+            {
+                format!("account {name} collects fees, so it cannot have a ceiling")
+            }
             Change::Maker(Some(maker)) if maker.follow.contains(&self.id) => {
                 "a maker cannot follow itself".into()
             }

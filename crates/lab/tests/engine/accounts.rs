@@ -1,5 +1,6 @@
 //! Customers' accounts: their names, their ceilings, and what closing one does.
 
+use tallow_engine::business::{self, FeeSchedule};
 use tallow_engine::{
     Account, AccountView, Change, Invitations, Limits, Mode, Order, Payee, PaymentState, Refusal, Reply,
     Request, Settings,
@@ -8,7 +9,7 @@ use tallow_journal::Machine;
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
-use tallow_money::{Name, Total};
+use tallow_money::{Name, Ppm, Total};
 
 use crate::support::*;
 
@@ -242,4 +243,17 @@ fn a_ceiling_holds_for_native_and_stream_payments() {
     let streamed = rig.payment(ticket);
     assert_eq!((streamed.state, code(&streamed)), (PaymentState::Partial, "T04"));
     assert_eq!(gain(&mut rig, 1), units(300).0.into());
+}
+
+#[test]
+fn no_fee_takes_its_collector_past_a_ceiling() {
+    let (mut rig, credit_to) = (Rig::line(2).start(9), name("fees"));
+    let open = |ceiling| Change::Account(credit_to, Some(Account { ceiling, ..terms() }));
+    let fee = FeeSchedule { fixed: [(Rig::method(), Total::whole(5))].into(), share_ppm: Ppm(0), credit_to };
+    let charge = Request::Business(business::Request::SetFee { account: customer(), fee: Some(fee) });
+    change(&mut rig, open(Some(Total::whole(1)))).unwrap();
+    assert_invalid(rig.ask(0, charge.clone()), "cannot collect fees");
+    change(&mut rig, open(None)).unwrap();
+    rig.ask(0, charge).unwrap();
+    assert_invalid(change(&mut rig, open(Some(Total::whole(1)))), "cannot have a ceiling");
 }
