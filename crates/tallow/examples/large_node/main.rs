@@ -63,6 +63,8 @@ enum Trial {
     History { payments: u64 },
     /// Put so many accounts in the config, and reload it twice
     Config { accounts: u64 },
+    /// Make so many payments and accounts with a standby, and then freeze each primary in turn
+    Takeover { payments: u64, accounts: u64 },
 }
 
 struct Bench {
@@ -157,6 +159,22 @@ impl Bench {
             sleep(Duration::from_secs(3)).await;
         }
         self.wait("at rest", SETTLING).await
+    }
+
+    async fn take_over(&self) -> anyhow::Result<()> {
+        for (role, pid) in ["primary", "standby"].into_iter().zip(self.site.pair().await?) {
+            let Usage { cpu_s, resident_mib, .. } = Usage::of(pid)?;
+            println!("{role}: {cpu_s:.2} s of CPU, {resident_mib:.0} MiB");
+        }
+        for _ in 0..4 {
+            let [primary, _] = self.site.pair().await?;
+            sleep(Duration::from_secs(3)).await;
+            let seconds = self.site.take_over(primary).await?.as_secs_f64();
+            sleep(Duration::from_secs(5)).await;
+            let slowest = std::mem::take(&mut *self.slowest.lock().expect("no holder panics"));
+            println!("takeover: {seconds:.2} s; slowest payment {} ms", slowest.as_millis());
+        }
+        Ok(())
     }
 
     /// Names come in no order, as customers' do.
@@ -265,6 +283,11 @@ impl Bench {
                 self.command("tallow payments --limit 1000000").await?;
                 self.command("tallow export history").await
             }
+            Trial::Takeover { payments, accounts } => {
+                self.time(&format!("{payments} payments"), self.make_history(payments)).await?;
+                self.open_accounts(accounts, false).await?;
+                self.take_over().await
+            }
             Trial::Config { accounts } => {
                 self.reload(0..accounts).await?;
                 self.reload(accounts..accounts + 1).await?;
@@ -292,6 +315,9 @@ async fn main() -> anyhow::Result<()> {
     let Options { tallow, dir, port, trial } = Options::parse();
     let scratch = tempfile::tempdir_in(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()))?;
     let tallow = tallow.unwrap_or(std::env::current_exe()?.with_file_name("../tallow")).canonicalize()?;
-    let site = Site::open(tallow, dir.unwrap_or(scratch.path().into()), port).await?;
+    let mut site = Site::open(tallow, dir.unwrap_or(scratch.path().into()), port).await?;
+    if let Trial::Takeover { .. } = trial {
+        site.add_standby(port + 15).await?;
+    }
     Bench::start(site).await?.run(trial).await
 }

@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tallow_engine::Address;
 use tallow_server::api::Client;
@@ -16,6 +17,8 @@ use tokio::time::sleep;
 use crate::process::Started;
 
 const LONGEST_START: Duration = Duration::from_secs(120);
+
+const INSTANCES: [&str; 2] = ["alice node", "alice standby"];
 
 pub struct Site {
     tallow: PathBuf,
@@ -80,6 +83,45 @@ impl Site {
 
     pub fn pid(&self) -> u32 {
         self.running["alice node"].0.id()
+    }
+
+    /// Gives Alice's node a standby, unless an earlier run did, and leaves the first instance as the primary.
+    pub async fn add_standby(&mut self, port: u16) -> anyhow::Result<()> {
+        let folder = self.dir.join("alice");
+        if !folder.join("standby").exists() {
+            let init = self.shell(&format!("tallow init-standby --address 127.0.0.1:{port}")).status()?;
+            ensure!(init.success(), "cannot set up a standby");
+            self.restart().await?;
+        }
+        self.running.insert(INSTANCES[1].into(), start(&self.tallow, folder.join("standby"), "node")?);
+        let api = NodeConfig::read(&folder.join("tallow.toml"))?.api;
+        self.api =
+            Client::new(&format!("http://{},{}", api.listen, api.other_urls[0]), api.admin_token.as_str())?;
+        Ok(())
+    }
+
+    /// The ids of the primary and the standby, once a takeover is possible.
+    pub async fn pair(&self) -> anyhow::Result<[u32; 2]> {
+        let since = Instant::now();
+        loop {
+            let standby = self.api.get::<Value>("/v1/status").await?["journal"]["standby"].take();
+            if standby["can_take_over"] == true {
+                let primary = usize::from(standby["instance"] != 1);
+                return Ok([primary, 1 - primary].map(|place| self.running[INSTANCES[place]].0.id()));
+            }
+            ensure!(since.elapsed() < LONGEST_START, "the standby is not ready");
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Freezes the primary, and says how long it is until the standby answers. That takes a commit.
+    pub async fn take_over(&self, primary: u32) -> anyhow::Result<Duration> {
+        let primary = Pid::from_raw(primary.try_into()?).context("no process")?;
+        kill_process(primary, Signal::STOP)?;
+        let since = Instant::now();
+        let took = main_account(&self.api).await.map(|_| since.elapsed());
+        kill_process(primary, Signal::CONT)?;
+        took
     }
 
     /// Kills Alice's node, and says how long the next one takes to answer.
