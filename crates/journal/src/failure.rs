@@ -26,6 +26,8 @@ pub fn is_damage(error: &io::Error) -> bool {
 pub enum Failure {
     #[error("a journal needs no mirrors, or two or three different ones, and no mirror can be a spare too")]
     MirrorCount,
+    #[error("the gateway cannot be one of the journal's mirrors or spares")]
+    GatewayIsMirror,
     #[error("a standby follows the journal at its mirrors, so it needs two or three")]
     StandbyWithoutMirrors,
     #[error("cannot write {0}: {1}; repair the disk or free some space, then start again")]

@@ -9,6 +9,7 @@ mod log;
 mod machine;
 pub mod memory;
 mod mirror;
+mod parcel;
 mod process;
 mod protocol;
 mod seal;
@@ -23,7 +24,7 @@ pub use history::History;
 pub use machine::{
     Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position, Urgency,
 };
-pub use mirror::{Mirror, MirrorLoad};
+pub use mirror::{GatewaySettings, Mirror, MirrorLoad};
 pub use process::{JournalStatus, MirrorStatus, Process, StandbyStatus};
 pub use service::{Io, Service};
 pub use settings::{Eager, JournalSettings, Sizes, StandbySettings};

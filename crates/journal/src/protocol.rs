@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 use tallow_wire::Time;
 
 use crate::log::{Epoch, Mark, Tail};
+use crate::parcel::Secret;
 use crate::store::Summary;
 
 /// Archives and logs are read in pieces of this size, so that no commit queues behind one for long.
@@ -60,6 +61,8 @@ pub enum Request<'a> {
     StandBy {
         is_warm: bool,
     },
+    /// While this connection lasts, [parcels](crate::parcel) with this secret count as sent on it.
+    AcceptParcels(Secret),
     #[serde(other)]
     Unknown,
 }

@@ -37,6 +37,8 @@ pub struct JournalSettings {
     pub mirrors: Vec<Endpoint>,
     /// Mirrors that may take the place of a lost one.
     pub spares: Vec<Endpoint>,
+    /// A mirror on this machine that carries commits to the others, along with those of other journals.
+    pub gateway: Option<Endpoint>,
     /// Random, and new at every start. It tells twins apart, and keeps their sealing keys apart.
     pub entropy: u64,
     pub eager: Eager,
@@ -73,6 +75,7 @@ impl JournalSettings {
             accept_loss: false,
             standby: None,
             spares: Vec::new(),
+            gateway: None,
         }
     }
 }

@@ -13,10 +13,11 @@ use crate::Io;
 use crate::channel::Channel;
 use crate::failure::Failure;
 use crate::log::{Epoch, Mark, Tail, total_bytes};
+use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
     Check, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request, Source,
 };
-use crate::store::{Replica, Store, read_archive};
+use crate::store::{Replica, Store, Summary, read_archive};
 
 const MAX_WAITING_READS: usize = 8192;
 /// A client keeps within its window, but may dial again while a stuck disk still has its last one.
@@ -28,6 +29,12 @@ pub struct Client {
     /// The journal's.
     pub key: PublicKey,
     pub report_due: bool,
+    /// More is durable than it has been told.
+    pub has_advanced: bool,
+    reported: Summary,
+    secret: Option<Secret>,
+    /// The gateway that brought the latest batches, and its name for this client.
+    via: Option<(Conn, PublicKey)>,
     /// As of the last look.
     pub presence: Presence,
     role: Role,
@@ -71,7 +78,23 @@ impl Client {
     pub fn new(key: PublicKey, conn: Conn) -> Self {
         let (report_due, epoch, token, ping, reads, refusal) = Default::default();
         let (presence, role, channel) = (Presence::default(), Role::default(), Channel::new(conn));
-        Self { key, report_due, presence, role, channel, epoch, token, ping, reads, refusal }
+        let (has_advanced, reported, secret, via) = Default::default();
+        Self {
+            key,
+            report_due,
+            has_advanced,
+            reported,
+            secret,
+            via,
+            presence,
+            role,
+            channel,
+            epoch,
+            token,
+            ping,
+            reads,
+            refusal,
+        }
     }
 
     pub fn is_refused(&self) -> bool {
@@ -130,6 +153,7 @@ impl Client {
                 let until = if is_warm { liveness.clock + STANDBY_SILENCE } else { Time(0) };
                 (self.role, self.report_due) = (Role::Standby(until), true);
             }
+            Request::AcceptParcels(secret) => self.secret = Some(secret),
             Request::Unknown => {}
             Request::ReadLog(mark) => self.queue_read(Read::Log(mark))?,
             Request::ReadArchive { offset } => self.queue_read(Read::Archive { offset })?,
@@ -137,12 +161,60 @@ impl Client {
             _ if self.refusal.is_some() => {}
             // The report tells a fenced process so.
             _ if self.epoch != Some(promised) => self.report_due = true,
-            Request::Extend(tail) => self.extend(io, store, space, tail)?,
+            Request::Extend(tail) => {
+                self.via = None;
+                self.extend(io, store, space, tail)?
+            }
             Request::WriteArchive { offset, source } => {
                 self.write_archive(io, store, space, offset, source)?
             }
         }
         Ok(())
+    }
+
+    /// Returns whether it was news from the client. Anything else is dropped, since a gateway may repeat or lose parcels.
+    pub fn on_parcel(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        space: &mut Space,
+        via: Conn,
+        parcel: Parcel<'_>,
+    ) -> bool {
+        let opened = self.secret.as_ref().and_then(|secret| parcel.open(secret));
+        let Some((Head::Append { tip }, batches)) = opened else { return false };
+        let log = store.replica(self.key).and_then(Replica::log);
+        let log = log.filter(|log| self.holds_journal(store) && Some(log.epoch) == self.epoch);
+        let (Some(log), Some(after), None) = (log, tip.checked_sub(batches.len() as u64), &self.refusal)
+        else {
+            return false;
+        };
+        let (held, mirrored, via) = (log.mark(), log.mirrored, (via, parcel.party));
+        if batches.is_empty() {
+            self.acknowledge(io, via, store.durable(self.key));
+        }
+        if tip <= held.tip || !(held.base..=held.tip).contains(&after) {
+            return false;
+        }
+        self.via = Some(via);
+        let tail = Tail { epoch: held.epoch, mirrored, base: held.base, after, batches: batches.into() };
+        self.extend(io, store, space, tail).is_ok()
+    }
+
+    /// Returns false unless the log that is durable is this client's.
+    fn acknowledge(&self, io: &mut Io<'_>, via: (Conn, PublicKey), durable: Summary) -> bool {
+        let own = self.secret.as_ref().zip(durable.log.filter(|log| Some(log.epoch) == self.epoch));
+        own.inspect(|(secret, log)| Parcel::send(io.net, via, secret, Head::Ack { tip: log.tip }, &[]))
+            .is_some()
+    }
+
+    /// An acknowledgement says only that the log is longer. Anything else takes a report.
+    fn tell_progress(&mut self, io: &mut Io<'_>, store: &Store) {
+        let durable = store.durable(self.key);
+        let but_for_tip = |copy: Summary| Summary { log: copy.log.map(|log| Mark { tip: 0, ..log }), ..copy };
+        let is_only_longer = but_for_tip(durable) == but_for_tip(self.reported) && self.holds_journal(store);
+        let via = self.via.filter(|_| is_only_longer && !self.report_due);
+        self.report_due |= !via.is_some_and(|via| self.acknowledge(io, via, durable));
     }
 
     /// A message is held only if a log of its length could be.
@@ -262,6 +334,9 @@ impl Client {
         if let Some(cause) = self.refusal.as_mut().and_then(|refusal| refusal.cause.take()) {
             self.channel.queue(&Reply::Refused { cause });
         }
+        if std::mem::take(&mut self.has_advanced) {
+            self.tell_progress(io, store);
+        }
         if !self.channel.is_blocked() {
             if let Some(sent_at) = self.ping.take() {
                 self.channel.queue(&Reply::Pong(sent_at));
@@ -270,6 +345,7 @@ impl Client {
                 let (claimed, durable) = (self.promised(store), store.durable(self.key));
                 let (token, presence) = (self.token, self.presence);
                 let report = Report { token, claimed, durable, features: Features::OWN, presence };
+                self.reported = durable;
                 self.channel.queue(&Reply::Report(report));
             }
             if let Some(read) = self.reads.pop_front() {

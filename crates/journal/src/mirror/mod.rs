@@ -1,6 +1,7 @@
 //! Keeps other processes' journals, which it cannot read, with one sync for all.
 
 mod client;
+mod gateway;
 mod liveness;
 mod space;
 #[cfg(test)]
@@ -12,10 +13,13 @@ use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 
 use crate::failure::Failure;
 use crate::log::Epoch;
+use crate::parcel::Parcel;
 use crate::protocol::Presence;
 use crate::store::{Replica, Store};
 use crate::{Io, Service, Sizes};
 use client::Client;
+use gateway::Gateway;
+pub use gateway::GatewaySettings;
 use liveness::Liveness;
 use space::Space;
 
@@ -33,7 +37,16 @@ pub struct Mirror {
     keys: BTreeMap<Conn, PublicKey>,
     /// The clients with something to be told or to wait for, so that a round costs nothing for the idle ones.
     owed: BTreeSet<PublicKey>,
+    gateway: Gateway,
+    /// Until the start.
+    first_gateway: GatewaySettings,
     halted: Option<String>,
+}
+
+enum Input<'a> {
+    Frame(&'a [u8]),
+    /// With the gateway's connection.
+    Parcel(Conn, Parcel<'a>),
 }
 
 /// What a mirror carries, for its operator. The counts are of journals.
@@ -50,8 +63,21 @@ impl Mirror {
     /// Serves only the journals of `clients`.
     pub fn new(clients: impl IntoIterator<Item = PublicKey>, sizes: Sizes) -> Self {
         let allowed: BTreeSet<_> = clients.into_iter().collect();
-        let (space, (liveness, clients, keys, owed)) = (Space::new(allowed.len()), Default::default());
-        Self { sizes, allowed, store: None, space, liveness, clients, keys, owed, halted: None }
+        let (space, (liveness, clients, keys, owed, gateway, first_gateway)) =
+            (Space::new(allowed.len()), Default::default());
+        Self {
+            sizes,
+            allowed,
+            store: None,
+            space,
+            liveness,
+            clients,
+            keys,
+            owed,
+            gateway,
+            first_gateway,
+            halted: None,
+        }
     }
 
     /// Refuses logs before they would exhaust this much memory.
@@ -69,6 +95,14 @@ impl Mirror {
         }
     }
 
+    pub fn with_gateway(self, settings: GatewaySettings) -> Self {
+        Self { first_gateway: settings, ..self }
+    }
+
+    pub fn set_gateway(&mut self, io: &mut Io<'_>, settings: &GatewaySettings) {
+        self.gateway.set(io.net, settings);
+    }
+
     pub fn load(&self, io: &mut Io<'_>) -> MirrorLoad {
         let count = |is_counted: fn(&Client) -> bool| {
             BTreeSet::from_iter(self.clients.values().filter(|it| is_counted(it)).map(|it| it.key)).len()
@@ -84,8 +118,11 @@ impl Mirror {
 
     fn on_up(&mut self, io: &mut Io<'_>, conn: Conn, name: PublicKey) {
         let Some(&key) = self.allowed.range(name.instances()).next() else {
-            tracing::warn!(key = %name, "refused a process that is not among this mirror's clients");
-            return io.net.close(conn);
+            if !self.gateway.on_up(conn, name) {
+                tracing::warn!(key = %name, "refused a process that is not among this mirror's clients");
+                io.net.close(conn);
+            }
+            return;
         };
         self.keys.insert(conn, name);
         self.clients.insert(name, Client::new(key, conn));
@@ -99,6 +136,7 @@ impl Mirror {
     }
 
     fn on_down(&mut self, conn: Conn) {
+        self.gateway.on_down(conn);
         let client = self.keys.remove(&conn).and_then(|name| self.clients.remove(&name));
         if let Some((client, store)) = client.zip(self.store.as_ref())
             && client.holds_journal(store)
@@ -130,11 +168,23 @@ impl Mirror {
     }
 
     fn on_frame(&mut self, io: &mut Io<'_>, conn: Conn, frame: &[u8]) {
-        let Some(&name) = self.keys.get(&conn) else { return };
+        if let Some(&name) = self.keys.get(&conn) {
+            self.on_input(io, name, Input::Frame(frame));
+        } else if let Some(parcel) = self.gateway.on_frame(io.now.time, io.net, conn, frame) {
+            self.on_input(io, parcel.party, Input::Parcel(conn, parcel));
+        }
+    }
+
+    fn on_input(&mut self, io: &mut Io<'_>, name: PublicKey, input: Input<'_>) {
         let (Some(client), Some(store)) = (self.clients.get_mut(&name), &mut self.store) else { return };
-        let key = client.key;
+        let (key, conn) = (client.key, client.conn());
+        let taken = match input {
+            Input::Frame(frame) => client.on_frame(io, store, &mut self.space, &self.liveness, frame),
+            Input::Parcel(via, parcel) if client.on_parcel(io, store, &mut self.space, via, parcel) => Ok(()),
+            Input::Parcel(..) => return,
+        };
         self.owed.insert(name);
-        if let Err(error) = client.on_frame(io, store, &mut self.space, &self.liveness, frame) {
+        if let Err(error) = taken {
             tracing::warn!(%key, %error, "closed a client's connection");
             self.clients.remove(&name);
             io.net.close(conn);
@@ -149,11 +199,12 @@ impl Mirror {
 
     fn round(&mut self, io: &mut Io<'_>) -> Result<(), Failure> {
         self.liveness.tick(io.now.time).into_iter().for_each(|key| self.note_presence(key));
+        self.gateway.end_round(io.now.time, io.net);
         let Some(store) = &mut self.store else { return Ok(()) };
         let completed = store.complete(io.disk)?;
         for key in completed.advanced {
             for (name, client) in writers(&mut self.clients, key) {
-                client.report_due = true;
+                client.has_advanced = true;
                 self.owed.insert(*name);
             }
         }
@@ -189,6 +240,7 @@ fn writers(
 impl Service for Mirror {
     fn start(&mut self, io: &mut Io<'_>) {
         io.net.tell_instances_apart();
+        self.gateway.set(io.net, &std::mem::take(&mut self.first_gateway));
         match Store::open(io.disk, self.sizes) {
             Ok(store) => {
                 if let Some(cause) = &store.damage {
@@ -216,7 +268,7 @@ impl Service for Mirror {
 
     fn deadline(&self) -> Option<Time> {
         let clients = self.owed.iter().filter_map(|name| self.clients.get(name)?.deadline());
-        clients.chain(self.liveness.deadline()).min()
+        clients.chain(self.liveness.deadline()).chain(self.gateway.deadline()).min()
     }
 
     fn is_ready(&self) -> bool {

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tallow_wire::{Conn, Malformed, PublicKey, Time};
+use tallow_wire::{Conn, Malformed, Network, PublicKey, Time};
 
+use super::detour::{self, Detour};
 use super::pace::{Backlog, Pace};
 use crate::channel::Channel;
 use crate::log::{Epoch, Log, Mark, Tail};
+use crate::parcel::Parcel;
 use crate::protocol::{Features, Reply, Report, Request};
 use crate::store::Summary;
 
@@ -19,6 +21,7 @@ pub struct Connection {
     pub report: Option<Report>,
     /// How far the log will reach once all that was sent is durable.
     pub log_sent: Option<Mark>,
+    pub detour: Option<Detour>,
     pub pace: Pace,
     pub backlog: Backlog,
     /// Why the mirror takes no more writes. It still serves reads.
@@ -55,6 +58,7 @@ impl Connection {
             channel: Channel::new(conn),
             report: None,
             log_sent: None,
+            detour: None,
             pace: Pace::default(),
             backlog: Backlog::default(),
             refusal: None,
@@ -102,16 +106,71 @@ impl Connection {
         self.takes_writes() && self.damaged.is_empty() && self.backlog.is_short(now)
     }
 
-    pub fn send_log(&mut self, now: Time, log: &Log) {
+    /// Sends new batches through the gateway if it can take them, and otherwise on the connection.
+    pub fn send_batches(&mut self, now: Time, net: &mut dyn Network, gateway: Option<Conn>, log: &Log) {
         if self.log_sent == Some(log.mark()) {
             return self.pace.caught_up();
         }
+        if let (Some(gateway), Some(marks)) = (gateway, self.durable_log().zip(self.log_sent))
+            && let Some(detour) = &mut self.detour
+            && detour.carry(now, net, (gateway, self.mirror), log, marks)
+        {
+            self.beat_at = self.beat_at.and(Some(now));
+            self.note_sent(now, log);
+        } else {
+            self.send_log(now, log);
+        }
+    }
+
+    /// What is queued after this finds the whole log at the mirror.
+    pub fn send_log(&mut self, now: Time, log: &Log) {
+        let durable_tip = self.durable_log().map_or(0, |durable| durable.tip);
+        if let Some(tip) = self.detour.as_mut().and_then(|detour| detour.hand_back(durable_tip)) {
+            self.log_sent = self.log_sent.map(|sent| Mark { tip, ..sent });
+        }
+        if self.log_sent == Some(log.mark()) {
+            return self.pace.caught_up();
+        }
+        self.channel.queue(&Request::Extend(log.tail(self.log_sent)));
+        self.note_sent(now, log);
+    }
+
+    fn note_sent(&mut self, now: Time, log: &Log) {
         if self.pace.wants_ping(now) {
             self.channel.queue(&Request::Ping(now));
         }
-        self.channel.queue(&Request::Extend(log.tail(self.log_sent)));
         self.log_sent = Some(log.mark());
         self.pace.wrote(now);
+    }
+
+    fn durable_log(&self) -> Option<Mark> {
+        self.granted()?.log
+    }
+
+    /// When to give up on what the gateway was given.
+    pub fn detour_deadline(&self, gateway: Option<Conn>) -> Option<Time> {
+        self.detour.as_ref().filter(|detour| detour.has_carried_last() && self.takes_writes())?;
+        let at = self.pace.stalls_at(detour::PATIENCE)?;
+        Some(if gateway.is_some() { at } else { Time(0) })
+    }
+
+    pub fn leave_detour(&mut self, now: Time, log: &Log) {
+        self.detour.iter_mut().for_each(Detour::close);
+        self.send_log(now, log);
+    }
+
+    pub fn on_parcel(&mut self, epoch: Option<Epoch>, parcel: Parcel<'_>) {
+        self.detour.iter_mut().for_each(|detour| detour.receive(parcel));
+        self.count_acknowledged(epoch);
+    }
+
+    /// An acknowledgement may overtake an earlier report.
+    fn count_acknowledged(&mut self, epoch: Option<Epoch>) {
+        if let (Some(detour), Some(report)) = (&self.detour, &mut self.report)
+            && let Some(log) = report.durable.log.as_mut().filter(|log| Some(log.epoch) == epoch)
+        {
+            log.tip = log.tip.max(detour.acknowledged);
+        }
     }
 
     /// Asks for the piece of the archive at `offset`, unless it has been asked for.
@@ -159,6 +218,7 @@ impl Connection {
 
     fn on_report(&mut self, report: Report, epoch: Option<Epoch>) {
         self.report = Some(report);
+        self.count_acknowledged(epoch);
         if self.standing == Standing::Claimed && Some(report.durable.promised) == epoch {
             (self.standing, self.log_sent) = (Standing::Granted, report.durable.log);
             // It may lack batches from before this connection.

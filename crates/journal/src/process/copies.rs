@@ -66,6 +66,12 @@ impl Copies {
         let Some(log) = own.log() else { return };
         let is_replaced = |mark: Option<Mark>| mark.is_none_or(|mark| mark.epoch != log.epoch);
 
+        let gateway = self.mirrors.gateway();
+        for to in self.mirrors.connections() {
+            if to.detour_deadline(gateway).is_some_and(|deadline| now >= deadline) {
+                to.leave_detour(now, log);
+            }
+        }
         for (index, link) in self.mirrors.links.iter_mut().enumerate() {
             let Some(connection) = link.connection.as_mut().filter(|connection| connection.is_writable())
             else {
@@ -73,7 +79,7 @@ impl Copies {
             };
             let replaced = is_replaced(connection.log_sent);
             if replaced || eager_mirrors.contains(&index) || connection.pace.is_due(now) {
-                connection.send_log(now, log);
+                connection.send_batches(now, io.net, gateway, log);
             }
         }
         let replaced = is_replaced(own.durable.log) || own.archived != own.durable.archived;
@@ -136,7 +142,9 @@ impl Copies {
     }
 
     pub fn deadline(&self, committing: bool) -> Option<Time> {
-        let mirrors = self.mirrors.in_use().map(|to| to.pace.deadline(committing, to.is_writable()));
+        let mirrors = self.mirrors.in_use().flat_map(|to| {
+            [to.pace.deadline(committing, to.is_writable()), to.detour_deadline(self.mirrors.gateway())]
+        });
         earliest(mirrors.chain([self.own_pace.deadline(committing, !self.store.is_writing())]))
     }
 }

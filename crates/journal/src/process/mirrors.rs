@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest};
+use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest, encode, hmac};
 
 use super::connection::{Connection, Standing};
+use super::detour::Detour;
 use super::members::Seat;
 use crate::failure::Failure;
 use crate::log::Epoch;
+use crate::parcel::{Parcel, Secret};
 use crate::protocol::{HEARTBEAT, Report, Request};
 use crate::store::Summary;
 
@@ -26,9 +28,17 @@ pub struct Mirrors {
     pub committed_to_log: bool,
     /// Set once this run serves, if it has standbys.
     pub sends_heartbeats: bool,
+    gateway: Option<GatewayLink>,
     token: u64,
     /// Until their `Down`, those that this end has closed too.
     conns: Vec<Conn>,
+}
+
+struct GatewayLink {
+    key: PublicKey,
+    conn: Option<Conn>,
+    /// That of each connection is derived from it.
+    secret: Secret,
 }
 
 pub struct Link {
@@ -78,6 +88,10 @@ impl Mirrors {
         if !is_counted || listed.iter().enumerate().any(repeats) {
             return Err(Failure::MirrorCount);
         }
+        if self.gateway.as_ref().is_some_and(|gateway| listed.iter().any(|mirror| mirror.key == gateway.key))
+        {
+            return Err(Failure::GatewayIsMirror);
+        }
         let mut old = std::mem::take(&mut self.links);
         for (index, endpoint) in listed.into_iter().enumerate() {
             net.keep(&endpoint);
@@ -97,6 +111,24 @@ impl Mirrors {
         }
         self.release_spares(net);
         Ok(())
+    }
+
+    pub fn use_gateway(
+        &mut self,
+        net: &mut dyn Network,
+        gateway: &Endpoint,
+        secret: Secret,
+    ) -> Result<(), Failure> {
+        if self.links.iter().any(|link| link.endpoint.key == gateway.key) {
+            return Err(Failure::GatewayIsMirror);
+        }
+        net.keep(gateway);
+        self.gateway = Some(GatewayLink { key: gateway.key, conn: None, secret });
+        Ok(())
+    }
+
+    pub fn gateway(&self) -> Option<Conn> {
+        self.gateway.as_ref()?.conn
     }
 
     /// Ends this run's claims at mirrors that it no longer writes to, and forgets those that are not listed.
@@ -119,7 +151,16 @@ impl Mirrors {
         match event {
             NetEvent::Up(conn, key) => return self.on_up(now, net, conn, key).is_some(),
             NetEvent::Down(conn) | NetEvent::Frame(conn, _) if !self.conns.contains(&conn) => return false,
+            NetEvent::Frame(conn, frame) if self.gateway() == Some(conn) => self.on_parcel(frame),
             NetEvent::Down(conn) => {
+                if self
+                    .gateway
+                    .as_mut()
+                    .and_then(|gateway| gateway.conn.take_if(|own| *own == conn))
+                    .is_some()
+                {
+                    self.connections().flat_map(|to| &mut to.detour).for_each(Detour::close);
+                }
                 self.conns.retain(|other| *other != conn);
                 self.link_on(conn).and_then(|link| link.connection.take());
             }
@@ -137,15 +178,26 @@ impl Mirrors {
         true
     }
 
+    fn on_parcel(&mut self, frame: &[u8]) {
+        let epoch = self.epoch;
+        if let Some(parcel) = Parcel::read(frame)
+            && let Some(connection) = self.connections().find(|to| to.mirror == parcel.party)
+        {
+            connection.on_parcel(epoch, parcel);
+        }
+    }
+
     fn link_on(&mut self, conn: Conn) -> Option<&mut Link> {
         self.links.iter_mut().find(|link| link.connection.as_ref().is_some_and(|on| on.conn() == conn))
     }
 
     fn on_up(&mut self, now: Time, net: &mut dyn Network, conn: Conn, key: PublicKey) -> Option<()> {
-        let link = self.links.iter_mut().find(|link| link.endpoint.key == key)?;
+        match self.links.iter_mut().find(|link| link.endpoint.key == key) {
+            Some(link) => link.connection = Some(Connection::new(now, conn, key, self.token)),
+            None => self.gateway.as_mut().filter(|gateway| gateway.key == key)?.conn = Some(conn),
+        }
         self.conns.push(conn);
         net.expedite(conn);
-        link.connection = Some(Connection::new(now, conn, key, self.token));
         Some(())
     }
 
@@ -191,6 +243,12 @@ impl Mirrors {
             if let Some(connection) = &mut self.links[index].connection {
                 connection.standing = standing;
                 if standing == Standing::Claimed {
+                    if let Some(gateway) = &self.gateway {
+                        // No run has a connection's number twice, so no earlier acknowledgement passes for a new one.
+                        let secret = hmac(&gateway.secret, &encode(&(epoch, connection.conn().0)));
+                        connection.detour = Some(Detour::new(secret));
+                        connection.channel.queue(&Request::AcceptParcels(secret));
+                    }
                     connection.channel.queue(&Request::Claim(epoch));
                 }
             }

@@ -7,6 +7,7 @@ mod archive;
 mod batch;
 mod connection;
 mod copies;
+mod detour;
 mod download;
 mod lobby;
 mod members;
@@ -127,6 +128,9 @@ impl<M: Machine> Process<M> {
         self.announce(io.net, None);
         mirrors.set(io.net, &self.settings.mirrors, &self.settings.spares)?;
         mirrors.are_recorded = self.settings.records_members();
+        if let Some(endpoint) = &self.settings.gateway {
+            mirrors.use_gateway(io.net, endpoint, self.settings.key.derive("gateway"))?;
+        }
         let stage = match &self.settings.standby {
             Some(_) if !mirrors.exist() => return Err(Failure::StandbyWithoutMirrors),
             // An operator who accepts a loss has chosen this instance.

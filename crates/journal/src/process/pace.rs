@@ -86,6 +86,11 @@ impl Pace {
         self.late = is_late(self.waiting_since);
     }
 
+    /// When it will have made no progress for this long, beyond its distance.
+    pub fn stalls_at(&self, patience: Duration) -> Option<Time> {
+        self.waiting_since.map(|since| since + patience + self.distance())
+    }
+
     pub fn health(&self, now: Time) -> Health {
         match self.late {
             true => Health::Late,
@@ -135,8 +140,7 @@ impl Pace {
 
     /// A copy that is not `writable` causes a round by itself when it can take more.
     pub fn deadline(&self, committing: bool, writable: bool) -> Option<Time> {
-        let waiting_since = self.waiting_since.filter(|_| committing && !self.late);
-        let turns_late = waiting_since.map(|since| since + LATE + self.distance());
+        let turns_late = self.stalls_at(LATE).filter(|_| committing && !self.late);
         earliest([turns_late, self.behind_since.filter(|_| writable).map(|since| since + LAZY)])
     }
 }

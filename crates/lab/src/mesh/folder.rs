@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use data_encoding::HEXLOWER;
+use tallow_journal::GatewaySettings;
 use tallow_server::config::{
     ApiConfig, Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, Token, write_key, write_private,
 };
@@ -123,6 +124,7 @@ impl Folder {
         let addresses = |process| layout.address(process);
         let common = ProcessConfig {
             spares: plan.spare_endpoints(process, &addresses),
+            gateway: plan.gateway_endpoint(instance, &addresses),
             instance: plan.has_standby(process).then_some(instance.number),
             public_address: plan.has_standby(process).then(|| layout.address(process)),
             ..ProcessConfig::new(key_file, data, listen, plan.mirror_endpoints(process, &addresses))
@@ -130,7 +132,10 @@ impl Folder {
         match process {
             Process::Mirror(mirror) => {
                 let ProcessConfig { key_file, data, .. } = common;
-                MirrorConfig { key_file, data, listen, clients: plan.mirror_clients(mirror), monitor: None }
+                let GatewaySettings { users: gateway_for, partners } =
+                    plan.gateway_settings(mirror, &addresses);
+                let clients = plan.mirror_clients(mirror);
+                MirrorConfig { key_file, data, listen, clients, gateway_for, partners, monitor: None }
                     .write(&folder.config())
             }
             Process::Hub(hub) => HubConfig { process: common, hub: plan.hub_settings(hub), monitor: None }

@@ -89,6 +89,14 @@ impl Placement {
         home - home % near + (home + offset) % near
     }
 
+    /// A mirror on the instance's own machine, unless that keeps its journal.
+    pub fn gateway_of(&self, instance: Instance) -> Option<usize> {
+        let (process, machine) = (instance.process, self.group_of(instance));
+        let mut keepers = self.mirrors_of(process).iter().chain(self.spares_of(process)).peekable();
+        keepers.peek()?;
+        keepers.all(|mirror| mirror % self.groups != machine).then_some(machine)
+    }
+
     pub fn spares_of(&self, process: Process) -> &[usize] {
         self.spares_of.get(&process).map_or(&[], Vec::as_slice)
     }

@@ -1,14 +1,15 @@
 //! What the operator of each planned node and hub would write in its file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tallow_engine::prices::{MAX_PRICES, MAX_VALIDITY, MIN_REPRICE_MS, MakerSettings};
 use tallow_engine::{Account, Address, Limits, Peer, Settings};
+use tallow_journal::GatewaySettings;
 use tallow_money::{Amount, Name, Ppm, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
-use super::{DOLLAR, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
+use super::{DOLLAR, Instance, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
 use crate::scenario::Sizing;
 
 const SPREAD: Ppm = Ppm(500);
@@ -80,6 +81,27 @@ impl Plan {
     pub fn spare_endpoints(&self, process: Process, addresses: &Addresses<'_>) -> Vec<Endpoint> {
         let spares = self.placement.spares_of(process).iter();
         spares.map(|&mirror| self.endpoint(Process::Mirror(mirror), addresses)).collect()
+    }
+
+    pub fn gateway_endpoint(&self, instance: Instance, addresses: &Addresses<'_>) -> Option<Endpoint> {
+        Some(self.endpoint(Process::Mirror(self.placement.gateway_of(instance)?), addresses))
+    }
+
+    pub fn gateway_settings(&self, mirror: usize, addresses: &Addresses<'_>) -> GatewaySettings {
+        let (mut users, mut partners) = (BTreeSet::new(), BTreeSet::new());
+        for instance @ Instance { process, .. } in self.instances() {
+            let Some(gateway) = self.placement.gateway_of(instance) else { continue };
+            let mut keepers =
+                self.placement.mirrors_of(process).iter().chain(self.placement.spares_of(process));
+            if gateway == mirror {
+                users.insert(self.public_key(process));
+                partners.extend(keepers);
+            } else if keepers.any(|keeper| *keeper == mirror) {
+                partners.insert(gateway);
+            }
+        }
+        let partners = partners.into_iter().map(|partner| self.endpoint(Process::Mirror(partner), addresses));
+        GatewaySettings { users: users.into_iter().collect(), partners: partners.collect() }
     }
 
     pub fn mirror_clients(&self, mirror: usize) -> Vec<PublicKey> {

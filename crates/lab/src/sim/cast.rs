@@ -34,9 +34,12 @@ impl shortage::Stage for Short {
 
 pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]) -> Result<Mesh, String> {
     let addresses = |process: Process| format!("{process}:7700");
-    let program = |Instance { process, number }| {
+    let program = |placed @ Instance { process, number }| {
         let role = match process {
-            Process::Mirror(mirror) => Role::Mirror { clients: plan.mirror_clients(mirror) },
+            Process::Mirror(mirror) => Role::Mirror {
+                clients: plan.mirror_clients(mirror),
+                gateway: plan.gateway_settings(mirror, &addresses),
+            },
             Process::Hub(hub) => Role::Hub(plan.hub_settings(hub)),
             Process::Node(node) => {
                 node_role(plan, node, &addresses, acts[node].clone(), shorts[node].clone())
@@ -45,7 +48,8 @@ pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]
         let mirrors = plan.mirror_endpoints(process, &addresses);
         let (spares, instance) =
             (plan.spare_endpoints(process, &addresses), plan.has_standby(process).then_some(number));
-        (process, Program { key: plan.secret_key(process), mirrors, spares, instance, role })
+        let gateway = plan.gateway_endpoint(placed, &addresses);
+        (process, Program { key: plan.secret_key(process), mirrors, spares, gateway, instance, role })
     };
     let planned = plan.clone();
     let round_trip = move |a, b| planned.round_trip(a, b);

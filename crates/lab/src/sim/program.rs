@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Settings};
 use tallow_journal::memory::MemoryHistory;
-use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service, StandbySettings};
+use tallow_journal::{GatewaySettings, JournalSettings, Machine, Mirror, Process, Service, StandbySettings};
 use tallow_ledger::Hub;
 use tallow_server::config::ProcessConfig;
 use tallow_server::pacing::MIRROR_ROUND;
@@ -24,6 +24,7 @@ pub struct Program {
     pub key: SecretKey,
     pub mirrors: Vec<Endpoint>,
     pub spares: Vec<Endpoint>,
+    pub gateway: Option<Endpoint>,
     /// Its number, if it has standbys or is one.
     pub instance: Option<u8>,
     pub role: Role,
@@ -32,7 +33,7 @@ pub struct Program {
 pub enum Role {
     Node { settings: Rc<Settings>, brief: Brief, wrap: Wrap },
     Hub(tallow_ledger::Settings),
-    Mirror { clients: Vec<PublicKey> },
+    Mirror { clients: Vec<PublicKey>, gateway: GatewaySettings },
     Operator { hubs: Vec<Endpoint> },
 }
 
@@ -45,7 +46,7 @@ pub enum Running {
 
 impl Program {
     pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, role: Role) -> Self {
-        Self { key, mirrors, spares: Vec::new(), instance: None, role }
+        Self { key, mirrors, spares: Vec::new(), gateway: None, instance: None, role }
     }
 
     pub fn longest_round(&self) -> Duration {
@@ -63,6 +64,7 @@ impl Program {
             sizes,
             eager,
             spares: self.spares.clone(),
+            gateway: self.gateway.clone(),
             standby: self.instance.map(|instance| StandbySettings {
                 instance,
                 addresses: String::new(),
@@ -83,9 +85,9 @@ impl Program {
                 let hub = Hub::new(settings.clone()).map_err(|error| error.to_string())?;
                 Running::Hub(journalled(journal(), hub))
             }
-            Role::Mirror { clients } => {
-                Running::Mirror(Box::new(Mirror::new(clients.iter().copied(), sizes)))
-            }
+            Role::Mirror { clients, gateway } => Running::Mirror(Box::new(
+                Mirror::new(clients.iter().copied(), sizes).with_gateway(gateway.clone()),
+            )),
             Role::Operator { hubs } => Running::Operator(Operator::new(hubs.iter().cloned())),
         })
     }

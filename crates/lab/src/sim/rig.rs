@@ -126,7 +126,11 @@ impl Layout {
             roles.push((Process::Node(node), Role::Node { settings, brief: brief.clone(), wrap }));
         }
         let clients: Vec<_> = roles.iter().map(|(process, _)| Rig::endpoint(*process).key).collect();
-        roles.extend(MIRRORS.map(|mirror| (mirror, Role::Mirror { clients: clients.clone() })));
+        roles.extend(
+            MIRRORS.map(|mirror| {
+                (mirror, Role::Mirror { clients: clients.clone(), gateway: Default::default() })
+            }),
+        );
         let mirrors = MIRRORS.map(Rig::endpoint);
         let program = |(process, role)| (process, Program::new(key(process), mirrors.to_vec(), role));
         roles.into_iter().map(program).collect()

@@ -9,6 +9,7 @@ mod text;
 mod token;
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tallow_journal::Eager;
+use tallow_journal::{Eager, GatewaySettings};
 use tallow_money::Name;
 use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey, TokenHash};
 
@@ -56,6 +57,12 @@ pub struct MirrorConfig {
     pub listen: SocketAddr,
     /// The processes whose journals this mirror stores. Any other key is turned away.
     pub clients: Vec<PublicKey>,
+    /// The processes on this machine whose `gateway` this mirror is.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateway_for: Vec<PublicKey>,
+    /// The mirrors that it carries their commits to, and the gateways that bring it commits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partners: Vec<Endpoint>,
     pub monitor: Option<MonitorConfig>,
 }
 
@@ -94,6 +101,11 @@ pub struct ProcessConfig {
     /// Mirrors that take the place of a lost one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spares: Vec<Endpoint>,
+    /// A mirror on this machine that carries commits to the others. Where a hundred processes share a machine, it
+    /// halves the packets between machines. It is off by default, since a lone process has nobody to share a write with:
+    /// see `journal/gateways.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway: Option<Endpoint>,
     #[serde(default)]
     pub eager: Eager,
     /// Starts from the one copy of the journal that is left, though it may lack the last commits.
@@ -116,6 +128,7 @@ impl ProcessConfig {
             instance: None,
             mirrors,
             spares: Vec::new(),
+            gateway: None,
             eager,
             accept_loss: false,
             longest_round_ms,
@@ -127,6 +140,7 @@ impl ProcessConfig {
             .and("process.data", &self.data)
             .and("process.listen", self.listen)
             .and("process.instance", self.instance.map(|number| (number, &self.public_address)))
+            .and("process.gateway", &self.gateway)
             .and("process.eager", self.eager)
             .and("process.longest_round_ms", self.longest_round_ms)
     }
@@ -329,7 +343,22 @@ impl Config for HubConfig {
     }
 }
 
+impl MirrorConfig {
+    pub fn gateway(&self) -> GatewaySettings {
+        GatewaySettings { users: self.gateway_for.clone(), partners: self.partners.clone() }
+    }
+}
+
 impl Config for MirrorConfig {
+    fn fault(&self) -> Option<Fault> {
+        let partners = BTreeSet::from_iter(self.partners.iter().map(|partner| &partner.key));
+        let lists = [BTreeSet::from_iter(&self.clients), BTreeSet::from_iter(&self.gateway_for), partners];
+        let mut seen = BTreeSet::new();
+        let twice = lists.into_iter().flatten().find(|key| !seen.insert(*key))?;
+        let cause = format!("{twice} can be in only one of `clients`, `gateway_for` and `partners`");
+        Some(Fault::new(&[if self.gateway_for.contains(twice) { "gateway_for" } else { "partners" }], cause))
+    }
+
     fn fixed(&self) -> Fixed {
         Fixed::default()
             .and("key_file", &self.key_file)

@@ -91,7 +91,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
     }
 }
 
-/// Returns at SIGTERM or SIGINT. SIGHUP reads the clients from the file again.
+/// Returns at SIGTERM or SIGINT. SIGHUP reads the lists of keys from the file again.
 pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = MirrorConfig::read(path)?;
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
@@ -99,13 +99,18 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(config.monitor.clone());
     let side = Side::<MirrorConfig>::spawn(path, config.fixed(), driver.waker(), || serving)?;
-    let mut mirror = Mirror::new(config.clients, Sizes::REAL).with_memory(memory_bytes());
+    let gateway = config.gateway();
+    let mut mirror =
+        Mirror::new(config.clients, Sizes::REAL).with_memory(memory_bytes()).with_gateway(gateway);
     driver.start(&mut mirror)?;
     loop {
         driver.receive(&mut mirror, None)?;
         match side.signal()? {
             Some(Signal::Stop) => return Ok(()),
-            Some(Signal::Reload(config)) => mirror.set_clients(&mut driver.io(), config.clients),
+            Some(Signal::Reload(config)) => {
+                mirror.set_gateway(&mut driver.io(), &config.gateway());
+                mirror.set_clients(&mut driver.io(), config.clients);
+            }
             None => {}
         }
         driver.finish(&mut mirror)?;
@@ -135,6 +140,7 @@ fn journalled<M: Machine>(
         eager: config.eager,
         accept_loss,
         spares: config.spares.clone(),
+        gateway: config.gateway.clone(),
         standby: standby_settings(config),
         ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
     };
