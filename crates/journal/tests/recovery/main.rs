@@ -3,11 +3,13 @@
 mod chain;
 mod damage;
 mod distance;
+mod gateways;
 mod host;
 mod limits;
 mod random;
 mod spares;
 mod standbys;
+mod trunks;
 mod upgrades;
 mod world;
 

@@ -22,14 +22,26 @@ pub fn seeds() -> std::ops::Range<u64> {
 #[test]
 fn nothing_confirmed_is_lost_under_random_faults() {
     for seed in seeds() {
-        let outcome = std::panic::catch_unwind(|| run(seed));
+        let outcome = std::panic::catch_unwind(|| run(seed, |_| ()));
         assert!(outcome.is_ok(), "seed {seed}");
     }
 }
 
-fn run(seed: u64) {
+#[test]
+fn nor_is_it_through_a_gateway_that_drops_spoils_and_repeats_parcels() {
+    for seed in seeds().filter(|seed| seed % 5 != 4) {
+        let set_up = |world: &mut World| {
+            world.add_gateway();
+            world.trunks.as_mut().unwrap().mischief = [0.0, 0.002, 0.02, 0.2][seed as usize % 4];
+        };
+        assert!(std::panic::catch_unwind(|| run(seed, set_up)).is_ok(), "seed {seed}");
+    }
+}
+
+fn run(seed: u64, set_up: impl FnOnce(&mut World)) {
     let eager = if seed.is_multiple_of(2) { Eager::Mirrors } else { Eager::OwnDisk };
     let mut world = World::new(seed, 2, [2, 2, 2, 3, 0][seed as usize % 5], eager);
+    set_up(&mut world);
     // Some checkpoints take many batches, so that crashes fall in the middle of them.
     world.ballast_bytes = [0, 0, 20_000][seed as usize % 3];
     let mut backups = (world.hosts[0].disk.files.clone(), vec![Files::new(); world.mirrors.len()]);

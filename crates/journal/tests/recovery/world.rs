@@ -16,6 +16,7 @@ use tallow_wire::{Conn, Endpoint, Now, PublicKey, SecretKey, Time, WallTime};
 
 use crate::chain::Chain;
 use crate::host::{Event, Host};
+use crate::trunks::Trunks;
 
 pub const STEP: Duration = Duration::from_millis(2);
 
@@ -67,6 +68,10 @@ pub struct World {
     pub boots_older_program: bool,
     /// The hosts that are instances, with their numbers.
     pub instances: BTreeMap<usize, u8>,
+    /// Set once one of the mirrors is the hosts' gateway.
+    pub trunks: Option<Trunks>,
+    /// The frames that hosts have sent to each mirror on their own connections.
+    pub frames_to: BTreeMap<usize, usize>,
     /// For each mirror, in the order of their arrival.
     in_transit: BTreeMap<usize, VecDeque<Transit>>,
     /// For each host, how much had been confirmed when it booted.
@@ -107,6 +112,8 @@ impl World {
             memory_bytes: u64::MAX,
             boots_older_program: false,
             instances: BTreeMap::new(),
+            trunks: None,
+            frames_to: BTreeMap::new(),
             in_transit: BTreeMap::new(),
             owed: Vec::new(),
             wires: Vec::new(),
@@ -131,6 +138,22 @@ impl World {
         self.mirrors.push(Host::new(key));
         self.boot_mirror(self.mirrors.len() - 1);
         Endpoint { key, address: String::new() }
+    }
+
+    /// Restarts everything with it, and returns its index among the mirrors.
+    pub fn add_gateway(&mut self) -> usize {
+        let (endpoint, gateway) = (self.add_mirror(), self.mirrors.len() - 1);
+        self.trunks = Some(Trunks::to(gateway));
+        for mirror in 0..self.mirrors.len() {
+            self.kill_mirror(mirror);
+            self.boot_mirror(mirror);
+        }
+        for host in 0..self.journals.len() {
+            self.journals[host].settings.gateway = Some(endpoint.clone());
+            self.kill(host);
+            self.boot(host);
+        }
+        gateway
     }
 
     pub fn add_host(&mut self, journal: usize) -> usize {
@@ -168,9 +191,12 @@ impl World {
     }
 
     pub fn boot_mirror(&mut self, mirror: usize) {
-        let clients = self.journals.iter().map(|journal| journal.settings.key.public());
-        self.mirrors[mirror]
-            .boot(self.now, Mirror::new(clients, Sizes::SMALL).with_memory(self.memory_bytes));
+        let keys: Vec<_> = self.journals.iter().map(|journal| journal.settings.key.public()).collect();
+        let gateway = self.trunks.as_ref().map(|trunks| trunks.settings(&self.mirrors, mirror, keys.clone()));
+        let gateway = gateway.unwrap_or_default();
+        let clients = keys.into_iter().filter(|key| !gateway.users.contains(key));
+        let service = Mirror::new(clients, Sizes::SMALL).with_memory(self.memory_bytes);
+        self.mirrors[mirror].boot(self.now, service.with_gateway(gateway));
     }
 
     pub fn kill(&mut self, host: usize) {
@@ -181,6 +207,7 @@ impl World {
     pub fn kill_mirror(&mut self, mirror: usize) {
         self.mirrors[mirror].kill(&mut self.random);
         self.disconnect(|wire| wire.mirror == mirror);
+        self.trunks.iter_mut().for_each(|trunks| trunks.disconnect(&mut self.mirrors, mirror));
     }
 
     pub fn cut(&mut self, host: usize, mirror: usize) {
@@ -246,6 +273,7 @@ impl World {
             self.tally(host);
         }
         self.mirrors.iter_mut().for_each(|mirror| mirror.step(self.now, &mut self.random));
+        self.trunks.iter_mut().for_each(|trunks| trunks.step(&mut self.mirrors, &mut self.random));
         self.carry_frames();
         self.dial();
     }
@@ -287,6 +315,7 @@ impl World {
         let wire_of = |conn: Conn| self.wires.iter().find(|wire| wire.conn == conn);
         for (conn, to_mirror, frame) in sent {
             let Some(wire) = wire_of(conn) else { continue };
+            *self.frames_to.entry(wire.mirror).or_default() += usize::from(to_mirror);
             let arrives_at = self.now.time + self.delays.get(&wire.mirror).copied().unwrap_or_default();
             self.in_transit.entry(wire.mirror).or_default().push_back(Transit {
                 arrives_at,

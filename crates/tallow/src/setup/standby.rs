@@ -69,6 +69,8 @@ impl InitStandby {
         standby["process"]["listen"] = value(listen_address(&self.address).to_string());
         standby["process"]["key_file"] = value(KEY_FILE);
         standby["process"]["data"] = value(DATA_FOLDER);
+        // The primary's gateway is lost with its machine.
+        standby["process"].as_table_like_mut().and_then(|process| process.remove("gateway"));
         if let Some(node) = &node {
             let own = addresses.get(usize::from(own) - 1).context("`public_address` lacks this instance")?;
             self.place_api(node, &own.parse()?, [&mut primary, &mut standby])?;

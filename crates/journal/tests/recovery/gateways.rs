@@ -1,0 +1,87 @@
+//! Commits that go through a gateway.
+
+use std::time::Duration;
+
+use tallow_journal::Eager;
+use tallow_wire::Time;
+
+use crate::world::{STEP, World};
+use crate::{FOR_EVER, SECOND};
+
+/// Returns the gateway's index too.
+fn through_a_gateway() -> (World, usize) {
+    let mut world = World::new(7, 1, 2, Eager::Mirrors);
+    let gateway = world.add_gateway();
+    world.run(3 * SECOND);
+    (world, gateway)
+}
+
+/// The frames that the host sends straight to its first mirror, for each hundred links that it confirms.
+fn direct_per_hundred(world: &mut World) -> usize {
+    let before = (world.frames_to[&0], world.confirmed());
+    world.run(3 * SECOND);
+    100 * (world.frames_to[&0] - before.0) / (world.confirmed() - before.1)
+}
+
+fn longest_wait(world: &mut World, span: Duration) -> Duration {
+    let lag = |_| {
+        world.step();
+        world.status(0).lag
+    };
+    (0..span.as_micros() / STEP.as_micros()).map(lag).max().unwrap()
+}
+
+#[test]
+fn commits_leave_the_mirrors_own_connections() {
+    let mut alone = World::new(7, 1, 2, Eager::Mirrors);
+    alone.run(3 * SECOND);
+    assert!(direct_per_hundred(&mut alone) >= 95);
+    let direct = direct_per_hundred(&mut through_a_gateway().0);
+    assert!(direct <= 15, "{direct}");
+}
+
+#[test]
+fn p7_a_frozen_gateway_costs_one_short_wait_and_is_used_again_when_it_wakes() {
+    let (mut world, gateway) = through_a_gateway();
+    world.mirrors[gateway].paused_until = FOR_EVER;
+    let first = longest_wait(&mut world, SECOND / 2);
+    assert!((100..150).contains(&first.as_millis()), "{first:?}");
+    let later = longest_wait(&mut world, 5 * SECOND);
+    assert!(later.as_millis() < 50, "{later:?}");
+
+    world.mirrors[gateway].paused_until = Time(0);
+    world.run(2 * SECOND);
+    assert!(direct_per_hundred(&mut world) <= 15);
+}
+
+#[test]
+fn p7_a_killed_gateway_costs_no_wait() {
+    let (mut world, gateway) = through_a_gateway();
+    let before = world.confirmed();
+    world.kill_mirror(gateway);
+    let wait = longest_wait(&mut world, 2 * SECOND);
+    assert!(wait.as_millis() < 50, "{wait:?}");
+    assert!(world.confirmed() > before + 100);
+}
+
+#[test]
+fn p7_a_gateway_cannot_answer_for_mirrors_that_have_not_synced() {
+    let (mut world, _) = through_a_gateway();
+    world.trunks.as_mut().unwrap().mischief = 0.5;
+    world.mirrors[..2].iter_mut().for_each(|mirror| mirror.disk_stuck_until = FOR_EVER);
+    world.run(SECOND / 20);
+    let (confirmed, carried) = (world.confirmed(), world.trunks.as_ref().unwrap().carried);
+    world.run(20 * SECOND);
+    assert!(world.trunks.as_ref().unwrap().carried > carried);
+    assert_eq!(world.confirmed(), confirmed);
+}
+
+#[test]
+fn a_gateway_that_is_one_of_the_mirrors_is_refused() {
+    let mut world = World::new(7, 1, 2, Eager::Mirrors);
+    world.journals[0].settings.gateway = Some(world.journals[0].settings.mirrors[0].clone());
+    world.kill(0);
+    world.boot(0);
+    world.step();
+    assert!(world.hosts[0].halted.as_ref().is_some_and(|why| why.contains("the gateway cannot be")));
+}
