@@ -1,7 +1,7 @@
 # Fees, invoices and books
 
 A remittance company could pay a payroll on Tallow, but could not charge for it, bill an exact amount, stop an account or show
-that balances were backed. [Running a business](../docs/business.md) says what it can do now. These were the choices.
+that balances were backed. [Running a business](../docs/guides/business.md) says what it can do now. These were the choices.
 None was decided by a benchmark, and their cost to payments has not been measured.
 
 | Question | Chosen | Instead of | Why |

@@ -116,7 +116,7 @@ started, or whose links are down, cannot know that. Such a payment now waits out
 Each receipt stays in the history, and a stranger could add them for a billionth each, or for nothing by closing payments that never
 began. A smallest payment would have ended micropayments and left the closings. A plain budget would have let a flood keep honest
 failed payments pending for ever. So there is an allowance, and beyond it overdue payments are closed by one date, which takes no room.
-That needed the sender's timeout in each bundle's sealed terms. [Limits](../docs/limits.md#dust) has the rules.
+That needed the sender's timeout in each bundle's sealed terms. [Limits](../docs/reference/limits.md#dust) has the rules.
 
 At first a closed date was final for any payment under it. A receiver whose clock was ahead during a flood could close a date in
 the future, and then refused every payment until it came.

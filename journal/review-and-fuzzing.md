@@ -104,4 +104,4 @@ a crash has lost, and the repeat of a removal must succeed. So the API stays as 
 - History grows with every payment of a node's own customers, failed ones too. Only strangers' [dust](hostile-peers.md#dust) is limited.
 - On a new connection, all unanswered bundles are sent in one round. If they come to more than 8 MiB, the connection closes again
   until enough have expired. This was read, and not reproduced.
-- Just after a restart, a replay marked as re-sent can still be counted by the payer alone. That [costs only the replayer](../docs/bound.md#why-it-holds), and a test shows it.
+- Just after a restart, a replay marked as re-sent can still be counted by the payer alone. That [costs only the replayer](../docs/internals/bound.md#why-it-holds), and a test shows it.

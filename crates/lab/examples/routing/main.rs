@@ -1,4 +1,4 @@
-//! Measures routes alone, on a scenario's network: no money, sockets or disks. See `docs/routes.md`.
+//! Measures routes alone, on a scenario's network: no money, sockets or disks. See `docs/internals/routes.md`.
 
 mod amounts;
 mod faults;

@@ -1,4 +1,4 @@
-//! An operator who serves customers, by the commands of docs/business.md.
+//! An operator who serves customers, by the commands of docs/guides/business.md.
 
 use std::fs;
 use std::path::Path;
@@ -51,7 +51,7 @@ fn assert_books_match_the_hub(world: &World) {
 /// Follows the page until the heading `until`. With `kills`, a node is killed after each of its commands, and those
 /// that name a key are then run again.
 fn follow_the_page(until: &str, kills: bool) -> World {
-    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/business.md");
+    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guides/business.md");
     let page = fs::read_to_string(page).unwrap();
     let mut world = World::after_the_guide();
     for block in page.split_once(&format!("## {until}")).unwrap().0.split("```sh\n# ").skip(1) {

@@ -30,7 +30,7 @@ impl World {
 
     /// Only the example hosts are changed, to free ports on loopback.
     pub fn after_the_guide() -> Self {
-        let guide = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/running-a-node.md");
+        let guide = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guides/running-a-node.md");
         let mut guide = fs::read_to_string(guide).unwrap();
         for host in ["hub", "alice", "bob"] {
             guide =
