@@ -7,6 +7,7 @@ mod accounts;
 mod address;
 mod allowance;
 mod announcer;
+mod bookmarks;
 pub mod books;
 pub mod business;
 mod event;

@@ -150,6 +150,10 @@ pub enum Request {
     Adjust(Adjustment),
     /// Refuses new work from now on, and answers when nothing is in flight.
     Drain,
+    /// Sets or removes bookmarks, all at once. They mean nothing to the node, which keeps them for its standbys.
+    Mark(Vec<(String, Option<String>)>),
+    /// Those whose names begin so. Answers [`Reply::Bookmarks`].
+    Bookmarks(String),
 
     Status,
     /// The status. It also pings the peers and hubs that are quiet, so that the next one names any that hang.
@@ -188,6 +192,7 @@ pub enum Reply {
     Accounts(Vec<AccountView>),
     Settings(Box<Settings>),
     Routes(BTreeMap<String, Gateway>),
+    Bookmarks(BTreeMap<String, String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

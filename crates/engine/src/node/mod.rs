@@ -18,6 +18,7 @@ use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time,
 use self::operator::{Reloads, RemovedPeers};
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
+use crate::bookmarks::Bookmarks;
 use crate::books::Books;
 use crate::business::{Auditor, Tokens};
 use crate::event::Event;
@@ -80,6 +81,7 @@ pub struct Node {
     announcer: Announcer,
     auditor: Auditor,
     tokens: Tokens,
+    bookmarks: Bookmarks,
 
     gate: Gate,
     /// This round's, which go into the gate at its end.
@@ -117,6 +119,7 @@ impl Node {
             announcer: Announcer::default(),
             auditor: Auditor::default(),
             tokens: Tokens::default(),
+            bookmarks: Bookmarks::default(),
             gate: Gate::default(),
             events: Vec::new(),
 
@@ -286,6 +289,11 @@ impl Engine for Node {
                 self.poll_prices(cx);
                 Ok(Some(Reply::Done))
             }
+            Request::Mark(marks) => {
+                self.bookmarks.mark(cx, marks);
+                Ok(Some(Reply::Done))
+            }
+            Request::Bookmarks(prefix) => Ok(Some(Reply::Bookmarks(self.bookmarks.under(&prefix)))),
             Request::Status => Ok(Some(Reply::Status(Box::new(self.status(cx))))),
             Request::Probe => Ok(Some(Reply::Status(Box::new(self.probe(cx))))),
             Request::Peers => Ok(Some(Reply::Peers(self.peer_views()))),

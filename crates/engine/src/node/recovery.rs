@@ -44,6 +44,7 @@ impl Node {
             Record::AccountArchived(account) => self.accounts.forget(account),
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Token(name, token) => self.tokens.replay(name, token),
+            Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
@@ -87,6 +88,7 @@ impl Node {
             .map(|progress| Record::Payment(Cow::Borrowed(progress)))
             .for_each(&mut write);
         self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
+        self.bookmarks.checkpoint().for_each(&mut write);
         write(Record::ClosedUntil(self.payments.dust.closed_until));
         self.payments.fees.checkpoint().into_iter().map(Record::LowFee).for_each(&mut write);
         self.prices.checkpoint().map(Record::Prices).for_each(&mut write);

@@ -48,6 +48,7 @@ pub(crate) enum Record<'a> {
     AccountArchived(Name),
     Policy(Name, Policy),
     Token(Name, Option<NamedToken>),
+    Bookmark(String, Option<String>),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     Change(Cow<'a, Change>),

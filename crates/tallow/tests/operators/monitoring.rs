@@ -1,5 +1,6 @@
 //! Metrics, event streams and webhooks, from real nodes.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -11,6 +12,7 @@ use serde_json::Value;
 use tallow_server::config::{Config, NodeConfig};
 use tallow_wire::hmac;
 
+use crate::standbys::Pair;
 use crate::world::{World, eventually, four_free_ports, maker_with_a_feed};
 
 const SECRET: &str = "what-only-the-shop-and-the-node-know";
@@ -64,7 +66,11 @@ impl Message {
 
 /// With Bob's read token, unless another is given. HTTP/1.0 has no chunks to undo.
 fn ask_bob(world: &World, path: &str, token: Option<&str>) -> Message {
-    let api = NodeConfig::read(&world.path("bob/tallow.toml")).unwrap().api;
+    ask(world, "bob/tallow.toml", path, token)
+}
+
+fn ask(world: &World, config: &str, path: &str, token: Option<&str>) -> Message {
+    let api = NodeConfig::read(&world.path(config)).unwrap().api;
     let (mut stream, read_token) = (TcpStream::connect(api.listen).unwrap(), api.read_token.unwrap());
     let token = token.unwrap_or(read_token.as_str());
     write!(stream, "GET {path} HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n").unwrap();
@@ -172,6 +178,10 @@ fn an_idle_customer_s_cursor_stays_still_and_resumes_at_its_next_event() {
 
 /// Takes one delivery, checks its signature, and gives its events.
 fn take_delivery(shop: &TcpListener, status: u16) -> Vec<Value> {
+    answer_delivery(shop, |_| status)
+}
+
+fn answer_delivery(shop: &TcpListener, status_for: impl Fn(&str) -> u16) -> Vec<Value> {
     let mut caller = None;
     eventually("the node calls", || {
         caller = shop.accept().ok();
@@ -182,6 +192,7 @@ fn take_delivery(shop: &TcpListener, status: u16) -> Vec<Value> {
     let signed = [request.header("webhook-id"), request.header("webhook-timestamp"), &body].join(".");
     let signature = BASE64.encode(&hmac(SECRET.as_bytes(), signed.as_bytes()));
     assert_eq!(request.header("webhook-signature"), format!("v1,{signature}"));
+    let status = status_for(&body);
     write!(request.rest.get_mut(), "HTTP/1.1 {status} X\r\ncontent-length: 0\r\nconnection: close\r\n\r\n")
         .unwrap();
     serde_json::from_str::<Value>(&body).unwrap()["events"].as_array().unwrap().clone()
@@ -195,15 +206,48 @@ fn take_until(shop: &TcpListener, memo: &str) -> Vec<Value> {
     events
 }
 
-#[test]
-fn a_webhook_is_signed_and_retried_across_restarts_until_it_is_taken() {
-    let mut world = World::after_the_guide();
+fn open_bobs_shop(world: &World) -> TcpListener {
     let shop = TcpListener::bind("127.0.0.1:0").unwrap();
     shop.set_nonblocking(true).unwrap();
     let url = format!("http://{}/hook", shop.local_addr().unwrap());
     world.edit("bob/tallow.toml", |text| {
         format!("{text}\n[webhooks.shop]\nurl = '{url}'\nsecret = '{SECRET}'\n")
     });
+    shop
+}
+
+#[test]
+fn a_webhook_and_a_stream_go_on_at_the_standby_from_where_they_were() {
+    let mut world = World::after_the_guide();
+    let shop = open_bobs_shop(&world);
+    let pair = Pair::set_up(&mut world, "bob", "node");
+    let mut stream = ask_bob(&world, "/v1/events", None);
+    // The second payment is offered only once the place after the first is saved, and so on.
+    for memo in ["taken", "refused", "last", "open"] {
+        pay_bob(&world, memo);
+        let choose = |body: &str| if body.contains("refused") { 400 } else { 200 };
+        while answer_delivery(&shop, choose).iter().all(|event| event["data"]["memo"] != memo) {}
+    }
+    let (cursor, _) = stream.first_of("payment_received");
+    world.kill("bob", &pair.lines[0]);
+    while shop.accept().is_ok() {}
+    pay_bob(&world, "later");
+
+    let mut memos = BTreeSet::new();
+    while !memos.is_superset(&["later", "refused"].map(String::from).into()) {
+        let of_money = take_delivery(&shop, 200).into_iter().filter(|event| event["subject"].is_string());
+        memos.extend(of_money.map(|event| event["data"]["memo"].as_str().unwrap_or("none").to_owned()));
+    }
+    memos.remove("open");
+    assert_eq!(Vec::from_iter(memos), ["later", "refused"]);
+    let mut stream = ask(&world, "bob/standby/tallow.toml", &format!("/v1/events?after={cursor}"), None);
+    assert_eq!(stream.first_of("payment_received").1["data"]["memo"], "refused");
+}
+
+#[test]
+fn a_webhook_is_signed_and_retried_across_restarts_until_it_is_taken() {
+    let mut world = World::after_the_guide();
+    let shop = open_bobs_shop(&world);
     restart_bob(&mut world, Signal::TERM);
 
     let refused = take_delivery(&shop, 500);

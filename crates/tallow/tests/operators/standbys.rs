@@ -8,13 +8,13 @@ use crate::world::{World, eventually, four_free_ports};
 const CONFIGS: [&str; 2] = ["", " -c standby/tallow.toml"];
 
 /// Instances 1 and 2 of one operator's process. Its peers were told only the first one's address.
-struct Pair {
+pub struct Pair {
     operator: &'static str,
-    lines: [String; 2],
+    pub lines: [String; 2],
 }
 
 impl Pair {
-    fn set_up(world: &mut World, operator: &'static str, command: &str) -> Self {
+    pub fn set_up(world: &mut World, operator: &'static str, command: &str) -> Self {
         let pair = Self { operator, lines: CONFIGS.map(|config| format!("tallow {command}{config}")) };
         world.run(operator, &format!("tallow init-standby --address 127.0.0.1:{}", four_free_ports()));
         world.kill(operator, &pair.lines[0]);

@@ -49,6 +49,7 @@ layout!(enum<'a> Record<'a> {
     18 => Balances(method: Method, counters: Vec<(Name, (u128, u128))>),
     19 => Token(name: Name, token: Option<NamedToken>),
     20 => LowFee(fee: LowFee),
+    21 => Bookmark(name: String, value: Option<String>),
 });
 
 layout!(

@@ -71,6 +71,14 @@ pub fn pause_after(failures: u32) -> Duration {
     MAX_RETRY_PAUSE.min(FIRST_RETRY * (1 << failures.saturating_sub(1).min(16)))
 }
 
+impl FromIterator<Parcel> for Backlog {
+    fn from_iter<I: IntoIterator<Item = Parcel>>(parcels: I) -> Self {
+        let mut backlog = Self::default();
+        parcels.into_iter().for_each(|parcel| backlog.push(parcel));
+        backlog
+    }
+}
+
 impl Backlog {
     pub fn len(&self) -> usize {
         self.len

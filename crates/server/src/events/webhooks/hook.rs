@@ -1,7 +1,6 @@
 //! One webhook. New events go in batches. Those of a batch that is refused go one by one from the backlog, where
 //! only what the server will not take stays, with the later events of its subject.
 
-use std::path::{Path, PathBuf};
 use std::slice;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -16,9 +15,9 @@ use utoipa::ToSchema;
 
 use super::backlog::{Backlog, MAX_RETRY_PAUSE, Parcel, RefusedEvent, pause_after};
 use super::endpoint::{Blame, Endpoint};
-use super::files::{load, save};
+use super::place::Place;
 use crate::config::WebhookConfig;
-use crate::events::{Cursor, Follower};
+use crate::events::{Cursor, Events, Follower};
 
 /// Keeps a request near 100 KB, which is as much as common servers take unless they are told otherwise.
 const MAX_BATCH: usize = 100;
@@ -46,13 +45,17 @@ pub struct WebhookView {
 pub struct Hook {
     name: Name,
     pub(super) account: Option<Name>,
-    cursor_file: PathBuf,
-    backlog_file: PathBuf,
     state: Mutex<State>,
     /// Of the backlog or the endpoint.
     changed: Notify,
-    /// The backlog's version on disk. It is held while that is written.
-    saved: tokio::sync::Mutex<u64>,
+    /// It is held while anything is written.
+    saved: tokio::sync::Mutex<Saved>,
+}
+
+struct Saved {
+    place: Place,
+    /// Of the backlog that is there.
+    version: u64,
 }
 
 struct State {
@@ -66,23 +69,13 @@ impl Hook {
         name: Name,
         config: &WebhookConfig,
         endpoint: Endpoint,
-        folder: &Path,
+        place: Place,
     ) -> anyhow::Result<(Arc<Self>, Cursor)> {
-        let [cursor_file, backlog_file] =
-            ["cursor", "refused"].map(|kind| folder.join(format!("{name}.{kind}")));
-        let (cursor, mut backlog) = (load(&cursor_file)?.unwrap_or(config.after), Backlog::default());
-        load::<Vec<Parcel>>(&backlog_file)?.into_iter().flatten().for_each(|parcel| backlog.push(parcel));
-        let saved = backlog.version.into();
+        let (cursor, parcels) = place.read_files()?;
+        let (cursor, backlog) = (cursor.unwrap_or(config.after), Backlog::from_iter(parcels));
+        let saved = Saved { place, version: backlog.version }.into();
         let state = Mutex::new(State { endpoint: endpoint.into(), backlog, error: None });
-        let hook = Self {
-            name,
-            account: config.account,
-            cursor_file,
-            backlog_file,
-            state,
-            changed: Notify::new(),
-            saved,
-        };
+        let hook = Self { name, account: config.account, state, changed: Notify::new(), saved };
         Ok((Arc::new(hook), cursor))
     }
 
@@ -107,8 +100,20 @@ impl Hook {
         self.change(|state| state.endpoint = endpoint.into());
     }
 
-    pub(super) async fn run(self: Arc<Self>, follower: Follower) {
+    pub(super) async fn run(self: Arc<Self>, events: Events, cursor: Cursor) {
+        let follower = events.follow(self.account, Some(self.resume(cursor).await));
         tokio::join!(self.follow(follower), self.drain_backlog(), self.keep_backlog());
+    }
+
+    /// Goes on from where another instance was, if one has been the primary.
+    async fn resume(&self, cursor: Cursor) -> Cursor {
+        let mut saved = self.saved.lock().await;
+        let parcels = self.state().backlog.parcels();
+        let Some((cursor, parcels)) = saved.place.resume(cursor, &parcels).await else { return cursor };
+        let backlog = Backlog::from_iter(parcels);
+        saved.version = backlog.version;
+        self.change(|state| state.backlog = backlog);
+        cursor
     }
 
     async fn follow(&self, mut follower: Follower) {
@@ -121,12 +126,12 @@ impl Hook {
                     }
                     // The cursor on disk never passes an event that is only in memory.
                     if self.save_backlog().await {
-                        save(&self.cursor_file, follower.position()).await;
+                        self.saved.lock().await.place.save_cursor(follower.position()).await;
                     }
                 }
                 Err(error) => {
-                    let cursor_file = self.cursor_file.display();
-                    tracing::error!(webhook = %self.name, %cursor_file, %error, "a webhook cannot read its events");
+                    let cursor = follower.position();
+                    tracing::error!(webhook = %self.name, %cursor, %error, "a webhook cannot read its events");
                     self.state().error = Some(format!("its events cannot be read: {error}"));
                     sleep(MAX_RETRY_PAUSE).await;
                     continue;
@@ -213,26 +218,26 @@ impl Hook {
 
     async fn keep_backlog(&self) {
         loop {
-            let saved = *self.saved.lock().await;
+            let saved = self.saved.lock().await.version;
             self.until(|state| state.backlog.version != saved).await;
             self.save_backlog().await;
             sleep(SAVE_BACKLOG_EVERY).await;
         }
     }
 
-    /// Says whether the file is up to date.
+    /// Says whether what is saved is up to date.
     async fn save_backlog(&self) -> bool {
         let mut saved = self.saved.lock().await;
         let (version, parcels) = {
             let backlog = &self.state().backlog;
-            (backlog.version, (backlog.version != *saved).then(|| backlog.parcels()))
+            (backlog.version, (backlog.version != saved.version).then(|| backlog.parcels()))
         };
         if let Some(parcels) = parcels
-            && save(&self.backlog_file, parcels).await
+            && saved.place.save_backlog(parcels).await
         {
-            *saved = version;
+            saved.version = version;
         }
-        *saved == version
+        saved.version == version
     }
 
     async fn until(&self, holds: impl Fn(&State) -> bool) {

@@ -7,6 +7,7 @@ mod backlog;
 mod endpoint;
 mod files;
 mod hook;
+mod place;
 #[cfg(test)]
 mod tests;
 
@@ -24,8 +25,10 @@ use tokio::time::sleep;
 use self::endpoint::Endpoint;
 use self::files::{load, save};
 pub use self::hook::{Hook, WebhookView};
-use super::{Events, Follower, Notices};
+use self::place::Place;
+use super::{Cursor, Events, Notices};
 use crate::config::WebhookConfig;
+use crate::runtime::NodeHandle;
 
 /// A crash can forget the notices of this long before it.
 const SAVE_NOTICES_EVERY: Duration = Duration::from_millis(250);
@@ -48,6 +51,8 @@ pub struct Webhooks(Arc<Mutex<Supervisor>>);
 struct Supervisor {
     folder: PathBuf,
     events: Events,
+    /// Set if it has standbys.
+    node: Option<NodeHandle>,
     /// Known once the node has its whole history.
     runtime: Option<Handle>,
     tasks: BTreeMap<Name, Task>,
@@ -55,22 +60,23 @@ struct Supervisor {
 }
 
 enum Task {
-    Waiting(Arc<Hook>, Box<Follower>),
+    Waiting(Arc<Hook>, Cursor),
     Running(AbortHandle),
 }
 
 impl Webhooks {
-    /// Comes before the node gives its first notice.
+    /// Comes before the node gives its first notice. Given the `node`, webhooks keep their place in its journal.
     pub fn open(
         configs: BTreeMap<Name, WebhookConfig>,
         folder: PathBuf,
         events: Events,
+        node: Option<NodeHandle>,
     ) -> anyhow::Result<Self> {
         if !configs.is_empty() {
             events.notices.restore(load(&folder.join(NOTICES))?.unwrap_or_default());
         }
         let supervisor =
-            Supervisor { folder, events, runtime: None, tasks: BTreeMap::new(), notice_keeper: None };
+            Supervisor { folder, events, node, runtime: None, tasks: BTreeMap::new(), notice_keeper: None };
         let webhooks = Self(Arc::new(Mutex::new(supervisor)));
         webhooks.reload(configs).map(|()| webhooks)
     }
@@ -93,9 +99,9 @@ impl Webhooks {
                 kept.insert(name, endpoint);
                 hooks.insert(name, hook.clone());
             } else {
-                let (hook, cursor) = Hook::open(name, &config, endpoint, &supervisor.folder)?;
-                let follower = supervisor.events.follow(config.account, Some(cursor));
-                added.push((name, Task::Waiting(hook.clone(), Box::new(follower))));
+                let place = Place::new(name, &supervisor.folder, supervisor.node.clone());
+                let (hook, cursor) = Hook::open(name, &config, endpoint, place)?;
+                added.push((name, Task::Waiting(hook.clone(), cursor)));
                 hooks.insert(name, hook);
             }
         }
@@ -120,8 +126,10 @@ impl Supervisor {
     fn spawn_waiting(&mut self) {
         let Some(runtime) = &self.runtime else { return };
         for task in self.tasks.values_mut() {
-            if let Task::Waiting(hook, follower) = task {
-                *task = Task::Running(runtime.spawn(hook.clone().run(*follower.clone())).abort_handle());
+            if let Task::Waiting(hook, cursor) = task {
+                *task = Task::Running(
+                    runtime.spawn(hook.clone().run(self.events.clone(), *cursor)).abort_handle(),
+                );
             }
             let keep = || keep_notices(self.events.notices.clone(), self.folder.join(NOTICES));
             self.notice_keeper.get_or_insert_with(|| runtime.spawn(keep()).abort_handle());

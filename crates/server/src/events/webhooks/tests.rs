@@ -73,7 +73,7 @@ impl Rig {
         let folder = tempfile::tempdir().unwrap();
         let history = HistoryIndex::open(&folder.path().join("history")).unwrap().reader();
         let events = Events::new(history, &SecretKey::from_seed([1; 32]));
-        let webhooks = Webhooks::open(BTreeMap::new(), folder.path().into(), events.clone()).unwrap();
+        let webhooks = Webhooks::open(BTreeMap::new(), folder.path().into(), events.clone(), None).unwrap();
         webhooks.start();
         let rig = Self { shop, config, events, webhooks, folder };
         rig.reload();
