@@ -50,6 +50,8 @@ impl Channel {
         // What follows the fields that this version knows is ignored.
         let read = |mut message: &[u8]| tallow_wire::take(&mut message);
         match frame {
+            // The sign of life from a primary whose round drags on.
+            [] => Ok(None),
             [VERSION, WHOLE, message @ ..] if self.awaited == 0 => read(message).map(Some),
             [VERSION, LENGTH, length @ ..] if self.awaited == 0 => {
                 self.awaited = tallow_wire::decode(length)?;

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -10,6 +11,7 @@ use rustls::AlertDescription;
 use tallow_wire::{LARGEST_FRAME, PublicKey};
 
 use crate::passes::Pass;
+use crate::pulse::{Line, Pulse};
 
 /// A connection with more bytes than this waiting to be written is closed.
 pub const MAX_UNSENT: usize = 8 << 20;
@@ -72,8 +74,9 @@ impl From<rustls::Error> for Fault {
 
 pub struct Connection {
     socket: TcpStream,
-    /// Boxed, so that what each frame touches of all the connections lies close together.
-    tls: Box<rustls::Connection>,
+    /// On the heap, so that what each frame touches of all the connections lies close together.
+    tls: Arc<Mutex<rustls::Connection>>,
+    line: Option<Arc<Line>>,
     /// Plain text that does not yet make a whole frame.
     partial: Vec<u8>,
     /// This round's latest frames. They are sealed together, so that they share a TLS record.
@@ -99,7 +102,8 @@ impl Connection {
         tls.set_buffer_limit(None);
         Ok(Self {
             socket,
-            tls: Box::new(tls),
+            tls: Arc::new(Mutex::new(tls)),
+            line: None,
             partial: Vec::new(),
             gathered: Vec::new(),
             queued: 0,
@@ -113,14 +117,21 @@ impl Connection {
         &mut self.socket
     }
 
+    pub fn share_with(&mut self, pulse: &Pulse) -> io::Result<()> {
+        let line = Line { tls: self.tls.clone(), socket: self.socket.as_fd().try_clone_to_owned()?.into() };
+        pulse.add(Arc::downgrade(self.line.insert(Arc::new(line))));
+        Ok(())
+    }
+
     /// The other end's key, once the handshake is over.
     pub fn proven_key(&self) -> Result<Option<PublicKey>, Fault> {
-        Ok((!self.tls.is_handshaking()).then(|| crate::tls::proven_key(&self.tls)).transpose()?)
+        let tls = lock(&self.tls);
+        Ok((!tls.is_handshaking()).then(|| crate::tls::proven_key(&tls)).transpose()?)
     }
 
     /// What a caller showed in its hello.
     pub fn pass(&self) -> Option<Pass> {
-        let rustls::Connection::Server(tls) = &*self.tls else { return None };
+        let rustls::Connection::Server(tls) = &*lock(&self.tls) else { return None };
         Pass::in_server_name(tls.server_name()?)
     }
 
@@ -133,7 +144,7 @@ impl Connection {
     }
 
     pub fn wants_write(&self) -> bool {
-        self.tls.wants_write()
+        lock(&self.tls).wants_write()
     }
 
     pub fn queue(&mut self, frame: &[u8]) -> Result<(), Fault> {
@@ -148,7 +159,7 @@ impl Connection {
         if self.gathered.len() + length.len() + frame.len() > MAX_GATHERED {
             let pieces = [&self.gathered[..], &length, frame].map(IoSlice::new);
             // With no limit on its buffer, the session takes all.
-            _ = self.tls.writer().write_vectored(&pieces)?;
+            _ = lock(&self.tls).writer().write_vectored(&pieces)?;
             self.gathered.clear();
         } else {
             self.gathered.reserve_exact(MAX_GATHERED - self.gathered.len());
@@ -159,13 +170,14 @@ impl Connection {
     }
 
     pub fn write(&mut self) -> Result<(), Fault> {
-        self.tls.writer().write_all(&std::mem::take(&mut self.gathered))?;
+        let mut tls = lock(&self.tls);
+        tls.writer().write_all(&std::mem::take(&mut self.gathered))?;
         self.queued = 0;
         self.unsent = 0;
-        while self.tls.wants_write() && self.unsent == 0 {
-            match self.tls.write_tls(&mut Sender(&self.socket)) {
+        while tls.wants_write() && self.unsent == 0 {
+            match tls.write_tls(&mut Sender(&self.socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    self.unsent = self.tls.process_new_packets()?.tls_bytes_to_write();
+                    self.unsent = tls.process_new_packets()?.tls_bytes_to_write();
                 }
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
@@ -203,12 +215,12 @@ impl Connection {
     }
 
     fn unseal(&mut self, mut sealed: &[u8], on_frame: &mut impl FnMut(&[u8])) -> Result<(), Fault> {
+        let mut tls = lock(&self.tls);
         while !sealed.is_empty() {
-            self.tls.read_tls(&mut sealed)?;
+            tls.read_tls(&mut sealed)?;
             // The alert tells the other end why, so it gets one try at leaving.
-            let state =
-                self.tls.process_new_packets().inspect_err(|_| _ = self.tls.write_tls(&mut self.socket))?;
-            let mut reader = self.tls.reader();
+            let state = tls.process_new_packets().inspect_err(|_| _ = tls.write_tls(&mut self.socket))?;
+            let mut reader = tls.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let length = plain.len();
                 split_frames(&mut self.partial, plain, on_frame)?;
@@ -240,6 +252,10 @@ impl Write for Sender<'_> {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn lock(tls: &Mutex<rustls::Connection>) -> MutexGuard<'_, rustls::Connection> {
+    tls.lock().expect("nothing panics while it holds a session")
 }
 
 impl AsFd for Connection {

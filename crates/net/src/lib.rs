@@ -14,6 +14,7 @@ mod files;
 mod greeting;
 mod listener;
 mod passes;
+mod pulse;
 mod resolver;
 mod sockets;
 mod strangers;

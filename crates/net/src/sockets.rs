@@ -27,6 +27,7 @@ use crate::expedited::Expedited;
 use crate::files::FileLimit;
 use crate::greeting::{Capabilities, Greeting};
 use crate::listener::{Budgets, Listener};
+use crate::pulse::Pulse;
 use crate::strangers::{FIRST_TURN_BYTES, Strangers, TURN_BYTES};
 use crate::tls::Tls;
 use crate::{Receiver, Transport, Woken};
@@ -113,6 +114,8 @@ pub struct Sockets {
     readable: VecDeque<Conn>,
     turns_left: usize,
     expedited: Expedited,
+    /// Only for a primary that has standbys. Its expedited connections are those to its mirrors.
+    pulse: Option<Pulse>,
     writable: Vec<Conn>,
     /// Closed by the caller, who must see no more of their frames.
     dismissed: BTreeSet<Conn>,
@@ -136,6 +139,10 @@ fn slot_of(conn: Conn) -> DefaultKey {
     KeyData::from_ffi(conn.0).into()
 }
 
+fn warn_of_no_pulse(error: &io::Error) {
+    tracing::warn!(%error, "a long round may be taken for a failure");
+}
+
 impl Sockets {
     /// Without an address it only dials.
     pub fn new(key: &SecretKey, listen: Option<SocketAddr>) -> io::Result<Self> {
@@ -146,6 +153,7 @@ impl Sockets {
             tls: Tls::new(key),
             listener: listen.map(|address| Listener::bind(address, poll.registry(), LISTENER)).transpose()?,
             expedited: Expedited::new(poll.registry(), EXPEDITED_WAKER)?,
+            pulse: None,
             poll,
             events: None,
             dialler: Dialler::new(waker.clone()),
@@ -399,6 +407,12 @@ impl Sockets {
         }
     }
 
+    fn share_with_pulse(&mut self, conn: Conn) {
+        if let Some(pulse) = &self.pulse {
+            self.slots[slot_of(conn)].connection.share_with(pulse).inspect_err(warn_of_no_pulse).ok();
+        }
+    }
+
     fn is_expedited(&self, event: &Event) -> bool {
         event.token() == EXPEDITED_WAKER || self.expedited.conns().contains(&Conn(event.token().0 as u64))
     }
@@ -546,6 +560,7 @@ impl Network for Sockets {
     fn expedite(&mut self, conn: Conn) {
         if self.slots.contains_key(slot_of(conn)) {
             self.expedited.add(conn);
+            self.share_with_pulse(conn);
         }
     }
 
@@ -564,6 +579,10 @@ impl Network for Sockets {
 
     fn announce(&mut self, instance: &Instance) {
         self.announce_instance(instance);
+        if instance.epoch.is_some() && self.pulse.is_none() {
+            self.pulse = Pulse::start().inspect_err(warn_of_no_pulse).ok();
+            self.expedited.conns().to_vec().into_iter().for_each(|conn| self.share_with_pulse(conn));
+        }
     }
 
     fn tell_instances_apart(&mut self) {
@@ -640,6 +659,7 @@ impl Transport for Sockets {
     }
 
     fn flush(&mut self) {
+        self.pulse.iter().for_each(Pulse::note_round);
         self.write_expedited();
         while let Some(conn) = self.writable.pop() {
             self.write(conn);

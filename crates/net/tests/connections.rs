@@ -334,3 +334,23 @@ fn a_mirror_keeps_a_connection_for_each_instance() {
     }
     assert!([1, 2].iter().all(|number| names.contains(&first.endpoint.key.of_instance(*number))));
 }
+
+#[test]
+fn a_primary_whose_round_drags_on_still_shows_its_mirror_signs_of_life() {
+    let (mut primary, mut mirror) = pair();
+    primary.sockets.expedite(primary.conn.unwrap());
+    primary.sockets.announce(&Instance { number: 1, epoch: Some(1), addresses: String::new() });
+    primary.send(&[1; 20_000]);
+    primary.send(b"last");
+    let give_up = Instant::now() + Duration::from_secs(30);
+    while mirror.frames.iter().filter(|frame| frame.is_empty()).count() < 3 {
+        assert!(Instant::now() < give_up, "no progress");
+        mirror.round();
+    }
+
+    run_until(&mut primary, &mut mirror, |_, mirror| mirror.frames.iter().any(|frame| frame == b"last"));
+    mirror.frames.retain(|frame| !frame.is_empty());
+    assert!(mirror.frames == [&[1; 20_000][..], b"last"]);
+    primary.sockets.close(primary.conn.unwrap());
+    run_until(&mut primary, &mut mirror, |_, mirror| mirror.conn.is_none());
+}

@@ -88,7 +88,7 @@ pub trait Network {
     fn admit(&mut self, _conn: Conn) {}
 
     /// Says which instance this process is. It takes no callers until it has an epoch. Those who dial its key then
-    /// leave any instance with an earlier one.
+    /// leave any instance with an earlier one. While a round of its own drags on, its expedited connections may get empty frames.
     fn announce(&mut self, _instance: &Instance) {}
 
     /// From now on each instance of a caller's key has a connection of its own, under [`PublicKey::of_instance`].
