@@ -199,6 +199,14 @@ test("a client gets nothing of another's incoming payments but what a payer need
   await assert.rejects(nosy.get(`${east.url}/incoming-payments/quiet.${invoice.id}`), { status: 404 });
 });
 
+test("the command line opens a public account, and prints an invoice's URL", async (t) => {
+  /** @param {string[]} words */
+  const run = (...words) => String(execFileSync(mesh.binary, [...words, "--config", east.config]));
+  run("account", "add", "stall", "KES", "--public");
+  const [url] = run("invoice", "add", "5", "KES", "--account", "stall").match(/http\S+/);
+  assert.equal((await (await stranger(t)).get(url)).walletAddress, `${east.url}/pay/stall`);
+});
+
 test("a token ends when it is rotated or revoked, or its grant is cancelled", async (t) => {
   const [payee, { client, grant, create, ask }] = [await shop(), await stranger(t)];
   /** @param {{manage: string, value: string}} token */

@@ -6,7 +6,9 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use futures_util::{Stream, stream};
 use serde::Serialize;
-use tallow_engine::{Account, AccountView, BalanceView, Credit, PayoutState, PayoutView, PayoutWait};
+use tallow_engine::{
+    Account, AccountView, BalanceView, Credit, Interledger, PayoutState, PayoutView, PayoutWait,
+};
 use tallow_money::{Name, Total};
 use tallow_server::api::{
     AccountPage, AccountTerms, Cause, ClientError, Freeze, NewCredit, NewPayout, OpenedAccount,
@@ -32,6 +34,9 @@ pub enum AccountAction {
         /// Give the owner of a closed account with this name its balances and history back
         #[arg(long)]
         reopen: bool,
+        /// Give it a payment pointer and wallet address, /pay/NAME, that anyone can pay
+        #[arg(long)]
+        public: bool,
     },
     /// Replace an account's token
     Token { name: Name },
@@ -69,9 +74,10 @@ pub struct Payout {
 impl AccountAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let (name, terms) = match self {
-            Self::Add { name, asset, reopen } => {
+            Self::Add { name, asset, reopen, public } => {
                 ensure!(terms_of(node, name).await?.is_none(), "there is already an account named {name}");
-                (name, AccountTerms { reopen, ..AccountTerms::new(node.method(asset).await?) })
+                let interledger = Interledger { spsp: public, ..Interledger::default() };
+                (name, AccountTerms { reopen, interledger, ..AccountTerms::new(node.method(asset).await?) })
             }
             Self::Token { name } => {
                 let known = terms_of(node, name)
