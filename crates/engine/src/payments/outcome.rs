@@ -174,7 +174,10 @@ impl Sending {
             let allowed = part.share(Amount(largest), Amount(received), Round::Down);
             self.packet = allowed.max(Amount(part.0.div_ceil(2)));
         }
-        self.narrow(attempt.value, rejection);
+        // Once for a volley, or a few stripes that met one full lane would make dust of the rest.
+        if self.flights.is_empty() {
+            self.narrow(attempt.value, rejection);
+        }
     }
 
     /// The receiver itself has answered, and took nothing.

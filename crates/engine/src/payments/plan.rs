@@ -7,6 +7,7 @@ use tallow_wire::NodeId;
 
 use super::fees::fee_of;
 use super::host::Host;
+use super::sending::Flight;
 use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MAX_PARTS, Rejection};
 use crate::link::Links;
@@ -38,6 +39,8 @@ pub(super) struct Shipment<'a> {
     pub packet: Amount,
     /// Lanes of this node for which other payments have waited longer. They count as full.
     pub taken_lanes: &'a [LaneId],
+    /// The payment's stripes in flight. What they take of a lane's cap is no room for another.
+    pub flights: &'a [Flight],
     /// The least that must arrive, and of how much. A bundle must deliver its share of that.
     pub minimum: Option<(Total, Total)>,
     /// The most that the relays may take together.
@@ -235,11 +238,16 @@ impl Surveyor<'_, '_> {
     fn size(&mut self, path: &Path, shipment: &Shipment<'_>, value: Amount) -> Result<Plan, Unfit> {
         let (amounts, delivered) = self.price(path, shipment, value)?;
         let mut parts = value.0.div_ceil(shipment.packet.0).max(1);
-        for (step, amount) in path.steps.iter().zip(&amounts) {
+        for (index, (step, amount)) in path.steps.iter().zip(&amounts).enumerate() {
             let converted = step.method != shipment.want.from;
-            if *amount > step.largest_bundle {
-                let limit =
-                    if converted { HEADROOM.take_from(step.largest_bundle) } else { step.largest_bundle };
+            let plans = shipment.flights.iter().filter_map(|flight| flight.plan.as_ref());
+            let room =
+                plans.fold(step.largest_bundle, |room, plan| room.saturating_sub(plan.load_on(path, index)));
+            if *amount > room {
+                if room.total().0 * MAX_CUT < (*amount).min(step.largest_bundle).total().0 {
+                    return Err(Unfit::Other(Stuck::ForNow(Full::Value.into())));
+                }
+                let limit = if converted { HEADROOM.take_from(room) } else { room };
                 return Err(Unfit::Size(amount.0.div_ceil(limit.0.max(1)).max(2), too_large()));
             }
             let limit = if converted { HEADROOM.take_from(step.largest_packet) } else { step.largest_packet };
@@ -334,6 +342,16 @@ impl Surveyor<'_, '_> {
 }
 
 impl Plan {
+    /// What this bundle puts on the lane by which `path` reaches its step at `index`.
+    fn load_on(&self, path: &Path, index: usize) -> Amount {
+        let lane = |path: &Path, index: usize| {
+            let Step { node, method, .. } = path.steps[index];
+            (index.checked_sub(1).map(|before| path.steps[before].node), node, method)
+        };
+        let shared = (0..self.path.steps.len()).find(|own| lane(&self.path, *own) == lane(path, index));
+        shared.map_or(Amount::ZERO, |own| self.amounts[own])
+    }
+
     /// What `expected`, an amount on this bundle's way, comes to if all of `amount` goes at the same rate.
     pub fn scaled(&self, expected: Amount, amount: Total) -> Option<Total> {
         expected.total().scale(amount, self.value.total(), Round::Down)

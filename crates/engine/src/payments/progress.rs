@@ -117,6 +117,12 @@ impl Progress {
         self.remaining().saturating_sub(self.attempts.iter().map(|attempt| attempt.value).sum())
     }
 
+    /// The offset of the volley in flight, and the index that another stripe would have in it.
+    pub(super) fn next_stripe(&self) -> Option<(Total, u32)> {
+        let first = self.attempts.first()?;
+        Some((first.offset, u32::from(first.stripe?.index) + self.payment.attempts - first.number))
+    }
+
     /// The first plan, at the `lowest_fee` if that is lower than its own, is the quote under which a slippage sets the
     /// minimum. `None` if that quote overflows.
     pub(super) fn next_attempt(
@@ -137,18 +143,16 @@ impl Progress {
         let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.principal()));
         let exact = self.exact_at_once();
         let share = |round| exact.unwrap_or_else(|| floor.share(plan.value.total(), of, round));
-        let stripe = is_stripe.then(|| Stripe {
-            index: self.attempts.len() as u8,
-            least: share(Round::Up),
-            date: self.date,
-        });
+        let (offset, index) = self.next_stripe().unwrap_or((self.payment.sent, 0));
+        let stripe =
+            is_stripe.then(|| Stripe { index: index as u8, least: share(Round::Up), date: self.date });
         let least = share(Round::Down).saturating_amount().min(plan.delivered);
         let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| Hop {
             node: step.node,
             method: step.method,
             least: expected.share(least, plan.delivered, Round::Down),
         });
-        let (number, offset) = (self.payment.attempts, self.payment.sent);
+        let number = self.payment.attempts;
         let attempt =
             Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect(), stripe };
         Some(if self.outside.is_some() { attempt.into_packet() } else { attempt })
@@ -203,11 +207,16 @@ impl Progress {
 
     pub(super) fn launched(&mut self, attempt: Attempt) {
         let in_flight: Total = self.attempts.iter().map(|attempt| attempt.value).sum();
-        self.reached = self.reached.max(self.payment.sent + in_flight + attempt.value);
+        let at_stake = self.payment.sent + in_flight + attempt.value;
         assert!(
-            self.outside.is_some() || self.reached <= self.principal(),
+            self.outside.is_some() || at_stake <= self.principal(),
             "a payment has no more in flight than is reserved"
         );
+        // A stripe that was refused may arrive all the same, beside the one that replaces it.
+        if attempt.stripe.is_some_and(|stripe| usize::from(stripe.index) > self.attempts.len()) {
+            self.reached = self.principal().min(self.reached + attempt.value);
+        }
+        self.reached = self.reached.max(at_stake);
         self.payment.attempts = attempt.number + 1;
         if attempt.value > Amount::ZERO {
             self.payment.hops = attempt.route.len() as u8;

@@ -111,6 +111,7 @@ impl Payments {
             unbegun: Some(amount),
             packet: Amount::MAX,
             taken_lanes: &[],
+            flights: &[],
             minimum: None,
             max_fee: lowest_fee
                 .filter(|_| sets_minimum)

@@ -230,7 +230,8 @@ fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bo
         return Verdict::NoAccount;
     }
     let (taken, delivered) = (receipt.taken + value, receipt.delivered + arrived);
-    if taken.max(delivered) > Total::MAX {
+    // A stripe that a hop kept and refused has been replaced, so together they may come to more than the amount.
+    if taken.max(delivered) > Total::MAX || stripe.is_some_and(|stripe| taken > stripe.amount) {
         return Verdict::Spent;
     }
     let (least, last) = match stripe {

@@ -79,7 +79,7 @@ impl Payments {
             };
             self.absorb(cx, host, &mut sending, number, outcome);
             if !sending.progress.attempts.is_empty() {
-                self.sending.insert(key, sending);
+                self.keep_flying(cx, host, key, sending);
             } else if sending.progress.exit().0 == host.parts.id && sending.final_state(cx.now.time).is_none()
             {
                 // This node's own receiver answers at once, so the next bundle waits for the next round.
@@ -102,12 +102,23 @@ impl Payments {
         self.resume_quotes(cx, host, maker, arrived);
         for key in self.unpriced.remove(&maker).unwrap_or_default() {
             let Some(mut sending) = self.sending.remove(&key) else { continue };
-            let (Phase::Unpriced(path), false) =
-                (std::mem::replace(&mut sending.phase, Phase::Ready), arrived)
-            else {
+            let path = match std::mem::replace(&mut sending.phase, Phase::Ready) {
+                Phase::Unpriced(awaited, path) if awaited == maker => path,
+                // A stripe wanted the price.
+                other => {
+                    sending.phase = other;
+                    if arrived {
+                        self.keep_flying(cx, host, key, sending);
+                    } else {
+                        self.sending.insert(key, sending);
+                    }
+                    continue;
+                }
+            };
+            if arrived {
                 self.advance(cx, host, key, sending);
                 continue;
-            };
+            }
             let by = path.steps.iter().position(|step| step.node == maker).map_or(0, |index| index + 1);
             host.parts.routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
             let rejection = prices::Refusal::Stale.into();
@@ -128,6 +139,20 @@ impl Payments {
         match sending.pause(cx.now.time, &key) {
             Duration::ZERO => self.advance(cx, host, key, sending),
             pause => self.park(key, sending, Some(cx.now.time + pause)),
+        }
+    }
+
+    fn keep_flying(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        mut sending: Box<Sending>,
+    ) {
+        if self.extend_volley(cx, host, key, &mut sending) {
+            self.await_answer(cx, host, key, sending);
+        } else {
+            self.sending.insert(key, sending);
         }
     }
 
@@ -212,7 +237,7 @@ impl Payments {
             Stuck::Unpriced(maker, path) => {
                 sending.fetches += 1;
                 sending.setbacks += u32::from(sending.fetches > FREE_FETCHES);
-                sending.phase = Phase::Unpriced(path);
+                sending.phase = Phase::Unpriced(maker, path);
                 self.unpriced.entry(maker).or_default().push(key);
                 return self.park(key, sending, None);
             }

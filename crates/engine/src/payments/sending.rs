@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Ppm, Total};
-use tallow_wire::Time;
+use tallow_wire::{NodeId, Time};
 
 use super::Progress;
 use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
@@ -107,7 +107,8 @@ pub(super) enum Phase {
     Recovering {
         until: Time,
     },
-    Unpriced(Path),
+    /// It waits for this maker's snapshot.
+    Unpriced(NodeId, Path),
     /// Its route is in doubt, and the probe with this key is testing it.
     Probing(EntryKey, Path),
 }
@@ -346,6 +347,7 @@ impl Sending {
                 .filter(|amount| self.progress.unsent() == *amount && order.exact().is_none()),
             packet: self.packet,
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
+            flights: &self.flights,
             sets_minimum: payment.minimum.is_none(),
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),
             max_fee: match (order.minimum, lowest_fee) {

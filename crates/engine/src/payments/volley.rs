@@ -1,6 +1,6 @@
 //! One try of a payment: a bundle, or several stripes side by side, each on a route of its own.
 //!
-//! The next try begins when all of them have ended. Stripes cut the tail of remittances, which would otherwise cross the
+//! More stripes may join while any is in flight. The next try begins when all have ended. Stripes cut the tail of remittances, which would otherwise cross the
 //! mesh once for each piece: see `journal/stripes.md`.
 
 use tallow_ilp::Code;
@@ -20,12 +20,13 @@ use crate::prices;
 use crate::switch::Switch;
 use crate::upstream::Upstream;
 
-/// With 1, pieces go one after another.
+/// In flight together. With 1, pieces go one after another.
 const MAX_STRIPES: usize = 8;
 /// A piece leaves nothing, or at least this part of the largest so far. Less might round to nothing on the way.
 const CRUMB: u64 = 1_024;
 
-const _: () = assert!(MAX_STRIPES <= u16::BITS as usize, "a receipt has a bit for each stripe");
+/// A receipt has a bit for each.
+const STRIPES_PER_VOLLEY: u32 = u16::BITS;
 
 impl Payments {
     /// On `Ok`, either bundles have left or a probe has.
@@ -59,24 +60,68 @@ impl Payments {
             may_stripe && plan.value > Amount::ZERO && plan.value.total() < sending.progress.unsent();
         self.send_piece(cx, host, key, sending, (plan, lowest_fee), is_striped)?;
 
-        while is_striped && sending.flights.len() < MAX_STRIPES && sending.progress.unsent() > Total::ZERO {
+        if is_striped {
+            self.add_stripes(cx, host, key, sending);
+        }
+        launch(cx, host, key, sending, 0);
+        Ok(())
+    }
+
+    /// Sends more of the payment beside its stripes in flight, now that one has ended or a price has come. Returns
+    /// whether any left.
+    pub(super) fn extend_volley(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) -> bool {
+        let (now, flying) = (cx.now.time, sending.flights.len());
+        let is_stopped = sending.closed
+            || sending.is_closing(now)
+            || host.parts.is_draining
+            || host.parts.obstacle_to_paying(sending.progress.payment.order.account).is_some();
+        if !is_stopped
+            && matches!(sending.phase, Phase::Ready)
+            && !sending.met_busy
+            && may_add_stripe(sending)
+            && self.bottleneck(now, sending).is_none()
+        {
+            self.add_stripes(cx, host, key, sending);
+        }
+        let has_grown = sending.flights.len() > flying;
+        if has_grown {
+            launch(cx, host, key, sending, flying);
+        }
+        has_grown
+    }
+
+    fn add_stripes(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) {
+        while may_add_stripe(sending) {
             // A sliver of room is not worth a bundle, unless it takes all that is left.
             let least = sending.progress.unsent().min(Total(sending.largest_piece.total().0 / 4));
-            let plan =
-                self.plan_piece(cx, host, sending, None).ok().filter(|plan| plan.value.total() >= least);
-            let Some(plan) = plan.filter(|plan| !host.parts.routes.is_doubtful(cx.now, &plan.path)) else {
-                break;
+            let plan = match self.plan_piece(cx, host, sending, None) {
+                Ok(plan)
+                    if plan.value.total() >= least && !host.parts.routes.is_doubtful(cx.now, &plan.path) =>
+                {
+                    plan
+                }
+                Err(Stuck::Unpriced(maker, _)) if sending.fetches < MAX_STRIPES as u32 => {
+                    sending.fetches += 1;
+                    return self.unpriced.entry(maker).or_default().push(key);
+                }
+                _ => return,
             };
             if self.send_piece(cx, host, key, sending, (plan, None), true).is_err() {
-                break;
+                return;
             }
         }
-
-        let durable_at = sending.record(cx);
-        for flight in &sending.flights {
-            host.parts.gate.hold(durable_at, Held::Launch(bundle_id(host.switch, key, flight.number)));
-        }
-        Ok(())
     }
 
     /// After a restart. Returns false if an attempt still waits for its first link, which it does only while `patient`.
@@ -232,4 +277,18 @@ impl Payments {
 
 fn bundle_id(switch: &Switch, key: EntryKey, number: u32) -> BundleId {
     switch.outgoing_id(key, number.into())
+}
+
+fn may_add_stripe(sending: &Sending) -> bool {
+    sending.flights.len() < MAX_STRIPES
+        && sending.progress.unsent() > Total::ZERO
+        && sending.progress.next_stripe().is_some_and(|(_, index)| index < STRIPES_PER_VOLLEY)
+}
+
+/// Lets the flights from `first` on leave, once the payment's record is durable.
+fn launch(cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending, first: usize) {
+    let durable_at = sending.record(cx);
+    for flight in &sending.flights[first..] {
+        host.parts.gate.hold(durable_at, Held::Launch(bundle_id(host.switch, key, flight.number)));
+    }
 }

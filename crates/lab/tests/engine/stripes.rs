@@ -1,7 +1,7 @@
 //! The pieces of a payment go side by side, and the receiver takes each once.
 
 use tallow_engine::frame::{Bundle, BundleId, Frame, Rejection};
-use tallow_engine::{Mode, Order, Payment, PaymentState};
+use tallow_engine::{Doubt, Mode, Order, Payment, PaymentState, Reply, Request};
 use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::Process;
@@ -41,6 +41,39 @@ fn a_payment_that_needs_three_routes_takes_no_longer_than_one_that_needs_one() {
     assert!(bundles == 3 && large < small * 3 / 2, "{bundles} bundles, {large:?} against {small:?}");
 }
 
+fn refuse(frame: &mut Frame<'_>) -> bool {
+    if let Frame::Fulfill(id, ..) = frame {
+        *frame = Frame::Reject(*id, Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "no"));
+    }
+    true
+}
+
+/// Relay 1 sits on its stripe, so the volley lasts. Relay 2 delivers its stripe and says that it did not.
+fn lasting_volley() -> (Rig, Order) {
+    let stall = |frame: &mut Frame<'_>| !matches!(frame, Frame::Prepare(_));
+    let mut rig = fan().layer(1, move || Tamper(stall)).layer(2, || Tamper(refuse)).start(7);
+    let order = auto(&mut rig, 2_000);
+    rig.begin(0, order.clone());
+    rig.run(SECOND);
+    (rig, order)
+}
+
+#[test]
+fn a_stripe_that_stalls_holds_up_no_other_and_nothing_arrives_twice() {
+    let (mut rig, order) = lasting_volley();
+    assert!(gain(&mut rig, 4) >= units(1_500).0.into(), "{}", gain(&mut rig, 4));
+    let payment = pay(&mut rig, 0, order);
+    assert_paid_once(&mut rig, &payment);
+}
+
+#[test]
+fn an_abandoned_volley_keeps_in_doubt_all_that_its_refused_stripes_delivered() {
+    let (mut rig, order) = lasting_volley();
+    let abandon = Request::Abandon { account: order.account, key: order.key, doubt: Doubt::Reserve };
+    let Ok(Reply::Payment(payment)) = rig.ask(0, abandon) else { panic!("no payment") };
+    assert!((payment.sent + payment.in_doubt).0 as i128 >= gain(&mut rig, 4), "{payment:?}");
+}
+
 #[test]
 fn a_crash_at_any_moment_of_a_volley_pays_once() {
     for node in [0, 2, 4] {
@@ -60,15 +93,9 @@ fn a_crash_at_any_moment_of_a_volley_pays_once() {
 
 #[test]
 fn stripes_whose_fulfills_are_denied_are_found_out_and_not_paid_again() {
-    let deny = |frame: &mut Frame<'_>| {
-        if let Frame::Fulfill(id, ..) = frame {
-            *frame = Frame::Reject(*id, Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "no"));
-        }
-        true
-    };
     for liars in [&[1][..], &[2], &[3], &[1, 2], &[2, 3]] {
         let mut rig =
-            liars.iter().fold(fan(), |layout, liar| layout.layer(*liar, move || Tamper(deny))).start(3);
+            liars.iter().fold(fan(), |layout, liar| layout.layer(*liar, || Tamper(refuse))).start(3);
         let order = auto(&mut rig, 2_000);
         let payment = pay(&mut rig, 0, order);
         assert_paid_once(&mut rig, &payment);
