@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tallow_money::{Method, Name, Total};
 
@@ -49,6 +49,27 @@ pub struct Sum {
     pub currency: Currency,
 }
 
+/// In half the world 150.000 is a hundred and fifty thousand.
+pub fn could_be_thousands(number: &str) -> bool {
+    number.split_once('.').is_some_and(|(left, right)| left.len() <= 3 && left != "0" && right.len() == 3)
+}
+
+/// An amount from the command line, which may be followed by its asset.
+pub fn unambiguous(text: &str) -> anyhow::Result<&str> {
+    let number = text.split_whitespace().next().unwrap_or("");
+    ensure!(
+        !could_be_thousands(number),
+        "{number} may have a thousands separator: write {}, or {number}0 if the point is a decimal point",
+        number.replace('.', "")
+    );
+    Ok(text)
+}
+
+/// Parses an option's [`unambiguous`] amount.
+pub fn typed<T: FromStr<Err: Into<anyhow::Error>>>(text: &str) -> anyhow::Result<T> {
+    unambiguous(text)?.parse().map_err(Into::into)
+}
+
 impl FromStr for Sum {
     type Err = anyhow::Error;
 
@@ -72,10 +93,7 @@ pub struct SumWords {
 
 impl SumWords {
     pub fn sum(&self) -> anyhow::Result<Sum> {
-        format!("{} {}", self.amount, self.asset.as_deref().unwrap_or(""))
-            .trim()
-            .parse()
-            .context("bad amount")
+        typed(format!("{} {}", self.amount, self.asset.as_deref().unwrap_or("")).trim()).context("bad amount")
     }
 }
 

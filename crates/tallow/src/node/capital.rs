@@ -7,7 +7,7 @@ use tallow_server::api::Capital as NewCapital;
 
 use super::remote::Node;
 use crate::output::{or_dash, row, table};
-use crate::sum::Currency;
+use crate::sum::{Currency, typed};
 
 #[derive(Args)]
 pub struct Capital {
@@ -15,7 +15,7 @@ pub struct Capital {
     #[arg(requires = "change")]
     asset: Option<Currency>,
     /// The most that all peers together may hold, and so cost you
-    #[arg(long, value_name = "AMOUNT", group = "change", requires = "asset")]
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>, group = "change", requires = "asset")]
     set: Option<Total>,
     /// Fund every lane to its hold limit again
     #[arg(long, group = "change", requires = "asset")]

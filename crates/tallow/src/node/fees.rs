@@ -7,14 +7,14 @@ use tallow_money::{Name, Ppm, Total};
 use super::pay::percent;
 use super::remote::{Node, explain};
 use crate::setup::OWN_ACCOUNT;
-use crate::sum::Sum;
+use crate::sum::{Sum, typed};
 
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("terms").required(true).multiple(true))]
 pub struct AccountFee {
     name: Name,
     /// For each payment, such as "5 KES". Give one for each asset that the account pays from
-    #[arg(long, value_name = "AMOUNT", group = "terms")]
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Sum>, group = "terms")]
     fixed: Vec<Sum>,
     /// Of what the account pays, such as 0.5%
     #[arg(long, value_name = "PERCENT", value_parser = percent, group = "terms")]

@@ -16,7 +16,7 @@ use super::remote::{Node, explain, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
 use crate::output::{columns, printable, row, spinner_with_key, table, timestamp};
-use crate::sum::{Currency, Sum, SumWords};
+use crate::sum::{Currency, Sum, SumWords, typed, unambiguous};
 
 /// How long past its timeout a payment is waited for, while the node asks the receiver what arrived.
 const GRACE_S: u32 = 15;
@@ -263,7 +263,7 @@ impl Pay {
             return batch::pay(node, &file, &self.file_options, key.given(), terms).await;
         }
         let to = self.to.context("name a receiver")?;
-        self.single.pay(node, to, self.amount.join(" ").parse()?).await
+        self.single.pay(node, to, typed(&self.amount.join(" "))?).await
     }
 }
 
@@ -277,9 +277,11 @@ impl Swap {
 impl Single {
     async fn pay(self, node: &Node, to: Destination, sum: Sum) -> anyhow::Result<()> {
         let least = |text: String| match to {
-            Destination::Address(Address { method, .. }) | Destination::Own(method) => minimum(&text, method),
+            Destination::Address(Address { method, .. }) | Destination::Own(method) => {
+                minimum(unambiguous(&text)?, method)
+            }
             Destination::Outside(_) => {
-                text.parse().context("write an outside receiver's minimum without an asset")
+                unambiguous(&text)?.parse().context("write an outside receiver's minimum without an asset")
             }
         };
         let key = self.key.or_new();

@@ -10,7 +10,7 @@ use tallow_wire::Endpoint;
 use super::closing;
 use super::remote::{Node, explain};
 use crate::setup::Invite;
-use crate::sum::{Currency, Sum, SumWords};
+use crate::sum::{Currency, Sum, SumWords, typed};
 
 #[derive(Subcommand)]
 pub enum PeerAction {
@@ -40,7 +40,7 @@ pub struct NewPeer {
     #[arg(value_parser = Invite::of_node)]
     invite: Invite,
     /// Opens a lane with this hold limit, such as "1000 KES". May be repeated. A new peer needs one
-    #[arg(long = "hold", value_name = "AMOUNT")]
+    #[arg(long = "hold", value_name = "AMOUNT", value_parser = typed::<Sum>)]
     holds: Vec<Sum>,
     /// What to call the peer [default: the name in the invite]
     #[arg(long)]
@@ -57,15 +57,15 @@ pub struct LaneLimits {
     /// Such as KES or KES@nairobi
     asset: Currency,
     /// How far the peer's hold is funded beyond what it is owed
-    #[arg(long, value_name = "AMOUNT")]
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>)]
     hold: Option<Total>,
     /// The value in flight to the peer
-    #[arg(long, value_name = "AMOUNT")]
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>)]
     cap: Option<Total>,
     /// The packets in flight, each way
     #[arg(long)]
     count: Option<u32>,
-    #[arg(long, value_name = "AMOUNT")]
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Amount>)]
     largest_packet: Option<Amount>,
 }
 

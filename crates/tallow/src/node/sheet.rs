@@ -18,7 +18,7 @@ use tallow_wire::sha256;
 
 use self::records::{Record, records};
 use super::pay::minimum;
-use crate::sum::Sum;
+use crate::sum::{Sum, could_be_thousands};
 
 /// Together these keep the command under half a GiB.
 const MAX_FILE_BYTES: u64 = 256 << 20;
@@ -187,14 +187,10 @@ impl RowReader<'_> {
     /// The cell, with a point for its decimal mark.
     fn number(&self, cell: &str) -> anyhow::Result<String> {
         let digits = cell.split_whitespace().next().unwrap_or("");
-        // In half the world 150.000 is a hundred and fifty thousand.
-        let could_be_thousands = digits
-            .split_once('.')
-            .is_some_and(|(left, right)| left.len() <= 3 && left != "0" && right.len() == 3);
         match self.decimal {
             Some(Decimal::Comma) if !digits.contains('.') => Ok(cell.replace(',', ".")),
             Some(Decimal::Comma) => bail!("{cell:?} has a point: save amounts without thousands separators"),
-            None if could_be_thousands || digits.contains(',') => bail!(
+            None if could_be_thousands(digits) || digits.contains(',') => bail!(
                 "{cell:?} may have a thousands separator: save amounts without them, \
                  and say --decimal point or --decimal comma"
             ),

@@ -72,3 +72,33 @@ fn failed_rows_are_retried_once_and_a_dry_run_says_what_is_paid() {
     assert_eq!(states(&world), ["complete", "complete"]);
     assert_eq!(world.balance("alice"), "4955.50");
 }
+
+#[test]
+fn a_typed_amount_that_may_have_a_thousands_separator_is_refused_as_a_rows_is() {
+    let world = World::after_the_guide();
+    for (operator, line, code) in [
+        ("hub", "ledger deposit $ALICE_INVITE 150.000 KES --customer main", 1),
+        ("hub", "ledger withdraw $ALICE_INVITE 150.000 KES", 1),
+        ("alice", "pay $BOB_ADDRESS 150.000 KES", 1),
+        ("alice", "pay $BOB_ADDRESS 200 KES --min 150.000", 1),
+        ("alice", "pay $BOB_ADDRESS 200 KES --deliver '150.000 KES'", 1),
+        ("alice", "deposit '150.000 KES'", 1),
+        ("alice", "payout $BOB_KEY 150.000 KES", 1),
+        ("alice", "invoice add 150.000 KES", 1),
+        ("alice", "peer add $BOB_INVITE --hold '150.000 KES'", 2),
+        ("alice", "peer limits bob KES --hold 150.000", 2),
+        ("alice", "peer limits bob KES --cap 150.000", 2),
+        ("alice", "peer limits bob KES --largest-packet 150.000", 2),
+        ("alice", "capital KES --set 150.000", 2),
+        ("alice", "account fee main --fixed '150.000 KES'", 2),
+    ] {
+        let error = world.fail(operator, &format!("tallow {line}"), code);
+        assert!(error.contains("write 150000, or 150.0000"), "{line}: {error}");
+    }
+    assert_eq!(world.balance("alice"), "4972.50");
+
+    for amount in ["1.2500", "0.250", "1000.000"] {
+        world.run("alice", &format!("tallow pay $BOB_ADDRESS {amount} KES --auto"));
+    }
+    assert_eq!(world.balance("alice"), "3971.00");
+}
