@@ -14,7 +14,10 @@ A stopped process keeps its connections, and its kernel acknowledges everything,
 | Ping when the status is asked for | About 4 s | None, unless something polls the status, as the lab does while a network starts |
 | The same, only with `?probe=true` | About 4 s | None |
 
-We chose the last. The times follow from the timers. A ping is not free of effects: a late Pong marks a link as behind, so it
+We chose the last. The table's times follow from the timers. Measured in Chromium, three times each on a busy machine, from SIGSTOP until
+the page named it: a peer 1.6 to 3.4 s, a hub 3.3 to 3.6 s, a mirror 3.6 to 6.5 s, and the node itself 5.4 to 5.8 s. A feed took 3.3 to 3.7 s.
+
+A ping is not free of effects: a late Pong marks a link as behind, so it
 should come only from someone who wants the answer. A link stops taking bundles after 150 ms of silence, which is too short to
 show to a person, so a peer is called hung after 1 s.
 

@@ -74,6 +74,18 @@ test("From stays as it was chosen when a new currency arrives", async (t) => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("a slippage of the payer's choice gives the minimum that is shown", async (t) => {
+  const page = await payPage(t);
+  await page.locator("[name=slippage]").selectOption("30000");
+  await fill(page, { account: "amina", to: bruno.address, amount: "4" });
+  await press(page, "Get a quote");
+  await shown(page, "#quote", /Arrives499\.\d\d KESat least 484\./);
+  const least = await page.locator("#quote .tile > .note [title]").getAttribute("title");
+  await press(page, "Pay 4.00");
+  await shown(page, "#outcome", "Paid 4.00 USD");
+  assert.equal((await amina.call("GET", "/history?limit=1")).entries[0].sent.minimum, least);
+});
+
 test("a field that changes without an event stops the payment", async (t) => {
   const [page, before] = [await payPage(t), await amina.balance()];
   await fill(page, { account: "amina", to: bruno.address, amount: "9" });
