@@ -35,6 +35,9 @@ test("a changed limit keeps the others, and a lane at 97% comes before those at 
   await confirm(page, "Save");
   await shown(page, "dialog", "Nothing was changed");
   await screenshot(page, "limits");
+  await fill(page, { cap: "300.000" });
+  await confirm(page, "Save");
+  await shown(page, "dialog", "may have a thousands separator");
   await fill(page, { cap: "300" });
   await page.keyboard.press("Enter");
   await shown(page, "#lanes tr:first-child", /west.*97%/);

@@ -86,6 +86,17 @@ test("a slippage of the payer's choice gives the minimum that is shown", async (
   assert.equal((await amina.call("GET", "/history?limit=1")).entries[0].sent.minimum, least);
 });
 
+test("an amount that may have a thousands separator gets no quote until it is clear", async (t) => {
+  const page = await payPage(t);
+  await fill(page, { account: "amina", to: bruno.address, amount: "1.500" });
+  await press(page, "Get a quote");
+  await shown(page, "#outcome", "write 1500, or 1.5000");
+  assert.ok(await page.locator("#confirm").isHidden());
+  await fill(page, { amount: "1.5000" });
+  await page.keyboard.press("Enter");
+  await shown(page, "#confirm", "Pay 1.50 USD");
+});
+
 test("a field that changes without an event stops the payment", async (t) => {
   const [page, before] = [await payPage(t), await amina.balance()];
   await fill(page, { account: "amina", to: bruno.address, amount: "9" });

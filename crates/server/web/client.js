@@ -40,6 +40,13 @@ export async function call(path, body, method = "POST") {
 /** @param {unknown} error */
 export const explain = (error) => (error instanceof Refused ? error.message : "no answer from the server");
 
+/** Where a point separates thousands, 150.000 is a thousand times what the node would read. @param {string} amount */
+export function refuseAmbiguous(amount) {
+  if (!/^[1-9]\d{0,2}\.\d{3}$/.test(amount)) return;
+  const advice = `write ${amount.replace(".", "")}, or ${amount}0 if the point is a decimal point`;
+  throw new Refused(400, `${amount} may have a thousands separator: ${advice}`);
+}
+
 /** For a name that is still being typed. @param {unknown} error @returns {undefined} */
 export function ignoreUnknownName(error) {
   if (!(error instanceof Refused && [400, 404].includes(error.status))) throw error;

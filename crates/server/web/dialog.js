@@ -1,6 +1,6 @@
 // The one dialog. The browser keeps the keyboard inside it, closes it on Escape, and gives the focus back.
 
-import { explain, refreshNow, Refused } from "./client.js";
+import { explain, refreshNow, refuseAmbiguous, Refused } from "./client.js";
 import { byId, el, elWith, show } from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
@@ -48,7 +48,9 @@ export function ask({ title, text, verb, fields = [] }, change) {
     isSending = true;
     const typed = fields.map(({ name }) => [name, String(new FormData(form).get(name)).trim()]);
     try {
-      await change(Object.fromEntries(typed.filter(([, value], index) => value !== fields[index].value)));
+      const edits = typed.filter(([, value], index) => value !== fields[index].value);
+      edits.forEach(([, value]) => refuseAmbiguous(value));
+      await change(Object.fromEntries(edits));
       if (form.isConnected) dialog.close();
     } catch (error) {
       // A refusal says nothing of an earlier try whose answer was lost.

@@ -1,6 +1,14 @@
 // Quote, then pay. The Pay button sends the order that the quote shows, and goes when the form no longer matches it.
 
-import { accountPath, call, customer, explain, ignoreUnknownName, refreshNow } from "./client.js";
+import {
+  accountPath,
+  call,
+  customer,
+  explain,
+  ignoreUnknownName,
+  refreshNow,
+  refuseAmbiguous,
+} from "./client.js";
 import { badge, byId, el, facts, offer as offerOptions, show, table, tile } from "./dom.js";
 import { assetOf, fromUnits, inFull, methodOf, money, moneyIn, sixDigits, toUnits, when } from "./format.js";
 import { showHistory } from "./history.js";
@@ -51,6 +59,7 @@ async function quote() {
   const [from, to, amount] = ["from", "to", "amount"].map((name) => field(name).value.trim());
   const [slippage, memo, asked] = [BigInt(field("slippage").value), field("memo").value, formValues()];
   const mode = "auto";
+  refuseAmbiguous(amount);
   /** @type {Api.Quote} */
   const quoted = await call(`${accountPath(name)}/quote?${new URLSearchParams({ from, to, amount, mode })}`);
   const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
