@@ -22,6 +22,7 @@ mod orders;
 mod outcome;
 mod outside;
 mod plan;
+mod prefetch;
 mod prepared;
 mod probe;
 mod progress;

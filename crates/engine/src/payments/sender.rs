@@ -72,6 +72,7 @@ impl Payments {
 
     fn absorb_waiting(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         while let Some((key, number, outcome)) = host.switch.next_outcome() {
+            self.prefetch_outcomes(host.switch);
             // A payment that is written off may leave a bundle of nothing behind.
             let Some(mut sending) = self.sending.remove(&key) else {
                 self.absorb_probe(cx, host, &key, &outcome);

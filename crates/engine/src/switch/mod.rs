@@ -188,6 +188,11 @@ impl Switch {
         self.outcomes.pop_front()
     }
 
+    /// Whose outcome comes after this many others.
+    pub fn outcome_key(&self, place: usize) -> Option<&EntryKey> {
+        self.outcomes.get(place).map(|(key, ..)| key)
+    }
+
     pub fn traffic(&self) -> &Traffic {
         &self.traffic
     }
