@@ -3,6 +3,7 @@
 //! A node may have a million accounts, of which few are busy. So each has only its two counters in memory, what is
 //! under way is kept apart, and an account that is closed with nothing in it moves to the disk.
 
+mod bookings;
 mod policies;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
+use self::bookings::Packets;
 use self::policies::Policies;
 use crate::books::Load;
 use crate::frame::Rejection;
@@ -37,6 +39,8 @@ pub(crate) struct Balance {
 pub(crate) struct UnderWay {
     /// What payments that have not ended may still spend.
     pub reserved: Total,
+    /// What they have taken from the balance, which no row of the history shows yet.
+    pub unbooked: Total,
     /// Packets from and to the account's own ILP client.
     pub flying_in: Load,
     pub flying_out: Load,
@@ -57,6 +61,7 @@ pub(crate) struct Accounts {
     closing: BTreeSet<Name>,
     /// Closed accounts that may have become empty.
     to_review: BTreeSet<Name>,
+    packets: Packets,
 }
 
 impl Balance {
@@ -259,6 +264,7 @@ impl Accounts {
 
     /// Frees the memory of what is idle or closed. What it archives causes a commit, and so a round for the rest.
     pub fn end_round(&mut self, cx: &mut Context<'_>, open: &OpenAccounts) {
+        self.book_packets(cx);
         if self.under_way.len() > 2 * self.busy + MAX_IDLE {
             self.under_way.retain(|_, under_way| !under_way.is_idle());
             self.busy = self.under_way.len();

@@ -23,6 +23,9 @@ pub enum Activity {
     Invoice(Box<Invoice>),
     /// In no account's history: what an operator asked to change.
     Action(Box<Action>),
+    /// Only dates an ILP client's packets for statements. No history or stream of events lists it.
+    #[serde(skip)]
+    Packets(Name, Method),
 }
 
 /// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.

@@ -27,6 +27,7 @@ pub mod routes;
 mod settings;
 mod slots;
 mod snapshot;
+pub mod statement;
 mod store;
 mod switch;
 mod timers;
@@ -46,6 +47,7 @@ pub use request::{
     QuotedHop, Refusal, Reply, Request, Ticket,
 };
 pub use settings::{Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings};
+pub use store::HistoryRow;
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 pub use view::{
     AccountView, BalanceView, CodeCounts, HubAccountView, LaneView, PayoutView, PayoutWait, PeerView, Status,

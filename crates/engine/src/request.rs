@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Fulfill, Prepare, Reject, address};
 use tallow_journal::EntryKey;
-use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
 use tallow_wire::{NodeId, PublicKey, WallTime};
 use utoipa::ToSchema;
 
@@ -181,6 +181,7 @@ pub enum Reply {
     Pending(Vec<Payment>, Option<PendingCursor>),
     Credit(Credit),
     Books(Vec<BalanceSheet>),
+    Balance(Signed),
     Invoice(Box<Invoice>),
     Receipt(Box<Receipt>),
     Payout(Box<PayoutView>),

@@ -6,8 +6,10 @@
 mod amount;
 mod name;
 mod rate;
+mod signed;
 mod text;
 
 pub use amount::{Amount, AmountError, SCALE, Total};
 pub use name::{Method, Name, NameError};
 pub use rate::{Ppm, Rate, Round};
+pub use signed::Signed;

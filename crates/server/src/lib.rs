@@ -12,6 +12,7 @@ mod inline;
 mod interledger;
 mod logs;
 mod runtime;
+pub mod statements;
 pub mod storage;
 pub mod web;
 

@@ -79,6 +79,11 @@ pub enum Request {
         hub: Name,
         payouts: Option<LostPayouts>,
     },
+    /// What a statement up to now ends with. Answers [`crate::Reply::Balance`].
+    BookedBalance {
+        account: Name,
+        method: Method,
+    },
     /// Nothing leaves a frozen account.
     Freeze {
         account: Name,
@@ -147,6 +152,7 @@ impl Request {
     pub fn customer(&self) -> Option<Name> {
         match *self {
             Self::Quote { account, .. }
+            | Self::BookedBalance { account, .. }
             | Self::OpenInvoice { account, .. }
             | Self::Invoice { account, .. }
             | Self::Receipt { account, .. }
@@ -159,6 +165,7 @@ impl Request {
         matches!(
             self,
             Self::Books
+                | Self::BookedBalance { .. }
                 | Self::Incoming(Incoming::Read { .. })
                 | Self::Quote { .. }
                 | Self::Invoice { .. }

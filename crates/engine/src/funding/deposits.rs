@@ -114,7 +114,8 @@ impl Deposits {
         }
         let account = line.memo.unwrap_or_else(own_account);
         let entry = entry_key("deposit", account, &key);
-        Activity::Credit(Credit { account, key, method, amount, at }).archive(cx, entry);
+        let booking = line.memo.map(|account| parts.accounts.booking(account, method, amount));
+        Activity::Credit(Credit { account, key, method, amount, at }).book(cx, entry, booking);
         Ok(if line.memo.is_some() { Owner::Customer } else { Owner::Node })
     }
 

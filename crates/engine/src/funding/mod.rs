@@ -40,6 +40,7 @@ use crate::gate::Gate;
 use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
 use crate::settings::OpenAccounts;
+use crate::statement::Booking;
 use crate::store::{FundingRecord as Record, HubProgress};
 use crate::switch::LONGEST_EXPIRY;
 use crate::view::{HubAccountView, PayoutWait};
@@ -196,7 +197,7 @@ impl Funding {
         }
         let payout = Payout { state: PayoutState::Pending, ..payout };
         parts.accounts.debit(cx, account, method, amount);
-        self.queue_payout(cx, &payout);
+        self.queue_payout(cx, &payout, Some(parts.accounts.booking(account, method, -amount)));
         Ok(payout)
     }
 
@@ -207,9 +208,9 @@ impl Funding {
         if terms(&known) == terms(new) { Ok(Some(known)) } else { Err(Refusal::KeyReused(new.key.clone())) }
     }
 
-    pub fn queue_payout(&mut self, cx: &mut Context<'_>, payout: &Payout) {
+    pub fn queue_payout(&mut self, cx: &mut Context<'_>, payout: &Payout, booking: Option<Booking>) {
         self.client(payout.method.hub()).with_account(payout.method, |account| {
-            account.outbox.write(cx, payout);
+            account.outbox.write(cx, payout, booking);
             account.reconsider(cx.now.time);
         });
     }

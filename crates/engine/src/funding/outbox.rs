@@ -14,6 +14,7 @@ use tallow_wire::PublicKey;
 use super::refunds::{self, Refunds};
 use super::{Parts, Record};
 use crate::history::{Activity, Payout, PayoutState};
+use crate::statement::Booking;
 use crate::store::entry_key;
 use crate::view::PayoutWait;
 
@@ -92,9 +93,9 @@ impl Outbox {
         }
     }
 
-    pub fn write(&mut self, cx: &mut Context<'_>, payout: &Payout) {
+    pub fn write(&mut self, cx: &mut Context<'_>, payout: &Payout, booking: Option<Booking>) {
         Record::Payout(payout.clone()).append(cx, Urgency::Now);
-        Activity::Payout(payout.clone()).archive(cx, key_of(payout));
+        Activity::Payout(payout.clone()).book(cx, key_of(payout), booking);
         self.replay(payout.clone());
     }
 
@@ -107,7 +108,7 @@ impl Outbox {
 
     fn take_refund(&mut self, cx: &mut Context<'_>) {
         if let Some(refund) = self.refunds.next() {
-            self.write(cx, &refund);
+            self.write(cx, &refund, None);
         }
     }
 
@@ -212,10 +213,8 @@ impl Outbox {
     }
 
     fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
-        if payout.state != PayoutState::Paid {
-            give_back(cx, parts, &payout);
-        }
-        self.write(cx, &payout);
+        let booking = if payout.state == PayoutState::Paid { None } else { give_back(cx, parts, &payout) };
+        self.write(cx, &payout, booking);
         self.take_refund(cx);
     }
 
@@ -234,19 +233,20 @@ impl Outbox {
         if !fits || payout.memo.is_none() || matches!(payout.state, PayoutState::Returned(_)) {
             return false;
         }
-        give_back(cx, parts, &payout);
+        let booking = give_back(cx, parts, &payout);
         let is_customers = !payout.is_capital();
         let cause = "the payee sent it back: it has no account of that name, or none with room for it";
-        self.write(cx, &Payout { state: PayoutState::Returned(cause.into()), ..payout });
+        self.write(cx, &Payout { state: PayoutState::Returned(cause.into()), ..payout }, booking);
         is_customers
     }
 }
 
 /// Capital was taken from no balance, and is equity again as soon as it is not owed.
-fn give_back(cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: &Payout) {
-    if !payout.is_capital() {
+fn give_back(cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: &Payout) -> Option<Booking> {
+    (!payout.is_capital()).then(|| {
         parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
-    }
+        parts.accounts.booking(payout.account, payout.method, payout.amount)
+    })
 }
 
 /// Ties each payout to its customer's last, so that one which the hub refuses holds up the later ones.

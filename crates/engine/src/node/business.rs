@@ -31,6 +31,9 @@ impl Node {
                 self.withdraw_capital(cx, Payout { account, key, method, amount, to, memo, at, state })
             }
             Request::RetireHub { hub, payouts } => self.retire_hub(cx, hub, payouts).map(|()| Reply::Done),
+            Request::BookedBalance { account, method } => {
+                Ok(Reply::Balance(self.accounts.booked_balance(account, method)))
+            }
             Request::Freeze { account, frozen } => {
                 self.account_view(cx, account)?;
                 self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);
@@ -131,7 +134,7 @@ impl Node {
             None => {
                 self.funding.check_payout(new.account, new.method, new.amount)?;
                 self.check_equity(new.method, new.amount)?;
-                self.funding.queue_payout(cx, &new);
+                self.funding.queue_payout(cx, &new, None);
                 new
             }
         };
@@ -168,7 +171,7 @@ impl Node {
         }
         self.accounts.debit(cx, account, method, needed);
         let reversal = Credit { at: cx.now.wall, ..credit };
-        Activity::Reversal(reversal.clone()).archive(cx, entry);
+        Activity::Reversal(reversal.clone()).book(cx, entry, self.accounts.booking(account, method, -needed));
         Ok(reversal)
     }
 }

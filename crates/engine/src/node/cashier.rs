@@ -39,7 +39,7 @@ impl Node {
         self.accounts.credit(cx, account, method, amount);
         self.auditor.hurry();
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
-        Activity::Credit(credit.clone()).archive(cx, entry);
+        Activity::Credit(credit.clone()).book(cx, entry, self.accounts.booking(account, method, amount));
         Ok(Reply::Credit(credit))
     }
 

@@ -46,8 +46,13 @@ impl Progress {
             host.parts.accounts.credit(cx, collector, method, amount);
             let key = format!("fee:{payer}:{}", payment.order.key);
             let entry = entry_key("fee", payer, &payment.order.key);
+            let mut booking = host.parts.accounts.booking(collector, method, amount);
+            if collector == payer {
+                // The payment's own row comes after this one.
+                booking.balance += payment.sent;
+            }
             Activity::Fee(Credit { account: collector, key, method, amount, at: cx.now.wall })
-                .archive(cx, entry);
+                .book(cx, entry, booking);
         }
         payment
     }

@@ -84,6 +84,7 @@ impl Payments {
         let Payment { order, at, .. } = &sending.progress.payment;
         let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
         under_way.reserved += sending.progress.reserved();
+        under_way.unbooked += sending.progress.payment.sent;
         *self.pending_by_account.entry(order.account).or_default() += 1;
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
@@ -172,7 +173,7 @@ impl Payments {
             cx,
             host,
             key,
-            sending.progress.payment.clone().into(),
+(sending.progress.payment.clone().into(), false),
             std::mem::take(&mut sending.waiters),
         );
     }
@@ -198,7 +199,9 @@ impl Payments {
         self.connections.remove(&sending.progress, key);
         let Payment { order, at, .. } = &sending.progress.payment;
         self.listed.remove(sending.spot, &PendingCursor(order.account, *at, key));
-        host.parts.accounts.under_way_mut(order.account, order.from).reserved -= sending.progress.reserved();
+        let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
+under_way.reserved -= sending.progress.reserved();
+under_way.unbooked -= sending.progress.payment.sent;
         let pending = self.pending_by_account.get_mut(&order.account).expect("it was taken on");
         *pending -= 1;
         if *pending == 0 {
@@ -245,7 +248,7 @@ impl Payments {
             payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));
         }
         Record::PaymentEnded(key).append(cx, Urgency::Now);
-        self.publish(cx, host, key, payment, sending.waiters);
+        self.publish(cx, host, key, (payment, true), sending.waiters);
     }
 
     /// Puts the payment in the history, and answers those who wait for it.
@@ -254,11 +257,10 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
-        payment: Box<Payment>,
-        waiters: Vec<(Timer, Ticket)>,
+        (payment, has_ended): (Box<Payment>, bool), waiters: Vec<(Timer, Ticket)>,
     ) {
-        let row = Activity::Sent(payment);
-        row.archive(cx, key);
+        let booking = host.parts.accounts.booking(payment.order.account, payment.order.from, -payment.sent);
+let row = Activity::Sent(payment); row.book(cx, key, has_ended.then_some(booking));
         let Activity::Sent(payment) = row else { unreachable!("it was just made") };
         let copies = std::iter::repeat_n(payment, waiters.len());
         for ((timer, ticket), payment) in waiters.into_iter().zip(copies) {

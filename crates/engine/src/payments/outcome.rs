@@ -128,7 +128,7 @@ impl Payments {
             (attempts.is_empty() && *told > payment.sent, payment.order.account, payment.order.from);
         if is_due {
             let uncharged = self.spend(host, sending, *told);
-            host.parts.accounts.debit(cx, account, method, uncharged);
+            host.parts.accounts.charge(cx, account, method, uncharged);
         }
         is_due
     }

@@ -2,7 +2,7 @@
 
 use tallow_ilp::stream::Kind;
 use tallow_ilp::{Code, Reject};
-use tallow_journal::Context;
+use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Total};
 use tallow_wire::sha256;
 
@@ -119,7 +119,12 @@ impl Payments {
             closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
         };
         if is_news {
-            Activity::Received(receipt).archive(cx, key);
+            host.book_receipt(
+                cx,
+                key,
+                receipt,
+                if verdict == Verdict::Taken { credit } else { Amount::ZERO },
+            );
         }
         Ok(Tally { verdict, taken, delivered, packets, closed })
     }
@@ -165,6 +170,21 @@ impl Payments {
             ),
             _ => Ok(()),
         }
+    }
+}
+
+impl Host<'_> {
+    /// The switch is about to add `credit` to the account.
+    pub(super) fn book_receipt(
+        &mut self,
+        cx: &mut Context<'_>,
+        key: EntryKey,
+        receipt: Receipt,
+        credit: Amount,
+    ) {
+        let mut booking = self.parts.accounts.booking(receipt.account, receipt.method, credit.total());
+        booking.balance += credit.total();
+        Activity::Received(receipt).book(cx, key, booking);
     }
 }
 

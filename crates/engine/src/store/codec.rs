@@ -32,6 +32,10 @@ pub(super) fn with_written<'a, R>(value: &impl Stored<'a>, read: impl FnOnce(&[u
     with_scratch(write, read)
 }
 
+pub(super) fn is_version_1(bytes: &[u8]) -> bool {
+    bytes.first().is_some_and(|first| *first <= MARK)
+}
+
 pub(super) fn read_whole<'a, T: Stored<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     let mut from = match bytes {
         [mark, rest @ ..] if *mark > MARK => Reader { version: mark - MARK, rest },

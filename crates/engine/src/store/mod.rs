@@ -22,4 +22,5 @@ pub(crate) use self::record::{
     Attempt, FundingRecord, HubProgress, KeptFulfill, LowFee, Party, Progress, Record, Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
+pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;

@@ -1,14 +1,33 @@
-//! The rows of the history. Each entry's value is one [`Activity`].
+//! The rows of the history. Each entry's value is one [`HistoryRow`].
+
+use std::borrow::Cow;
 
 use tallow_journal::{Context, Entry, EntryKey, Position};
 use tallow_money::{Name, Total};
 use tallow_wire::{Malformed, sha256, with_encoded};
 
-use super::codec::{read_whole, with_written};
+use super::codec::{is_version_1, read_whole, with_written};
 use crate::address::Address;
 use crate::business::{Action, Id};
 use crate::history::{Activity, Receipt};
 use crate::request::Refusal;
+use crate::statement::Booking;
+
+pub struct HistoryRow<'a> {
+    pub activity: Cow<'a, Activity>,
+    /// If the row moved a balance.
+    pub booking: Option<Booking>,
+}
+
+impl HistoryRow<'_> {
+    pub fn read(value: &[u8]) -> Result<Self, Malformed> {
+        read_whole(value)
+    }
+
+    pub fn predates_bookings(value: &[u8]) -> bool {
+        is_version_1(value)
+    }
+}
 
 /// Each kind of request has its own keys, and so has each account. This hash is a stored format.
 pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
@@ -64,28 +83,42 @@ impl Receipt {
 impl Activity {
     /// Reads the value of a history's entry.
     pub fn read(value: &[u8]) -> Result<Self, Malformed> {
-        read_whole(value)
+        HistoryRow::read(value).map(|row| row.activity.into_owned())
     }
 
     pub(crate) fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Self> {
         cx.journal.find(key).map(|value| Self::read(&value).expect("the history holds what we wrote"))
     }
 
+    /// For a row that moves no balance.
     pub(crate) fn archive(&self, cx: &mut Context<'_>, key: EntryKey) -> Position {
-        let (owner, at) = match self {
-            Self::Sent(payment) => (payment.order.account.as_str(), payment.at),
+        self.book(cx, key, None)
+    }
+
+    /// An entry's time is when it was written, so that a date can be found by bisection.
+    pub(crate) fn book(
+        &self,
+        cx: &mut Context<'_>,
+        key: EntryKey,
+        booking: impl Into<Option<Booking>>,
+    ) -> Position {
+        let owner = match self {
+            Self::Sent(payment) => payment.order.account.as_str(),
             // A payment that was closed before anything arrived is in nobody's history.
-            Self::Received(receipt) if receipt.delivered == Total::ZERO => ("", receipt.at),
-            Self::Received(receipt) => (receipt.account.as_str(), receipt.at),
-            Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) => {
-                (credit.account.as_str(), credit.at)
-            }
-            // No stranger can put anything before an account's owner without paying.
-            Self::Invoice(it) if it.opened_by.is_some() && it.received == Total::ZERO => ("", it.at),
-            Self::Invoice(invoice) => (invoice.address.account.as_str(), invoice.at),
-            Self::Action(action) => (Action::OWNER, action.at),
-            Self::Payout(payout) => (payout.account.as_str(), payout.at),
+            Self::Received(receipt) if receipt.delivered == Total::ZERO => "",
+            Self::Received(receipt) => receipt.account.as_str(),
+            Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) => credit.account.as_str(),
+            Self::Invoice(invoice) => invoice.address.account.as_str(),
+            Self::Action(_) => Action::OWNER,
+            Self::Payout(payout) => payout.account.as_str(),
+            Self::Packets(account, _) => account.as_str(),
         };
-        cx.journal.archive(Entry { key, owner: owner.into(), at, value: with_written(self, <[u8]>::to_vec) })
+        let row = HistoryRow { activity: Cow::Borrowed(self), booking: booking.into() };
+        cx.journal.archive(Entry {
+            key,
+            owner: owner.into(),
+            at: cx.now.wall,
+            value: with_written(&row, <[u8]>::to_vec),
+        })
     }
 }

@@ -61,6 +61,9 @@ impl Switch {
                     parts.books[lane].packets_sent += flight.passage.parts as u64;
                     parts.gate.hold(durable_at, Held::Forget(link, id));
                 }
+                if let Downstream::Client { account, method } = flight.downstream {
+                    parts.accounts.note_packet(cx.now.time, account, method);
+                }
                 if let Some(path) = &flight.path {
                     let took = cx.now.time.since(flight.since);
                     parts.routes.report(cx.now, path, routes::Outcome::Delivered { shortfall: Ppm(0), took });
@@ -158,6 +161,15 @@ impl Switch {
             "only a conversion gives more than it takes"
         );
         self.count(parts, &transfer);
+        match passage.upstream {
+            Upstream::Peer { .. } => {}
+            Upstream::Client { account, method, .. } => {
+                parts.accounts.note_packet(cx.now.time, account, method)
+            }
+            Upstream::Payment { account, method, .. } => {
+                parts.accounts.under_way_mut(account, method).unbooked += transfer.taken
+            }
+        }
         if let Some(fill) = transfer.fill {
             parts.prices.settle(fill);
         }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::header;
 use axum::response::{AppendHeaders, IntoResponse};
 use futures_util::stream;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::Action;
+use tallow_engine::statement::{self, Kind};
 use tallow_engine::{Activity, own_account};
 use tallow_journal::Entry;
 use tallow_wire::WallTime;
@@ -20,6 +21,7 @@ use utoipa_axum::routes;
 
 use super::auth::Viewer;
 use super::extract::{Query, page_size};
+use super::search::Search;
 use super::{Api, ApiError, Cause, Routes, Shared};
 use crate::events::Veil;
 use crate::storage::PageCursor;
@@ -48,6 +50,20 @@ pub struct Paging {
     before: Option<String>,
     /// From 1 to 10,000. Defaults to 100. An account's own token gets at most 1,000.
     limit: Option<usize>,
+    /// Only what began, ended or changed at this time or later.
+    since: Option<WallTime>,
+    /// Only what did so before this time.
+    until: Option<WallTime>,
+    #[param(inline)]
+    kind: Option<Kind>,
+    #[param(inline)]
+    state: Option<statement::State>,
+    /// Part of a key, id, memo or reference, in any case.
+    reference: Option<String>,
+    /// Part of the receiver's address, or of the payer's address or name.
+    counterparty: Option<String>,
+    /// Part of either.
+    search: Option<String>,
 }
 
 /// A page of the account's ended payments, receipts, credits and payouts
@@ -63,19 +79,23 @@ async fn history(
     viewer: Viewer,
     State(api): Shared,
     Query(paging): Query<Paging>,
+    RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    page(api, Some(viewer), paging).await
+    page(api, Some(viewer), paging, query).await
 }
 
 /// Without an account, it lists the operator's actions.
 pub async fn page(
     api: Arc<Api>,
     viewer: Option<Viewer>,
-    Paging { before, limit }: Paging,
+    Paging { before, limit, since, until, kind, state, reference, counterparty, search }: Paging,
+    query: Option<String>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let limit = page_size(limit, MAX_PAGE)?;
-    let (account, is_owner) = viewer.map_or((None, false), |it| (Some(it.name), it.is_owner));
-    let limit = if is_owner { limit.min(MAX_CUSTOMER_PAGE) } else { limit };
+    let (account, limit) = (viewer.as_ref().map(|it| it.name), page_size_for(limit, viewer.as_ref())?);
+    period(since, until)?;
+    let [reference, counterparty, either] =
+        [reference, counterparty, search].map(|it| Some(it?.to_lowercase()));
+    let search = Search { kind, state, reference, counterparty, either };
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;
@@ -84,18 +104,52 @@ pub async fn page(
     let turn = share.disk_reads.clone().acquire_owned().await;
     let history = api.history.clone();
     // The turn is held even if the caller leaves.
-    let walking = spawn_blocking(move || Ok((api.history.walk_page(&owner, before, limit)?, share, turn)));
-    let (walk, share, turn) = walking.await.map_err(io::Error::other).flatten().map_err(unreadable)?;
+    let walking = spawn_blocking(move || {
+        let is_wanted = |entry: &Entry| {
+            search.is_empty() || Activity::read(&entry.value).ok().is_none_or(|it| search.may_match(&it))
+        };
+        Ok((api.history.walk_page(&owner, before, limit, (since, until), is_wanted)?, search, share, turn))
+    });
+    let (walk, search, share, turn) =
+        walking.await.map_err(io::Error::other).flatten().map_err(unreadable)?;
     let next = walk.next.map(|next| format!("{}-{}", veil.hide(next.row), veil.hide(next.newest)));
-    let link =
-        next.as_ref().map(|next| (header::LINK, format!("<?limit={limit}&before={next}>; rel=\"next\"")));
+    let is_filter =
+        |pair: &&str| !pair.is_empty() && !pair.starts_with("limit=") && !pair.starts_with("before=");
+    let filters: String = query
+        .iter()
+        .flat_map(|query| query.split('&'))
+        .filter(is_filter)
+        .flat_map(|pair| ["&", pair])
+        .collect();
+    let link = next
+        .as_ref()
+        .map(|next| (header::LINK, format!("<?limit={limit}{filters}&before={next}>; rel=\"next\"")));
     let writing = spawn_blocking(move || {
         let _held = (share, turn);
-        let page = history.entries_of(walk).and_then(|entries| write_page(&entries, next));
+        let page = history.entries_of(walk).and_then(|entries| write_page(&entries, &search, next));
         page.inspect_err(|error| tracing::error!(%error, "the history cannot be read"))
     });
     let body = Body::from_stream(stream::once(async { writing.await? }));
     Ok(([(header::CONTENT_TYPE, "application/json")], AppendHeaders(link), body))
+}
+
+pub fn page_size_for(limit: Option<usize>, viewer: Option<&Viewer>) -> Result<usize, ApiError> {
+    let limit = page_size(limit, MAX_PAGE)?;
+    Ok(if viewer.is_some_and(|it| it.is_owner) { limit.min(MAX_CUSTOMER_PAGE) } else { limit })
+}
+
+/// All of time, unless it is bounded.
+pub fn period(since: Option<WallTime>, until: Option<WallTime>) -> Result<(WallTime, WallTime), ApiError> {
+    let (since, until) = (since.unwrap_or_default(), until.unwrap_or(WallTime(u64::MAX)));
+    if since > until {
+        Err(ApiError::invalid("the period ends before it begins"))
+    } else {
+        Ok((since, until))
+    }
+}
+
+pub fn wall_clock() -> WallTime {
+    WallTime(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }
 
 fn read_cursor(text: &str, veil: &Veil) -> Result<PageCursor, ApiError> {
@@ -114,8 +168,8 @@ pub fn unreadable(error: io::Error) -> ApiError {
     ApiError::new(Cause::Unavailable, "the history cannot be read: see the node's log")
 }
 
-fn write_page(entries: &[Entry], next: Option<String>) -> io::Result<Vec<u8>> {
-    let now = WallTime(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+fn write_page(entries: &[Entry], search: &Search, next: Option<String>) -> io::Result<Vec<u8>> {
+    let now = wall_clock();
     let as_of_now = |mut activity| {
         if let Activity::Invoice(invoice) = &mut activity {
             invoice.expire_by(now);
@@ -124,5 +178,7 @@ fn write_page(entries: &[Entry], next: Option<String>) -> io::Result<Vec<u8>> {
     };
     let entries =
         entries.iter().map(|entry| Activity::read(&entry.value).map(as_of_now)).collect::<Result<_, _>>();
-    Ok(serde_json::to_vec(&HistoryPage { entries: entries.map_err(io::Error::other)?, next })?)
+    let mut entries: Vec<_> = entries.map_err(io::Error::other)?;
+    entries.retain(|activity| search.matches(activity));
+    Ok(serde_json::to_vec(&HistoryPage { entries, next })?)
 }

@@ -22,10 +22,12 @@ mod openapi;
 mod operator;
 mod payments;
 mod places;
+mod search;
 mod settings;
 mod settings_in_force;
 mod shares;
 mod staff;
+mod statements;
 #[cfg(test)]
 mod tests;
 
@@ -56,8 +58,10 @@ pub use invoices::{InvoiceView, NewInvoice};
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
+pub use search::Search;
 pub(crate) use settings::ApiSettings;
 pub use staff::{TokenTerms, TokenView};
+pub use statements::{Statement, TransactionPage};
 
 use crate::directory::Directory;
 use crate::events::Events;
@@ -151,6 +155,7 @@ fn unrecorded_routes() -> Routes {
         .merge(batch::routes())
         .merge(invoices::routes())
         .merge(history::routes())
+        .merge(statements::routes())
         .merge(events::routes())
         .merge(metrics::routes())
         .merge(settings_in_force::routes())

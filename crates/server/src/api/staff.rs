@@ -1,7 +1,7 @@
 //! Named tokens for the operator's staff and programs, and the record of who changed what.
 
 use axum::body::Body;
-use axum::extract::{self, State};
+use axum::extract::{self, RawQuery, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -87,8 +87,9 @@ async fn actions(
     _: Operator,
     State(api): Shared,
     Query(paging): Query<Paging>,
+    RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    history::page(api, None, paging).await
+    history::page(api, None, paging, query).await
 }
 
 /// The record reaches the journal before the change does, so no crash leaves a change without one.

@@ -122,7 +122,7 @@ impl Events {
         for (entry, place) in
             stretch.entries.iter().filter(|(entry, _)| !["", Action::OWNER].contains(&entry.owner.as_str()))
         {
-            events.push(Event::of_entry(entry, Cursor { place: self.veil.hide(*place), ..cursor })?);
+            events.extend(Event::of_entry(entry, Cursor { place: self.veil.hide(*place), ..cursor })?);
         }
         Ok((events, Cursor { place: self.veil.hide(stretch.next), ..cursor }))
     }
@@ -177,14 +177,16 @@ impl Event {
         Self { id: format!("n{number}"), at, subject: None, body: Body::Notice(event), cursor }
     }
 
-    fn of_entry(entry: &Entry, cursor: Cursor) -> io::Result<Self> {
-        let body = match Activity::read(&entry.value).map_err(io::Error::other)? {
+    fn of_entry(entry: &Entry, cursor: Cursor) -> io::Result<Option<Self>> {
+        let activity = Activity::read(&entry.value).map_err(io::Error::other)?;
+        let at = activity.at().unwrap_or(entry.at);
+        let body = match activity {
             Activity::Sent(payment) => Body::PaymentFinished(payment),
             Activity::Received(receipt) => Body::PaymentReceived(receipt),
             Activity::Credit(credit) => Body::Credit(credit),
             Activity::Reversal(credit) => Body::CreditReversed(credit),
             Activity::Fee(credit) => Body::Fee(credit),
-            Activity::Action(_) => return Err(io::Error::other("an action is no event")),
+            Activity::Action(_) | Activity::Packets(..) => return Ok(None),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Paid => Body::InvoicePaid(invoice),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Closed => {
                 Body::InvoiceClosed(invoice)
@@ -194,6 +196,6 @@ impl Event {
             Activity::Payout(payout) => Body::Payout(payout),
         };
         let subject = Some(HEXLOWER.encode(&entry.key));
-        Ok(Self { id: format!("h{}", cursor.place), at: entry.at, subject, body, cursor })
+        Ok(Some(Self { id: format!("h{}", cursor.place), at, subject, body, cursor }))
     }
 }

@@ -6,14 +6,22 @@ use std::io::{self, Write};
 use clap::{Args, ValueEnum};
 use futures_util::TryStreamExt;
 use tallow_engine::{AccountView, PeerView};
+use tallow_server::statements::Transaction;
 
+use super::filter::Filter;
 use super::remote::Node;
-use super::{accounts, history, views};
+use super::{accounts, history, statement, views};
 use crate::output::{row, spinner, unless_reader_left};
+use crate::sum::Currency;
 
 #[derive(Args)]
 pub struct Export {
     book: Book,
+    /// For a statement: which of the account's balances [default: that in its home method]
+    #[arg(long, value_name = "ASSET")]
+    asset: Option<Currency>,
+    #[command(flatten)]
+    filter: Filter,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -22,8 +30,12 @@ enum Book {
     Lanes,
     /// Every customer's balances
     Accounts,
-    /// All of one account's history, newest first
+    /// One account's history, newest first
     History,
+    /// What changed one account's balance, newest first, with the balance after each line
+    Statement,
+    /// The same for all accounts, oldest first
+    Transactions,
 }
 
 fn write<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> anyhow::Result<()> {
@@ -43,6 +55,10 @@ fn inert(cell: String) -> String {
     if cell.bytes().take(1).all(|first| first.is_ascii_alphanumeric()) && cell.bytes().all(is_plain) {
         return cell;
     }
+    // A spreadsheet must add up the amounts that are below zero too.
+    if cell.parse::<tallow_money::Signed>().is_ok() {
+        return cell;
+    }
     let mut safe = String::with_capacity(cell.len());
     let mut at_start = true;
     for c in cell.chars() {
@@ -58,16 +74,40 @@ fn inert(cell: String) -> String {
 impl Export {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         anyhow::ensure!(!node.format.json, "an export is CSV: `peers`, `accounts` and `payments` print JSON");
-        let written = match self.book {
+        let Self { book, asset, filter } = self;
+        let takes_options = match book {
+            Book::Lanes | Book::Accounts => filter.query().is_empty() && asset.is_none(),
+            Book::History => asset.is_none(),
+            Book::Statement => !filter.searches(),
+            Book::Transactions => !filter.searches() && asset.is_none(),
+        };
+        anyhow::ensure!(
+            takes_options,
+            "only `history` can be searched, only `statement` takes an asset, and `lanes` and `accounts` have no period"
+        );
+        let lines = |lines: &[Transaction]| write(lines.iter().map(statement::cells));
+        let header = || write([statement::HEADER.map(String::from)]);
+        let written = match book {
+            Book::Statement => {
+                header()?;
+                statement::Balance { asset, period: filter.period }
+                    .read(node, |page| lines(page).map(|()| true))
+                    .await
+                    .map(drop)
+            }
+            Book::Transactions => {
+                header()?;
+                statement::of_all_accounts(node, &filter.period, lines).await
+            }
             Book::Lanes => lanes(node).await,
             Book::Accounts => balances(node).await,
-            Book::History => activities(node).await,
+            Book::History => activities(node, &filter).await,
         };
         written.or_else(unless_reader_left)
     }
 }
 
-async fn activities(node: &Node) -> anyhow::Result<()> {
+async fn activities(node: &Node, filter: &Filter) -> anyhow::Result<()> {
     write([history::HEADER.map(String::from)])?;
     let progress = spinner("Exporting");
     let print = move |pages: history::Pages<Vec<u8>>| {
@@ -77,7 +117,8 @@ async fn activities(node: &Node) -> anyhow::Result<()> {
         }
         Ok(())
     };
-    history::read(node, usize::MAX, |page| to_csv(page.iter().map(history::cells)), print).await
+    history::read(node, usize::MAX, &filter.query(), |page| to_csv(page.iter().map(history::cells)), print)
+        .await
 }
 
 async fn lanes(node: &Node) -> anyhow::Result<()> {
@@ -140,6 +181,8 @@ mod tests {
     fn no_memo_becomes_a_formula() {
         for (memo, cell) in [
             ("=1+1", "'=1+1"),
+            ("-12.50", "-12.50"),
+            ("-1+1", "'-1+1"),
             (" \t@SUM(A1)", " \t'@SUM(A1)"),
             ("rent;-2+3", "rent;'-2+3"),
             ("\x1b[2J", "\u{fffd}[2J"),

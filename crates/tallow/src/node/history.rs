@@ -5,19 +5,21 @@ use std::collections::HashSet;
 use anyhow::ensure;
 use clap::Args;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tallow_engine::{Activity, Credit, Order, Payment, Payout, PayoutState, Receipt};
+use tallow_engine::Activity;
+use tallow_engine::statement::Kind;
 use tallow_money::Total;
 use tallow_server::api::HistoryPage;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use super::filter::Filter;
 use super::pay;
 use super::remote::{Node, explain};
-use crate::output::{row, timestamp};
+use crate::output::{or_dash, row, timestamp, word};
 
-pub const HEADER: [&str; 10] =
-    ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo"];
+pub const HEADER: [&str; 11] =
+    ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo", "tried"];
 const MAX_PAGE: usize = 10_000;
 const PAGES_AHEAD: usize = 6;
 
@@ -26,6 +28,8 @@ pub struct Payments {
     /// How many to show: pending payments, and then the rest, newest first
     #[arg(long, default_value_t = 20)]
     limit: usize,
+    #[command(flatten)]
+    filter: Filter,
 }
 
 #[derive(Args)]
@@ -44,7 +48,7 @@ pub struct OnePayment {
 
 impl Payments {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let mut pending = node.client.pending(node.account, self.limit).await.map_err(explain)?;
+        let (mut pending, query) = (self.filter.pending(node, self.limit).await?, self.filter.query());
         let (mut listing, wanted) = (node.format.listing(HEADER), self.limit - pending.len());
         let print = move |pages: Pages<Vec<Activity>>| {
             let mut pages = pages.peekable();
@@ -69,7 +73,7 @@ impl Payments {
             }
             listing.finish([])
         };
-        read(node, wanted, Ok, print).await
+        read(node, wanted, &query, Ok, print).await
     }
 }
 
@@ -104,6 +108,7 @@ pub type Pages<T> = Box<dyn Iterator<Item = anyhow::Result<T>>>;
 pub async fn read<T: Send + 'static>(
     node: &Node,
     page_size: usize,
+    filters: &str,
     convert: fn(Vec<Activity>) -> anyhow::Result<T>,
     take: impl FnOnce(Pages<T>) -> anyhow::Result<()> + Send + 'static,
 ) -> anyhow::Result<()> {
@@ -111,7 +116,7 @@ pub async fn read<T: Send + 'static>(
     let runtime = Handle::current();
     let next = move || Some(runtime.block_on(queued.blocking_recv()?).map_err(Into::into).flatten());
     let taking = spawn_blocking(move || take(Box::new(std::iter::from_fn(next))));
-    let mut query = Some(format!("?limit={}", page_size.clamp(1, MAX_PAGE)));
+    let mut query = Some(format!("?limit={}{filters}", page_size.clamp(1, MAX_PAGE)));
     while let Some(asked) = query.take()
         && let Ok(place) = queue.reserve().await
     {
@@ -138,67 +143,35 @@ pub async fn read<T: Send + 'static>(
     taking.await?
 }
 
-/// One row under [`HEADER`]. `amount` is what left or entered the account.
-pub fn cells(activity: &Activity) -> [String; 10] {
-    match activity {
-        Activity::Sent(payment) => payment_cells(payment),
-        Activity::Received(Receipt { at, closed, delivered, method, memo, id, .. }) => {
-            let state = if *closed { "complete" } else { "open" };
-            row![
-                timestamp(*at),
-                "received",
-                state,
-                delivered,
-                method,
-                "",
-                "",
-                "",
-                id.map(String::from).unwrap_or_default(),
-                memo
-            ]
+/// One row under [`HEADER`]. `amount` is what left or entered the account, and `tried` what a payment was for.
+pub fn cells(activity: &Activity) -> [String; 11] {
+    let (mut to, mut delivered, mut asset, mut tried) = <(String, String, String, String)>::default();
+    let (amount, method) = match activity {
+        Activity::Sent(payment) => {
+            (to, asset) = (activity.counterparty(), payment.delivered_in());
+            (delivered, tried) = (payment.delivered.to_string(), payment.order.amount.to_string());
+            (payment.sent, payment.order.from)
         }
-        Activity::Credit(Credit { at, amount, method, key, .. }) => {
-            row![timestamp(*at), "deposit", "complete", amount, method, "", "", "", key, ""]
-        }
-        Activity::Reversal(Credit { at, amount, method, key, .. }) => {
-            row![timestamp(*at), "reversal", "complete", amount, method, "", "", "", key, ""]
-        }
-        Activity::Fee(Credit { at, amount, method, key, .. }) => {
-            row![timestamp(*at), "fee", "complete", amount, method, "", "", "", key, ""]
-        }
+        Activity::Received(receipt) => (receipt.delivered, receipt.method),
+        Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) => (it.amount, it.method),
         // The money is in its receipt's row, so a sum of the amounts counts it once.
-        Activity::Invoice(it) => {
-            let (state, method) = (format!("{:?}", it.state).to_lowercase(), it.address.method);
-            row![
-                timestamp(it.at),
-                "invoice",
-                state,
-                Total::ZERO,
-                method,
-                "",
-                it.amount.unwrap_or(it.received),
-                method,
-                it.id,
-                it.reference
-            ]
+        Activity::Invoice(invoice) => {
+            (delivered, asset) =
+                (invoice.amount.unwrap_or(invoice.received).to_string(), invoice.address.method.to_string());
+            (Total::ZERO, invoice.address.method)
         }
-        Activity::Action(it) => row![timestamp(it.at), "action", "", "", "", "", "", "", "", it.request],
-        Activity::Payout(payout) => payout_cells(payout),
-    }
-}
-
-fn payment_cells(payment: &Payment) -> [String; 10] {
-    let Payment { order: Order { from, to, key, memo, .. }, at, state, sent, delivered, .. } = payment;
-    let state = format!("{state:?}").to_lowercase();
-    row![timestamp(*at), "sent", state, sent, from, to, delivered, payment.delivered_in(), key, memo]
-}
-
-fn payout_cells(Payout { at, state, amount, method, to, key, .. }: &Payout) -> [String; 10] {
-    let (state, cause) = match state {
-        PayoutState::Pending => ("pending", ""),
-        PayoutState::Paid => ("complete", ""),
-        PayoutState::Returned(cause) => ("returned", cause.as_str()),
+        Activity::Payout(payout) => {
+            to = payout.to.map_or_else(|| "outside the hub".into(), |to| to.to_string());
+            (payout.amount, payout.method)
+        }
+        Activity::Action(_) | Activity::Packets(..) => return Default::default(),
     };
-    let to = to.map_or_else(|| "outside the hub".into(), |to| to.to_string());
-    row![timestamp(*at), "payout", state, amount, method, to, "", "", key, cause]
+    let (kind, state) = match (activity.kind(), activity.state()) {
+        (Kind::Credit, state) => ("deposit".into(), word(state)),
+        _ if let Activity::Invoice(invoice) = activity => ("invoice".into(), word(invoice.state)),
+        (kind, state) => (word(kind), word(state)),
+    };
+    let (at, key, memo) =
+        (or_dash(activity.at().map(timestamp)), activity.reference(), activity.description());
+    row![at, kind, state, amount, method, to, delivered, asset, key, memo, tried]
 }

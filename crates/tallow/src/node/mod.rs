@@ -7,6 +7,7 @@ mod capital;
 mod closing;
 mod export;
 mod fees;
+mod filter;
 mod history;
 mod invoices;
 mod maker;
@@ -17,6 +18,7 @@ mod retire;
 mod routes;
 mod sheet;
 mod staff;
+mod statement;
 mod views;
 
 use clap::{Args, Subcommand};
@@ -39,6 +41,8 @@ pub enum NodeCommand {
     Balance(Remote),
     /// List an account's latest payments, receipts, deposits and payouts
     Payments(At<history::Payments>),
+    /// Show what changed a balance in a period, with the balance after each line
+    Statement(At<statement::Balance>),
     /// Show one payment, by its key
     Payment(At<history::OnePayment>),
     /// Ask to be paid an exact amount, or see whether you have been
@@ -136,6 +140,7 @@ impl NodeCommand {
             Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payments(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Statement(At { args, remote }) => remote.run(async |node| args.show(node).await),
             Self::Payment(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Export(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Route(Do { action, remote }) => remote.run(async |node| action.run(node).await),

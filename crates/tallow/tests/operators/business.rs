@@ -17,7 +17,7 @@ fn balance(world: &World, operator: &str, account: &str) -> Value {
     world.json(operator, &format!("tallow balance --account {account}"))["balances"][0]["balance"].take()
 }
 
-fn restart(world: &mut World, operator: &str) {
+pub fn restart(world: &mut World, operator: &str) {
     world.stop_node(operator, Signal::KILL);
     world.start(operator, "tallow node");
 }
@@ -75,7 +75,7 @@ fn follow_the_page(until: &str, kills: bool) -> World {
     world
 }
 
-fn after_opening() -> World {
+pub fn after_opening() -> World {
     let world = follow_the_page("Read the books", false);
     eventually("the deposits show", || books(&world, "alice")["owed_to_customers"] == "5772.50");
     world

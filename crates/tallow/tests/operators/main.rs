@@ -10,6 +10,7 @@ mod pending;
 mod restoring;
 mod settings;
 mod standbys;
+mod statements;
 mod upgrading;
 mod vitals;
 mod world;

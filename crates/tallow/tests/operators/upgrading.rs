@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
-use tallow_money::Total;
+use tallow_money::{Signed, Total};
 
 use crate::world::{World, eventually, four_free_ports};
 
@@ -84,6 +84,27 @@ fn dollars(balances: &Value) -> Total {
     usd.unwrap()["balance"].as_str().unwrap().parse().unwrap()
 }
 
+/// The old rows carry no balances, so their amounts alone must lead from zero to the account's.
+fn assert_statement_adds_up(world: &World, operator: &str, account: &str, balance: &Value) {
+    let path =
+        format!("/accounts/{account}/statement?limit=10000&method={}", balance["method"].as_str().unwrap());
+    let statement = get(world, operator, &path);
+    let signed = |amount: &Value| amount.as_str().unwrap().parse::<Signed>().unwrap();
+    let mut sum = Signed::ZERO;
+    for line in statement["lines"].as_array().unwrap().iter().rev() {
+        sum += signed(&line["amount"]);
+        assert!(
+            signed(&line["balance"]) == sum && line["kind"] != "packets",
+            "{operator}'s {account}: {line}"
+        );
+    }
+    assert_eq!(
+        [sum, signed(&statement["closing"])],
+        [signed(&balance["balance"]); 2],
+        "{operator}'s {account}"
+    );
+}
+
 /// With no peer or hub up, nothing can have moved.
 fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
     let shown = &shown["nodes"][operator];
@@ -92,6 +113,9 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
         let amounts =
             |all: &Value| Vec::from_iter(all.as_array().unwrap().iter().map(|one| one["balance"].clone()));
         assert_eq!(amounts(balances), amounts(&old["balances"]), "{operator}'s {account}");
+        for balance in balances.as_array().unwrap() {
+            assert_statement_adds_up(world, operator, account, balance);
+        }
         // The payment to an outside receiver may have timed out since.
         let mut entries = history(world, operator, account);
         entries.retain(|entry| entry["sent"]["order"]["key"] != "outside");

@@ -292,7 +292,7 @@ impl Payments {
         let amount = self.spend(host, sending, sending.progress.reached);
         let Progress { payment, outside, .. } = &sending.progress;
         let (account, method) = (payment.order.account, payment.order.from);
-        host.parts.accounts.debit(cx, account, method, amount);
+        host.parts.accounts.charge(cx, account, method, amount);
         let local = outside.as_ref().filter(|outside| outside.exit == (host.parts.id, method));
         if let Some(carrier) = local.and_then(|outside| self.client_for(host, &outside.details.destination)) {
             host.parts.accounts.credit(cx, carrier, method, amount);

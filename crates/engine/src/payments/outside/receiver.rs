@@ -13,7 +13,7 @@ use super::StreamDetails;
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice, Unpayable};
 use crate::frame::{Bundle, Part, Rejection};
-use crate::history::{Activity, Receipt};
+use crate::history::Receipt;
 use crate::payments::Payments;
 use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
@@ -105,7 +105,7 @@ impl Payments {
             envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames });
         let is_news = is_paid || receipt.closed;
         if is_news {
-            Activity::Received(receipt).archive(cx, key);
+            host.book_receipt(cx, key, receipt, if is_paid { amount } else { Amount::ZERO });
         }
 
         if is_taken {

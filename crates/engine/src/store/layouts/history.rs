@@ -1,10 +1,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallow_money::Signed;
+
 use super::*;
 use crate::address::Address;
 use crate::business::{Action, Id, Invoice};
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
+use crate::statement::Booking;
 use crate::store::ClosedAccounts;
+use crate::store::HistoryRow;
 
 layout!(enum Activity {
     0 => Sent(payment: Box<Payment>),
@@ -15,7 +19,31 @@ layout!(enum Activity {
     5 => Fee(credit: Credit),
     6 => Invoice(invoice: Box<Invoice>),
     7 => Action(action: Box<Action>),
+    8 => Packets(account: Name, method: Method),
 });
+layout!(
+    struct HistoryRow<'_> {
+        activity: Cow<'_, Activity>,
+        #[since(2, None)]
+        booking: Option<Booking>,
+    }
+);
+layout!(
+    struct Booking {
+        change: Signed,
+        balance: Signed,
+    }
+);
+
+impl<'a> Stored<'a> for Signed {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.0.write(out);
+    }
+
+    fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
+        i128::read(from).map(Self)
+    }
+}
 layout!(
     struct Receipt {
         account: Name,

@@ -64,10 +64,15 @@ impl HistoryReader {
         Ok(stretch)
     }
 
-    fn scan(&self, place: u64, most: usize) -> io::Result<Stretch> {
+    /// At most `most` bytes, which end where the memory or the file that has the first of them does.
+    pub(super) fn bytes_from(&self, place: u64, most: usize) -> io::Result<Vec<u8>> {
         let in_memory = self
             .in_memory(|recent| recent.rows_from(place).map(|rows| rows[..rows.len().min(most)].to_vec()));
-        let bytes = in_memory.or_else(|stored| stored.rows_from(place, most))?;
+        in_memory.or_else(|stored| stored.rows_from(place, most))
+    }
+
+    pub(super) fn scan(&self, place: u64, most: usize) -> io::Result<Stretch> {
+        let bytes = self.bytes_from(place, most)?;
         let (mut stretch, mut rest) = (Stretch { entries: Vec::new(), next: place }, &bytes[..]);
         while let Some((row, length)) = Row::decode(rest, self.salt).zip(checked_length(rest)) {
             (stretch.next, rest) = (stretch.next + length as u64, &rest[length..]);

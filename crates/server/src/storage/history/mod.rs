@@ -3,6 +3,8 @@
 //! New rows gather in memory and are written on another thread, so a crash forgets the newest, and the process
 //! adds them again from its archive. An index that is found damaged is built again at the next start.
 
+mod chain;
+mod dates;
 mod filter;
 mod follow;
 mod pages;

@@ -7,15 +7,13 @@ use std::collections::HashSet;
 use std::io;
 
 use tallow_journal::{Entry, EntryKey};
+use tallow_wire::WallTime;
 
 use super::HistoryReader;
-use super::row::Row;
 
-/// A page ends early after passing over this many replaced rows.
-const MAX_SKIPPED_ROWS: usize = 2_000;
-/// One read takes this much of what lies before a row, if the owner's rows are within [`NEAR_BYTES`] of each other.
-const WINDOW_BYTES: u64 = 64 << 10;
-const NEAR_BYTES: u64 = 4 << 10;
+/// A page ends early after passing over this many rows that were replaced, or that a search does not want.
+const MAX_REPLACED_ROWS: usize = 2_000;
+const MAX_UNWANTED_ROWS: usize = 50_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Page {
@@ -41,58 +39,55 @@ pub struct Walk {
     pub next: Option<PageCursor>,
 }
 
-/// Some of the file of rows.
-#[derive(Default)]
-struct Window {
-    start: u64,
-    bytes: Vec<u8>,
-}
-
 impl HistoryReader {
     /// Up to `limit` of an owner's entries, the last to have changed first. One that changes between two pages keeps
     /// its place, and is listed as it is now.
     /// A `before` that no page of this owner gave is [`io::ErrorKind::InvalidInput`].
     pub fn page(&self, owner: &str, before: Option<PageCursor>, limit: usize) -> io::Result<Page> {
-        let walk = self.walk_page(owner, before, limit)?;
+        let walk = self.walk_page(owner, before, limit, (None, None), |_| true)?;
         Ok(Page { next: walk.next, entries: self.entries_of(walk)? })
     }
 
-    pub fn walk_page(&self, owner: &str, before: Option<PageCursor>, limit: usize) -> io::Result<Walk> {
-        let is_own = |offset| io::Result::Ok(self.row(offset)?.is_some_and(|row| row.entry.owner == owner));
-        let next = match before {
-            None => self.locate(self.salt.name_owner(owner))?.map(|row| PageCursor { row, newest: row }),
+    /// Takes the wanted entries that were written from `since` on and before `until`.
+    pub fn walk_page(
+        &self,
+        owner: &str,
+        before: Option<PageCursor>,
+        limit: usize,
+        (since, until): (Option<WallTime>, Option<WallTime>),
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> io::Result<Walk> {
+        let is_own = |offset| self.is_row_of(owner, offset);
+        let first = match before {
+            None => {
+                let end = until.map_or(Ok(u64::MAX), |until| self.place_of(until))?;
+                self.last_before(owner, end)?.map(|row| PageCursor { row, newest: row })
+            }
             Some(PageCursor { row, newest }) if row <= newest && is_own(row)? && is_own(newest)? => before,
             Some(_) => {
                 return Err(io::Error::new(io::ErrorKind::InvalidInput, "this is not a page's cursor"));
             }
         };
-        let mut walk = Walk { rows: Vec::new(), newest: next.map_or(0, |next| next.newest), next };
-        let (mut keys, mut skipped, mut window, mut later) = (HashSet::new(), 0, Window::default(), None);
-        while let Some(PageCursor { row: offset, newest }) =
-            walk.next.filter(|_| walk.rows.len() < limit && skipped < MAX_SKIPPED_ROWS)
+        let (start, newest) =
+            (since.map_or(Ok(0), |since| self.place_of(since))?, first.map_or(0, |it| it.newest));
+        let (mut chain, mut rows) = (self.chain(first.map(|it| it.row)), Vec::new());
+        let (mut keys, mut replaced, mut unwanted) = (HashSet::new(), 0, 0);
+        while rows.len() < limit
+            && replaced < MAX_REPLACED_ROWS
+            && unwanted < MAX_UNWANTED_ROWS
+            && chain.next.is_some_and(|offset| offset >= start)
+            && let Some((offset, entry)) = chain.next().transpose()?
         {
-            let Row { previous, entry } = self.row_before(later.replace(offset), offset, &mut window)?;
-            walk.next = previous.map(|row| PageCursor { row, newest });
-            if keys.insert(entry.key) {
-                walk.rows.push((offset, entry));
+            if !keys.insert(entry.key) {
+                replaced += 1;
+            } else if is_wanted(&entry) {
+                rows.push((offset, entry));
             } else {
-                skipped += 1;
+                unwanted += 1;
             }
         }
-        Ok(walk)
-    }
-
-    /// A busy owner's rows lie close together, so one read serves many.
-    fn row_before(&self, later: Option<u64>, offset: u64, window: &mut Window) -> io::Result<Row> {
-        if let Some(end) = later.filter(|later| later - offset <= NEAR_BYTES)
-            && (offset < window.start || window.bytes.is_empty())
-            && let Err(stored) = self.in_memory(|recent| recent.rows_from(offset).map(drop))
-        {
-            window.start = end.saturating_sub(WINDOW_BYTES);
-            window.bytes = stored.rows_from(window.start, (end - window.start) as usize)?;
-        }
-        let bytes = offset.checked_sub(window.start).and_then(|at| window.bytes.get(at as usize..));
-        bytes.and_then(|bytes| Row::decode(bytes, self.salt)).map_or_else(|| self.known_row(offset), Ok)
+        let next = chain.next.filter(|row| *row >= start).map(|row| PageCursor { row, newest });
+        Ok(Walk { rows, newest, next })
     }
 
     pub fn entries_of(&self, walk: Walk) -> io::Result<Vec<Entry>> {

@@ -1,0 +1,61 @@
+//! The running balance that each row of an account's history carries.
+//!
+//! An ILP client's packets have no rows. A statement shows them as the difference between two rows' balances, and a
+//! row is written now and then to date them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tallow_journal::Context;
+use tallow_money::{Method, Name, Signed, Total};
+use tallow_wire::Time;
+
+use super::{Accounts, Key};
+use crate::history::Activity;
+use crate::statement::Booking;
+use crate::store::entry_key;
+
+const PACKETS_BOOKED_EVERY: Duration = Duration::from_secs(60);
+
+/// The balances that packets have moved since they were last booked. A crash only makes their date later.
+#[derive(Debug, Default)]
+pub(super) struct Packets {
+    moved: BTreeSet<Key>,
+    due: Time,
+}
+
+impl Accounts {
+    /// What a statement ends with.
+    pub fn booked_balance(&self, account: Name, method: Method) -> Signed {
+        let balance = self.balance(account, method);
+        Signed::from(balance.credited + self.under_way(account, method).unbooked) - balance.debited
+    }
+
+    /// For a change that the balance already shows.
+    pub fn booking(&self, account: Name, method: Method, change: impl Into<Signed>) -> Booking {
+        Booking { change: change.into(), balance: self.booked_balance(account, method) }
+    }
+
+    /// A pending payment takes this from its account, and books it when it ends.
+    pub fn charge(&mut self, cx: &mut Context<'_>, account: Name, method: Method, amount: Total) {
+        self.debit(cx, account, method, amount);
+        self.under_way_mut(account, method).unbooked += amount;
+    }
+
+    pub fn note_packet(&mut self, now: Time, account: Name, method: Method) {
+        if self.packets.moved.is_empty() {
+            self.packets.due = now + PACKETS_BOOKED_EVERY;
+        }
+        self.packets.moved.insert((account, method));
+    }
+
+    /// It rides on rounds that happen anyway.
+    pub(super) fn book_packets(&mut self, cx: &mut Context<'_>) {
+        while cx.now.time >= self.packets.due
+            && let Some((account, method)) = self.packets.moved.pop_first()
+        {
+            let key = entry_key("packets", account, method.as_str());
+            Activity::Packets(account, method).book(cx, key, self.booking(account, method, Signed::ZERO));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! What a row of the history did to a balance, and how people are shown it.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Method, Name, Signed, Total};
+use tallow_wire::WallTime;
+use utoipa::ToSchema;
+
+use crate::history::{Activity, PaymentState, PayoutState, own_account};
+
+/// Stored with each row that moves money, so that a statement needs no sum over earlier rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Booking {
+    pub change: Signed,
+    /// Afterwards. A payment counts from its end, so this leaves out what pending ones have sent.
+    pub balance: Signed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = ActivityKind)]
+pub enum Kind {
+    Sent,
+    Received,
+    Credit,
+    Reversal,
+    Fee,
+    Payout,
+    Invoice,
+    Action,
+    /// The sum of the ILP packets that the account's own client sent and received.
+    Packets,
+}
+
+/// The states of all kinds of activity. What happens at once is `complete`, and so is whatever was paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = ActivityState)]
+pub enum State {
+    Pending,
+    #[serde(alias = "paid")]
+    Complete,
+    Partial,
+    Failed,
+    Abandoned,
+    Open,
+    Expired,
+    Returned,
+}
+
+impl Activity {
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Sent(_) => Kind::Sent,
+            Self::Received(_) => Kind::Received,
+            Self::Credit(_) => Kind::Credit,
+            Self::Reversal(_) => Kind::Reversal,
+            Self::Fee(_) => Kind::Fee,
+            Self::Payout(_) => Kind::Payout,
+            Self::Invoice(_) => Kind::Invoice,
+            Self::Action(_) => Kind::Action,
+            Self::Packets(..) => Kind::Packets,
+        }
+    }
+
+    pub fn state(&self) -> State {
+        use crate::business::InvoiceState;
+        match self {
+            Self::Sent(payment) => match payment.state {
+                PaymentState::Pending => State::Pending,
+                PaymentState::Complete => State::Complete,
+                PaymentState::Partial => State::Partial,
+                PaymentState::Failed => State::Failed,
+                PaymentState::Abandoned => State::Abandoned,
+            },
+            Self::Received(receipt) if !receipt.closed => State::Open,
+            Self::Payout(payout) => match payout.state {
+                PayoutState::Pending => State::Pending,
+                PayoutState::Paid => State::Complete,
+                PayoutState::Returned(_) => State::Returned,
+            },
+            Self::Invoice(invoice) => match invoice.state {
+                InvoiceState::Open => State::Open,
+                InvoiceState::Paid => State::Complete,
+                InvoiceState::Expired => State::Expired,
+                InvoiceState::Closed => State::Partial,
+            },
+            Self::Action(action) if action.error.is_some() => State::Failed,
+            _ => State::Complete,
+        }
+    }
+
+    /// When it began.
+    pub fn at(&self) -> Option<WallTime> {
+        Some(match self {
+            Self::Sent(payment) => payment.at,
+            Self::Received(receipt) => receipt.at,
+            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => it.at,
+            Self::Payout(payout) => payout.at,
+            Self::Invoice(invoice) => invoice.at,
+            Self::Action(action) => action.at,
+            Self::Packets(..) => return None,
+        })
+    }
+
+    /// The balance that it concerns.
+    pub fn balance(&self) -> Option<(Name, Method)> {
+        Some(match self {
+            Self::Sent(payment) => (payment.order.account, payment.order.from),
+            Self::Received(receipt) => (receipt.account, receipt.method),
+            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => (it.account, it.method),
+            Self::Payout(payout) => (payout.account, payout.method),
+            Self::Packets(account, method) => (*account, *method),
+            Self::Invoice(_) | Self::Action(_) => return None,
+        })
+    }
+
+    /// What names it in the API: its key, or its id if it has no key.
+    pub fn reference(&self) -> String {
+        match self {
+            Self::Sent(payment) => payment.order.key.clone(),
+            Self::Received(receipt) => receipt.id.map(String::from).unwrap_or_default(),
+            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => it.key.clone(),
+            Self::Payout(payout) => payout.key.clone(),
+            Self::Invoice(invoice) => invoice.id.to_string(),
+            Self::Action(action) => action.request.clone(),
+            Self::Packets(..) => String::new(),
+        }
+    }
+
+    /// The words that came with it.
+    pub fn description(&self) -> &str {
+        match self {
+            Self::Sent(payment) => &payment.order.memo,
+            Self::Received(receipt) => &receipt.memo,
+            Self::Payout(payout) if let PayoutState::Returned(cause) = &payout.state => cause,
+            Self::Invoice(invoice) => &invoice.reference,
+            Self::Action(action) => &action.body,
+            _ => "",
+        }
+    }
+
+    /// Whom it went to or came from, as far as the node knows.
+    pub fn counterparty(&self) -> String {
+        match self {
+            Self::Sent(payment) => payment.order.to.to_string(),
+            Self::Received(receipt) => receipt.return_address.iter().map(ToString::to_string).collect(),
+            Self::Payout(payout) => {
+                let memo = payout.memo.map(|memo| format!(" {memo}")).unwrap_or_default();
+                payout.to.map(|to| format!("{to}{memo}")).unwrap_or_default()
+            }
+            Self::Action(action) => action.by.iter().map(Name::to_string).collect(),
+            _ => String::new(),
+        }
+    }
+
+    /// All that it has done to its balance. The first release stored no [`Booking`], so this stands in.
+    pub fn total_change(&self) -> Signed {
+        match self {
+            _ if self.balance().is_none_or(|(account, _)| account == own_account()) => Signed::ZERO,
+            Self::Sent(payment) => -payment.sent,
+            Self::Received(receipt) => receipt.delivered.into(),
+            Self::Credit(credit) | Self::Fee(credit) => credit.amount.into(),
+            Self::Reversal(credit) => -credit.amount,
+            Self::Payout(payout) if self.state() != State::Returned => -payout.amount,
+            _ => Total::ZERO.into(),
+        }
+    }
+}

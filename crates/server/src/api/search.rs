@@ -1,0 +1,58 @@
+//! What a page of history may be narrowed to.
+
+use tallow_engine::Activity;
+use tallow_engine::statement::{Kind, State};
+
+/// The texts are in lower case.
+#[derive(Default)]
+pub struct Search {
+    pub kind: Option<Kind>,
+    pub state: Option<State>,
+    pub reference: Option<String>,
+    pub counterparty: Option<String>,
+    pub either: Option<String>,
+}
+
+impl Search {
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self { kind: None, state: None, reference: None, counterparty: None, either: None })
+    }
+
+    /// Whether this version of an entry, or a later one, could match.
+    pub(super) fn may_match(&self, activity: &Activity) -> bool {
+        let is_final = matches!(activity.state(), State::Complete | State::Partial | State::Failed)
+            && !matches!(activity.kind(), Kind::Payout | Kind::Invoice);
+        self.fits_words(activity) && (!is_final || self.fits_state(activity))
+    }
+
+    pub fn matches(&self, activity: &Activity) -> bool {
+        activity.kind() != Kind::Packets && self.fits_state(activity) && self.fits_words(activity)
+    }
+
+    fn fits_state(&self, activity: &Activity) -> bool {
+        self.state.is_none_or(|state| state == activity.state())
+    }
+
+    fn fits_words(&self, activity: &Activity) -> bool {
+        let has = |text: &str, wanted: &str| text.to_lowercase().contains(wanted);
+        let in_counterparty = |wanted: &str| has(&activity.counterparty(), wanted);
+        let in_reference = |wanted: &str| {
+            has(&activity.reference(), wanted)
+                || has(activity.description(), wanted)
+                || other_names(activity).iter().flatten().any(|name| has(name, wanted))
+        };
+        self.kind.is_none_or(|kind| kind == activity.kind())
+            && self.counterparty.as_deref().is_none_or(in_counterparty)
+            && self.reference.as_deref().is_none_or(in_reference)
+            && self.either.as_deref().is_none_or(|wanted| in_reference(wanted) || in_counterparty(wanted))
+    }
+}
+
+fn other_names(activity: &Activity) -> [Option<String>; 2] {
+    match activity {
+        Activity::Sent(payment) => [payment.id, payment.order.invoice].map(|id| id.map(String::from)),
+        Activity::Received(receipt) => [receipt.invoice.map(String::from), None],
+        Activity::Invoice(invoice) => [Some(invoice.key.clone()), None],
+        _ => [None, None],
+    }
+}

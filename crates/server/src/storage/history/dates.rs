@@ -1,0 +1,82 @@
+//! Finds a moment in the history, with no index of its own: rows lie in the order of their times.
+
+#[cfg(test)]
+mod tests;
+
+use std::io;
+
+use tallow_wire::WallTime;
+
+use super::HistoryReader;
+use super::row::{Row, checked_length};
+
+/// What one step of a search reads. A node's rows are far shorter.
+const PROBE_BYTES: usize = 32 << 10;
+/// Reading that much in one go costs about as much as reading this many single rows.
+const ROWS_PER_PROBE: usize = 16;
+
+impl HistoryReader {
+    /// The place of the first row that was written at `time` or later, or else the end.
+    pub fn place_of(&self, time: WallTime) -> io::Result<u64> {
+        let (mut earlier, mut later) = (0, self.end());
+        while later - earlier > 2 * PROBE_BYTES as u64 {
+            let middle = earlier.midpoint(later);
+            let Some(start) = self.row_start_after(middle)? else { break };
+            // The first release dated a row by when its payment began, so one row alone may mislead.
+            if self.scan(start, PROBE_BYTES)?.entries.iter().any(|(entry, _)| entry.at >= time) {
+                later = middle;
+            } else {
+                earlier = start;
+            }
+        }
+        while earlier < self.end() {
+            for (entry, next) in self.stretch_from(earlier)?.entries {
+                if entry.at >= time {
+                    return Ok(earlier);
+                }
+                earlier = next;
+            }
+        }
+        Ok(earlier)
+    }
+
+    /// The offset of the owner's last row before `place`.
+    ///
+    /// It walks back from the owner's newest row, which is quick for a quiet owner, and by turns reads everyone's rows
+    /// from `place` on, which soon finds one of a busy owner's.
+    pub fn last_before(&self, owner: &str, place: u64) -> io::Result<Option<u64>> {
+        let (mut walked, mut scanned) = (self.newest(owner)?, place);
+        loop {
+            for _ in 0..ROWS_PER_PROBE {
+                let Some(offset) = walked.filter(|offset| *offset >= place) else { return Ok(walked) };
+                walked = self.known_row(offset)?.previous;
+            }
+            for (entry, next) in self.stretch_from(scanned)?.entries {
+                if entry.owner == owner {
+                    return Ok(self.known_row(scanned)?.previous);
+                }
+                scanned = next;
+            }
+        }
+    }
+
+    /// At least the row at `place`.
+    fn stretch_from(&self, place: u64) -> io::Result<super::Stretch> {
+        let stretch = self.scan(place, PROBE_BYTES)?;
+        if stretch.entries.is_empty() { self.after(place, None) } else { Ok(stretch) }
+    }
+
+    /// A row is known by its checksum, which is salted so that no memo can pass for one.
+    fn row_start_after(&self, place: u64) -> io::Result<Option<u64>> {
+        let mut bytes = self.bytes_from(place, PROBE_BYTES)?;
+        let is_row = |at: &usize, bytes: &[u8]| {
+            checked_length(&bytes[*at..]).is_some_and(|length| length <= bytes.len() - at)
+                && Row::decode(&bytes[*at..], self.salt).is_some()
+        };
+        if bytes.len() < PROBE_BYTES {
+            // The files end here, and the rest is in memory.
+            bytes.extend(self.bytes_from(place + bytes.len() as u64, PROBE_BYTES)?);
+        }
+        Ok((0..bytes.len()).find(|at| is_row(at, &bytes)).map(|at| place + at as u64))
+    }
+}

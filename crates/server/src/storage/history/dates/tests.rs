@@ -1,0 +1,46 @@
+use tallow_journal::{Entry, History};
+use tallow_wire::{WallTime, sha256};
+
+use crate::storage::HistoryIndex;
+
+const ROWS: u64 = 30_000;
+
+/// Three rows to a millisecond. One owner has nearly all of them, and the others a few, early or late.
+fn entry(number: u64) -> Entry {
+    let owner = match number {
+        7 | 11 => "early",
+        _ if number > ROWS - 500 && number.is_multiple_of(2) => "late",
+        _ if number.is_multiple_of(1_000) => "quiet",
+        _ => "busy",
+    };
+    let key = *sha256(&number.to_le_bytes()).first_chunk().unwrap();
+    Entry {
+        key,
+        owner: owner.into(),
+        at: WallTime(1_000 + number / 3),
+        value: vec![0; 100 + number as usize % 200],
+    }
+}
+
+#[test]
+fn a_period_has_exactly_the_rows_that_were_written_in_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = HistoryIndex::open(folder.path()).unwrap();
+    for first in (0..ROWS).step_by(100) {
+        index.add((first..first + 100).map(entry).collect(), first + 100).unwrap();
+    }
+    let reader = index.reader();
+    let times =
+        [0, 1_000, 1_003, 1_004].into_iter().chain((1_500..11_500).step_by(397)).chain([10_999, 11_000]);
+    for (since, owner) in
+        times.flat_map(|time| ["early", "late", "quiet", "busy", "nobody"].map(|it| (time, it)))
+    {
+        let period = WallTime(since)..WallTime(since + 700);
+        let walk =
+            reader.walk_page(owner, None, 10_000, (Some(period.start), Some(period.end)), |_| true).unwrap();
+        assert_eq!(walk.next, None);
+        let wanted: Vec<_> =
+            (0..ROWS).rev().map(entry).filter(|it| it.owner == owner && period.contains(&it.at)).collect();
+        assert!(reader.entries_of(walk).unwrap() == wanted, "{owner} from {since}");
+    }
+}
