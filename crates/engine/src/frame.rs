@@ -163,6 +163,12 @@ impl Rejection {
         Reject::new(code, "", message).into()
     }
 
+    /// Made by this node from another's own word: a maker's prices, or a receiver's verdict.
+    pub(crate) fn on_behalf_of(mut self, node: NodeId) -> Self {
+        self.reject.triggered_by = format!("{}.{node}", crate::address::PREFIX);
+        self
+    }
+
     pub fn is_within_limits(&self) -> bool {
         let Reject { code, triggered_by, message, data } = &self.reject;
         code.0.iter().all(u8::is_ascii_graphic)

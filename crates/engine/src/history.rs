@@ -6,7 +6,10 @@ use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
+use crate::business::Payer;
 use crate::business::{Action, Id, Invoice};
+pub(crate) use crate::failure::Failure;
+use crate::failure::LoggedAttempt;
 use crate::order::Order;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -58,6 +61,12 @@ pub struct Payment {
     pub id: Option<Id>,
     /// What this node's operator took. Until the payment ends, the most that it may take.
     pub fee: Total,
+    /// Its attempts from the first that failed: at most the first four and the last four that differ.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attempt_log: Vec<LoggedAttempt>,
+    /// Its owner has asked to stop it. The state says whether that was in time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cancelled: bool,
 }
 
 impl Payment {
@@ -83,13 +92,6 @@ pub enum PaymentState {
     Abandoned,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Failure {
-    /// An ILP code: F08 for too large, F04 for under the minimum, F02 for no route.
-    pub code: String,
-    pub message: String,
-}
-
 /// A payment as its receiver sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
@@ -113,6 +115,7 @@ pub struct Receipt {
     pub invoice: Option<Id>,
     /// Where a refund goes, by the payer's own word.
     pub return_address: Option<Box<Address>>,
+    pub payer: Option<Box<Payer>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

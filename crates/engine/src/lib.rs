@@ -11,6 +11,7 @@ mod bookmarks;
 pub mod books;
 pub mod business;
 mod event;
+mod failure;
 pub mod frame;
 pub mod funding;
 mod gate;
@@ -36,9 +37,8 @@ mod view;
 
 pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use event::Event;
-pub use history::{
-    Activity, Credit, Failure, Payment, PaymentState, Payout, PayoutState, Receipt, own_account,
-};
+pub use failure::{Failure, LoggedAttempt, RouteHop};
+pub use history::{Activity, Credit, Payment, PaymentState, Payout, PayoutState, Receipt, own_account};
 pub use node::{Engine, Node};
 pub use payee::Payee;
 pub use payments::{Invitations, PreparedOrder, Preparer, StreamDetails};

@@ -7,7 +7,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
 pub use self::mode::Mode;
-use crate::business::{Id, QuoteId};
+use crate::business::{Id, Payer, QuoteId};
 use crate::payee::Payee;
 
 pub(crate) const DEFAULT_SLIPPAGE: Ppm = Ppm(10_000);
@@ -38,6 +38,8 @@ pub struct Order {
     /// The receiver is told the account's address, so that it can refund the payment.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub refundable: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payer: Option<Box<Payer>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -221,6 +221,8 @@ pub struct QuoteTerms {
     /// What arrives for each unit that is left after `fee`, rounded down. Relays' fees and makers' spreads are in it.
     pub rate: Total,
     pub minimum: Total,
+    /// The `amount` to give the payment. For an exact amount it leaves room for the price to move.
+    pub maximum: Total,
 }
 
 /// What reaches one node on the route.
@@ -306,6 +308,7 @@ impl Order {
             quote: None,
             invoice: None,
             refundable: false,
+            payer: None,
         }
     }
 
@@ -316,6 +319,7 @@ impl Order {
 
     pub fn check(&self) -> Result<(), Refusal> {
         check_key(&self.key)?;
+        self.payer.iter().try_for_each(|payer| payer.check()).map_err(Refusal::Invalid)?;
         let cause = if self.amount == Total::ZERO || self.packet == Some(Amount::ZERO) {
             "the amount and the packet size must be above zero".into()
         } else if self
@@ -329,12 +333,16 @@ impl Order {
             format!("the receiver's name is over {} bytes", address::MAX_LENGTH)
         } else if self.minimum == Minimum::Exact(Total::ZERO) {
             "the amount to deliver must be above zero".into()
-        } else if self.exact().is_some() && self.mode != Mode::Whole && self.to.address().is_some() {
-            "a payment to a Tallow address can deliver an exact amount only whole".into()
+        } else if self.exact().is_some() && self.mode == Mode::Streamed && self.to.address().is_some() {
+            "a streamed payment cannot deliver an exact amount: use the mode auto".into()
+        } else if self.invoice.is_some() && self.mode != Mode::Whole && self.to.address().is_some() {
+            "an invoice is paid whole".into()
         } else if self.invoice.is_some() && self.to.address().is_none() {
             "an invoice outside Tallow is paid by its URL, and not by an id".into()
         } else if self.invoice.is_some() && self.exact().is_none() {
             "a payment for an invoice must say how much to deliver".into()
+        } else if self.to.address().is_none() && self.payer.is_some() {
+            "a receiver outside Tallow takes no details of the payer".into()
         } else if self.to.address().is_none() && self.refundable {
             "a receiver outside Tallow takes no return address".into()
         } else if self.to.address().is_none() && self.mode == Mode::Whole {

@@ -5,6 +5,8 @@ use tallow_money::{Method, Name, Signed, Total};
 use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
+use crate::address::Address;
+use crate::business::{InvoiceState, Payer};
 use crate::history::{Activity, PaymentState, PayoutState, own_account};
 
 /// Stored with each row that moves money, so that a statement needs no sum over earlier rows.
@@ -63,7 +65,6 @@ impl Activity {
     }
 
     pub fn state(&self) -> State {
-        use crate::business::InvoiceState;
         match self {
             Self::Sent(payment) => match payment.state {
                 PaymentState::Pending => State::Pending,
@@ -143,7 +144,7 @@ impl Activity {
     pub fn counterparty(&self) -> String {
         match self {
             Self::Sent(payment) => payment.order.to.to_string(),
-            Self::Received(receipt) => receipt.return_address.iter().map(ToString::to_string).collect(),
+            Self::Received(receipt) => payer_of(receipt.payer.as_deref(), receipt.return_address.as_deref()),
             Self::Payout(payout) => {
                 let memo = payout.memo.map(|memo| format!(" {memo}")).unwrap_or_default();
                 payout.to.map(|to| format!("{to}{memo}")).unwrap_or_default()
@@ -165,4 +166,9 @@ impl Activity {
             _ => Total::ZERO.into(),
         }
     }
+}
+
+fn payer_of(payer: Option<&Payer>, address: Option<&Address>) -> String {
+    let parts = [payer.map(|payer| payer.name.clone()), address.map(Address::to_string)];
+    parts.into_iter().flatten().collect::<Vec<_>>().join(" ")
 }

@@ -39,6 +39,8 @@ pub struct Tariff {
 pub struct QuoteId {
     pub(crate) tariff: Tariff,
     pub(crate) minimum: Total,
+    /// The minimum is exactly what is to arrive, and the payment's amount is its own limit.
+    pub(crate) is_exact: bool,
     pub(crate) expires_at: WallTime,
     pub(crate) seal: [u8; 16],
 }
@@ -85,11 +87,15 @@ impl QuoteId {
     pub fn minimum(&self) -> Total {
         self.minimum
     }
+
+    pub fn is_exact(&self) -> bool {
+        self.is_exact
+    }
 }
 
 impl fmt::Display for QuoteId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = encode(&(self.tariff, self.minimum, self.expires_at, self.seal));
+        let bytes = encode(&(self.tariff, self.minimum, self.is_exact, self.expires_at, self.seal));
         write!(f, "q_{}", BASE64URL_NOPAD.encode(&bytes))
     }
 }
@@ -98,9 +104,9 @@ impl FromStr for QuoteId {
     type Err = &'static str;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let bytes = text.strip_prefix("q_").and_then(|text| BASE64URL_NOPAD.decode(text.as_bytes()).ok());
-        let (tariff, minimum, expires_at, seal) =
+        let (tariff, minimum, is_exact, expires_at, seal) =
             bytes.and_then(|bytes| decode(&bytes).ok()).ok_or("this is not the id of a quote")?;
-        Ok(Self { tariff, minimum, expires_at, seal })
+        Ok(Self { tariff, minimum, is_exact, expires_at, seal })
     }
 }
 

@@ -29,6 +29,7 @@ macro_rules! serde_as_text {
 mod fee;
 mod id;
 mod invoice;
+mod payer;
 mod policy;
 mod sheet;
 mod staff;
@@ -44,6 +45,7 @@ pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
 pub(crate) use self::invoice::Unpayable;
 pub use self::invoice::{Incoming, Invoice, InvoiceState, Opener};
+pub use self::payer::Payer;
 pub(crate) use self::policy::Policy;
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
@@ -102,6 +104,14 @@ pub enum Request {
         amount: Total,
         mode: Mode,
     },
+    /// The same, for exactly what is to arrive.
+    QuoteExact {
+        account: Name,
+        from: Method,
+        to: Address,
+        deliver: Total,
+        mode: Mode,
+    },
     /// For the account's later payments.
     SetFee {
         account: Name,
@@ -139,6 +149,12 @@ pub enum Request {
         body: String,
         error: Option<u16>,
     },
+    /// Stops a payment of which nothing has arrived, and answers as [`crate::Request::Pay`] does.
+    Cancel {
+        account: Name,
+        key: String,
+        wait: Duration,
+    },
     /// Pays a receipt back, and answers as [`crate::Request::Pay`] does.
     Refund {
         account: Name,
@@ -152,10 +168,12 @@ impl Request {
     pub fn customer(&self) -> Option<Name> {
         match *self {
             Self::Quote { account, .. }
+            | Self::QuoteExact { account, .. }
             | Self::BookedBalance { account, .. }
             | Self::OpenInvoice { account, .. }
             | Self::Invoice { account, .. }
             | Self::Receipt { account, .. }
+            | Self::Cancel { account, .. }
             | Self::Refund { account, .. } => Some(account),
             _ => None,
         }
@@ -168,6 +186,7 @@ impl Request {
                 | Self::BookedBalance { .. }
                 | Self::Incoming(Incoming::Read { .. })
                 | Self::Quote { .. }
+                | Self::QuoteExact { .. }
                 | Self::Invoice { .. }
                 | Self::Receipt { .. }
         )

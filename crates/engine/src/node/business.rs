@@ -37,6 +37,9 @@ impl Node {
             Request::Freeze { account, frozen } => {
                 self.account_view(cx, account)?;
                 self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);
+                if frozen {
+                    self.payments.wake_all(cx.now.time, account);
+                }
                 Ok(Reply::Done)
             }
             Request::Reverse { account, key } => self.reverse(cx, account, key).map(Reply::Credit),
@@ -101,6 +104,18 @@ impl Node {
             Request::Quote { account, from, to, amount, mode } => {
                 let subject = (Some(account), from, to, amount);
                 self.with_payments(|payments, host| payments.quote(cx, host, ticket, subject, mode))?;
+                return Ok(None);
+            }
+            Request::QuoteExact { account, from, to, deliver, mode } => {
+                self.with_payments(|payments, host| {
+                    payments.quote_exact(cx, host, ticket, (Some(account), from, to, deliver), mode)
+                })?;
+                return Ok(None);
+            }
+            Request::Cancel { account, key, wait } => {
+                self.with_payments(|payments, host| {
+                    payments.cancel(cx, host, ticket, (account, &key), wait)
+                })?;
                 return Ok(None);
             }
             Request::Refund { account, id, wait } => {

@@ -11,7 +11,7 @@ use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac
 
 use super::prepared::{Preparer, Receiver};
 use crate::address::{Address, PAYMENT_MARK};
-use crate::business::{Id, Unpayable};
+use crate::business::{Id, Payer, Unpayable};
 use crate::order::Order;
 
 /// STREAM frame types that the RFC leaves unassigned.
@@ -45,10 +45,11 @@ pub(super) struct Terms {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Particulars {
-    /// The account is credited with `least`, and no more.
-    pub is_exact: bool,
+    /// The account is credited with this in all, and no more.
+    pub exact: Option<Total>,
     pub invoice: Option<Id>,
     pub return_address: Option<Address>,
+    pub payer: Option<Box<Payer>>,
 }
 
 /// Makes a bundle one of a volley. All of a volley have the same offset, each has its own `least`, and none is `last`.
@@ -111,11 +112,12 @@ pub(super) fn sender_of(destination: &str) -> Option<ExchangeKey> {
 
 impl Particulars {
     pub fn of(home: NodeId, order: &Order) -> Option<Box<Self>> {
-        let is_exact = order.exact().is_some();
+        let exact = order.exact();
         let return_address =
             order.refundable.then_some(Address { node: home, method: order.from, account: order.account });
-        (is_exact || order.refundable)
-            .then(|| Box::new(Self { is_exact, invoice: order.invoice, return_address }))
+        (exact.is_some() || order.refundable || order.payer.is_some()).then(|| {
+            Box::new(Self { exact, invoice: order.invoice, return_address, payer: order.payer.clone() })
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Round, Total};
+use tallow_money::{Amount, Round, Total};
 
 use super::host::Host;
 use super::plan::{Plan, Shipment, Stuck};
@@ -16,8 +16,51 @@ const MAX_SAMPLES: usize = 3;
 const SAMPLE_STEP: u128 = 64;
 
 impl Host<'_> {
+    /// One bundle that delivers `wanted`, or if the shipment may be divided, a piece of no more than `window`.
     /// `shipment.value` is the most that may be sent.
-    pub(super) fn plan_exact(
+    pub(super) fn plan_toward(
+        &mut self,
+        cx: &Context<'_>,
+        shipment: &Shipment<'_>,
+        wanted: Total,
+        window: Total,
+    ) -> Result<Plan, Stuck> {
+        let whole = Shipment { divisible: false, unbegun: None, ..*shipment };
+        if !shipment.divisible {
+            return self.plan_exact(cx, &whole, wanted);
+        }
+        let needed = self.estimate(cx, shipment, wanted)?;
+        match (needed <= window).then(|| self.plan_exact(cx, &whole, wanted)) {
+            Some(found @ (Ok(_) | Err(Stuck::Unpriced(..)))) => found,
+            // At most half, so that what is left for the last bundle is never a crumb.
+            _ => self.plan(cx, &Shipment { value: Total(needed.0.div_ceil(2)).min(window), unbegun: shipment.unbegun.and(Some(needed)), ..*shipment }),
+        }
+    }
+
+    /// For a quote, which has no most.
+    pub(super) fn amount_to_deliver(
+        &mut self,
+        cx: &Context<'_>,
+        shipment: &Shipment<'_>,
+        wanted: Total,
+    ) -> Result<Total, Stuck> {
+        let any = Shipment { value: Amount::MAX.total(), ..*shipment };
+        match self.plan_exact(cx, &Shipment { divisible: false, ..any }, wanted) {
+            Err(Stuck::ForNow(_) | Stuck::ForGood(_)) if shipment.divisible => {
+                self.estimate(cx, &any, wanted)
+            }
+            whole => whole.map(|plan| plan.value.total()),
+        }
+    }
+
+    /// About what it takes to deliver `wanted`, at the rate of a piece that can go.
+    fn estimate(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>, wanted: Total) -> Result<Total, Stuck> {
+        let sample =
+            self.plan_sample(cx, &Shipment { minimum: Some((Total::ZERO, shipment.value)), ..*shipment })?;
+        Ok(sample.needed_for(wanted).min(shipment.value))
+    }
+
+    fn plan_exact(
         &mut self,
         cx: &Context<'_>,
         shipment: &Shipment<'_>,
@@ -25,18 +68,11 @@ impl Host<'_> {
     ) -> Result<Plan, Stuck> {
         let most = shipment.value;
         let shipment = Shipment { minimum: Some((Total::ZERO, most)), ..*shipment };
-        let at_rate_of = |plan: &Plan| {
-            plan.value
-                .total()
-                .scale(wanted, plan.delivered.total(), Round::Up)
-                .unwrap_or(Total::MAX)
-                .min(most)
-        };
-        let mut value = at_rate_of(&self.plan_sample(cx, &shipment)?);
+        let mut value = self.estimate(cx, &shipment, wanted)?;
         let (mut enough, mut reached) = (None, Total::ZERO);
         for _ in 0..MAX_STEPS {
             let plan = self.plan(cx, &Shipment { value, ..shipment })?;
-            let (tried, estimate) = (value, at_rate_of(&plan));
+            let (tried, estimate) = (value, plan.needed_for(wanted).min(most));
             reached = plan.delivered.total();
             if reached >= wanted {
                 (enough, value) = (Some(plan), estimate);
@@ -56,7 +92,7 @@ impl Host<'_> {
 
     /// Any part of the shipment that has a price. The most may be far more than any route or maker takes.
     fn plan_sample(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
-        let mut sample = Shipment { account: None, divisible: true, ..*shipment };
+        let mut sample = Shipment { account: None, divisible: true, unbegun: None, ..*shipment };
         let mut found = self.plan(cx, &sample);
         for _ in 0..MAX_SAMPLES {
             if !matches!(found, Err(Stuck::ForNow(_))) || sample.value.0 < SAMPLE_STEP {
@@ -70,5 +106,11 @@ impl Host<'_> {
             };
         }
         found
+    }
+}
+
+impl Plan {
+    fn needed_for(&self, wanted: Total) -> Total {
+        self.value.total().scale(wanted, self.delivered.total(), Round::Up).unwrap_or(Total::MAX)
     }
 }

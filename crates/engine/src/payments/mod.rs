@@ -8,6 +8,8 @@
 //! when the receiver has closed it and said what it took.
 
 mod admission;
+mod attempt_log;
+mod cancel;
 mod charges;
 mod corridor;
 mod dust;

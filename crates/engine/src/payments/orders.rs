@@ -89,7 +89,7 @@ impl Payments {
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
         let timeout = Duration::from_secs(order.timeout_s.into());
-        sending.taken_at = cx.now.time;
+        (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
         sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));
     }
 
@@ -173,7 +173,7 @@ impl Payments {
             cx,
             host,
             key,
-(sending.progress.payment.clone().into(), false),
+            (sending.progress.payment.clone().into(), false),
             std::mem::take(&mut sending.waiters),
         );
     }
@@ -200,8 +200,8 @@ impl Payments {
         let Payment { order, at, .. } = &sending.progress.payment;
         self.listed.remove(sending.spot, &PendingCursor(order.account, *at, key));
         let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
-under_way.reserved -= sending.progress.reserved();
-under_way.unbooked -= sending.progress.payment.sent;
+        under_way.reserved -= sending.progress.reserved();
+        under_way.unbooked -= sending.progress.payment.sent;
         let pending = self.pending_by_account.get_mut(&order.account).expect("it was taken on");
         *pending -= 1;
         if *pending == 0 {
@@ -257,10 +257,12 @@ under_way.unbooked -= sending.progress.payment.sent;
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
-        (payment, has_ended): (Box<Payment>, bool), waiters: Vec<(Timer, Ticket)>,
+        (payment, has_ended): (Box<Payment>, bool),
+        waiters: Vec<(Timer, Ticket)>,
     ) {
         let booking = host.parts.accounts.booking(payment.order.account, payment.order.from, -payment.sent);
-let row = Activity::Sent(payment); row.book(cx, key, has_ended.then_some(booking));
+        let row = Activity::Sent(payment);
+        row.book(cx, key, has_ended.then_some(booking));
         let Activity::Sent(payment) = row else { unreachable!("it was just made") };
         let copies = std::iter::repeat_n(payment, waiters.len());
         for ((timer, ticket), payment) in waiters.into_iter().zip(copies) {

@@ -63,14 +63,18 @@ impl Payments {
                 sending.set_back(
                     now,
                     path(),
-                    &Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause),
+                    &Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause)
+                        .on_behalf_of(sending.progress.exit().0),
                 );
                 routes::Outcome::Short
             }
             (_, verdict) => {
                 let was_behind = verdict == Some(Verdict::Spent) && sending.progress.told > attempt.offset;
-                if !moved && !was_behind {
-                    sending.turned_away(now, verdict);
+                let path = plan.as_ref().map(|plan| &plan.path);
+                if moved {
+                    sending.log_attempt(now, path, None);
+                } else if !was_behind {
+                    sending.turned_away(now, path, verdict);
                 }
                 let taken = reply.filter(|_| verdict == Some(Verdict::Taken)).zip(plan.as_ref());
                 routes::Outcome::Delivered {
@@ -181,14 +185,19 @@ impl Sending {
     }
 
     /// The receiver itself has answered, and took nothing.
-    fn turned_away(&mut self, now: Time, verdict: Option<Verdict>) {
+    fn turned_away(&mut self, now: Time, path: Option<&Path>, verdict: Option<Verdict>) {
         let cause = match verdict {
             Some(Verdict::Outdated(date)) => return self.redate(now, date),
             Some(Verdict::NoAccount) => "the receiver has no such account",
             Some(Verdict::Unpayable(why)) => why.cause(),
             _ => "the payment was closed before all of it arrived",
         };
-        self.set_back(now, None, &Rejection::new(Code::F07_CANNOT_RECEIVE, cause));
+        let rejection = Rejection::new(Code::F07_CANNOT_RECEIVE, cause).on_behalf_of(self.progress.exit().0);
+        // That the receiver has closed the payment is no news to a sender that asked it to.
+        if !self.is_closing(now) {
+            self.log_attempt(now, path, Some(&rejection));
+        }
+        self.set_back_unlogged(now, None, &rejection);
         self.give_up(now);
     }
 

@@ -383,17 +383,18 @@ fn stops<'a>(
 }
 
 fn unfit(maker: NodeId, error: QuoteError) -> Unfit {
-    use prices::Refusal::{NoDepth, Nothing, OverDepth, Overflow, PositionLimit};
+    use prices::Refusal::{NoDepth, NoFunds, Nothing, OverDepth, Overflow, PositionLimit};
+    let by_maker = |refusal| Rejection::from(refusal).on_behalf_of(maker);
     match error {
         QuoteError::Missing => Unfit::Unpriced(maker),
-        QuoteError::Refused(refusal @ (NoDepth | PositionLimit)) => {
-            Unfit::Size(2, Stuck::ForNow(refusal.into()))
+        QuoteError::Refused(refusal @ (NoDepth | NoFunds | PositionLimit)) => {
+            Unfit::Size(2, Stuck::ForNow(by_maker(refusal)))
         }
         QuoteError::Refused(refusal @ (Overflow | OverDepth)) => {
-            Unfit::Size(2, Stuck::ForGood(refusal.into()))
+            Unfit::Size(2, Stuck::ForGood(by_maker(refusal)))
         }
-        QuoteError::Refused(refusal @ Nothing) => Unfit::Other(Stuck::ForGood(refusal.into())),
-        QuoteError::Refused(refusal) => Unfit::Other(Stuck::ForNow(refusal.into())),
+        QuoteError::Refused(refusal @ Nothing) => Unfit::Other(Stuck::ForGood(by_maker(refusal))),
+        QuoteError::Refused(refusal) => Unfit::Other(Stuck::ForNow(by_maker(refusal))),
     }
 }
 

@@ -48,6 +48,8 @@ impl Progress {
             outside_asset: None,
             id: None,
             fee: Total::ZERO,
+            attempt_log: Vec::new(),
+            cancelled: false,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);
         Self { payment, receiver: None, attempts: Vec::new(), reached, told, date, charge: None, outside }
@@ -98,8 +100,16 @@ impl Progress {
 
     /// The share of the minimum that falls to this much of the amount.
     pub(super) fn least(&self, of: Total, round: Round) -> Total {
-        let share = || self.payment.minimum.unwrap_or_default().share(of, self.principal(), round);
-        self.exact_at_once().unwrap_or_else(share)
+        self.payment.minimum.unwrap_or_default().share(of, self.principal(), round)
+    }
+
+    /// What has yet to arrive of an exact amount, at a Tallow address.
+    pub(super) fn lacking(&self) -> Option<Total> {
+        self.payment
+            .order
+            .exact()
+            .filter(|_| self.outside.is_none())
+            .map(|exact| exact.saturating_sub(self.payment.delivered))
     }
 
     /// The least that the next bundles must deliver, and for how much. An `auto` payment may use what earlier ones
@@ -141,7 +151,7 @@ impl Progress {
             self.payment.minimum = Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down));
         }
         let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.principal()));
-        let exact = self.exact_at_once();
+        let exact = self.lacking().filter(|lacking| plan.delivered.total() >= *lacking);
         let share = |round| exact.unwrap_or_else(|| floor.share(plan.value.total(), of, round));
         let (offset, index) = self.next_stripe().unwrap_or((self.payment.sent, 0));
         let stripe =
@@ -152,9 +162,11 @@ impl Progress {
             method: step.method,
             least: expected.share(least, plan.delivered, Round::Down),
         });
-        let number = self.payment.attempts;
-        let attempt =
-            Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect(), stripe };
+// What is lacking is unknown once a hop has cut the receiver's total from a Fulfill. A bundle that starts too
+// early is refused, and brings that total back.
+let offset = if self.lacking().is_some() { self.told } else { offset };
+let (number, completes) = (self.payment.attempts, exact.is_some());
+let attempt = Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect(), stripe, completes };
         Some(if self.outside.is_some() { attempt.into_packet() } else { attempt })
     }
 
@@ -172,12 +184,18 @@ impl Progress {
             return vec![(attempt.value, envelope.with_condition(outside.seal(self, envelope, attempt)))];
         }
         let order = &self.payment.order;
+        let least = || {
+            order
+                .exact()
+                .filter(|_| attempt.completes)
+                .unwrap_or_else(|| self.least(attempt.end(), Round::Up))
+        };
         let terms = Terms {
             offset: attempt.offset,
             value: attempt.value,
             parts: attempt.parts,
-            least: attempt.stripe.map_or_else(|| self.least(attempt.end(), Round::Up), |stripe| stripe.least),
-            last: attempt.end() == self.principal() || order.exact().is_some(),
+            least: attempt.stripe.map_or_else(least, |stripe| stripe.least),
+            last: attempt.end() == self.principal() || attempt.completes,
             date: attempt.stripe.map_or(self.date, |stripe| stripe.date),
             stripe: attempt.stripe.map(|Stripe { index, .. }| StripeTerms {
                 volley: attempt.number - u32::from(index),

@@ -8,6 +8,7 @@ use tallow_wire::NodeId;
 
 use super::fees::{combined, left_after};
 use super::plan::{Plan, Shipment, Stuck};
+use super::seals::Subject;
 use crate::address::Address;
 use crate::business::Tariff;
 use crate::frame::Rejection;
@@ -34,6 +35,8 @@ pub(super) struct Enquiry {
     fee: Total,
     /// What is left to send after the fee.
     amount: Total,
+    /// Exactly this is to arrive. `amount` and `fee` are zero until they have been found.
+    deliver: Option<Total>,
     mode: Mode,
     /// Why a payment on the default slippage cannot go, once that is known.
     needs_minimum: Option<String>,
@@ -44,42 +47,65 @@ pub(super) struct Enquiry {
     has_place: bool,
 }
 
+impl Enquiry {
+    fn new(
+        host: &Host<'_>,
+        ticket: Ticket,
+        (account, from, to, amount): Subject,
+        mode: Mode,
+    ) -> Result<Self, Refusal> {
+        if amount == Total::ZERO {
+            return Err(Refusal::Invalid("the amount must be above zero".into()));
+        }
+        let schedule = account.and_then(|account| host.parts.accounts.policies.fee(account));
+        let tariff = schedule.map(|schedule| schedule.tariff(from)).unwrap_or_default();
+        let (fee, deliver, needs_minimum, awaited, avoid, fetches, has_place) = Default::default();
+        Ok(Self {
+            ticket,
+            from,
+            to,
+            account,
+            tariff,
+            fee,
+            amount,
+            deliver,
+            mode,
+            needs_minimum,
+            awaited,
+            avoid,
+            fetches,
+            has_place,
+        })
+    }
+}
+
 impl Payments {
     pub(crate) fn quote(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        (account, from, to, amount): (Option<Name>, Method, Address, Total),
+        subject: Subject,
         mode: Mode,
     ) -> Result<(), Refusal> {
-        if amount == Total::ZERO {
-            return Err(Refusal::Invalid("the amount must be above zero".into()));
-        }
-        let schedule = account.and_then(|account| host.parts.accounts.policies.fee(account));
-        let tariff = schedule.map(|schedule| schedule.tariff(from)).unwrap_or_default();
-        let fee = tariff.fee_within(amount).map_err(Refusal::Invalid)?;
-        let amount = amount - fee;
-        let (needs_minimum, awaited, avoid) = Default::default();
-        self.enquire(
-            cx,
-            host,
-            Enquiry {
-                ticket,
-                from,
-                to,
-                account,
-                tariff,
-                fee,
-                amount,
-                mode,
-                needs_minimum,
-                awaited,
-                avoid,
-                fetches: 0,
-                has_place: false,
-            },
-        );
+        let mut enquiry = Enquiry::new(host, ticket, subject, mode)?;
+        enquiry.fee = enquiry.tariff.fee_within(enquiry.amount).map_err(Refusal::Invalid)?;
+        enquiry.amount -= enquiry.fee;
+        self.enquire(cx, host, enquiry);
+        Ok(())
+    }
+
+    /// The subject's amount is what is to arrive.
+    pub(crate) fn quote_exact(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        ticket: Ticket,
+        subject: Subject,
+        mode: Mode,
+    ) -> Result<(), Refusal> {
+        let enquiry = Enquiry::new(host, ticket, subject, mode)?;
+        self.enquire(cx, host, Enquiry { deliver: Some(enquiry.amount), amount: Total::ZERO, ..enquiry });
         Ok(())
     }
 
@@ -118,7 +144,20 @@ impl Payments {
                 .map_or(Ppm::WHOLE, |fee| combined([fee, DEFAULT_SLIPPAGE])),
             sets_minimum,
         };
-        let refusal = match host.plan(cx, &shipment) {
+        let planned = match enquiry.deliver.filter(|_| amount == Total::ZERO) {
+            None => host.plan(cx, &shipment),
+            Some(wanted) => match host.amount_to_deliver(cx, &shipment, wanted) {
+                Ok(amount) => {
+                    return self.enquire(
+                        cx,
+                        host,
+                        Enquiry { amount, fee: enquiry.tariff.fee_on_top(amount), ..enquiry },
+                    );
+                }
+                Err(stuck) => Err(stuck),
+            },
+        };
+        let refusal = match planned {
             Ok(plan) => {
                 self.fees.note(cx.now.time, &want, &plan);
                 self.fees.record(cx, &want);
@@ -151,13 +190,20 @@ impl Payments {
     }
 
     fn quote_of(&self, cx: &Context<'_>, plan: &Plan, enquiry: Enquiry) -> Option<Quote> {
-        let Enquiry { account, from, to, tariff, fee, amount: sent, needs_minimum, .. } = enquiry;
+        let Enquiry { account, from, to, tariff, fee, amount: sent, deliver, needs_minimum, .. } = enquiry;
         let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| {
             Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, sent)? })
         });
         let (amount, delivered, expires_at) =
             (sent + fee, plan.scaled(plan.delivered, sent)?, cx.now.wall + LIFETIME);
-        let minimum = delivered.share(left_after(DEFAULT_SLIPPAGE), left_after(Ppm(0)), Round::Down);
+        let (whole, slipped) = (left_after(Ppm(0)), left_after(DEFAULT_SLIPPAGE));
+        let (delivered, minimum, maximum) = match deliver {
+            None => (delivered, delivered.share(slipped, whole, Round::Down), amount),
+            Some(exact) => {
+                let most = sent.scale(whole, slipped, Round::Up)?;
+                (exact, exact, most + tariff.fee_on_top(most))
+            }
+        };
         Some(Quote {
             from,
             amount,
@@ -166,12 +212,18 @@ impl Payments {
             needs_minimum,
             route: route.collect::<Option<_>>()?,
             terms: Box::new(QuoteTerms {
-                id: self.seals.quote_id((account, from, to, amount), tariff, minimum, expires_at),
+                id: self.seals.quote_id(
+                    (account, from, to, amount),
+                    tariff,
+                    (minimum, deliver.is_some()),
+                    expires_at,
+                ),
                 expires_at,
                 fee,
                 tariff,
                 rate: delivered.scale(Total::whole(1), sent, Round::Down)?,
                 minimum,
+                maximum,
             }),
         })
     }

@@ -64,12 +64,12 @@ impl Payments {
         if opened.terms.value == Amount::ZERO {
             self.charge_errand(cx, host, passage.upstream)?;
         }
-        let tally = self.account_for(cx, host, &passage, &to, bundle.destination, &opened)?;
+        let (tally, credit) = self.account_for(cx, host, &passage, &to, bundle.destination, &opened)?;
         let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
         Ok(if tally.verdict == Verdict::Taken {
             Reception::Taken {
                 data: reply(Kind::Fulfill),
-                surplus: passage.given.saturating_sub(opened.terms.credit(passage.given)),
+                surplus: passage.given.saturating_sub(credit),
                 preimages: opened.preimages,
             }
         } else {
@@ -80,7 +80,7 @@ impl Payments {
         })
     }
 
-    /// Brings the payment's receipt up to date.
+    /// Brings the payment's receipt up to date. Also gives what the account gets, if the bundle is taken.
     fn account_for(
         &mut self,
         cx: &mut Context<'_>,
@@ -89,15 +89,16 @@ impl Payments {
         to: &Address,
         destination: &str,
         opened: &Opened,
-    ) -> Result<Tally, Rejection> {
+    ) -> Result<(Tally, Amount), Rejection> {
         let (key, mut receipt) = Receipt::open(cx, to, destination);
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
         let has_account = host.parts.settings.accounts.contains_key(&to.account);
-        let credit = opened.terms.credit(passage.given);
+        let credit = opened.terms.credit(passage.given, receipt.delivered);
         let particulars = opened.terms.particulars.as_deref().filter(|_| would_begin);
-        let invoice =
-            particulars.and_then(|it| Some(Invoice::payable(cx, to, it.invoice?, opened.terms.exact())));
+        let invoice = particulars.and_then(|it| {
+            Some(Invoice::payable(cx, to, it.invoice?, it.exact.filter(|exact| *exact == opened.terms.least)))
+        });
         let verdict = match (self.dust.later_date(opened.terms.date), &invoice) {
             (Some(date), _) if would_begin => Verdict::Outdated(date),
             (_, Some(Err(why))) => Verdict::Unpayable(*why),
@@ -109,6 +110,7 @@ impl Payments {
             self.afford_receipt(cx, host, passage, to.method)?;
             if let Some(particulars) = particulars {
                 receipt.invoice = particulars.invoice;
+                receipt.payer.clone_from(&particulars.payer);
                 receipt.return_address = particulars.return_address.map(Box::new);
             }
             if let Some(Ok(invoice)) = invoice {
@@ -126,7 +128,7 @@ impl Payments {
                 if verdict == Verdict::Taken { credit } else { Amount::ZERO },
             );
         }
-        Ok(Tally { verdict, taken, delivered, packets, closed })
+        Ok((Tally { verdict, taken, delivered, packets, closed }, credit))
     }
 
     pub(super) fn check_ceiling(
@@ -190,12 +192,12 @@ impl Host<'_> {
 
 impl Terms {
     fn exact(&self) -> Option<Total> {
-        self.particulars.as_ref().filter(|it| it.is_exact).map(|_| self.least)
+        self.particulars.as_ref()?.exact
     }
 
     /// What the account gets of a bundle that brings `arrived`.
-    fn credit(&self, arrived: Amount) -> Amount {
-        self.exact().map_or(arrived, |exact| arrived.min(exact.saturating_amount()))
+    fn credit(&self, arrived: Amount, so_far: Total) -> Amount {
+        self.exact().map_or(arrived, |exact| arrived.min(exact.saturating_sub(so_far).saturating_amount()))
     }
 }
 
@@ -224,6 +226,7 @@ fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
     let preimages: Vec<_> = bundle.parts.iter().map(|part| envelope.preimage(part.data)).collect();
     let whole = usize::from(terms.parts) == bundle.parts.len()
         && terms.memo.len() <= LONGEST_MEMO
+        && terms.particulars.iter().flat_map(|it| &it.payer).all(|payer| payer.check().is_ok())
         && bundle.parts.iter().zip(&preimages).all(|(part, preimage)| sha256(preimage) == part.condition);
     whole.then_some(Opened { terms, sequence, parts_suffice, preimages })
 }
@@ -261,6 +264,7 @@ fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bo
     if delivered < least || arrived == Amount::ZERO || !opened.parts_suffice {
         return Verdict::UnderMinimum;
     }
+    let last = last || opened.terms.exact() == Some(delivered);
     (receipt.taken, receipt.delivered, receipt.closed, receipt.volley) = (taken, delivered, last, volley);
     receipt.packets = receipt.packets.saturating_add(parts.into());
     receipt.memo.clone_from(memo);

@@ -26,20 +26,21 @@ impl Seals {
 
     pub fn quote_id(
         &self,
-        subject: Subject,
+        (account, from, to, amount): Subject,
         tariff: Tariff,
-        minimum: Total,
+        (minimum, is_exact): (Total, bool),
         expires_at: WallTime,
     ) -> QuoteId {
+        let subject = (account, from, to, (!is_exact).then_some(amount));
         let seal = self.seal(&("quote", subject, tariff, minimum, expires_at));
-        QuoteId { tariff, minimum, expires_at, seal }
+        QuoteId { tariff, minimum, is_exact, expires_at, seal }
     }
 
     /// The tariff that `quote` promised for this order.
     pub fn honour(&self, now: WallTime, order: &Order, quote: &QuoteId) -> Result<Tariff, Refusal> {
         let given = order.to.address().map(|to| {
             let subject = (Some(order.account), order.from, *to, order.amount);
-            self.quote_id(subject, quote.tariff, quote.minimum, quote.expires_at)
+            self.quote_id(subject, quote.tariff, (quote.minimum, quote.is_exact), quote.expires_at)
         });
         // Hashed, so that the time that a comparison takes says nothing of the seal.
         let cause = if given.is_none_or(|given| sha256(&given.seal) != sha256(&quote.seal)) {

@@ -6,9 +6,10 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Ppm, Total};
-use tallow_wire::{NodeId, Time};
+use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Progress;
+use super::attempt_log::message_of;
 use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
 use super::envelope::Envelope;
 use super::fees::combined;
@@ -34,7 +35,6 @@ const PRIORITY: Duration = Duration::from_secs(5);
 /// A bundle shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
 const MAX_NARROWING: u64 = 256;
 const MAX_AVOIDED: usize = 8;
-const MAX_FAILURE: usize = 200;
 
 #[derive(Debug)]
 pub(super) struct Sending {
@@ -49,6 +49,8 @@ pub(super) struct Sending {
     /// In the list of pending payments.
     pub spot: Spot,
     pub taken_at: Time,
+    /// The same moment on the wall clock.
+    pub taken_on: WallTime,
     pub tried_at: Time,
     pub tried_value: Amount,
     pub largest_piece: Amount,
@@ -135,6 +137,7 @@ impl Sending {
             retry_at: None,
             spot: Spot::default(),
             taken_at: Time(0),
+            taken_on: WallTime(0),
             tried_at: Time(0),
             tried_value: Amount::ZERO,
             largest_piece: Amount::ZERO,
@@ -211,6 +214,11 @@ impl Sending {
     }
 
     pub fn set_back(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
+        self.log_attempt(now, path.as_ref(), Some(rejection));
+        self.set_back_unlogged(now, path, rejection);
+    }
+
+    pub fn set_back_unlogged(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
         self.setbacks += 1;
         if let Some(path) = path {
             self.avoid.drain(..(self.avoid.len() + 1).saturating_sub(MAX_AVOIDED));
@@ -218,8 +226,7 @@ impl Sending {
         }
         // Trouble in closing is not why the payment fell short.
         if !self.is_closing(now) || self.progress.payment.failure.is_none() {
-            let message = &rejection.reject.message;
-            let message = message[..message.floor_char_boundary(MAX_FAILURE)].into();
+            let message = message_of(rejection).into();
             self.progress.payment.failure =
                 Some(Failure { code: rejection.reject.code.to_string(), message });
         }
@@ -264,7 +271,10 @@ impl Sending {
     }
 
     pub fn is_closing(&self, now: Time) -> bool {
-        now >= self.give_up_at || self.progress.is_abandoned() || self.progress.remaining() == Total::ZERO
+        now >= self.give_up_at
+            || self.progress.payment.cancelled
+            || self.progress.is_abandoned()
+            || self.progress.remaining() == Total::ZERO
     }
 
     /// How the payment has ended, if its account is exact.

@@ -159,8 +159,14 @@ impl Payments {
         let taken_lanes = self.taken_lanes(sending);
         let (shipment, unsent) =
             (sending.shipment(cx.now.time, lowest_fee, &taken_lanes), sending.progress.unsent());
-        if let Some(wanted) = sending.progress.exact_at_once().filter(|_| shipment.value > Total::ZERO) {
-            return host.plan_exact(cx, &shipment, wanted);
+        if let Some(wanted) = sending.progress.lacking().filter(|_| shipment.value > Total::ZERO) {
+            let unbegun = (sending.progress.payment.sent == Total::ZERO).then_some(unsent);
+return host.plan_toward(
+                cx,
+                &Shipment { value: unsent, unbegun, ..shipment },
+                wanted,
+                sending.window.total(),
+            );
         }
         let plan = host.plan(cx, &shipment)?;
         let rest = unsent.saturating_sub(plan.value.total());

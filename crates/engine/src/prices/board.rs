@@ -39,6 +39,17 @@ pub struct Ladder {
     pub mid: Option<Price>,
     /// All that the maker's position limits and money allow, over any number of repricings.
     pub room: Sides,
+    /// What sets the bid's room, and the ask's.
+    pub limited_by: [Limit; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    #[default]
+    Position,
+    Funds,
+    Loss,
+    Pause,
 }
 
 /// A value in the maker's unit for each side of a ladder.
@@ -50,7 +61,7 @@ pub struct Sides {
     pub ask: Amount,
 }
 
-/// Why a swap is not made. The first seven pass with time.
+/// Why a swap is not made. The first seven pass with time, and so does the last.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error, ToSchema,
 )]
@@ -79,6 +90,8 @@ pub enum Refusal {
     Overflow,
     #[error("the amount is more than the maker's whole ladder: send it in pieces")]
     OverDepth,
+    #[error("the maker has too little money to pay out")]
+    NoFunds,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -180,7 +193,16 @@ impl Board {
 
     /// For a swap that does not fit. A ladder that has been drawn down fills again, but never beyond its last rung.
     pub(super) fn why_not(&self, swap: &Swap) -> Refusal {
-        if swap.value > self.shape.depth() { Refusal::OverDepth } else { Refusal::NoDepth }
+        let (bid, ask) = (&self.ladders[swap.bid_ladder], &self.ladders[swap.ask_ladder]);
+        let limits = [(bid.room.bid, bid.limited_by[0]), (ask.room.ask, ask.limited_by[1])];
+        match limits.into_iter().find_map(|(room, limit)| (room < swap.value).then_some(limit)) {
+            _ if swap.value > self.shape.depth() => Refusal::OverDepth,
+            Some(Limit::Position) => Refusal::PositionLimit,
+            Some(Limit::Funds) => Refusal::NoFunds,
+            Some(Limit::Loss) => Refusal::LossLimit,
+            Some(Limit::Pause) => Refusal::Paused,
+            None => Refusal::NoDepth,
+        }
     }
 
     /// `used` is the depth already taken from each ladder. Every rounding favours the maker.

@@ -6,7 +6,7 @@ use tallow_journal::Urgency;
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{Now, SecretKey, Time};
 
-use super::board::{Board, Ladder, MAX_PRICES, Refusal, Sides};
+use super::board::{Board, Ladder, Limit, MAX_PRICES, Refusal, Sides};
 use super::cache::Cache;
 use super::port::{Port, PriceEvent, Record};
 use super::price::Reading;
@@ -201,13 +201,22 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk, port: &impl Port) -
     let ladder = |&method: &Method| {
         let mid = mids.prices.get(&method.asset()).copied();
         let room = risk.room(settings, method.asset());
-        let offered =
-            mid.filter(|_| !risk.is_over_budget(settings) && !risk.positions.is_paused).map(|mid| {
-                let offer = |quantity: Total| worth(quantity, mid).saturating_amount();
-                let payable = port.own_funds(method).saturating_sub(risk.promised(method));
-                Sides { bid: offer(room.inward), ask: offer(room.outward.min(payable)) }
-            });
-        Ladder { method, mid, room: offered.unwrap_or_default() }
+        let payable = port.own_funds(method).saturating_sub(risk.promised(method));
+        let stop = risk
+            .is_over_budget(settings)
+            .then_some(Limit::Loss)
+            .or(risk.positions.is_paused.then_some(Limit::Pause));
+        let offered = mid.filter(|_| stop.is_none()).map(|mid| {
+            let offer = |quantity: Total| worth(quantity, mid).saturating_amount();
+            Sides { bid: offer(room.inward), ask: offer(room.outward.min(payable)) }
+        });
+        let limits = [Limit::Position, if payable < room.outward { Limit::Funds } else { Limit::Position }];
+        Ladder {
+            method,
+            mid,
+            room: offered.unwrap_or_default(),
+            limited_by: limits.map(|limit| stop.unwrap_or(limit)),
+        }
     };
     let listed: BTreeSet<_> = settings.methods.iter().map(Method::asset).chain([settings.unit]).collect();
     let others = mids.prices.iter().filter(|(asset, _)| !listed.contains(asset));

@@ -148,6 +148,8 @@ pub(crate) struct Attempt {
     pub route: Vec<Hop>,
     /// Without this, the bundle is the only one in flight.
     pub stripe: Option<Stripe>,
+    /// It brings all that an exact amount still lacks.
+    pub completes: bool,
 }
 
 /// One of several bundles that leave together, with consecutive numbers and the same offset. The answer to one may

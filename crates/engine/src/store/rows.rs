@@ -73,6 +73,7 @@ impl Receipt {
                 id: Some(id),
                 invoice,
                 return_address,
+                payer: None,
                 memo,
                 volley: (0, 0),
             },

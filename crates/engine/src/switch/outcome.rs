@@ -38,13 +38,13 @@ impl From<prices::Refusal> for Rejection {
     /// Only a T code makes ILP clients try again.
     fn from(refusal: prices::Refusal) -> Self {
         use prices::Refusal::{
-            LossLimit, NoDepth, Nothing, OffMarket, OverDepth, Overflow, Paused, PositionLimit, Stale,
-            Unconfirmed, UnknownPair,
+            LossLimit, NoDepth, NoFunds, Nothing, OffMarket, OverDepth, Overflow, Paused, PositionLimit,
+            Stale, Unconfirmed, UnknownPair,
         };
         let code = match refusal {
             Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
             Overflow => Code::F08_AMOUNT_TOO_LARGE,
-            NoDepth | OverDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
+            NoDepth | NoFunds | OverDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
             Stale | LossLimit | Paused | OffMarket | Unconfirmed | UnknownPair => Code::T99_APPLICATION_ERROR,
         };
         Self::new(code, refusal.to_string())

@@ -79,7 +79,7 @@ fn ladders_shrink_to_what_can_be_funded() {
         mesh.view(0).snapshots[0].ladders[0].asks,
         [Rung { price: "2".parse().unwrap(), value: whole(100) }]
     );
-    assert_eq!(mesh.convert(0, usd(), eur(), whole(101)), Err(Refusal::NoDepth));
+    assert_eq!(mesh.convert(0, usd(), eur(), whole(101)), Err(Refusal::NoFunds));
     assert_eq!(mesh.trade(0, usd(), eur(), whole(100)), Ok(whole(50)));
 }
 
@@ -229,7 +229,7 @@ fn swaps_in_flight_count_against_what_can_be_paid_out_after_a_repricing() {
     mesh.run(1000);
     mesh.convert(0, usd(), eur(), whole(70)).unwrap();
     mesh.run(1000);
-    assert_eq!(mesh.convert(0, usd(), eur(), whole(31)), Err(Refusal::NoDepth));
+    assert_eq!(mesh.convert(0, usd(), eur(), whole(31)), Err(Refusal::NoFunds));
     assert_eq!(mesh.trade(0, usd(), eur(), whole(30)), Ok(whole(30)));
 }
 

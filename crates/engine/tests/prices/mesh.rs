@@ -305,7 +305,12 @@ impl Mesh {
         let sequence = first_number(wall).saturating_add(nth);
         let expires = wall + Duration::from_secs(3);
         let depth = Sides { bid: Amount::MAX, ask: Amount::MAX };
-        let ladder = |(method, mid): (Method, &str)| Ladder { method, mid: mid.parse().ok(), room: depth };
+        let ladder = |(method, mid): (Method, &str)| Ladder {
+            method,
+            mid: mid.parse().ok(),
+            room: depth,
+            limited_by: Default::default(),
+        };
         Snapshot {
             head: Head { maker: key(maker).public(), sequence, issued: wall, read_at: wall, expires },
             board: Board {

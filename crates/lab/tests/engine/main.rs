@@ -2,9 +2,11 @@
 
 mod accounts;
 mod agreement;
+mod attempts;
 mod choices;
 mod crowding;
 mod dust;
+mod exact;
 mod makers;
 mod newer_peers;
 mod operator;

@@ -14,20 +14,20 @@ use tallow_money::{Method, Name, Ppm, Total};
 use crate::support::*;
 use crate::swaps::{euros, in_euros, market_layout, price_the_euro};
 
-fn till() -> Name {
+pub fn till() -> Name {
     "till".parse().unwrap()
 }
 
-fn total(text: &str) -> Total {
+pub fn total(text: &str) -> Total {
     text.parse().unwrap()
 }
 
-fn ask(rig: &mut Rig, node: usize, request: business::Request) -> Result<Reply, Refusal> {
+pub fn ask(rig: &mut Rig, node: usize, request: business::Request) -> Result<Reply, Refusal> {
     rig.ask(node, request.into())
 }
 
 /// Node 0's customer pays `fixed` and 1%.
-fn charge(rig: &mut Rig, fixed: u64) {
+pub fn charge(rig: &mut Rig, fixed: u64) {
     rig.ask(0, Request::Change(Change::Account(till(), Some(Account::new(Rig::method(), "till"))))).unwrap();
     let fixed = [(Rig::method(), Total::whole(fixed))].into();
     let fee = Some(FeeSchedule { fixed, share_ppm: Ppm(10_000), credit_to: till() });
@@ -35,13 +35,13 @@ fn charge(rig: &mut Rig, fixed: u64) {
 }
 
 /// Nothing of it may be reserved.
-fn held(rig: &mut Rig, node: usize, account: Name, method: Method) -> Total {
+pub fn held(rig: &mut Rig, node: usize, account: Name, method: Method) -> Total {
     let Ok(Reply::Account(view)) = rig.ask(node, Request::Account(account)) else { panic!("no account") };
     assert!(view.balances.iter().all(|it| it.reserved == Total::ZERO), "{view:?}");
     view.balances.iter().filter(|it| it.method == method).map(|it| it.balance).sum()
 }
 
-fn open_invoice(rig: &mut Rig, node: usize, key: &str, method: Method, amount: Total) -> Invoice {
+pub fn open_invoice(rig: &mut Rig, node: usize, key: &str, method: Method, amount: Total) -> Invoice {
     let (account, key, reference) = (customer(), key.into(), "order 7".into());
     let request =
         business::Request::OpenInvoice { account, key, method, amount, reference, expires_in_s: 60 };
@@ -49,13 +49,13 @@ fn open_invoice(rig: &mut Rig, node: usize, key: &str, method: Method, amount: T
     *invoice
 }
 
-fn look_up(rig: &mut Rig, node: usize, id: Id) -> Invoice {
+pub fn look_up(rig: &mut Rig, node: usize, id: Id) -> Invoice {
     let request = business::Request::Invoice { account: customer(), id };
     let Ok(Reply::Invoice(invoice)) = ask(rig, node, request) else { panic!("no invoice") };
     *invoice
 }
 
-fn order_for(rig: &mut Rig, invoice: &Invoice, most: u32) -> Order {
+pub fn order_for(rig: &mut Rig, invoice: &Invoice, most: u32) -> Order {
     Order {
         to: invoice.address.into(),
         minimum: Minimum::Exact(invoice.amount.unwrap()),
@@ -65,17 +65,17 @@ fn order_for(rig: &mut Rig, invoice: &Invoice, most: u32) -> Order {
     }
 }
 
-fn refund(id: Id) -> Request {
+pub fn refund(id: Id) -> Request {
     business::Request::Refund { account: customer(), id, wait: SECOND * 60 }.into()
 }
 
 #[track_caller]
-fn assert_failed(payment: &Payment, words: &str) {
+pub fn assert_failed(payment: &Payment, words: &str) {
     assert_eq!((payment.state, payment.sent, payment.fee), (PaymentState::Failed, Total::ZERO, Total::ZERO));
     assert!(payment.failure.as_ref().unwrap().message.contains(words), "{payment:?}");
 }
 
-fn crash(rig: &mut Rig, node: usize, moment: u32) {
+pub fn crash(rig: &mut Rig, node: usize, moment: u32) {
     rig.run(Duration::from_micros(250) * moment);
     rig.kill(Process::Node(node), if moment.is_multiple_of(3) { Disk::Empty } else { Disk::UnsyncedLost });
     rig.run(SECOND);

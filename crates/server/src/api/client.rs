@@ -153,7 +153,10 @@ impl Client {
         amount: impl Into<Total>,
         mode: Mode,
     ) -> Result<Quote, ClientError> {
-        let enquiry = Enquiry { from, to, amount: amount.into(), mode };
+        self.enquire(account, Enquiry { from, to, amount: Some(amount.into()), deliver: None, mode }).await
+    }
+
+    pub async fn enquire(&self, account: Name, enquiry: Enquiry) -> Result<Quote, ClientError> {
         self.call(Verb::GET, &format!("/v1/accounts/{account}/quote"), |request| Ok(request.query(&enquiry)))
             .await
     }

@@ -58,6 +58,7 @@ pub use invoices::{InvoiceView, NewInvoice};
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
+pub use payments::Enquiry;
 pub use search::Search;
 pub(crate) use settings::ApiSettings;
 pub use staff::{TokenTerms, TokenView};

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{Id, QuoteId};
+use tallow_engine::business::{Id, Payer, QuoteId};
 use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
@@ -70,6 +70,9 @@ pub struct NewPayment {
     /// Whether the receiver is told the account's address, and so can refund. Defaults to true only for an invoice.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refundable: Option<bool>,
+    /// Who pays. Only the receiver's node can read it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payer: Option<Box<Payer>>,
 }
 
 impl FromStr for Destination {
@@ -142,6 +145,7 @@ impl NewPayment {
             quote: None,
             invoice: None,
             refundable: None,
+            payer: None,
         }
     }
 
@@ -176,11 +180,14 @@ impl NewPayment {
     pub(super) fn into_order(self, api: &Api, sender: &Customer) -> Result<Order, ApiError> {
         let (from, to) = (self.from.unwrap_or(sender.account.method), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
+        let quoted = self.quote.as_ref().map(|quote| {
+            if quote.is_exact() { Minimum::Exact(quote.minimum()) } else { Minimum::Amount(quote.minimum()) }
+        });
         let minimums = [
             self.minimum.map(Minimum::Amount),
             self.slippage_ppm.map(Minimum::Slippage),
-            self.deliver.map(Minimum::Exact),
-            self.quote.as_ref().map(|quote| Minimum::Amount(quote.minimum())),
+            self.deliver.map(Minimum::Exact).filter(|exact| Some(*exact) != quoted),
+            quoted,
         ];
         let mut given = minimums.into_iter().flatten();
         let (minimum, None) = (given.next().unwrap_or(usual.minimum), given.next()) else {
@@ -200,6 +207,7 @@ impl NewPayment {
             quote,
             invoice,
             refundable,
+            payer: self.payer,
             ..usual
         })
     }
@@ -230,6 +238,7 @@ impl From<Order> for NewPayment {
             timeout_s: Some(order.timeout_s),
             quote: order.quote,
             invoice: order.invoice,
+            payer: order.payer,
             refundable: (order.refundable != order.invoice.is_some()).then_some(order.refundable),
         }
     }

@@ -25,6 +25,7 @@ pub fn routes() -> Routes {
         .routes(routes!(quote))
         .routes(routes!(pay))
         .routes(routes!(payment))
+        .routes(routes!(cancel))
         .routes(routes!(abandon))
         .merge(pending::routes())
 }
@@ -46,7 +47,10 @@ pub struct Enquiry {
     /// A Tallow address, or a method for a swap.
     #[param(value_type = String)]
     pub to: Destination,
-    pub amount: Total,
+    /// What the account pays, fees included.
+    pub amount: Option<Total>,
+    /// Instead of `amount`: exactly what is to arrive.
+    pub deliver: Option<Total>,
     /// That of the payment. Defaults to `whole`.
     #[serde(default)]
     pub mode: Mode,
@@ -81,8 +85,12 @@ async fn quote(
     let Payee::Mesh(to) = ask.to.payee(&api, sender.name) else {
         return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
     };
-    let request =
-        business::Request::Quote { account: sender.name, from, to, amount: ask.amount, mode: ask.mode };
+    let (account, mode) = (sender.name, ask.mode);
+    let request = match (ask.amount, ask.deliver) {
+        (Some(amount), None) => business::Request::Quote { account, from, to, amount, mode },
+        (None, Some(deliver)) => business::Request::QuoteExact { account, from, to, deliver, mode },
+        _ => return Err(ApiError::invalid("give one of amount and deliver")),
+    };
     Ok(Json(ask!(api, request.into() => Quote)))
 }
 
@@ -124,6 +132,28 @@ async fn payment(
     Path((account, key)): Path<(Name, String)>,
 ) -> Result<Json<Payment>, ApiError> {
     Ok(Json(*ask!(api, Request::Payment { account, key } => Payment)))
+}
+
+/// Stop a payment of which nothing has arrived
+///
+/// It is answered as the payment is. A bundle that has already left may still arrive, so read the state.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/payments/{key}/cancel",
+    params(Wait),
+    responses(
+        (status = OK, body = Payment, description = "The payment has ended. It is `failed` if it was stopped in time."),
+        (status = ACCEPTED, body = Payment, description = "It sends nothing more, and waits for the receiver's word."),
+    ),
+)]
+async fn cancel(
+    _: Customer,
+    State(api): Shared,
+    Path((account, key)): Path<(Name, String)>,
+    Query(wait): Query<Wait>,
+) -> Result<(StatusCode, Json<Payment>), ApiError> {
+    let request = business::Request::Cancel { account, key, wait: wait.duration()? };
+    Ok(answer(*ask!(api, request.into() => Payment)))
 }
 
 /// Stop a pending payment whose receiver will not say what arrived

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use anyhow::ensure;
 use clap::Args;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tallow_engine::Activity;
 use tallow_engine::statement::Kind;
+use tallow_engine::{Activity, Payment, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::HistoryPage;
 use tokio::runtime::Handle;
@@ -16,6 +16,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::filter::Filter;
 use super::pay;
 use super::remote::{Node, explain};
+use crate::exit::Exit;
 use crate::output::{or_dash, row, timestamp, word};
 
 pub const HEADER: [&str; 11] =
@@ -35,6 +36,9 @@ pub struct Payments {
 #[derive(Args)]
 pub struct OnePayment {
     key: String,
+    /// Stop it, if nothing has arrived
+    #[arg(long, conflicts_with = "abandon")]
+    cancel: bool,
     /// Stop it, if its receiver will not say what arrived. What is in doubt stays reserved until the receiver does
     #[arg(long)]
     abandon: bool,
@@ -83,8 +87,12 @@ fn payment_key(entry: &Activity) -> Option<&String> {
 
 impl OnePayment {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let key = utf8_percent_encode(&self.key, NON_ALPHANUMERIC);
+        if self.cancel {
+            let payment = node.client.post(&node.account_path(&format!("/payments/{key}/cancel")), &()).await;
+            return report_cancelling(node, &payment.map_err(explain)?);
+        }
         let payment = if self.abandon {
-            let key = utf8_percent_encode(&self.key, NON_ALPHANUMERIC);
             let doubt = if self.write_off {
                 "write_off"
             } else if self.charge {
@@ -97,6 +105,19 @@ impl OnePayment {
             node.client.payment(node.account, &self.key).await
         };
         pay::report(node, &payment.map_err(explain)?)
+    }
+}
+
+fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
+    match payment.state {
+        PaymentState::Failed => {
+            node.format.show(payment, |_| "Stopped: nothing arrived, and nothing was charged")
+        }
+        PaymentState::Complete => {
+            pay::report(node, payment)?;
+            Err(Exit::Refused.because("it was too late to cancel: ask the receiver for a refund"))
+        }
+        _ => pay::report(node, payment),
     }
 }
 

@@ -1,11 +1,12 @@
 //! Being paid: invoices, and refunds of receipts.
 
 use clap::{Args, Subcommand};
+use tallow_engine::Receipt;
 use tallow_engine::business::Id;
 use tallow_server::api::{InvoiceView, NewInvoice};
 
-use super::pay;
 use super::remote::{Node, explain};
+use super::{pay, payer};
 use crate::key::Key;
 use crate::output::{columns, or_dash, row, spinner, timestamp};
 use crate::sum::SumWords;
@@ -33,6 +34,29 @@ pub enum InvoiceAction {
 pub struct Refund {
     /// The payment's id, which `tallow payments` shows in the key's column
     id: Id,
+}
+
+#[derive(Args)]
+pub struct OneReceipt {
+    /// The payment's id, which `tallow payments` shows in the key's column
+    id: Id,
+}
+
+impl OneReceipt {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let receipt: Receipt = node.get(&node.account_path(&format!("/receipts/{}", self.id))).await?;
+        node.format.show(&receipt, |receipt| {
+            columns([
+                row!["Payment", self.id],
+                row!["Time", timestamp(receipt.at)],
+                row!["Amount", format!("{} {}", receipt.delivered, receipt.method)],
+                row!["Payer", or_dash(receipt.payer.as_deref().map(payer::describe))],
+                row!["Return address", or_dash(receipt.return_address.as_ref())],
+                row!["Invoice", or_dash(receipt.invoice)],
+                row!["Memo", receipt.memo],
+            ])
+        })
+    }
 }
 
 impl InvoiceAction {

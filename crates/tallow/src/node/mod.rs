@@ -12,6 +12,7 @@ mod history;
 mod invoices;
 mod maker;
 mod pay;
+mod payer;
 mod peers;
 mod remote;
 mod retire;
@@ -30,9 +31,9 @@ pub enum NodeCommand {
     /// Show what would arrive now, and by which route
     Quote(At<pay::Quote>),
     /// Send a payment, or a file of them
-    Pay(At<pay::Pay>),
+    Pay(Box<At<pay::Pay>>),
     /// Convert a balance into another asset
-    Swap(At<pay::Swap>),
+    Swap(Box<At<pay::Swap>>),
     /// Show a node's links, mirrors and traffic, or a hub's mirrors
     Status(Remote),
     /// Make a node's or hub's standby its primary, for an upgrade or a reboot
@@ -43,8 +44,10 @@ pub enum NodeCommand {
     Payments(At<history::Payments>),
     /// Show what changed a balance in a period, with the balance after each line
     Statement(At<statement::Balance>),
-    /// Show one payment, by its key
+    /// Show one payment and its attempts, by its key, or cancel it
     Payment(At<history::OnePayment>),
+    /// Show what has arrived of one payment, and from whom
+    Receipt(At<invoices::OneReceipt>),
     /// Ask to be paid an exact amount, or see whether you have been
     Invoice(Do<invoices::InvoiceAction>),
     /// Pay a receipt back to its payer
@@ -125,12 +128,13 @@ impl NodeCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Quote(At { args, remote }) => remote.run(async |node| args.run(node).await),
-            Self::Pay(At { args, remote }) => remote.run(async |node| args.run(node).await),
-            Self::Swap(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Pay(pay) => { let At { args, remote } = *pay; remote.run(async |node| args.run(node).await) }
+            Self::Swap(swap) => { let At { args, remote } = *swap; remote.run(async |node| args.run(node).await) }
             Self::Deposit(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payout(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Reverse(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Withdraw(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Receipt(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Refund(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Invoice(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Actions(At { args, remote }) => remote.run(async |node| args.run(node).await),

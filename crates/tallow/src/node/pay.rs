@@ -6,16 +6,17 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use tallow_engine::business::Id;
-use tallow_engine::{AccountView, Address, Mode, Payee, Payment, PaymentState};
+use tallow_engine::{AccountView, Address, LoggedAttempt, Mode, Payee, Payment, PaymentState};
 use tallow_money::{Method, Ppm, Total};
-use tallow_server::api::{Cause, Client, ClientError, Destination, NewPayment, Problem};
+use tallow_server::api::{Cause, Client, ClientError, Destination, Enquiry, NewPayment, Problem};
 
 use super::batch::{self, FileOptions};
 use super::fees::as_percent;
+use super::payer::PayerOptions;
 use super::remote::{Node, explain, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{columns, printable, row, spinner_with_key, table, timestamp};
+use crate::output::{columns, or_dash, printable, row, spinner_with_key, table, timestamp};
 use crate::sum::{Currency, Sum, SumWords, typed, unambiguous};
 
 /// How long past its timeout a payment is waited for, while the node asks the receiver what arrived.
@@ -27,8 +28,12 @@ const SLOWEST_REPLY: Duration = Duration::from_secs(5);
 pub struct Quote {
     /// A Tallow address, or an asset or method for a swap
     to: String,
-    #[command(flatten)]
-    sum: SumWords,
+    /// What you pay, fees included, such as 12.50 USD. With --deliver, only the asset
+    #[arg(required = true, num_args = 1..=2)]
+    amount: Vec<String>,
+    /// Exactly what is to arrive, in the receiver's asset
+    #[arg(long, value_name = "AMOUNT")]
+    deliver: Option<String>,
     #[command(flatten)]
     mode: ModeFlags,
 }
@@ -44,7 +49,7 @@ pub struct Pay {
     /// What you pay, fees included, such as 12.50 USD. It is never rounded
     #[arg(required_unless_present = "file", num_args = 1..=2)]
     amount: Vec<String>,
-    /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo and minimum
+    /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo, and minimum or deliver
     #[arg(long, value_name = "CSV", conflicts_with_all = ["to", "min", "memo", "deliver", "quote", "invoice", "refundable"])]
     file: Option<PathBuf>,
     #[command(flatten)]
@@ -73,7 +78,7 @@ struct Single {
     #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["min", "slippage"])]
     deliver: Option<String>,
     /// Pay at the fee and the minimum of a `tallow quote` for the same receiver and amount
-    #[arg(long, value_name = "ID", conflicts_with_all = ["min", "slippage", "deliver"])]
+    #[arg(long, value_name = "ID", conflicts_with_all = ["min", "slippage"])]
     quote: Option<String>,
     /// The receiver's invoice, whose amount --deliver gives. The receiver can refund it
     #[arg(long, value_name = "ID", requires = "deliver")]
@@ -100,6 +105,8 @@ pub struct Terms {
     /// How long the node keeps trying
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=3600))]
     timeout: u32,
+    #[command(flatten)]
+    payer: PayerOptions,
 }
 
 // Without either, a payment arrives whole or not at all.
@@ -165,8 +172,11 @@ async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
         }
     };
     let Payment { order, state, .. } = &payment;
-    let is_for_same = (order.exact(), order.invoice) == (new.deliver, new.invoice);
-    if is_for_same && (Some(order.from), &order.to, order.amount) == (new.from, &to, new.amount) {
+    let deliver =
+        new.deliver.or(new.quote.as_ref().filter(|quote| quote.is_exact()).map(|quote| quote.minimum()));
+    let is_for_same = (order.exact(), order.invoice) == (deliver, new.invoice);
+    let is_as_much = deliver.is_some() || order.amount == new.amount;
+    if is_for_same && is_as_much && (Some(order.from), &order.to) == (new.from, &to) {
         return Ok(Sent { payment, is_earlier: true });
     }
     let first = format!("{} {} to {} ({state:?})", order.amount, order.from, order.to);
@@ -192,7 +202,8 @@ impl Sent {
 impl Terms {
     pub fn apply(&self, payment: NewPayment) -> NewPayment {
         NewPayment {
-            slippage_ppm: self.slippage.filter(|_| payment.minimum.is_none()),
+            slippage_ppm: self.slippage.filter(|_| payment.minimum.or(payment.deliver).is_none()),
+            payer: self.payer.payer(),
             mode: self.mode.chosen(),
             timeout_s: Some(self.timeout),
             ..payment
@@ -218,19 +229,21 @@ impl Terms {
 
 impl Quote {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let sum = self.sum.sum()?;
-        let to = if self.to.contains('.') {
-            Destination::Address(self.to.parse()?)
+        let words = self.amount.join(" ");
+        let (amount, currency) = if self.deliver.is_some() {
+            (None, words.parse().context("with --deliver, give only the asset that you pay in")?)
         } else {
-            Destination::Own(node.method(self.to.parse()?).await?)
+            words.parse::<Sum>().map(|sum| (Some(sum.total), sum.currency)).context("bad amount")?
         };
-        let from = sum.currency.among(&node.account_methods().await?)?;
-        let mode = self.mode.chosen();
-        let quote = node
-            .client
-            .quote_in_mode(node.account, Some(from), to, sum.total, mode)
-            .await
-            .map_err(explain)?;
+        let (to, arrives) = if self.to.contains('.') {
+            self.to.parse().map(|address: Address| (Destination::Address(address), address.method))?
+        } else {
+            node.method(self.to.parse()?).await.map(|method| (Destination::Own(method), method))?
+        };
+        let from = Some(currency.among(&node.account_methods().await?)?);
+        let deliver = self.deliver.map(|text| minimum(&text, arrives)).transpose()?;
+        let enquiry = Enquiry { from, to, amount, deliver, mode: self.mode.chosen() };
+        let quote = node.client.enquire(node.account, enquiry).await.map_err(explain)?;
         node.format.show(&quote, |quote| {
             let route = quote.route.iter().map(|hop| row![hop.node, hop.amount, hop.method]);
             let route = table(["node", "receives", "method"], route);
@@ -245,6 +258,7 @@ impl Quote {
                 ],
                 row!["Rate", format!("{} {to} for each {from}", quote.terms.rate)],
                 row!["At least", format!("{} {to}", quote.terms.minimum)],
+                row!["At most", format!("{} {from}", quote.terms.maximum)],
                 row!["Expires", timestamp(quote.terms.expires_at)],
                 row!["Quote", quote.terms.id],
             ]);
@@ -319,8 +333,9 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
             if payment.fee > Total::ZERO { format!(" with a fee of {}", payment.fee) } else { String::new() };
         let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default();
         format!(
-            "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}",
-            order.from
+            "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}{}",
+            order.from,
+            attempts(payment)
         )
     })?;
     match exit_for(payment.state) {
@@ -330,6 +345,22 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
         }
         Some(exit) => Err(exit.because(printable(&failure(payment)))),
     }
+}
+
+fn attempts(payment: &Payment) -> String {
+    if payment.attempt_log.is_empty() {
+        return String::new();
+    }
+    let cells = |attempt: &LoggedAttempt| {
+        let route: Vec<_> = attempt.route.iter().map(|hop| hop.node.to_string()).collect();
+        let route = if route.is_empty() { "not sent".into() } else { route.join(" > ") };
+        let by =
+            attempt.code.as_ref().map(|_| attempt.refused_by.map_or("this node".into(), |it| it.to_string()));
+        let cause = if attempt.code.is_some() { &attempt.message } else { "delivered" };
+        row![timestamp(attempt.at), attempt.count, route, or_dash(by), or_dash(attempt.code.as_ref()), cause]
+    };
+    let header = ["time", "tries", "route", "refused by", "code", "cause"];
+    format!("\n\n{}", table(header, payment.attempt_log.iter().map(cells)))
 }
 
 pub fn exit_for(state: PaymentState) -> Option<Exit> {
@@ -342,10 +373,9 @@ pub fn exit_for(state: PaymentState) -> Option<Exit> {
 }
 
 pub fn failure(payment: &Payment) -> String {
-    payment
-        .failure
-        .as_ref()
-        .map_or(String::new(), |failure| format!("{} ({})", failure.message, failure.code))
+    payment.failure.as_ref().map_or(String::new(), |failure| {
+        format!("{} ({}). {}", failure.message, failure.code, failure.advice())
+    })
 }
 
 #[cfg(test)]

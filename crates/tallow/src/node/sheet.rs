@@ -23,7 +23,7 @@ use crate::sum::{Sum, could_be_thousands};
 /// Together these keep the command under half a GiB.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const MAX_ROWS: u64 = 3_000_000;
-const COLUMNS: [&str; 6] = ["to", "amount", "asset", "key", "memo", "minimum"];
+const COLUMNS: [&str; 7] = ["to", "amount", "asset", "key", "memo", "minimum", "deliver"];
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Decimal {
@@ -147,13 +147,15 @@ impl RowReader<'_> {
         // Had a comma split a number, the cells that a row needs would lie one further on.
         let needed = ["to", "asset", "key"].map(|name| self.column(name)).into_iter().flatten();
         let could_be_shifted = |index| needed.clone().all(|at| at < index || !record.cell(at + 1).is_empty());
-        for index in ["amount", "minimum"].into_iter().filter_map(|name| self.column(name)) {
+        for index in ["amount", "minimum", "deliver"].into_iter().filter_map(|name| self.column(name)) {
             let Some(digits) = record.digits_after_comma(index).filter(|_| could_be_shifted(index)) else {
                 continue;
             };
             // In a row as wide as the header, `100,95` before a minimum and `100,7` before a note are two cells.
             let is_likely_a_cell = !digits.starts_with('0')
-                && (digits.len() == 1 || (digits.len() == 2 && self.column("minimum") == Some(index + 1)));
+                && (digits.len() == 1
+                    || (digits.len() == 2
+                        && ["minimum", "deliver"].map(|name| self.column(name)).contains(&Some(index + 1))));
             let (left, right) = (record.cell(index), record.cell(index + 1));
             ensure!(
                 is_likely_a_cell && record.width() == self.header.len(),
@@ -166,17 +168,25 @@ impl RowReader<'_> {
     fn row(&mut self, record: &Record<'_>) -> anyhow::Result<Row> {
         self.check_shape(record)?;
         let (line, cell) = (record.line, |name| self.column(name).map(|index| record.cell(index)));
-        let [to, amount, asset, memo, least] =
-            ["to", "amount", "asset", "memo", "minimum"].map(|name| cell(name).unwrap_or(""));
+        let [to, amount, asset, memo, least, exact] =
+            ["to", "amount", "asset", "memo", "minimum", "deliver"].map(|name| cell(name).unwrap_or(""));
         let (to, own_key) = (to.parse::<Address>()?, cell("key"));
         let sum: Sum = format!("{} {asset}", self.number(amount)?).trim().parse()?;
         let (from, amount) = (sum.currency.among(self.methods)?, sum.total);
         ensure!(amount > Total::ZERO, "the amount is zero");
         ensure!(memo.len() <= LONGEST_MEMO, "the memo is over {LONGEST_MEMO} bytes");
-        let key = self.key(line, own_key, format!("{to} {amount} {from}"))?;
+        let arriving =
+            |cell: &str| (!cell.is_empty()).then(|| minimum(&self.number(cell)?, to.method)).transpose();
+        let (minimum, deliver) = (arriving(least)?, arriving(exact)?);
+        ensure!(minimum.is_none() || deliver.is_none(), "give `minimum` or `deliver`, not both");
+        ensure!(deliver != Some(Total::ZERO), "the amount to deliver is zero");
+        // With `deliver` the amount is only a limit, and raising it must not pay the row again.
+        let what = deliver.map_or_else(|| format!("{to} {amount} {from}"), |exact| format!("{to} {exact}"));
+        let key = self.key(line, own_key, what)?;
         let payment = NewPayment {
             from: Some(from),
-            minimum: (!least.is_empty()).then(|| minimum(&self.number(least)?, to.method)).transpose()?,
+            minimum,
+            deliver,
             // A line break inside a cell is saved differently on each system, and must not change the order.
             memo: memo.replace("\r\n", "\n"),
             ..NewPayment::new(key, Destination::Address(to), amount)

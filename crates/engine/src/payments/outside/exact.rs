@@ -7,20 +7,18 @@
 use tallow_ilp::stream::Packet;
 use tallow_money::{Amount, Round, Total};
 
+use crate::order::Mode;
 use crate::payments::Progress;
 use crate::payments::progress::Attempt;
 
 impl Progress {
-    /// What the payment's one bundle must deliver, if that is exact.
-    pub(in crate::payments) fn exact_at_once(&self) -> Option<Total> {
-        self.payment.order.exact().filter(|_| self.outside.is_none())
-    }
-
     /// What will have left the node when the payment is complete, as far as is known.
     pub(in crate::payments) fn expected_cost(&self) -> Total {
         match (self.payment.order.exact(), &self.outside) {
-            (Some(_), None) if self.payment.sent > Total::ZERO => self.payment.sent,
-            (Some(wanted), Some(_)) if self.payment.delivered >= wanted => self.payment.sent,
+            (Some(_), None) if self.payment.sent > Total::ZERO && self.payment.order.mode == Mode::Whole => {
+                self.payment.sent
+            }
+            (Some(wanted), _) if self.payment.delivered >= wanted => self.payment.sent,
             (_, Some(outside)) => outside.cost.map_or(self.principal(), |cost| cost.min(self.principal())),
             (_, None) => self.principal(),
         }

@@ -26,7 +26,12 @@ fn pick(map: &Map, routes: &mut Routes, millis: u64, prices: &[&str]) -> (Path, 
         unit: method(USD).asset(),
         shape: Shape { spread: Ppm(0), step: Ppm(0), rung: Amount::MAX },
         ladders: [(KES, *price), (USD, "1")]
-            .map(|(it, mid)| Ladder { method: method(it), mid: mid.parse().ok(), room: depth })
+            .map(|(it, mid)| Ladder {
+                method: method(it),
+                mid: mid.parse().ok(),
+                room: depth,
+                limited_by: Default::default(),
+            })
             .into(),
         others: Vec::new(),
     };

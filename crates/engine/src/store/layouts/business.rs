@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::address::Address;
-use crate::business::{Action, FeeSchedule, Id, Invoice, InvoiceState, Opener, QuoteId, Tariff};
+use crate::business::{Action, FeeSchedule, Id, Invoice, InvoiceState, Opener, Payer, QuoteId, Tariff};
 
 layout!(
     struct Policy {
@@ -27,6 +27,7 @@ layout!(
     struct QuoteId {
         tariff: Tariff,
         minimum: Total,
+        is_exact: bool,
         expires_at: WallTime,
         seal: [u8; 16],
     }
@@ -71,5 +72,14 @@ layout!(
         request: String,
         body: String,
         error: Option<u16>,
+    }
+);
+layout!(
+    struct Payer {
+        name: String,
+        address: String,
+        country: String,
+        date_of_birth: String,
+        identifier: String,
     }
 );

@@ -4,7 +4,7 @@ use tallow_money::Signed;
 
 use super::*;
 use crate::address::Address;
-use crate::business::{Action, Id, Invoice};
+use crate::business::{Action, Id, Invoice, Payer};
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
 use crate::statement::Booking;
 use crate::store::ClosedAccounts;
@@ -62,6 +62,8 @@ layout!(
         invoice: Option<Id>,
         #[since(2, None)]
         return_address: Option<Box<Address>>,
+        #[since(2, None)]
+        payer: Option<Box<Payer>>,
     }
 );
 layout!(

@@ -1,6 +1,7 @@
 use super::*;
 use crate::address::Address;
-use crate::business::{Id, QuoteId, Tariff};
+use crate::business::{Id, Payer, QuoteId, Tariff};
+use crate::failure::{LoggedAttempt, RouteHop};
 use crate::frame::Hop;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
@@ -25,6 +26,8 @@ layout!(
         invoice: Option<Id>,
         #[since(2, false)]
         refundable: bool,
+        #[since(2, None)]
+        payer: Option<Box<Payer>>,
     }
 );
 layout!(enum Payee { 0 => Mesh(address: Address), 1 => Outside(name: String) });
@@ -59,6 +62,27 @@ layout!(
         id: Option<Id>,
         #[since(2, Total::ZERO)]
         fee: Total,
+        #[since(2, Vec::new())]
+        attempt_log: Vec<LoggedAttempt>,
+        #[since(2, false)]
+        cancelled: bool,
+    }
+);
+layout!(
+    struct LoggedAttempt {
+        at: WallTime,
+        last_at: WallTime,
+        count: u32,
+        route: Vec<RouteHop>,
+        refused_by: Option<NodeId>,
+        code: Option<String>,
+        message: String,
+    }
+);
+layout!(
+    struct RouteHop {
+        node: NodeId,
+        method: Method,
     }
 );
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned });
@@ -92,6 +116,8 @@ layout!(
         route: Vec<Hop>,
         #[since(2, None)]
         stripe: Option<Stripe>,
+        #[since(2, false)]
+        completes: bool,
     }
 );
 layout!(

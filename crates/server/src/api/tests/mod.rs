@@ -161,6 +161,8 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         outside_asset: None,
         id: None,
         fee: Default::default(),
+        attempt_log: Vec::new(),
+        cancelled: false,
     };
     caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();
 }

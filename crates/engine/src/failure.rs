@@ -1,0 +1,98 @@
+//! Why a payment fell short, what it tried, and what its owner can do next.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::Method;
+use tallow_wire::{NodeId, WallTime};
+use utoipa::ToSchema;
+use utoipa::openapi::{RefOr, Schema};
+
+pub(crate) const CANCELLED: &str = "the payment was cancelled";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "AdvisedFailure")]
+pub struct Failure {
+    pub code: String,
+    pub message: String,
+}
+
+/// The advice follows from the rest, so it is not stored.
+#[derive(Serialize, ToSchema)]
+struct AdvisedFailure {
+    /// An ILP code: F08 for too large, F04 for under the minimum, F02 for no route.
+    code: String,
+    /// In the words of the node that refused.
+    message: String,
+    /// What to do next, in this node's words.
+    advice: &'static str,
+}
+
+/// One or more tries that went the same way and ended alike.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoggedAttempt {
+    /// When the first of them ended, and the last.
+    pub at: WallTime,
+    pub last_at: WallTime,
+    pub count: u32,
+    /// Empty if nothing left this node.
+    pub route: Vec<RouteHop>,
+    /// The node that refused, by the word of those before it. It is absent if that was this node, or none did.
+    pub refused_by: Option<NodeId>,
+    /// Absent if the receiver took the bundle.
+    pub code: Option<String>,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RouteHop {
+    pub node: NodeId,
+    /// In which the money reaches the node.
+    pub method: Method,
+}
+
+impl Failure {
+    /// A failed payment keeps its key, so paying again always takes a new one.
+    pub fn advice(&self) -> &'static str {
+        let says = |words| self.message.contains(words);
+        match self.code.as_str() {
+            "F00" if says(CANCELLED) => "To pay after all, use a new key.",
+            "F00" if says("frozen") || says("closed") => "Ask the node's operator about the account.",
+            "F02" => "Check the address. If it is right, ask the node's operator for a peer that reaches it.",
+            "F04" => "Get a new quote, and pay under a new key with a lower minimum or a larger amount.",
+            "F07" if says("invoice") => {
+                "Ask the receiver whether the invoice is still due, and for how much."
+            }
+            "F06" | "F07" => "Ask the receiver for its present address.",
+            "F08" => "Pay under a new key in the mode auto, or pay less.",
+            "R01" => "Pay a larger amount, under a new key.",
+            "T04" if says("ceiling") || says("review") => {
+                "Ask the receiver to make room in its account, and then pay under a new key."
+            }
+            "T04" if says("maker") => {
+                "Pay less, or pay later when the maker has room, under a new key. The mode auto uses several makers."
+            }
+            "T04" | "T05" => {
+                "Pay under a new key in the mode auto, or later. If it keeps happening, ask the node's operator \
+                 for larger or better funded lanes."
+            }
+            "T99" if says("minimum") => "State a minimum, and pay under a new key.",
+            "T99" => "Pay under a new key when a maker quotes these assets again.",
+            "T01" | "R00" => "Pay under a new key once the receiver is reachable, or with a longer timeout.",
+            code if code.starts_with(['T', 'R']) => "Pay again later, under a new key.",
+            _ => "Show this payment to the node's operator.",
+        }
+    }
+}
+
+impl From<Failure> for AdvisedFailure {
+    fn from(failure: Failure) -> Self {
+        Self { advice: failure.advice(), code: failure.code, message: failure.message }
+    }
+}
+
+impl utoipa::PartialSchema for Failure {
+    fn schema() -> RefOr<Schema> {
+        AdvisedFailure::schema()
+    }
+}
+
+impl ToSchema for Failure {}

@@ -1,0 +1,61 @@
+//! Stops payments before their time: one at its owner's word, or all of a frozen account's.
+
+use std::time::Duration;
+
+use tallow_ilp::Code;
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Name, Total};
+use tallow_wire::{Time, WallTime};
+
+use super::Payments;
+use super::host::Host;
+use super::sending::Phase;
+use crate::failure::{CANCELLED, Failure};
+use crate::request::{PendingCursor, Refusal, Reply, Ticket};
+
+impl Payments {
+    /// Nothing more is sent, and the caller waits for the end as a repeat of the payment would. A bundle that has
+    /// already left may still arrive, so only the payment's state says whether it was stopped in time.
+    pub(crate) fn cancel(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        ticket: Ticket,
+        (account, key): (Name, &str),
+        wait: Duration,
+    ) -> Result<(), Refusal> {
+        let Reply::Payment(payment) = self.find(cx, account, key)? else { unreachable!("it finds payments") };
+        if payment.sent > Total::ZERO && !payment.cancelled {
+            return Err(Refusal::Invalid(
+                "money has already arrived, so it is too late to cancel: ask the receiver for a refund"
+                    .into(),
+            ));
+        }
+        let entry = payment.order.entry_key();
+        if let Some(sending) = self.sending.get_mut(&entry).filter(|_| !payment.cancelled) {
+            let failure = Failure { code: Code::F00_BAD_REQUEST.to_string(), message: CANCELLED.into() };
+            (sending.progress.payment.cancelled, sending.progress.payment.failure) = (true, Some(failure));
+            sending.give_up(cx.now.time);
+            sending.record(cx);
+            self.wake(cx.now.time, entry);
+        }
+        self.pay(cx, host, ticket, payment.order.into(), None, wait)
+    }
+
+    /// Each then finds that it may not go on, and gives back what it has reserved.
+    pub(crate) fn wake_all(&mut self, now: Time, account: Name) {
+        self.listed.sort(|_| true);
+        let places = self.listed.sorted().range(PendingCursor(account, WallTime(0), EntryKey::default())..);
+        let keys: Vec<_> = places.take_while(|place| place.0 == account).map(|place| place.2).collect();
+        keys.into_iter().for_each(|key| self.wake(now, key));
+    }
+
+    /// One that waits for an answer, a price or a probe will have its turn when that comes.
+    fn wake(&mut self, now: Time, key: EntryKey) {
+        let sending = &self.sending[&key];
+        if sending.flights.is_empty() && matches!(sending.phase, Phase::Ready) {
+            let sending = self.sending.remove(&key).expect("just found");
+            self.park(key, sending, Some(now));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Exact amounts that go in pieces, and quotes for them.
+
+use tallow_engine::business;
+use tallow_engine::frame::Frame;
+use tallow_engine::{Address, Minimum, Mode, Order, PaymentState, Reply};
+use tallow_lab::plan::customer;
+use tallow_lab::sim::Rig;
+use tallow_money::Total;
+
+use crate::selling::{ask, assert_failed, charge, crash, held, total};
+use crate::support::*;
+use crate::swaps::{euros, in_euros, market_layout, price_the_euro};
+
+/// Several times what any lane has in flight.
+fn large(rig: &mut Rig, most: u32) -> Order {
+    let minimum = Minimum::Exact(total("3333.33"));
+    Order { minimum, mode: Mode::Auto, timeout_s: 120, ..rig.order(2, units(most)) }
+}
+
+#[track_caller]
+fn pay_only_what_it_takes(rig: &mut Rig, order: Order) -> Total {
+    let payment = pay(rig, 0, order);
+    assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, total("3333.33")), "{payment:?}");
+    // The relay takes 0.01%.
+    assert!(total("3333.663366") < payment.sent && payment.sent < total("3333.663367"), "{payment:?}");
+    assert!(payment.attempts > 1);
+    payment.sent
+}
+
+#[test]
+fn an_exact_amount_arrives_in_pieces_whoever_crashes() {
+    for victim in 0..3 {
+        let mut rig = Rig::line(3).start(victim as u64);
+        for (round, moment) in (0..200).step_by(17).enumerate() {
+            let order = large(&mut rig, 9_000);
+            rig.begin(0, order.clone());
+            crash(&mut rig, victim, moment);
+            pay_only_what_it_takes(&mut rig, order);
+            assert_eq!(gain(&mut rig, 2), total("3333.33").0 as i128 * (round as i128 + 1));
+            rig.run(SECOND * 2);
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_hides_the_receivers_total_cannot_make_the_payer_overpay() {
+    let hide = |frame: &mut Frame<'_>| {
+        if let Frame::Fulfill(.., proofs) = frame {
+            proofs[0].data = &[];
+        }
+        true
+    };
+    let mut rig = Rig::line(3).layer(1, move || Tamper(hide)).start(1);
+    let order = large(&mut rig, 9_000);
+    let sent = pay_only_what_it_takes(&mut rig, order);
+    assert_eq!(held(&mut rig, 0, customer(), Rig::method()), Rig::FUNDS - sent);
+}
+
+#[test]
+fn too_small_a_limit_sends_no_piece() {
+    let mut rig = Rig::line(3).start(1);
+    let order = large(&mut rig, 3_333);
+    assert_failed(&pay(&mut rig, 0, order), "under the minimum");
+}
+
+#[test]
+fn a_quote_for_what_is_to_arrive_says_what_its_payment_costs() {
+    let mut rig = market_layout().start(1);
+    charge(&mut rig, 2);
+    for (mode, deliver) in
+        [(Mode::Whole, total("77.77")), (Mode::Auto, total("77.77")), (Mode::Auto, total("2500"))]
+    {
+        price_the_euro(&mut rig, "1.2345678");
+        let (account, from, to) = (customer(), Rig::method(), Address { method: euros(), ..Rig::address(2) });
+        let answer = ask(&mut rig, 0, business::Request::QuoteExact { account, from, to, deliver, mode });
+        let Ok(Reply::Quote(quote)) = answer else { panic!("{answer:?}") };
+        let (amount, id) = (quote.terms.maximum, Some(Box::new(quote.terms.id.clone())));
+        let minimum = Minimum::Exact(deliver);
+        let order =
+            Order { amount, minimum, mode, quote: id, timeout_s: 30, ..in_euros(&mut rig, 2, units(1)) };
+        let payment = pay(&mut rig, 0, order);
+        assert_eq!(
+            (payment.state, payment.delivered, quote.delivered),
+            (PaymentState::Complete, deliver, deliver)
+        );
+        if deliver < Total::whole(100) {
+            assert_eq!((payment.sent, payment.fee), (quote.amount, quote.terms.fee));
+        }
+        assert!(quote.amount < amount && payment.sent <= amount);
+    }
+}
