@@ -10,6 +10,8 @@
 //! The counters here run ahead of the disk. Whoever acts on one holds the act until
 //! `Journal::flush` has committed.
 
+mod earnings;
+
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
@@ -20,6 +22,7 @@ use tallow_money::{Amount, Method, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
+use crate::business::{Earnings, Totals};
 use crate::settings::Limits;
 use crate::slots::Slots;
 pub use crate::store::{Counters, LaneId};
@@ -53,6 +56,8 @@ pub struct Lane {
     pub flying_in: Load,
     counters: Counters,
     changed: bool,
+    /// Since the last checkpoint that was replayed.
+    earnings: Earnings,
 }
 
 /// A bundle was refused for want of credit.
@@ -79,6 +84,8 @@ pub struct Books {
     by_peer: BTreeMap<(PublicKey, Method), LaneId>,
     changed: Vec<LaneId>,
     shortfalls: Vec<Shortfall>,
+    /// Those that are in no lane's.
+    earnings: Totals,
 }
 
 impl Load {
@@ -230,6 +237,7 @@ impl Books {
                 flying_in: Load::default(),
                 counters: Counters::default(),
                 changed: false,
+                earnings: Earnings::default(),
             },
         );
     }

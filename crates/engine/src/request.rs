@@ -181,6 +181,7 @@ pub enum Reply {
     Pending(Vec<Payment>, Option<PendingCursor>),
     Credit(Credit),
     Books(Vec<BalanceSheet>),
+    Income(business::IncomeStatement),
     Balance(Signed),
     Invoice(Box<Invoice>),
     Receipt(Box<Receipt>),

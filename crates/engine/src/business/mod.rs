@@ -28,6 +28,7 @@ macro_rules! serde_as_text {
 
 mod fee;
 mod id;
+mod income;
 mod invoice;
 mod payer;
 mod policy;
@@ -38,11 +39,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
 pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
+pub(crate) use self::income::Totals;
+pub use self::income::{Earnings, Income, IncomeStatement};
 pub(crate) use self::invoice::Unpayable;
 pub use self::invoice::{Incoming, Invoice, InvoiceState, Opener};
 pub use self::payer::Payer;
@@ -67,6 +70,11 @@ pub enum LostPayouts {
 pub enum Request {
     /// Answers [`crate::Reply::Books`].
     Books,
+    /// Answers [`crate::Reply::Income`].
+    Income {
+        since: WallTime,
+        until: WallTime,
+    },
     /// Moves some of the operator's equity to the hub account `to`, or out of the hub, once for each key. Answers
     /// [`crate::Reply::Payout`].
     WithdrawCapital {
@@ -183,6 +191,7 @@ impl Request {
         matches!(
             self,
             Self::Books
+                | Self::Income { .. }
                 | Self::BookedBalance { .. }
                 | Self::Incoming(Incoming::Read { .. })
                 | Self::Quote { .. }

@@ -24,7 +24,7 @@ pub struct Action {
     pub at: WallTime,
     /// The token's name. The config's admin token has none.
     pub by: Option<Name>,
-    /// The HTTP method and path.
+    /// The HTTP method and path, or else `config edit` or `SIGHUP`.
     pub request: String,
     /// The start of the JSON body, without its tokens.
     pub body: String,

@@ -11,7 +11,7 @@ use crate::address::Address;
 use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Output, Refusal, Reply, Ticket, check_key};
-use crate::store::{Record, entry_key};
+use crate::store::{Periods, Record, entry_key};
 use crate::view::PayoutView;
 
 impl Node {
@@ -23,6 +23,10 @@ impl Node {
         request: Request,
     ) -> Result<Option<Reply>, Refusal> {
         let reply = match request {
+            Request::Income { since, until } => {
+                let periods = self.current_period(cx);
+                Ok(Reply::Income(periods.statement(cx, [since, until], &self.books.earned_and_lost())))
+            }
             Request::Books => Ok(Reply::Books(self.balance_sheets())),
             Request::WithdrawCapital { key, method, amount, to, memo } => {
                 check_key(&key)?;
@@ -126,7 +130,18 @@ impl Node {
         reply.map(Some)
     }
 
-    pub(super) fn audit(&mut self, cx: &Context<'_>) {
+    /// Closes the last one, if its time is up.
+    pub(super) fn current_period(&mut self, cx: &mut Context<'_>) -> Periods {
+        let periods = match self.periods {
+            None => Periods::begin(cx, &self.books.earned_and_lost()),
+            Some(last) if last.is_over(cx.now.wall) => last.close(cx, &self.books.earned_and_lost()),
+            Some(current) => current,
+        };
+        *self.periods.insert(periods)
+    }
+
+    pub(super) fn audit(&mut self, cx: &mut Context<'_>) {
+        self.current_period(cx);
         if self.auditor.is_due(cx.now.time) {
             let sheets = self.balance_sheets();
             self.auditor.audit(cx.now.time, &sheets, &mut self.events);

@@ -30,7 +30,7 @@ use crate::prices::Prices;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::routes::Routes;
 use crate::settings::Settings;
-use crate::store::Record;
+use crate::store::{Periods, Record};
 use crate::switch::Switch;
 
 /// What a server or simulator drives: a [`Node`], or something wrapped around one.
@@ -80,6 +80,8 @@ pub struct Node {
     routes: Routes,
     announcer: Announcer,
     auditor: Auditor,
+    /// Set from the first start on.
+    periods: Option<Periods>,
     tokens: Tokens,
     bookmarks: Bookmarks,
 
@@ -118,6 +120,7 @@ impl Node {
             routes: Routes::new(&key),
             announcer: Announcer::default(),
             auditor: Auditor::default(),
+            periods: None,
             tokens: Tokens::default(),
             bookmarks: Bookmarks::default(),
             gate: Gate::default(),
@@ -346,6 +349,7 @@ impl Machine for Node {
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
+        self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
         self.payments.fees.start(cx.now);

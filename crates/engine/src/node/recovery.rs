@@ -43,6 +43,8 @@ impl Node {
             }
             Record::AccountArchived(account) => self.accounts.forget(account),
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
+            Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
+            Record::Periods(periods) => self.periods = Some(periods),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
@@ -89,6 +91,11 @@ impl Node {
             .for_each(&mut write);
         self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
+        self.books
+            .earned()
+            .into_iter()
+            .for_each(|(method, earnings)| write(Record::Earned(method, earnings)));
+        self.periods.into_iter().map(Record::Periods).for_each(&mut write);
         write(Record::ClosedUntil(self.payments.dust.closed_until));
         self.payments.fees.checkpoint().into_iter().map(Record::LowFee).for_each(&mut write);
         self.prices.checkpoint().map(Record::Prices).for_each(&mut write);

@@ -5,6 +5,7 @@ use tallow_money::Total;
 
 use super::host::Host;
 use super::{Payments, Progress};
+use crate::business::Earnings;
 use crate::history::{Activity, Credit, Payment};
 use crate::request::Refusal;
 use crate::store::entry_key;
@@ -44,6 +45,11 @@ impl Progress {
             payment.sent += amount;
             host.parts.accounts.debit(cx, payer, method, amount);
             host.parts.accounts.credit(cx, collector, method, amount);
+            host.parts.books.earn(
+                cx,
+                method,
+                Earnings { customer_fees: amount.into(), ..Earnings::default() },
+            );
             let key = format!("fee:{payer}:{}", payment.order.key);
             let entry = entry_key("fee", payer, &payment.order.key);
             let mut booking = host.parts.accounts.booking(collector, method, amount);

@@ -33,7 +33,14 @@ impl Host<'_> {
         match (needed <= window).then(|| self.plan_exact(cx, &whole, wanted)) {
             Some(found @ (Ok(_) | Err(Stuck::Unpriced(..)))) => found,
             // At most half, so that what is left for the last bundle is never a crumb.
-            _ => self.plan(cx, &Shipment { value: Total(needed.0.div_ceil(2)).min(window), unbegun: shipment.unbegun.and(Some(needed)), ..*shipment }),
+            _ => self.plan(
+                cx,
+                &Shipment {
+                    value: Total(needed.0.div_ceil(2)).min(window),
+                    unbegun: shipment.unbegun.and(Some(needed)),
+                    ..*shipment
+                },
+            ),
         }
     }
 

@@ -133,6 +133,7 @@ impl Payments {
         if is_due {
             let uncharged = self.spend(host, sending, *told);
             host.parts.accounts.charge(cx, account, method, uncharged);
+            host.parts.books.recover(cx, method, uncharged);
         }
         is_due
     }

@@ -162,11 +162,19 @@ impl Progress {
             method: step.method,
             least: expected.share(least, plan.delivered, Round::Down),
         });
-// What is lacking is unknown once a hop has cut the receiver's total from a Fulfill. A bundle that starts too
-// early is refused, and brings that total back.
-let offset = if self.lacking().is_some() { self.told } else { offset };
-let (number, completes) = (self.payment.attempts, exact.is_some());
-let attempt = Attempt { number, offset, value: plan.value, parts: plan.parts, route: route.collect(), stripe, completes };
+        // What is lacking is unknown once a hop has cut the receiver's total from a Fulfill. A bundle that starts too
+        // early is refused, and brings that total back.
+        let offset = if self.lacking().is_some() { self.told } else { offset };
+        let (number, completes) = (self.payment.attempts, exact.is_some());
+        let attempt = Attempt {
+            number,
+            offset,
+            value: plan.value,
+            parts: plan.parts,
+            route: route.collect(),
+            stripe,
+            completes,
+        };
         Some(if self.outside.is_some() { attempt.into_packet() } else { attempt })
     }
 

@@ -161,7 +161,7 @@ impl Payments {
             (sending.shipment(cx.now.time, lowest_fee, &taken_lanes), sending.progress.unsent());
         if let Some(wanted) = sending.progress.lacking().filter(|_| shipment.value > Total::ZERO) {
             let unbegun = (sending.progress.payment.sent == Total::ZERO).then_some(unsent);
-return host.plan_toward(
+            return host.plan_toward(
                 cx,
                 &Shipment { value: unsent, unbegun, ..shipment },
                 wanted,

@@ -191,6 +191,13 @@ impl Board {
         if swap.fits { Ok(swap.given) } else { Err(self.why_not(&swap)) }
     }
 
+    /// How much more the swap of `amount` would give at the mid prices.
+    pub(super) fn spread_of(&self, swap: &Swap, amount: Amount) -> Amount {
+        let [from, to] = [swap.bid_ladder, swap.ask_ladder]
+            .map(|ladder| self.ladders[ladder].mid.expect("a swap has its prices").steps());
+        Total(u128::from(amount.0) * from / to).saturating_amount().saturating_sub(swap.given)
+    }
+
     /// For a swap that does not fit. A ladder that has been drawn down fills again, but never beyond its last rung.
     pub(super) fn why_not(&self, swap: &Swap) -> Refusal {
         let (bid, ask) = (&self.ladders[swap.bid_ladder], &self.ladders[swap.ask_ladder]);

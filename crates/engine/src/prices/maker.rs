@@ -164,8 +164,15 @@ impl Maker {
             return Err(if is_traded { Refusal::Stale } else { Refusal::UnknownPair });
         };
         let swap = snapshot.board.swap(from, to, taken, &self.used)?;
-        let fill =
-            Fill { from, to, taken, given: swap.given, value: swap.value, sequence: snapshot.head.sequence };
+        let fill = Fill {
+            from,
+            to,
+            taken,
+            given: swap.given,
+            value: swap.value,
+            sequence: snapshot.head.sequence,
+            spread: snapshot.board.spread_of(&swap, taken),
+        };
         self.risk.check(settings, &fill)?;
         if swap.fits {
             Ok((fill, swap.bid_ladder, swap.ask_ladder))

@@ -138,7 +138,15 @@ impl Prices {
     /// Nothing converts to nothing at any price, so that queries pass a maker whose feed has stalled.
     pub fn convert(&mut self, now: Now, from: Method, to: Method, amount: Amount) -> Result<Fill, Refusal> {
         if amount == Amount::ZERO {
-            return Ok(Fill { from, to, taken: amount, given: amount, value: amount, sequence: 0 });
+            return Ok(Fill {
+                from,
+                to,
+                taken: amount,
+                given: amount,
+                value: amount,
+                sequence: 0,
+                spread: Amount::ZERO,
+            });
         }
         let fill = self.maker.convert(now.time, from, to, amount);
         fill.inspect_err(|why| *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1)

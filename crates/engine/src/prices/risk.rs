@@ -25,6 +25,8 @@ pub struct Fill {
     pub value: Amount,
     /// The snapshot whose depth it took.
     pub sequence: u64,
+    /// How much more than `given` the mid prices would have given.
+    pub spread: Amount,
 }
 
 /// An operator's word that stops a maker, or lets a stopped one go on.

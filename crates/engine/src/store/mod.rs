@@ -10,6 +10,7 @@ mod invoices;
 mod layouts;
 mod outside;
 mod packed;
+mod periods;
 mod record;
 mod rows;
 #[cfg(test)]
@@ -18,6 +19,7 @@ mod tests;
 pub(crate) use self::closed::ClosedAccounts;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
+pub(crate) use self::periods::Periods;
 pub(crate) use self::record::{
     Attempt, FundingRecord, HubProgress, KeptFulfill, LowFee, Party, Progress, Record, Stripe, Transfer,
 };

@@ -9,9 +9,9 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
-use super::Outside;
 use super::codec::{read_whole, with_written};
-use crate::business::{NamedToken, Policy, Tariff};
+use super::{Outside, Periods};
+use crate::business::{Earnings, NamedToken, Policy, Tariff};
 use crate::frame::{BundleId, Hop};
 use crate::history::{Payment, Payout};
 use crate::prices::{self, Fill};
@@ -49,6 +49,9 @@ pub(crate) enum Record<'a> {
     Policy(Name, Policy),
     Token(Name, Option<NamedToken>),
     Bookmark(String, Option<String>),
+    /// An addition to the node's running totals. In a checkpoint, all of them.
+    Earned(Method, Earnings),
+    Periods(Periods),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     Change(Cow<'a, Change>),

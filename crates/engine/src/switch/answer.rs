@@ -207,6 +207,7 @@ impl Switch {
 
     /// Moves the counters. Replay comes here too.
     pub(crate) fn count(&mut self, parts: &mut Parts<'_>, transfer: &Transfer) {
+        parts.books.count_earnings(transfer);
         match transfer.from {
             Party::Lane(lane) => parts.books.count_earned(lane, transfer.taken),
             Party::Account(account, method) => {

@@ -7,6 +7,7 @@ mod choices;
 mod crowding;
 mod dust;
 mod exact;
+mod income;
 mod makers;
 mod newer_peers;
 mod operator;

@@ -3,20 +3,22 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{BalanceSheet, FeeSchedule, Request};
+use tallow_engine::business::{BalanceSheet, FeeSchedule, IncomeStatement, Request};
 use tallow_engine::{Credit, PayoutView};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::PublicKey;
-use utoipa::ToSchema;
+use tallow_wire::{PublicKey, WallTime};
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::extract::{Json, KeyHeader, Path};
+use super::extract::{Json, KeyHeader, Path, Query};
+use super::history::period;
 use super::{ApiError, Freeze, Routes, Shared, ask};
 
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(books))
+        .routes(routes!(income))
         .routes(routes!(withdraw_capital))
         .routes(routes!(freeze_account))
         .routes(routes!(set_account_fee, remove_account_fee))
@@ -40,6 +42,26 @@ pub struct NewWithdrawal {
 #[utoipa::path(get, path = "/v1/books", responses((status = OK, body = Vec<BalanceSheet>)))]
 async fn books(_: Operator, State(api): Shared) -> Result<Json<Vec<BalanceSheet>>, ApiError> {
     Ok(Json(ask!(api, Request::Books.into() => Books)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Period {
+    /// Each is rounded down to a quarter of an hour, unless it is yet to come.
+    since: Option<WallTime>,
+    until: Option<WallTime>,
+}
+
+/// For each method: fees, spread and losses in a period
+#[utoipa::path(get, path = "/v1/income", params(Period), responses((status = OK, body = IncomeStatement)))]
+async fn income(
+    _: Operator,
+    State(api): Shared,
+    Query(query): Query<Period>,
+) -> Result<Json<IncomeStatement>, ApiError> {
+    let (since, until) = period(query.since, query.until)?;
+    Ok(Json(ask!(api, Request::Income { since, until }.into() => Income)))
 }
 
 /// Withdraw or transfer some of the operator's equity, once for each key

@@ -10,6 +10,7 @@ mod events;
 mod extract;
 mod health;
 mod history;
+mod hub_statement;
 mod interledger;
 mod invoices;
 mod lines;
@@ -54,6 +55,7 @@ pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
 pub use health::Health;
 pub use history::HistoryPage;
+pub use hub_statement::{HubLine, HubStatement};
 pub use invoices::{InvoiceView, NewInvoice};
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
@@ -90,6 +92,7 @@ pub(crate) struct Api {
     links: Arc<Links>,
     invitations: Invitations,
     preparer: OnceLock<Preparer>,
+    hub_key: Arc<tokio::sync::Mutex<SecretKey>>,
     resolver: Resolver,
     open_payments: open_payments::OpenPayments,
 }
@@ -147,14 +150,18 @@ fn routes() -> Routes {
 
 /// What an operator's token changes through these is recorded.
 fn recorded_routes() -> Routes {
-    accounts::routes().merge(books::routes()).merge(operator::routes()).merge(staff::routes())
+    accounts::routes()
+        .merge(books::routes())
+        .merge(operator::routes())
+        .merge(staff::routes())
+        .merge(payments::routes())
+        .merge(batch::routes())
+        .merge(invoices::routes())
+        .merge(hub_statement::routes())
 }
 
 fn unrecorded_routes() -> Routes {
     Routes::new()
-        .merge(payments::routes())
-        .merge(batch::routes())
-        .merge(invoices::routes())
         .merge(history::routes())
         .merge(statements::routes())
         .merge(events::routes())
@@ -196,6 +203,7 @@ pub(crate) async fn serve(
         invitations,
         preparer: OnceLock::new(),
         resolver,
+        hub_key: Arc::new(key.clone().into()),
         open_payments: open_payments::OpenPayments::new(&key),
     });
     let recorder = axum::middleware::from_fn_with_state(api.clone(), staff::record);

@@ -1,6 +1,5 @@
 //! Named tokens for the operator's staff and programs, and the record of who changed what.
 
-use axum::body::Body;
 use axum::extract::{self, RawQuery, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
@@ -19,11 +18,14 @@ use super::extract::{Json, Path, Query, parse_json, read_body};
 use super::history::{self, HistoryPage, Paging};
 use super::{ApiError, Routes, Shared};
 use crate::config::{Token, random_bytes};
+use crate::handle::Party;
 
 /// Of an action's path, and of its body.
 const MAX_RECORDED: usize = 2_048;
-/// A feed comes many times a second, and the others must work while nothing can be recorded.
-const UNRECORDED: [&str; 3] = ["/v1/feed", "/v1/drain", "/v1/handover"];
+/// It comes many times a second.
+const FEED: &str = "/v1/feed";
+/// These must work while nothing can be recorded, so they do not wait for their records.
+const EMERGENCIES: [&str; 2] = ["/v1/drain", "/v1/handover"];
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(tokens)).routes(routes!(set_token, revoke_token)).routes(routes!(actions))
@@ -95,25 +97,33 @@ async fn actions(
 /// The record reaches the journal before the change does, so no crash leaves a change without one.
 pub async fn record(State(api): Shared, request: extract::Request, next: Next) -> Result<Response, ApiError> {
     let (parts, body) = request.into_parts();
-    let is_recorded = !parts.method.is_safe() && !UNRECORDED.contains(&parts.uri.path());
+    let is_recorded = !parts.method.is_safe() && parts.uri.path() != FEED;
     let Some(operator) = is_recorded.then(|| Operator::admit(&api, &parts).ok()).flatten() else {
         return Ok(next.run(extract::Request::from_parts(parts, body)).await);
     };
-    let body = read_body(body).await?;
     let (id, by, request) = (random_bytes(), operator.name, cut(format!("{} {}", parts.method, parts.uri)));
-    let shown = parse_json(&body).map(|json| cut(without_tokens(json).to_string())).unwrap_or_default();
+    let path = parts.uri.path().to_owned();
+    // A batch may never end. Its payments are in the account's history.
+    let (shown, body) = if path.ends_with("/batches") {
+        (String::new(), body)
+    } else {
+        let body = read_body(body).await?;
+        (
+            parse_json(&body).map(|json| cut(without_secrets(json).to_string())).unwrap_or_default(),
+            body.into(),
+        )
+    };
     let note =
         |error| Request::Record { id, by, request: request.clone(), body: shown.clone(), error }.into();
-    let path = parts.uri.path();
-    // These wait in other queues than the record, and could overtake it. The rest share its commit.
-    let could_overtake =
-        path.starts_with("/v1/routes/") || path.ends_with("/payouts") || path.ends_with("/withdrawals");
-    let change = async { Ok(next.run(extract::Request::from_parts(parts.clone(), Body::from(body))).await) };
-    let response = if could_overtake {
+    let change = async { Ok(next.run(extract::Request::from_parts(parts, body)).await) };
+    let response = if EMERGENCIES.contains(&path.as_str()) {
+        api.node.insist([note(None)]);
+        change.await?
+    } else if let Some(party) = queue_of(&path) {
+        tokio::try_join!(biased; api.ask_for(party, note(None)), change)?.1
+    } else {
         api.ask(note(None)).await?;
         change.await?
-    } else {
-        tokio::try_join!(biased; api.ask(note(None)), change)?.1
     };
     if response.status().is_client_error() {
         api.ask(note(Some(response.status().as_u16()))).await.ok();
@@ -121,17 +131,30 @@ pub async fn record(State(api): Shared, request: extract::Request, next: Next) -
     Ok(response)
 }
 
+/// The queue in which the change will wait, if that is sure. A record that goes just ahead of it shares its commit.
+fn queue_of(path: &str) -> Option<Party> {
+    match path.split('/').collect::<Vec<_>>()[2..] {
+        ["accounts", account, "payments"] => account.parse().ok().map(Party::Account),
+        ["accounts", _] | ["accounts", _, "credits" | "fee" | "freeze" | "screening" | "reviews", ..] => {
+            Some(Party::Operator)
+        }
+        ["accounts" | "routes", ..] => None,
+        _ => Some(Party::Operator),
+    }
+}
+
 fn cut(mut text: String) -> String {
     text.truncate(text.floor_char_boundary(MAX_RECORDED));
     text
 }
 
-/// A misspelt field is recorded too, so any name that has the word in it is hidden.
-fn without_tokens(json: Value) -> Value {
+/// A misspelt field is recorded too, so any name that has one of these words in it is hidden.
+fn without_secrets(json: Value) -> Value {
     let Value::Object(fields) = json else { return json };
     let hide = |(name, value): (String, Value)| {
-        let is_secret = name.to_lowercase().contains("token") && !value.is_null();
-        (name, if is_secret { HIDDEN.into() } else { without_tokens(value) })
+        let is_secret = ["token", "secret", "payer"].iter().any(|word| name.to_lowercase().contains(word))
+            && !value.is_null();
+        (name, if is_secret { HIDDEN.into() } else { without_secrets(value) })
     };
     fields.into_iter().map(hide).collect()
 }

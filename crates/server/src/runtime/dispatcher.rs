@@ -137,7 +137,7 @@ impl Dispatcher {
         self.ask_for_loop(Request::Reload(Box::new(settings)))
     }
 
-    fn ask_for_loop(&mut self, request: Request) -> oneshot::Receiver<Answer> {
+    pub fn ask_for_loop(&mut self, request: Request) -> oneshot::Receiver<Answer> {
         let (caller, answer) = oneshot::channel();
         self.own.push((request, Waiter::Loop(caller)));
         answer

@@ -1,13 +1,14 @@
 //! Puts a node's config in force again, after SIGHUP.
 
-use tallow_engine::Settings;
+use serde_json::json;
+use tallow_engine::{Settings, business};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::NodeHandle;
 use super::dispatcher::{Answer, Dispatcher};
 use crate::api::ApiSettings;
-use crate::config::{FeedConfig, NodeConfig};
+use crate::config::{FeedConfig, NodeConfig, random_bytes};
 use crate::events::Webhooks;
 use crate::feed::poll;
 use crate::storage::Baseline;
@@ -26,8 +27,15 @@ impl Reloader {
     /// Credentials do not wait for the journal, nor share the fate of other edits: one may have leaked.
     pub fn reload(&mut self, dispatcher: &mut Dispatcher, config: NodeConfig) {
         let NodeConfig { api, feed, webhooks, node, process: _ } = config;
+        let api_changed = json!(self.api.borrow().config) != json!(api);
         self.api.send_modify(|settings| settings.reload(api));
-        self.feed.send_if_modified(|old| std::mem::replace(old, feed) != *old);
+        let feed_changed = self.feed.send_if_modified(|old| std::mem::replace(old, feed) != *old);
+        let body = json!({"api_changed": api_changed, "feed_changed": feed_changed, "webhooks": Vec::from_iter(webhooks.keys())});
+        let (id, request, body) = (random_bytes(), "SIGHUP".into(), body.to_string());
+        drop(
+            dispatcher
+                .ask_for_loop(business::Request::Record { id, by: None, request, body, error: None }.into()),
+        );
         tracing::info!("the API's tokens are in force");
         match self.webhooks.reload(webhooks) {
             Ok(()) => tracing::info!("the webhooks are in force"),

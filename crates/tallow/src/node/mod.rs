@@ -9,6 +9,7 @@ mod export;
 mod fees;
 mod filter;
 mod history;
+mod income;
 mod invoices;
 mod maker;
 mod pay;
@@ -60,6 +61,10 @@ pub enum NodeCommand {
     Payout(At<accounts::Payout>),
     /// Show what customers are owed, what backs it, and your equity
     Books(Remote),
+    /// Show fees, spread and losses for a period
+    Income(At<crate::period::Period>),
+    /// List the deposits, withdrawals and transfers of the node's account at a hub
+    HubStatement(At<income::AtHub>),
     /// Withdraw or transfer your own capital
     Withdraw(At<books::Withdraw>),
     /// List customers' accounts
@@ -128,11 +133,19 @@ impl NodeCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Quote(At { args, remote }) => remote.run(async |node| args.run(node).await),
-            Self::Pay(pay) => { let At { args, remote } = *pay; remote.run(async |node| args.run(node).await) }
-            Self::Swap(swap) => { let At { args, remote } = *swap; remote.run(async |node| args.run(node).await) }
+            Self::Pay(pay) => {
+                let At { args, remote } = *pay;
+                remote.run(async |node| args.run(node).await)
+            }
+            Self::Swap(swap) => {
+                let At { args, remote } = *swap;
+                remote.run(async |node| args.run(node).await)
+            }
             Self::Deposit(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payout(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Reverse(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Income(At { args, remote }) => remote.run(async |node| income::show(node, &args).await),
+            Self::HubStatement(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Withdraw(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Receipt(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Refund(At { args, remote }) => remote.run(async |node| args.run(node).await),

@@ -233,7 +233,7 @@ impl Quote {
         let (amount, currency) = if self.deliver.is_some() {
             (None, words.parse().context("with --deliver, give only the asset that you pay in")?)
         } else {
-            words.parse::<Sum>().map(|sum| (Some(sum.total), sum.currency)).context("bad amount")?
+            typed::<Sum>(&words).map(|sum| (Some(sum.total), sum.currency)).context("bad amount")?
         };
         let (to, arrives) = if self.to.contains('.') {
             self.to.parse().map(|address: Address| (Destination::Address(address), address.method))?
@@ -241,7 +241,7 @@ impl Quote {
             node.method(self.to.parse()?).await.map(|method| (Destination::Own(method), method))?
         };
         let from = Some(currency.among(&node.account_methods().await?)?);
-        let deliver = self.deliver.map(|text| minimum(&text, arrives)).transpose()?;
+        let deliver = self.deliver.map(|text| minimum(unambiguous(&text)?, arrives)).transpose()?;
         let enquiry = Enquiry { from, to, amount, deliver, mode: self.mode.chosen() };
         let quote = node.client.enquire(node.account, enquiry).await.map_err(explain)?;
         node.format.show(&quote, |quote| {

@@ -7,9 +7,12 @@ use tallow_journal::{Context, Lookup, Machine, Urgency};
 use tallow_wire::Malformed;
 use tracing::subscriber::{NoSubscriber, with_default};
 
+use crate::business::Action;
+use crate::history::{Activity, own_account};
 use crate::node::Node;
 use crate::request::Refusal;
 use crate::settings::{Change, Settings};
+use crate::store::entry_key;
 use crate::store::{ClosedAccounts, Record};
 
 /// Entries that one line of the log names.
@@ -52,6 +55,9 @@ impl Node {
         let mut trial = self.settings.clone();
         let changes: Vec<_> =
             edits.iter().map(|edit| self.try_edit(cx, &mut trial, edit)).collect::<Result<_, _>>()?;
+        if self.filed != Settings::default() {
+            record_edits(cx, &edits);
+        }
         for (edit, change) in edits.into_iter().zip(changes) {
             self.file(cx, edit);
             self.make(cx, change);
@@ -118,4 +124,14 @@ impl Node {
         Record::Filed(Cow::Borrowed(&edit)).append(cx, Urgency::Now);
         self.filed.apply(edit);
     }
+}
+
+/// It names the entries and leaves out their values, some of which are secrets.
+fn record_edits(cx: &mut Context<'_>, edits: &[Change]) {
+    let mut entries: Vec<_> = edits.iter().take(MAX_LOGGED).map(|edit| edit.place().join(".")).collect();
+    entries.extend((edits.len() > MAX_LOGGED).then(|| format!("and {} more", edits.len() - MAX_LOGGED)));
+    let (at, body) = (cx.now.wall, entries.join(", "));
+    let key = entry_key("config", own_account(), &format!("{} {body}", at.0));
+    Activity::Action(Box::new(Action { at, by: None, request: "config edit".into(), body, error: None }))
+        .archive(cx, key);
 }

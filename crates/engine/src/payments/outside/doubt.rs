@@ -296,6 +296,8 @@ impl Payments {
         let local = outside.as_ref().filter(|outside| outside.exit == (host.parts.id, method));
         if let Some(carrier) = local.and_then(|outside| self.client_for(host, &outside.details.destination)) {
             host.parts.accounts.credit(cx, carrier, method, amount);
+        } else {
+            host.parts.books.recover(cx, method, amount);
         }
     }
 

@@ -83,3 +83,20 @@ layout!(
         identifier: String,
     }
 );
+layout!(
+    struct Earnings {
+        customer_fees: Signed,
+        forwarding_fees: Signed,
+        spread: Signed,
+        recovered: Signed,
+        losses: Signed,
+        bought: Signed,
+        sold: Signed,
+    }
+);
+layout!(
+    struct Periods {
+        first: u64,
+        current: u64,
+    }
+);

@@ -1,7 +1,5 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallow_money::Signed;
-
 use super::*;
 use crate::address::Address;
 use crate::business::{Action, Id, Invoice, Payer};

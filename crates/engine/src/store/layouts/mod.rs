@@ -15,12 +15,12 @@ mod settings;
 use std::borrow::Cow;
 
 use tallow_journal::EntryKey;
-use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 
 use super::codec::{Reader, Stored};
-use super::{Counters, FundingRecord, KeptFulfill, LaneId, LowFee, Progress, Record, Transfer};
-use crate::business::{NamedToken, Policy};
+use super::{Counters, FundingRecord, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, Transfer};
+use crate::business::{Earnings, NamedToken, Policy};
 use crate::frame::BundleId;
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change};
@@ -48,6 +48,8 @@ layout!(enum<'a> Record<'a> {
     17 => Accounts(terms: Account, tokens: Vec<(Name, TokenHash)>),
     18 => Balances(method: Method, counters: Vec<(Name, (u128, u128))>),
     19 => Token(name: Name, token: Option<NamedToken>),
+    30 => Earned(method: Method, earnings: Earnings),
+    31 => Periods(periods: Periods),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
 });

@@ -18,6 +18,8 @@ layout!(
         given: Amount,
         value: Amount,
         sequence: u64,
+        #[since(2, Amount::ZERO)]
+        spread: Amount,
     }
 );
 

@@ -77,7 +77,13 @@ async fn a_large_batch_gets_one_outcome_for_each_line() {
 #[tokio::test]
 async fn an_open_request_stops_paying_once_its_token_is_replaced() {
     let rig = Rig::start().await;
-    let batches = [open(&rig, AMINA).await, open(&rig, ADMIN).await];
+    let record = async {
+        rig.bell.0.notified().await;
+        let (request, caller) = rig.requests.take().remove(0);
+        assert!(matches!(request, Request::Business(tallow_engine::business::Request::Record { .. })));
+        caller.unwrap().send(Ok(Reply::Done)).unwrap();
+    };
+    let batches = [open(&rig, AMINA).await, tokio::join!(open(&rig, ADMIN), record).0];
     rig.set_account("amina", "a-new-token").await;
     rig.settings.send_modify(|settings| settings.config.admin_token = crate::config::Token::random());
     for (sender, mut outcomes) in batches {

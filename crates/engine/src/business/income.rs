@@ -1,0 +1,78 @@
+//! What the node has earned and lost.
+
+use std::collections::BTreeMap;
+use std::ops::{AddAssign, Sub};
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Method, Signed};
+use tallow_wire::WallTime;
+use utoipa::ToSchema;
+
+/// In one method. The node's equity changes by `net_income - customer_fees + bought - sold`, besides what the operator
+/// puts in, takes out or credits, and holds that a peer does not release.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Earnings {
+    /// What accounts paid for their payments. It is in the balances of the accounts that collect it.
+    pub customer_fees: Signed,
+    /// With what was left over when an exact amount arrived.
+    pub forwarding_fees: Signed,
+    /// What a maker paid out under its mid price.
+    pub spread: Signed,
+    /// What accounts paid for bundles whose Fulfill was lost. A peer that claims those makes a loss of the same size.
+    pub recovered: Signed,
+    /// What peers have taken beyond their due, whether or not it is written off.
+    pub losses: Signed,
+    /// What a maker took in conversions, and what it owed for them at its mid price.
+    pub bought: Signed,
+    pub sold: Signed,
+}
+
+pub(crate) type Totals = BTreeMap<Method, Earnings>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct IncomeStatement {
+    /// The period that it covers. Income is kept by the quarter of an hour, and only since the node ran this release.
+    pub since: WallTime,
+    pub until: WallTime,
+    pub methods: Vec<Income>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Income {
+    pub method: Method,
+    #[serde(flatten)]
+    pub earnings: Earnings,
+    /// `customer_fees + forwarding_fees + spread + recovered - losses`
+    pub net_income: Signed,
+}
+
+impl Earnings {
+    pub(crate) fn net(&self) -> Signed {
+        self.customer_fees + self.forwarding_fees + self.spread + self.recovered - self.losses
+    }
+
+    fn combine(self, other: Self, with: fn(Signed, Signed) -> Signed) -> Self {
+        Self {
+            customer_fees: with(self.customer_fees, other.customer_fees),
+            forwarding_fees: with(self.forwarding_fees, other.forwarding_fees),
+            spread: with(self.spread, other.spread),
+            recovered: with(self.recovered, other.recovered),
+            losses: with(self.losses, other.losses),
+            bought: with(self.bought, other.bought),
+            sold: with(self.sold, other.sold),
+        }
+    }
+}
+
+impl AddAssign for Earnings {
+    fn add_assign(&mut self, other: Self) {
+        *self = self.combine(other, |left, right| left + right);
+    }
+}
+
+impl Sub for Earnings {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        self.combine(other, |left, right| left - right)
+    }
+}

@@ -1,0 +1,99 @@
+//! Income for a period, against the balance sheet.
+
+use tallow_engine::business::{self, Earnings, IncomeStatement};
+use tallow_engine::frame::Frame;
+use tallow_engine::{Minimum, Order, PaymentState, Reply, Request};
+use tallow_lab::plan::Process;
+use tallow_lab::sim::Rig;
+use tallow_money::{Method, Signed, Total};
+use tallow_wire::WallTime;
+
+use crate::selling::{ask, charge, crash, total};
+use crate::support::*;
+use crate::swaps::{euros, in_euros, market_layout, price_the_euro};
+
+const EVER: [WallTime; 2] = [WallTime(0), WallTime(u64::MAX)];
+
+fn income(rig: &mut Rig, node: usize, [since, until]: [WallTime; 2], method: Method) -> Earnings {
+    let Ok(Reply::Income(IncomeStatement { methods, .. })) =
+        ask(rig, node, business::Request::Income { since, until })
+    else {
+        panic!("no income")
+    };
+    methods.iter().find(|it| it.method == method).map(|it| it.earnings).unwrap_or_default()
+}
+
+/// The equity, less what the income explains. Only the operator's own capital is left.
+fn unexplained(rig: &mut Rig, node: usize, method: Method) -> Signed {
+    rig.run(SECOND * 20);
+    let Ok(Reply::Books(sheets)) = ask(rig, node, business::Request::Books) else { panic!("no books") };
+    let sheet = sheets.iter().find(|sheet| sheet.method == method).unwrap();
+    let Earnings { forwarding_fees, spread, recovered, losses, bought, sold, .. } =
+        income(rig, node, EVER, method);
+    Signed::from(sheet.equity.unwrap())
+        - sheet.unbacked.unwrap()
+        - (forwarding_fees + spread + recovered - losses + bought - sold)
+}
+
+#[test]
+fn income_explains_the_change_in_equity_to_the_last_unit_whoever_crashes() {
+    let mut rig = market_layout().start(1);
+    charge(&mut rig, 2);
+    let books = [0, 1, 2].into_iter().flat_map(|node| [Rig::method(), euros()].map(|method| (node, method)));
+    let books = Vec::from_iter(books);
+    let capital =
+        |rig: &mut Rig| Vec::from_iter(books.iter().map(|(node, method)| unexplained(rig, *node, *method)));
+    let (before, mut fees) = (capital(&mut rig), Total::ZERO);
+    for moment in 0..30 {
+        price_the_euro(&mut rig, "1.2345678");
+        let order = Order { timeout_s: 30, ..in_euros(&mut rig, moment as usize % 3, units(40 + moment)) };
+        let exact = Minimum::Exact(total("20.01"));
+        let order = if moment % 2 == 0 { order } else { Order { minimum: exact, ..order } };
+        rig.begin(0, order.clone());
+        crash(&mut rig, moment as usize / 10, moment % 10 * 3);
+        price_the_euro(&mut rig, "1.2345678");
+        fees += pay(&mut rig, 0, order).fee;
+    }
+    assert_eq!(capital(&mut rig), before);
+    assert_eq!(income(&mut rig, 0, EVER, Rig::method()).customer_fees, fees.into());
+    let (bought, made) = (income(&mut rig, 1, EVER, Rig::method()), income(&mut rig, 1, EVER, euros()));
+    assert!(fees > Total::whole(40) && made.spread > Signed::ZERO && bought.forwarding_fees > Signed::ZERO);
+    // Both sides of the conversions are worth the same at the mid price.
+    assert!((bought.bought.0 * 10_000_000 / 12_345_678 - made.sold.0).abs() < 100, "{bought:?} {made:?}");
+}
+
+#[test]
+fn periods_that_adjoin_have_each_fee_once() {
+    let mut rig = Rig::line(3).start(1);
+    let mut bounds = vec![WallTime(0)];
+    for (amount, minutes) in [(100, 15), (200, 45), (300, 15)] {
+        assert_eq!(rig.pay(0, 2, units(amount)).state, PaymentState::Complete);
+        crash(&mut rig, 1, amount);
+        rig.run(SECOND * 60 * minutes);
+        bounds.push(rig.mesh.wall(Process::Node(1)));
+    }
+    rig.pay(0, 2, units(400));
+    bounds.push(WallTime(u64::MAX));
+    let fees = bounds
+        .windows(2)
+        .map(|it| income(&mut rig, 1, [it[0], it[1]], Rig::method()).forwarding_fees.to_string());
+    assert_eq!(Vec::from_iter(fees), ["0.01", "0.02", "0.03", "0.04"]);
+}
+
+#[test]
+fn a_loss_counts_once_whether_or_not_it_is_written_off() {
+    // Node 1 counts the packet and captures it, and node 0 never hears of it.
+    let mute = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
+    let mut rig = Rig::line(2).layer(1, mute).start(1);
+    let before = unexplained(&mut rig, 0, Rig::method());
+    assert_eq!(rig.pay(0, 1, units(20)).state, PaymentState::Complete);
+    rig.run(SECOND * 600);
+    for _ in 0..2 {
+        assert_eq!(unexplained(&mut rig, 0, Rig::method()), before);
+        let Earnings { recovered, losses, .. } = income(&mut rig, 0, EVER, Rig::method());
+        assert_eq!([recovered, losses], [Total::whole(20).into(); 2]);
+        let (peer, method) = (Process::Node(1).name(), Rig::method());
+        rig.ask(0, Request::WriteOff { peer, method, amount: Total::whole(10) }).unwrap();
+        crash(&mut rig, 0, 1);
+    }
+}

@@ -1,0 +1,84 @@
+//! The node's own statement at a hub, in the hub's words.
+
+use std::io;
+use std::time::Duration;
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use tallow_engine::Request;
+use tallow_ledger::{Line, PAGE, Posting};
+use tallow_money::{Name, Signed};
+use tallow_wire::{PublicKey, WallTime};
+use tokio::task::spawn_blocking;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::auth::Operator;
+use super::extract::{Json, Path, Query};
+use super::{ApiError, Cause, Routes, Shared, ask};
+use crate::{HubClient, HubError};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(hub_statement))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HubStatement {
+    /// Oldest first.
+    pub lines: Vec<HubLine>,
+    /// The `after` of the next page, if there may be one.
+    pub next: Option<u64>,
+}
+
+/// Money that entered or left the node's hub account other than through a hold.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HubLine {
+    pub number: u64,
+    pub at: WallTime,
+    pub asset: Name,
+    pub amount: Signed,
+    /// The other hub account. It is absent for money that came from outside the hub, or left it.
+    pub counterparty: Option<PublicKey>,
+    /// The account that is to be credited at the receiving node.
+    pub memo: Option<Name>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Paging {
+    /// A line's number. They count from 1.
+    #[serde(default)]
+    after: u64,
+}
+
+/// A page of the node's statement at a hub: deposits, withdrawals and transfers
+#[utoipa::path(get, path = "/v1/hubs/{hub}/statement", params(Paging), responses((status = OK, body = HubStatement)))]
+async fn hub_statement(
+    _: Operator,
+    State(api): Shared,
+    Path(hub): Path<Name>,
+    Query(Paging { after }): Query<Paging>,
+) -> Result<Json<HubStatement>, ApiError> {
+    let endpoint = ask!(api, Request::Settings => Settings).hubs.remove(&hub);
+    let endpoint =
+        endpoint.ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no hub named {hub}")))?;
+    // One at a time, since it draws on the allowance with which the node reads its deposits.
+    let key = api.hub_key.clone().lock_owned().await;
+    let own = key.public();
+    let read =
+        move || HubClient::new(&key, endpoint, TIMEOUT)?.statement_pages(own, after).next().transpose();
+    let page: Result<_, HubError> =
+        spawn_blocking(read).await.unwrap_or_else(|error| Err(io::Error::other(error).into()));
+    let page =
+        page.map_err(|error| ApiError::new(Cause::Unreachable, error.to_string()))?.unwrap_or_default();
+    let next = page.last().filter(|_| page.len() == PAGE).map(|last| last.number);
+    let line = |Line { number, at, posting: Posting { from, to, asset, amount }, memo, .. }| {
+        let moved = |end| if end == Some(own) { amount.into() } else { Signed::ZERO };
+        let counterparty = if to == Some(own) { from } else { to };
+        HubLine { number, at, asset, amount: moved(to) - moved(from), counterparty, memo }
+    };
+    Ok(Json(HubStatement { lines: page.into_iter().map(line).collect(), next }))
+}

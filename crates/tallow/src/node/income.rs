@@ -1,0 +1,65 @@
+//! Income for a period, and the node's statement at a hub.
+
+use clap::Args;
+use tallow_engine::business::{Earnings, Income, IncomeStatement};
+use tallow_money::Name;
+use tallow_server::api::{HubLine, HubStatement};
+
+use super::remote::Node;
+use crate::output::{or_dash, row, table, timestamp};
+use crate::period::Period;
+
+const HEADER: [&str; 9] = [
+    "method",
+    "customer fees",
+    "forwarding fees",
+    "spread",
+    "recovered",
+    "losses",
+    "net income",
+    "bought",
+    "sold",
+];
+
+#[derive(Args)]
+pub struct AtHub {
+    /// The node's name for the hub, as in KES@nairobi
+    hub: Name,
+    /// Start after the line with this number
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    after: u64,
+}
+
+pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
+    let statement = node.get(&format!("/v1/income?{}", period.query())).await?;
+    node.format.show(&statement, |IncomeStatement { since, until, methods }| {
+        let cells = |&Income { method, earnings, net_income }: &Income| {
+            let Earnings { customer_fees, forwarding_fees, spread, recovered, losses, bought, sold } =
+                earnings;
+            row![method, customer_fees, forwarding_fees, spread, recovered, losses, net_income, bought, sold]
+        };
+        format!(
+            "From {} to {}\n\n{}",
+            timestamp(*since),
+            timestamp(*until),
+            table(HEADER, methods.iter().map(cells))
+        )
+    })
+}
+
+impl AtHub {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let mut listing = node.format.listing(["line", "time", "amount", "asset", "counterparty", "memo"]);
+        let mut next = Some(self.after);
+        while let Some(after) = next.filter(|_| listing.has_reader()) {
+            let page: HubStatement =
+                node.get(&format!("/v1/hubs/{}/statement?after={after}", self.hub)).await?;
+            for line @ HubLine { number, at, asset, amount, counterparty, memo } in &page.lines {
+                let other = counterparty.map_or_else(|| "outside the hub".into(), |key| key.to_string());
+                listing.add(line, || [row![number, timestamp(*at), amount, asset, other, or_dash(*memo)]])?;
+            }
+            next = page.next;
+        }
+        listing.finish([])
+    }
+}
