@@ -5,6 +5,7 @@
 
 mod bookings;
 mod policies;
+mod reviews;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -15,6 +16,7 @@ use tallow_money::{Method, Name, Total};
 
 use self::bookings::Packets;
 use self::policies::Policies;
+use self::reviews::Reviews;
 use crate::books::Load;
 use crate::frame::Rejection;
 use crate::settings::{Account, OpenAccounts, twins};
@@ -51,6 +53,7 @@ type Key = (Name, Method);
 #[derive(Debug, Default)]
 pub(crate) struct Accounts {
     pub policies: Policies,
+    pub reviews: Reviews,
     balances: OrdMap<Key, Balance>,
     under_way: BTreeMap<Key, UnderWay>,
     /// How many of those were not idle when the others were last dropped.
@@ -99,8 +102,9 @@ impl Accounts {
     /// Rule 3, for an account. Packets on their way to it are not yet money.
     pub fn available_with(&self, account: Name, method: Method, overdraft: Total) -> Total {
         let (balance, under_way) = (self.balance(account, method), self.under_way(account, method));
+        let held = self.reviews.held(account, method);
         (balance.credited + overdraft)
-            .saturating_sub(balance.debited + under_way.reserved + under_way.flying_in.value)
+            .saturating_sub(balance.debited + held + under_way.reserved + under_way.flying_in.value)
     }
 
     /// How much more the account may receive under its ceiling, which is an amount in its home method.
@@ -224,10 +228,12 @@ impl Accounts {
         }
         let view = |method| {
             let (balance, under_way) = (self.balance(account, method), self.under_way(account, method));
+            let held = self.reviews.held(account, method);
             BalanceView {
                 method,
-                balance: balance.held(),
-                overdrawn: balance.debited.saturating_sub(balance.credited),
+                balance: balance.credited.saturating_sub(balance.debited + held),
+                overdrawn: (balance.debited + held).saturating_sub(balance.credited),
+                held,
                 reserved: under_way.reserved + under_way.flying_in.value,
             }
         };

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::address::Address;
 use crate::business::Payer;
-use crate::business::{Action, Id, Invoice};
+use crate::business::{Action, Id, Invoice, Review};
 pub(crate) use crate::failure::Failure;
 use crate::failure::LoggedAttempt;
 use crate::order::Order;
@@ -24,6 +24,8 @@ pub enum Activity {
     /// In the operator's account: what one payment of a customer brought.
     Fee(Credit),
     Invoice(Box<Invoice>),
+    /// Money that screening keeps apart. Its receipt or credit is listed only once it is released.
+    Review(Box<Review>),
     /// In no account's history: what an operator asked to change.
     Action(Box<Action>),
     /// Only dates an ILP client's packets for statements. No history or stream of events lists it.
@@ -116,6 +118,9 @@ pub struct Receipt {
     /// Where a refund goes, by the payer's own word.
     pub return_address: Option<Box<Address>>,
     pub payer: Option<Box<Payer>>,
+    /// The part of `delivered` that screening holds or has returned, if that began while the payment was arriving.
+    #[serde(default)]
+    pub withheld: Total,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -170,7 +175,9 @@ impl Payout {
     }
 }
 
+pub(crate) const OWN_ACCOUNT: &str = "_node";
+
 /// Stands in the history for the node itself. No customer can have this name.
 pub fn own_account() -> Name {
-    "_node".parse().expect("it is a name")
+    OWN_ACCOUNT.parse().expect("it is a name")
 }

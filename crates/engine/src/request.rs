@@ -185,6 +185,8 @@ pub enum Reply {
     Balance(Signed),
     Invoice(Box<Invoice>),
     Receipt(Box<Receipt>),
+    Review(Box<business::Review>),
+    Reviews(Vec<business::Review>),
     Payout(Box<PayoutView>),
     Packet(Result<Fulfill, Reject>),
     Status(Box<Status>),

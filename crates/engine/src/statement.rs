@@ -6,7 +6,7 @@ use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::business::{InvoiceState, Payer};
+use crate::business::{InvoiceState, Payer, ReviewState};
 use crate::history::{Activity, PaymentState, PayoutState, own_account};
 
 /// Stored with each row that moves money, so that a statement needs no sum over earlier rows.
@@ -28,6 +28,7 @@ pub enum Kind {
     Fee,
     Payout,
     Invoice,
+    Review,
     Action,
     /// The sum of the ILP packets that the account's own client sent and received.
     Packets,
@@ -46,6 +47,9 @@ pub enum State {
     Abandoned,
     Open,
     Expired,
+    Void,
+    Held,
+    Released,
     Returned,
 }
 
@@ -59,6 +63,7 @@ impl Activity {
             Self::Fee(_) => Kind::Fee,
             Self::Payout(_) => Kind::Payout,
             Self::Invoice(_) => Kind::Invoice,
+            Self::Review(_) => Kind::Review,
             Self::Action(_) => Kind::Action,
             Self::Packets(..) => Kind::Packets,
         }
@@ -83,7 +88,15 @@ impl Activity {
                 InvoiceState::Open => State::Open,
                 InvoiceState::Paid => State::Complete,
                 InvoiceState::Expired => State::Expired,
+                InvoiceState::Void => State::Void,
+                InvoiceState::Processing => State::Held,
                 InvoiceState::Closed => State::Partial,
+            },
+            Self::Review(review) => match review.state {
+                ReviewState::Held => State::Held,
+                ReviewState::Released => State::Released,
+                ReviewState::Returning => State::Pending,
+                ReviewState::Returned => State::Returned,
             },
             Self::Action(action) if action.error.is_some() => State::Failed,
             _ => State::Complete,
@@ -98,6 +111,7 @@ impl Activity {
             Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => it.at,
             Self::Payout(payout) => payout.at,
             Self::Invoice(invoice) => invoice.at,
+            Self::Review(review) => review.at,
             Self::Action(action) => action.at,
             Self::Packets(..) => return None,
         })
@@ -111,7 +125,7 @@ impl Activity {
             Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => (it.account, it.method),
             Self::Payout(payout) => (payout.account, payout.method),
             Self::Packets(account, method) => (*account, *method),
-            Self::Invoice(_) | Self::Action(_) => return None,
+            Self::Invoice(_) | Self::Review(_) | Self::Action(_) => return None,
         })
     }
 
@@ -123,6 +137,7 @@ impl Activity {
             Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => it.key.clone(),
             Self::Payout(payout) => payout.key.clone(),
             Self::Invoice(invoice) => invoice.id.to_string(),
+            Self::Review(review) => review.id.to_string(),
             Self::Action(action) => action.request.clone(),
             Self::Packets(..) => String::new(),
         }
@@ -135,6 +150,7 @@ impl Activity {
             Self::Received(receipt) => &receipt.memo,
             Self::Payout(payout) if let PayoutState::Returned(cause) = &payout.state => cause,
             Self::Invoice(invoice) => &invoice.reference,
+            Self::Review(review) => &review.memo,
             Self::Action(action) => &action.body,
             _ => "",
         }
@@ -149,6 +165,10 @@ impl Activity {
                 let memo = payout.memo.map(|memo| format!(" {memo}")).unwrap_or_default();
                 payout.to.map(|to| format!("{to}{memo}")).unwrap_or_default()
             }
+            Self::Review(review) => match review.deposit.and_then(|deposit| deposit.from) {
+                Some(sender) => sender.to_string(),
+                None => payer_of(review.payer.as_deref(), review.return_address.as_deref()),
+            },
             Self::Action(action) => action.by.iter().map(Name::to_string).collect(),
             _ => String::new(),
         }

@@ -154,6 +154,9 @@ pub struct AccountView {
     pub closed: bool,
     /// Nothing leaves it until the operator says so.
     pub frozen: bool,
+    /// What arrives is held until the operator releases or returns it.
+    #[serde(default)]
+    pub screened: bool,
     pub balances: Vec<BalanceView>,
     /// What it pays the operator for each payment.
     pub fee: Option<Box<FeeSchedule>>,
@@ -165,6 +168,9 @@ pub struct BalanceView {
     pub balance: Total,
     /// How far the balance is below zero.
     pub overdrawn: Total,
+    /// What screening keeps apart. It is not in `balance`.
+    #[serde(default)]
+    pub held: Total,
     /// Set aside for payments and packets that have not ended.
     pub reserved: Total,
 }

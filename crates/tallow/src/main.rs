@@ -9,7 +9,6 @@ mod lab;
 mod ledger;
 mod node;
 mod output;
-mod period;
 mod serve;
 mod setup;
 #[cfg(feature = "lab")]

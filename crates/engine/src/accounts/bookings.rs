@@ -28,7 +28,9 @@ impl Accounts {
     /// What a statement ends with.
     pub fn booked_balance(&self, account: Name, method: Method) -> Signed {
         let balance = self.balance(account, method);
-        Signed::from(balance.credited + self.under_way(account, method).unbooked) - balance.debited
+        Signed::from(balance.credited + self.under_way(account, method).unbooked)
+            - balance.debited
+            - self.reviews.held(account, method)
     }
 
     /// For a change that the balance already shows.

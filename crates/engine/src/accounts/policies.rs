@@ -17,6 +17,10 @@ impl Policies {
         self.0.get(&account).is_some_and(|policy| policy.frozen)
     }
 
+    pub fn is_screened(&self, account: Name) -> bool {
+        self.0.get(&account).is_some_and(|policy| policy.screened)
+    }
+
     pub fn fee(&self, account: Name) -> Option<&FeeSchedule> {
         self.0.get(&account)?.fee.as_deref()
     }

@@ -18,6 +18,9 @@ pub struct Invoice {
     pub amount: Option<Total>,
     /// What has arrived. Over STREAM it comes in parts.
     pub received: Total,
+    /// The part of that which screening holds.
+    #[serde(default)]
+    pub withheld: Total,
     /// For the account's own records. The payer does not see it.
     pub reference: String,
     pub at: WallTime,
@@ -63,6 +66,10 @@ pub enum InvoiceState {
     Expired,
     /// The client that opened it has ended it short of its amount.
     Closed,
+    /// Its owner has withdrawn it.
+    Void,
+    /// All of it has arrived, and screening holds some. It will be paid, or open again.
+    Processing,
 }
 
 /// Why a receiver will not take a payment for an invoice.
@@ -72,6 +79,7 @@ pub(crate) enum Unpayable {
     Paid,
     Expired,
     OtherAmount,
+    Void,
 }
 
 impl Opener {
@@ -90,9 +98,22 @@ impl Invoice {
         opener: Opener,
     ) -> Self {
         let (id, state) = (Id { bytes: [0; 16] }, InvoiceState::Open);
-        let (key, reference, received, payment) = Default::default();
+        let (key, reference, received, withheld, payment) = Default::default();
         let opened_by = Some(Box::new(opener));
-        Self { id, key, address, amount, received, reference, at, expires_at, state, payment, opened_by }
+        Self {
+            id,
+            key,
+            address,
+            amount,
+            received,
+            withheld,
+            reference,
+            at,
+            expires_at,
+            state,
+            payment,
+            opened_by,
+        }
     }
 
     pub fn was_opened_by(&self, client: Id) -> bool {
@@ -107,7 +128,8 @@ impl Invoice {
     pub(crate) fn check_open(&self) -> Result<(), Unpayable> {
         match self.state {
             InvoiceState::Open => Ok(()),
-            InvoiceState::Paid => Err(Unpayable::Paid),
+            InvoiceState::Paid | InvoiceState::Processing => Err(Unpayable::Paid),
+            InvoiceState::Void => Err(Unpayable::Void),
             InvoiceState::Expired | InvoiceState::Closed => Err(Unpayable::Expired),
         }
     }
@@ -126,6 +148,7 @@ impl Unpayable {
             Self::Unknown => "this address has no such invoice",
             Self::Paid => "the invoice has already been paid",
             Self::Expired => "the invoice has expired: ask for a new one",
+            Self::Void => "the invoice has been voided",
             Self::OtherAmount => "the invoice is for another amount, or a part of it has been paid",
         }
     }

@@ -32,6 +32,7 @@ mod income;
 mod invoice;
 mod payer;
 mod policy;
+mod review;
 mod sheet;
 mod staff;
 
@@ -50,6 +51,7 @@ pub(crate) use self::invoice::Unpayable;
 pub use self::invoice::{Incoming, Invoice, InvoiceState, Opener};
 pub use self::payer::Payer;
 pub(crate) use self::policy::Policy;
+pub use self::review::{HubDeposit, Review, ReviewCursor, ReviewState};
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
 pub use self::staff::{Action, NamedToken, Tokens};
@@ -99,6 +101,32 @@ pub enum Request {
         account: Name,
         frozen: bool,
     },
+    /// What arrives later is held for review. What is held stays so when screening ends.
+    Screen {
+        account: Name,
+        screened: bool,
+    },
+    /// A page of those that are held or returning, oldest first. Answers [`crate::Reply::Reviews`].
+    Reviews {
+        after: Option<ReviewCursor>,
+        limit: usize,
+    },
+    /// This and the next answer [`crate::Reply::Review`].
+    Review {
+        account: Name,
+        id: Id,
+    },
+    Release {
+        account: Name,
+        id: Id,
+    },
+    /// A deposit's answer is [`crate::Reply::Review`]. Anything else is answered as [`crate::Request::Pay`] is.
+    Return {
+        account: Name,
+        id: Id,
+        to: Option<Address>,
+        wait: Duration,
+    },
     /// Takes back the whole of the operator's credit that has this key, once. Answers [`crate::Reply::Credit`].
     Reverse {
         account: Name,
@@ -140,6 +168,11 @@ pub enum Request {
     },
     /// Answers [`crate::Reply::Invoice`].
     Incoming(Incoming),
+    /// Answers [`crate::Reply::Invoice`].
+    VoidInvoice {
+        account: Name,
+        id: Id,
+    },
     Receipt {
         account: Name,
         id: Id,
@@ -181,6 +214,8 @@ impl Request {
             | Self::OpenInvoice { account, .. }
             | Self::Invoice { account, .. }
             | Self::Receipt { account, .. }
+            | Self::Review { account, .. }
+            | Self::VoidInvoice { account, .. }
             | Self::Cancel { account, .. }
             | Self::Refund { account, .. } => Some(account),
             _ => None,
@@ -191,6 +226,8 @@ impl Request {
         matches!(
             self,
             Self::Books
+                | Self::Reviews { .. }
+                | Self::Review { .. }
                 | Self::Income { .. }
                 | Self::BookedBalance { .. }
                 | Self::Incoming(Incoming::Read { .. })

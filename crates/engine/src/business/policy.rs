@@ -6,5 +6,6 @@ use super::FeeSchedule;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Policy {
     pub frozen: bool,
+    pub screened: bool,
     pub fee: Option<Box<FeeSchedule>>,
 }

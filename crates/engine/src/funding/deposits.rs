@@ -13,6 +13,7 @@ use tallow_wire::{PublicKey, Time};
 use super::Parts;
 use super::outbox::Outbox;
 use super::refunds::{Merge, key_of_line};
+use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
 use crate::store::entry_key;
 
@@ -93,6 +94,7 @@ impl Deposits {
                 .customers
                 .get(&name)
                 .is_some_and(|account| amount <= parts.accounts.room(name, account, method))
+                && parts.accounts.has_room_for_review(name, method)
         };
         match (line.memo, line.trace) {
             (Some(account), _) if has_room(account) => parts.accounts.credit(cx, account, method, amount),
@@ -114,6 +116,14 @@ impl Deposits {
         }
         let account = line.memo.unwrap_or_else(own_account);
         let entry = entry_key("deposit", account, &key);
+        if line.memo.is_some() && parts.accounts.policies.is_screened(account) {
+            let (review, deposit) = (
+                Review::new(Id { bytes: entry }, account, method, amount, at),
+                HubDeposit { line: line.number, from },
+            );
+            parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });
+            return Ok(Owner::Customer);
+        }
         let booking = line.memo.map(|account| parts.accounts.booking(account, method, amount));
         Activity::Credit(Credit { account, key, method, amount, at }).book(cx, entry, booking);
         Ok(if line.memo.is_some() { Owner::Customer } else { Owner::Node })

@@ -33,6 +33,7 @@ use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest}
 
 use self::hub_account::HubAccount;
 use self::hub_client::{HubClient, Identity};
+pub(crate) use self::refunds::key_of_line;
 use crate::accounts::Accounts;
 use crate::books::{Books, Counters, Lane, LaneId};
 use crate::event::Event;

@@ -7,10 +7,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
-use tallow_money::{Name, Total};
+use tallow_journal::Context;
+use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
-use crate::history::{Payout, PayoutState};
+use super::Funding;
+use crate::business::HubDeposit;
+use crate::history::{Payout, PayoutState, own_account};
+use crate::request::Refusal;
 
 const MAX_IN_OUTBOX: usize = 16;
 pub const MAX_SENDERS: usize = 4_096;
@@ -52,6 +56,31 @@ pub fn line_of(refund: &Payout) -> u64 {
         .next()
         .and_then(|line| line.parse().ok())
         .expect("a refund is named after its line")
+}
+
+impl Funding {
+    /// For a deposit that screening has held. The caller takes it from the account.
+    pub fn send_back(
+        &mut self,
+        cx: &mut Context<'_>,
+        method: Method,
+        amount: Total,
+        deposit: HubDeposit,
+    ) -> Result<(), Refusal> {
+        self.decimals_of(method)?;
+        let (key, at, state) = (key_of_line(method.hub(), deposit.line), cx.now.wall, PayoutState::Pending);
+        let refund =
+            Payout { account: own_account(), key, method, amount, to: deposit.from, memo: None, at, state };
+        let mut queued = Err(Refusal::Busy("too many deposits are on their way back"));
+        self.client(method.hub()).with_account(method, |account| {
+            if let Some(refund) = account.outbox.refunds.added_up(refund, Merge::Never) {
+                account.outbox.refund(cx, refund);
+                account.reconsider(cx.now.time);
+                queued = Ok(());
+            }
+        });
+        queued
+    }
 }
 
 impl Refunds {

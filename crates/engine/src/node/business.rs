@@ -8,7 +8,7 @@ use tallow_money::{Method, Name, Total};
 
 use super::Node;
 use crate::address::Address;
-use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request};
+use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Output, Refusal, Reply, Ticket, check_key};
 use crate::store::{Periods, Record, entry_key};
@@ -46,6 +46,22 @@ impl Node {
                 }
                 Ok(Reply::Done)
             }
+            Request::Screen { account, screened } => {
+                self.account_view(cx, account)?;
+                self.accounts.policies.amend(cx, account, |policy| policy.screened = screened);
+                Ok(Reply::Done)
+            }
+            Request::Reviews { after, limit } => Ok(Reply::Reviews(self.accounts.reviews.page(after, limit))),
+            Request::Review { account, id } => {
+                Review::find(cx, account, id).map(|it| Reply::Review(it.into()))
+            }
+            Request::Release { account, id } => {
+                self.release_review(cx, account, id).map(|it| Reply::Review(it.into()))
+            }
+            Request::Return { account, id, to, wait } => {
+                return self.return_review(cx, ticket, (account, id), to, wait);
+            }
+            Request::VoidInvoice { account, id } => Invoice::void(cx, account, id).map(Reply::Invoice),
             Request::Reverse { account, key } => self.reverse(cx, account, key).map(Reply::Credit),
             Request::SetFee { account, fee } => {
                 self.account_view(cx, account)?;
@@ -73,6 +89,7 @@ impl Node {
                     address,
                     amount,
                     received,
+                    withheld: Total::ZERO,
                     reference,
                     at,
                     expires_at,
@@ -82,11 +99,7 @@ impl Node {
                 };
                 invoice.open(cx).map(Reply::Invoice)
             }
-            Request::Invoice { account, id } => {
-                Invoice::find(cx, account, id).map(Reply::Invoice).ok_or_else(|| {
-                    Refusal::NotFound(format!("account {account} has no invoice with the id {id}"))
-                })
-            }
+            Request::Invoice { account, id } => Invoice::get(cx, account, id).map(Reply::Invoice),
             Request::Incoming(request) => self.payments.on_incoming(cx, self.id, request).map(Reply::Invoice),
             Request::Receipt { account, id } => {
                 Receipt::find(cx, account, id).map(|it| Reply::Receipt(it.into()))

@@ -8,6 +8,7 @@ mod cashier;
 mod operator;
 mod ports;
 mod recovery;
+mod screening;
 mod switching;
 mod views;
 

@@ -45,6 +45,7 @@ impl Node {
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
             Record::Periods(periods) => self.periods = Some(periods),
+            Record::Review(review) => self.accounts.reviews.replay(review),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
@@ -110,5 +111,6 @@ impl Node {
             .chain(filed.map(Cow::Owned).map(Record::Filed))
             .chain(self.accounts.checkpoint())
             .chain(self.accounts.policies.checkpoint())
+            .chain(self.accounts.reviews.checkpoint())
     }
 }

@@ -98,7 +98,15 @@ impl Node {
         let address = Address { node: self.id, method, account: name };
         let (frozen, fee) =
             (self.accounts.policies.is_frozen(name), self.accounts.policies.fee(name).cloned().map(Box::new));
-        Ok(AccountView { name, address, closed, frozen, balances, fee })
+        Ok(AccountView {
+            name,
+            address,
+            closed,
+            frozen,
+            screened: self.accounts.policies.is_screened(name),
+            balances,
+            fee,
+        })
     }
 
     pub(super) fn account_views(&self, cx: &mut Context<'_>, after: Option<Name>) -> Vec<AccountView> {

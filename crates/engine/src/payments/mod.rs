@@ -29,6 +29,7 @@ mod prepared;
 mod probe;
 mod progress;
 mod quotes;
+mod receipts;
 mod receiver;
 mod refunds;
 mod seals;

@@ -11,7 +11,7 @@ use tallow_wire::WallTime;
 use super::Payments;
 use super::sending::Sending;
 use super::{PreparedOrder, Progress, StreamDetails};
-use crate::history::{Activity, Failure, Payment, PaymentState};
+use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
 use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket};
 use crate::store::Record;
@@ -64,7 +64,9 @@ impl Payments {
     }
 
     fn check_new(&self, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
-        host.parts.account(order.account)?;
+        if order.account.as_str() != OWN_ACCOUNT {
+            host.parts.account(order.account)?;
+        }
         host.parts.accounts.policies.check_not_frozen(order.account)?;
         let (available, needed) = (host.parts.accounts.available(order.account, order.from), order.amount);
         if available < needed {
@@ -237,6 +239,7 @@ impl Payments {
         if state == PaymentState::Complete {
             payment.failure = None;
             self.complete += 1;
+            host.note_return(cx, &payment);
         } else {
             self.incomplete += 1;
             if state != PaymentState::Abandoned {

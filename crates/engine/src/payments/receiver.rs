@@ -2,7 +2,7 @@
 
 use tallow_ilp::stream::Kind;
 use tallow_ilp::{Code, Reject};
-use tallow_journal::{Context, EntryKey};
+use tallow_journal::Context;
 use tallow_money::{Amount, Total};
 use tallow_wire::sha256;
 
@@ -10,7 +10,7 @@ use super::envelope::{Envelope, Tally, Terms, Verdict, sender_of, terms_of};
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice};
 use crate::frame::{Bundle, Part, Rejection};
-use crate::history::{Activity, Receipt};
+use crate::history::Receipt;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::request::LONGEST_MEMO;
@@ -105,6 +105,7 @@ impl Payments {
             _ => take(&mut receipt, opened, credit, has_account),
         };
         let Receipt { taken, delivered, packets, closed, .. } = receipt;
+        let is_withheld = host.withholds(&receipt, passage.upstream);
         let is_news = if verdict == Verdict::Taken {
             self.check_ceiling(host, to, credit)?;
             self.afford_receipt(cx, host, passage, to.method)?;
@@ -114,7 +115,7 @@ impl Payments {
                 receipt.return_address = particulars.return_address.map(Box::new);
             }
             if let Some(Ok(invoice)) = invoice {
-                invoice.mark_paid(cx, Id { bytes: key });
+                invoice.mark_paid(cx, Id { bytes: key }, is_withheld);
             }
             true
         } else {
@@ -123,9 +124,9 @@ impl Payments {
         if is_news {
             host.book_receipt(
                 cx,
-                key,
-                receipt,
+                (key, receipt),
                 if verdict == Verdict::Taken { credit } else { Amount::ZERO },
+                is_withheld,
             );
         }
         Ok((Tally { verdict, taken, delivered, packets, closed }, credit))
@@ -137,6 +138,7 @@ impl Payments {
         to: &Address,
         amount: Amount,
     ) -> Result<(), Rejection> {
+        host.check_room_for_review(to)?;
         host.parts.accounts.check_ceiling(
             to.account,
             &host.parts.settings.accounts[&to.account],
@@ -172,21 +174,6 @@ impl Payments {
             ),
             _ => Ok(()),
         }
-    }
-}
-
-impl Host<'_> {
-    /// The switch is about to add `credit` to the account.
-    pub(super) fn book_receipt(
-        &mut self,
-        cx: &mut Context<'_>,
-        key: EntryKey,
-        receipt: Receipt,
-        credit: Amount,
-    ) {
-        let mut booking = self.parts.accounts.booking(receipt.account, receipt.method, credit.total());
-        booking.balance += credit.total();
-        Activity::Received(receipt).book(cx, key, booking);
     }
 }
 

@@ -7,7 +7,7 @@ use tallow_money::{Name, Total};
 
 use super::rows::entry_key;
 use crate::address::Address;
-use crate::business::{Id, Invoice, InvoiceState, Unpayable};
+use crate::business::{Id, Invoice, InvoiceState, Review, ReviewState, Unpayable};
 use crate::history::Activity;
 use crate::request::{LONGEST_MEMO, Refusal, check_key};
 
@@ -55,25 +55,66 @@ impl Invoice {
         if amount.is_some() && amount == invoice.due() { Ok(invoice) } else { Err(Unpayable::OtherAmount) }
     }
 
-    pub(crate) fn mark_paid(mut self, cx: &mut Context<'_>, payment: Id) {
-        self.receive(cx, payment, self.due().unwrap_or_default());
+    pub(crate) fn mark_paid(mut self, cx: &mut Context<'_>, payment: Id, is_withheld: bool) {
+        self.receive(cx, payment, self.due().unwrap_or_default(), is_withheld);
     }
 
     /// In the round that credits the account, so that both commit or neither.
-    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, payment: Id, amount: Total) {
+    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, payment: Id, amount: Total, is_withheld: bool) {
+        if is_withheld {
+            self.withheld = (self.withheld + amount).min(Total::MAX);
+        }
         (self.received, self.payment) = ((self.received + amount).min(Total::MAX), Some(payment));
         if self.due() == Some(Total::ZERO) {
-            self.state = InvoiceState::Paid;
+            self.state = self.state_when_whole();
         }
         self.archive(cx);
+    }
+
+    fn state_when_whole(&self) -> InvoiceState {
+        if self.withheld > Total::ZERO { InvoiceState::Processing } else { InvoiceState::Paid }
+    }
+
+    /// The review has just been released or returned.
+    pub(crate) fn end_review(cx: &mut Context<'_>, review: &Review) {
+        let Some(mut invoice) = review.invoice.and_then(|id| Self::find(cx, review.account, id)) else {
+            return;
+        };
+        let is_returned = review.state != ReviewState::Released;
+        invoice.withheld = invoice.withheld.saturating_sub(review.amount);
+        if is_returned {
+            invoice.received = invoice.received.saturating_sub(review.amount);
+            invoice.payment.take_if(|payment| *payment == review.id);
+        }
+        if invoice.state == InvoiceState::Processing {
+            invoice.state = if is_returned { InvoiceState::Open } else { invoice.state_when_whole() };
+        }
+        invoice.archive(cx);
+    }
+
+    pub(crate) fn void(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Box<Self>, Refusal> {
+        let mut invoice = Self::get(cx, account, id)?;
+        if invoice.received > Total::ZERO {
+            return Err(Refusal::Invalid("money has arrived for the invoice: refund that instead".into()));
+        }
+        if std::mem::replace(&mut invoice.state, InvoiceState::Void) != InvoiceState::Void {
+            invoice.archive(cx);
+        }
+        Ok(invoice)
+    }
+
+    pub(crate) fn get(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Box<Self>, Refusal> {
+        Self::find(cx, account, id)
+            .ok_or_else(|| Refusal::NotFound(format!("account {account} has no invoice with the id {id}")))
     }
 
     /// Only money that has arrived buys the row that this writes.
     pub(crate) fn complete(mut self: Box<Self>, cx: &mut Context<'_>) -> Result<Box<Self>, Refusal> {
         let cause = match self.state {
-            InvoiceState::Paid | InvoiceState::Closed => return Ok(self),
+            InvoiceState::Paid | InvoiceState::Processing | InvoiceState::Closed => return Ok(self),
             InvoiceState::Open if self.received > Total::ZERO => {
-                self.state = if self.amount.is_none() { InvoiceState::Paid } else { InvoiceState::Closed };
+                self.state =
+                    if self.amount.is_none() { self.state_when_whole() } else { InvoiceState::Closed };
                 self.archive(cx);
                 return Ok(self);
             }

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
 use super::{Outside, Periods};
-use crate::business::{Earnings, NamedToken, Policy, Tariff};
+use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop};
 use crate::history::{Payment, Payout};
 use crate::prices::{self, Fill};
@@ -52,6 +52,7 @@ pub(crate) enum Record<'a> {
     /// An addition to the node's running totals. In a checkpoint, all of them.
     Earned(Method, Earnings),
     Periods(Periods),
+    Review(Review),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     Change(Cow<'a, Change>),

@@ -46,7 +46,7 @@ impl Receipt {
     pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
         // The caller chose the key, so it may name any row: another account's, or one that is no activity.
         match cx.journal.find(&id.bytes).map(|value| Activity::read(&value)) {
-            Some(Ok(Activity::Received(it))) if it.account == account && it.delivered > Total::ZERO => Ok(it),
+            Some(Ok(Activity::Received(it))) if it.account == account && it.delivered > it.withheld => Ok(it),
             _ => Err(Refusal::NotFound(format!("account {account} has no receipt with the id {id}"))),
         }
     }
@@ -74,6 +74,7 @@ impl Receipt {
                 invoice,
                 return_address,
                 payer: None,
+                withheld: Total::ZERO,
                 memo,
                 volley: (0, 0),
             },
@@ -105,11 +106,12 @@ impl Activity {
     ) -> Position {
         let owner = match self {
             Self::Sent(payment) => payment.order.account.as_str(),
-            // A payment that was closed before anything arrived is in nobody's history.
-            Self::Received(receipt) if receipt.delivered == Total::ZERO => "",
+            // A payment that has brought the account nothing is in nobody's history.
+            Self::Received(receipt) if receipt.delivered == receipt.withheld => "",
             Self::Received(receipt) => receipt.account.as_str(),
             Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) => credit.account.as_str(),
             Self::Invoice(invoice) => invoice.address.account.as_str(),
+            Self::Review(review) => review.account.as_str(),
             Self::Action(_) => Action::OWNER,
             Self::Payout(payout) => payout.account.as_str(),
             Self::Packets(account, _) => account.as_str(),

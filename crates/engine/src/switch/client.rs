@@ -167,6 +167,12 @@ impl Switch {
         name: Name,
         load: Load,
     ) -> Result<(), Rejection> {
+        if parts.accounts.policies.is_screened(name) && load.value > Total::ZERO {
+            return Err(Rejection::new(
+                Code::F07_CANNOT_RECEIVE,
+                "a screened account takes payments, and no packets",
+            ));
+        }
         let account = &parts.settings.accounts[&name];
         parts.accounts.check_ceiling(name, account, account.method, load.value)?;
         if parts.accounts.under_way(name, account.method).flying_out.count >= account.count {

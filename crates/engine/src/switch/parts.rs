@@ -7,6 +7,7 @@ use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::books::Books;
 use crate::gate::Gate;
+use crate::history::OWN_ACCOUNT;
 use crate::link::Links;
 use crate::prices::Prices;
 use crate::request::Refusal;
@@ -35,7 +36,7 @@ impl<'a> Parts<'a> {
 
     /// Why nothing may leave the account, if that is so.
     pub fn obstacle_to_paying(&self, name: Name) -> Option<&'static str> {
-        if !self.settings.accounts.contains_key(&name) {
+        if !self.settings.accounts.contains_key(&name) && name.as_str() != OWN_ACCOUNT {
             return Some("the account was closed");
         }
         self.accounts.policies.is_frozen(name).then_some("the account is frozen")

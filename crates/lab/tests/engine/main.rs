@@ -23,6 +23,7 @@ mod removed_peers;
 mod reserves;
 mod restarts;
 mod retired_hubs;
+mod screening;
 mod selling;
 mod streams;
 mod stripes;

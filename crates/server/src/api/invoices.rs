@@ -21,6 +21,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(open_invoice))
         .routes(routes!(invoice))
+        .routes(routes!(void_invoice))
         .routes(routes!(receipt))
         .routes(routes!(refund))
 }
@@ -93,6 +94,16 @@ async fn invoice(
     headers: HeaderMap,
 ) -> Result<Json<InvoiceView>, ApiError> {
     Ok(view(&api, &headers, *ask!(api, Request::Invoice { account, id }.into() => Invoice)))
+}
+
+/// Stop an invoice that has received nothing from being paid. It may be repeated
+#[utoipa::path(post, path = "/v1/accounts/{account}/invoices/{id}/void", responses((status = OK, body = Invoice)))]
+async fn void_invoice(
+    _: Customer,
+    State(api): Shared,
+    Path((account, id)): Path<(Name, Id)>,
+) -> Result<Json<Invoice>, ApiError> {
+    Ok(Json(*ask!(api, Request::VoidInvoice { account, id }.into() => Invoice)))
 }
 
 /// What has arrived of one payment, by the id that its payer has too

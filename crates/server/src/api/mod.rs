@@ -23,6 +23,7 @@ mod openapi;
 mod operator;
 mod payments;
 mod places;
+mod reviews;
 mod search;
 mod settings;
 mod settings_in_force;
@@ -61,6 +62,7 @@ pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
 pub use payments::Enquiry;
+pub use reviews::{Return, ReviewPage, Screening};
 pub use search::Search;
 pub(crate) use settings::ApiSettings;
 pub use staff::{TokenTerms, TokenView};
@@ -154,6 +156,7 @@ fn recorded_routes() -> Routes {
         .merge(books::routes())
         .merge(operator::routes())
         .merge(staff::routes())
+        .merge(reviews::routes())
         .merge(payments::routes())
         .merge(batch::routes())
         .merge(invoices::routes())

@@ -35,7 +35,7 @@ pub fn routes() -> Routes {
 #[serde(deny_unknown_fields)]
 pub struct Wait {
     /// How long to wait for the end before answering with a pending payment. Defaults to 40.
-    wait_s: Option<u32>,
+    pub wait_s: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize, IntoParams)]

@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use serde::Serialize;
-use tallow_engine::business::{Action, Invoice, InvoiceState};
+use tallow_engine::business::{Action, Invoice, InvoiceState, Review};
 use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
 use tallow_journal::Entry;
-use tallow_money::Name;
+use tallow_money::{Name, Total};
 use tallow_wire::{SecretKey, WallTime};
 use tokio::task::spawn_blocking;
 
@@ -60,6 +60,8 @@ pub enum Body {
     InvoicePartlyPaid(Box<Invoice>),
     InvoicePaid(Box<Invoice>),
     InvoiceClosed(Box<Invoice>),
+    InvoiceVoided(Box<Invoice>),
+    Review(Box<Review>),
     Payout(Payout),
     #[serde(untagged)]
     Notice(tallow_engine::Event),
@@ -191,8 +193,12 @@ impl Event {
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Closed => {
                 Body::InvoiceClosed(invoice)
             }
+            Activity::Invoice(invoice) if invoice.state == InvoiceState::Void => Body::InvoiceVoided(invoice),
+            // The review has an event of its own.
+            Activity::Invoice(invoice) if invoice.withheld > Total::ZERO => return Ok(None),
             Activity::Invoice(invoice) if invoice.payment.is_some() => Body::InvoicePartlyPaid(invoice),
             Activity::Invoice(invoice) => Body::InvoiceCreated(invoice),
+            Activity::Review(review) => Body::Review(review),
             Activity::Payout(payout) => Body::Payout(payout),
         };
         let subject = Some(HEXLOWER.encode(&entry.key));

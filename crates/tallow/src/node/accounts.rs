@@ -11,7 +11,7 @@ use tallow_engine::{
 };
 use tallow_money::{Name, Total};
 use tallow_server::api::{
-    AccountPage, AccountTerms, Cause, ClientError, Freeze, NewCredit, NewPayout, OpenedAccount,
+    AccountPage, AccountTerms, Cause, ClientError, Freeze, NewCredit, NewPayout, OpenedAccount, Screening,
 };
 use tallow_server::config::Token;
 use tallow_wire::PublicKey;
@@ -46,6 +46,10 @@ pub enum AccountAction {
     Freeze { name: Name },
     /// Let a frozen account pay again
     Unfreeze { name: Name },
+    /// Hold what arrives for an account until `tallow review` releases or returns it
+    Screen { name: Name },
+    /// Let what arrives later through. What is held stays so
+    Unscreen { name: Name },
     /// Close an account. Nothing more leaves it, and it stays listed while it holds money
     Remove { name: Name },
 }
@@ -98,6 +102,8 @@ impl AccountAction {
             Self::Fee(fee) => return fee.run(node).await,
             Self::Freeze { name } => return freeze(node, name, true).await,
             Self::Unfreeze { name } => return freeze(node, name, false).await,
+            Self::Screen { name } => return screen(node, name, true).await,
+            Self::Unscreen { name } => return screen(node, name, false).await,
             Self::Remove { name } => {
                 return remove(node, name).await;
             }
@@ -122,6 +128,11 @@ async fn freeze(node: &Node, name: Name, frozen: bool) -> anyhow::Result<()> {
     node.put(&format!("/v1/accounts/{name}/freeze"), &Freeze { frozen }, done).await
 }
 
+async fn screen(node: &Node, name: Name, screened: bool) -> anyhow::Result<()> {
+    let done = format!("The account {name} is {}", if screened { "screened" } else { "not screened" });
+    node.put(&format!("/v1/accounts/{name}/screening"), &Screening { screened }, done).await
+}
+
 async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
     if terms_of(node, name).await?.is_none() {
         return Err(Exit::Refused.because(format!("the node has no account {name}")));
@@ -130,7 +141,7 @@ async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
     node.client.delete(&path).await.map_err(explain)?;
     // An account that never held money is gone altogether.
     let balances = node.get::<AccountView>(&path).await.map(|view| view.balances).unwrap_or_default();
-    let left = balances.iter().filter(|view| view.balance + view.overdrawn > Total::ZERO);
+    let left = balances.iter().filter(|view| view.balance + view.overdrawn + view.held > Total::ZERO);
     let left: Vec<_> = left.map(|view| format!("{} {}", signed(view), view.method)).collect();
     node.say(match left.join(" and ").as_str() {
         "" => format!("Removed the account {name}"),
@@ -230,6 +241,11 @@ pub fn rows(account: &AccountView) -> impl Iterator<Item = [String; 5]> {
         let address = tallow_engine::Address { method: view.method, ..account.address };
         let address = if account.closed { "closed".into() } else { address.to_string() };
         let address = if account.frozen { address + " (frozen)" } else { address };
+        let address = if account.screened || view.held > Total::ZERO {
+            format!("{address} ({} held for review)", view.held)
+        } else {
+            address
+        };
         row![account.name, view.method, signed(view), view.reserved, address]
     });
     rows.chain(empty)

@@ -161,14 +161,22 @@ async fn lanes(node: &Node) -> anyhow::Result<()> {
 }
 
 async fn balances(node: &Node) -> anyhow::Result<()> {
-    write([row!["account", "method", "balance", "overdrawn", "reserved", "closed"]])?;
+    write([row!["account", "method", "balance", "overdrawn", "reserved", "closed", "held"]])?;
     accounts::pages(node).try_for_each(|page| ready(write_balances(&page))).await
 }
 
 fn write_balances(accounts: &[AccountView]) -> anyhow::Result<()> {
     write(accounts.iter().flat_map(|account| {
         account.balances.iter().map(|view| {
-            row![account.name, view.method, view.balance, view.overdrawn, view.reserved, account.closed]
+            row![
+                account.name,
+                view.method,
+                view.balance,
+                view.overdrawn,
+                view.reserved,
+                account.closed,
+                view.held
+            ]
         })
     }))
 }

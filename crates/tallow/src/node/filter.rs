@@ -8,9 +8,9 @@ use tallow_engine::statement::{Kind, State};
 use tallow_engine::{Activity, Payment};
 use tallow_server::api::Search;
 
+use super::period::Period;
 use super::remote::{Node, explain};
 use crate::output::word;
-use crate::period::Period;
 
 #[derive(Args)]
 pub struct Filter {

@@ -173,13 +173,17 @@ pub fn cells(activity: &Activity) -> [String; 11] {
             (delivered, tried) = (payment.delivered.to_string(), payment.order.amount.to_string());
             (payment.sent, payment.order.from)
         }
-        Activity::Received(receipt) => (receipt.delivered, receipt.method),
+        Activity::Received(receipt) => (receipt.delivered - receipt.withheld, receipt.method),
         Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) => (it.amount, it.method),
         // The money is in its receipt's row, so a sum of the amounts counts it once.
         Activity::Invoice(invoice) => {
             (delivered, asset) =
                 (invoice.amount.unwrap_or(invoice.received).to_string(), invoice.address.method.to_string());
             (Total::ZERO, invoice.address.method)
+        }
+        Activity::Review(review) => {
+            (delivered, asset) = (review.amount.to_string(), review.method.to_string());
+            (Total::ZERO, review.method)
         }
         Activity::Payout(payout) => {
             to = payout.to.map_or_else(|| "outside the hub".into(), |to| to.to_string());

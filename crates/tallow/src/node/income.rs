@@ -5,9 +5,9 @@ use tallow_engine::business::{Earnings, Income, IncomeStatement};
 use tallow_money::Name;
 use tallow_server::api::{HubLine, HubStatement};
 
+use super::period::Period;
 use super::remote::Node;
 use crate::output::{or_dash, row, table, timestamp};
-use crate::period::Period;
 
 const HEADER: [&str; 9] = [
     "method",

@@ -28,6 +28,8 @@ pub enum InvoiceAction {
     },
     /// Show whether an invoice has been paid
     Show { id: Id },
+    /// Stop an invoice that has received nothing from being paid
+    Void { id: Id },
 }
 
 #[derive(Args)]
@@ -69,6 +71,11 @@ impl InvoiceAction {
                     NewInvoice { key: key.or_new(), method, amount: sum.total, reference, expires_in_s };
                 node.client.post(&node.account_path("/invoices"), &new).await.map_err(explain)?
             }
+            Self::Void { id } => node
+                .client
+                .post(&node.account_path(&format!("/invoices/{id}/void")), &())
+                .await
+                .map_err(explain)?,
             Self::Show { id } => node.get(&node.account_path(&format!("/invoices/{id}"))).await?,
         };
         node.format.show(&view, |InvoiceView { invoice, url }| {

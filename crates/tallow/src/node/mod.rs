@@ -15,8 +15,10 @@ mod maker;
 mod pay;
 mod payer;
 mod peers;
+mod period;
 mod remote;
 mod retire;
+mod reviews;
 mod routes;
 mod sheet;
 mod staff;
@@ -62,7 +64,7 @@ pub enum NodeCommand {
     /// Show what customers are owed, what backs it, and your equity
     Books(Remote),
     /// Show fees, spread and losses for a period
-    Income(At<crate::period::Period>),
+    Income(At<period::Period>),
     /// List the deposits, withdrawals and transfers of the node's account at a hub
     HubStatement(At<income::AtHub>),
     /// Withdraw or transfer your own capital
@@ -71,6 +73,8 @@ pub enum NodeCommand {
     Accounts(Remote),
     /// Open, freeze or close a customer's account, or replace its token
     Account(Do<accounts::AccountAction>),
+    /// List, release or return what screened accounts have received
+    Review(Do<reviews::ReviewAction>),
     /// Make or revoke an operator's token for one person or program
     Token(Do<staff::TokenAction>),
     /// List who changed what
@@ -151,6 +155,7 @@ impl NodeCommand {
             Self::Refund(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Invoice(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Actions(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Review(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Token(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::RetireHub(At { args, remote }) => remote.run(async |node| args.run(node).await),

@@ -4,9 +4,9 @@ use clap::Args;
 use tallow_server::api::{Statement, TransactionPage};
 use tallow_server::statements::Transaction;
 
+use super::period::Period;
 use super::remote::Node;
 use crate::output::{or_dash, print, row, timestamp, word};
-use crate::period::Period;
 use crate::sum::Currency;
 
 pub const HEADER: [&str; 10] = [

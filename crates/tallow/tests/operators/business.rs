@@ -1,5 +1,7 @@
 //! An operator who serves customers, by the commands of docs/guides/business.md.
 
+mod statements;
+
 use std::fs;
 use std::path::Path;
 

@@ -10,7 +10,6 @@ mod pending;
 mod restoring;
 mod settings;
 mod standbys;
-mod statements;
 mod upgrading;
 mod vitals;
 mod world;

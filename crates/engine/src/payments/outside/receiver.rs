@@ -81,6 +81,7 @@ impl Payments {
             && receipt.delivered + amount <= Total::MAX;
         let is_paid = is_taken && amount > Amount::ZERO;
         let (arrived, amount) = (amount, credit.filter(|_| is_taken).unwrap_or(amount));
+        let is_withheld = host.withholds(&receipt, passage.upstream);
         if is_paid {
             self.check_ceiling(host, &to, amount)?;
             self.afford_receipt(cx, host, &passage, to.method)?;
@@ -90,7 +91,7 @@ impl Payments {
                 if invoice.opened_by.is_some() && invoice.received == Total::ZERO {
                     self.dust.earn_invoice();
                 }
-                invoice.receive(cx, Id { bytes: key }, amount.total());
+                invoice.receive(cx, Id { bytes: key }, amount.total(), is_withheld);
                 receipt.invoice = Some(invoice.id);
             }
         }
@@ -105,7 +106,7 @@ impl Payments {
             envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames });
         let is_news = is_paid || receipt.closed;
         if is_news {
-            host.book_receipt(cx, key, receipt, if is_paid { amount } else { Amount::ZERO });
+            host.book_receipt(cx, (key, receipt), if is_paid { amount } else { Amount::ZERO }, is_withheld);
         }
 
         if is_taken {

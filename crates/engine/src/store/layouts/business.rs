@@ -2,11 +2,14 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::address::Address;
-use crate::business::{Action, FeeSchedule, Id, Invoice, InvoiceState, Opener, Payer, QuoteId, Tariff};
+use crate::business::{
+    Action, FeeSchedule, HubDeposit, Id, Invoice, InvoiceState, Opener, Payer, QuoteId, ReviewState, Tariff,
+};
 
 layout!(
     struct Policy {
         frozen: bool,
+        screened: bool,
         fee: Option<Box<FeeSchedule>>,
     }
 );
@@ -44,6 +47,7 @@ layout!(
         address: Address,
         amount: Option<Total>,
         received: Total,
+        withheld: Total,
         reference: String,
         at: WallTime,
         expires_at: WallTime,
@@ -58,7 +62,7 @@ layout!(
         metadata: String,
     }
 );
-layout!(enum InvoiceState { 0 => Open, 1 => Paid, 2 => Expired, 4 => Closed });
+layout!(enum InvoiceState { 0 => Open, 1 => Paid, 2 => Expired, 3 => Void, 4 => Closed, 5 => Processing });
 layout!(
     struct NamedToken {
         hash: TokenHash,
@@ -98,5 +102,28 @@ layout!(
     struct Periods {
         first: u64,
         current: u64,
+    }
+);
+layout!(
+    struct Review {
+        id: Id,
+        account: Name,
+        method: Method,
+        amount: Total,
+        at: WallTime,
+        state: ReviewState,
+        is_arriving: bool,
+        memo: String,
+        payer: Option<Box<Payer>>,
+        return_address: Option<Box<Address>>,
+        invoice: Option<Id>,
+        deposit: Option<HubDeposit>,
+    }
+);
+layout!(enum ReviewState { 0 => Held, 1 => Released, 2 => Returning, 3 => Returned });
+layout!(
+    struct HubDeposit {
+        line: u64,
+        from: Option<PublicKey>,
     }
 );

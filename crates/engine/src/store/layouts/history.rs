@@ -18,6 +18,7 @@ layout!(enum Activity {
     6 => Invoice(invoice: Box<Invoice>),
     7 => Action(action: Box<Action>),
     8 => Packets(account: Name, method: Method),
+    9 => Review(review: Box<Review>),
 });
 layout!(
     struct HistoryRow<'_> {
@@ -62,6 +63,8 @@ layout!(
         return_address: Option<Box<Address>>,
         #[since(2, None)]
         payer: Option<Box<Payer>>,
+        #[since(2, Total::ZERO)]
+        withheld: Total,
     }
 );
 layout!(

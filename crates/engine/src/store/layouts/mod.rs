@@ -20,7 +20,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{Counters, FundingRecord, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, Transfer};
-use crate::business::{Earnings, NamedToken, Policy};
+use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::BundleId;
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change};
@@ -50,6 +50,7 @@ layout!(enum<'a> Record<'a> {
     19 => Token(name: Name, token: Option<NamedToken>),
     30 => Earned(method: Method, earnings: Earnings),
     31 => Periods(periods: Periods),
+    32 => Review(review: Review),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
 });

@@ -6,6 +6,7 @@ use tallow_money::Total;
 use tallow_wire::WallTime;
 
 use super::*;
+use crate::screening::{open_reviews, release, screen};
 
 const PAYEE: usize = 2;
 
@@ -149,4 +150,22 @@ fn strangers_store_only_so_many_invoices_that_nobody_pays() {
     deliver(&mut rig, &opened(Some(1), 0).0.id.to_string(), 1, 1);
     assert!(keep(&mut rig, 200).is_ok());
     assert!(matches!(keep(&mut rig, 201), Err(Refusal::Busy(_))));
+}
+
+#[test]
+fn what_a_stream_brings_a_screened_account_pays_its_invoice_only_once_all_is_released() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 1));
+    screen(&mut rig, PAYEE);
+    for (key, amount) in [(1, 30), (2, 20)] {
+        assert_eq!(deliver(&mut rig, &name, key, amount).state, PaymentState::Complete);
+    }
+    rig.run(SECOND * 60);
+    let reviews = open_reviews(&mut rig, PAYEE);
+    assert_eq!(Vec::from_iter(reviews.iter().map(|it| it.amount)), [30, 20].map(Total::whole));
+    for (review, so_far) in reviews.iter().zip([0, 30]) {
+        assert_eq!(read(&mut rig, &name).unwrap().state, InvoiceState::Processing);
+        assert_eq!(rig.balance(PAYEE), Rig::FUNDS + Total::whole(so_far));
+        rig.ask(PAYEE, release(review.id)).unwrap();
+    }
+    assert_eq!(read(&mut rig, &name).unwrap().state, InvoiceState::Paid);
 }

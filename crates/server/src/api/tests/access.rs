@@ -4,7 +4,10 @@ use super::*;
 
 const PUBLIC: [&str; 5] = ["/health", "/ready", "/v1/openapi.json", "/pay/{account}", "/.well-known/pay"];
 /// The routes under an account that its own token does not open.
-const OPERATOR_ONLY: [&str; 8] = [
+const OPERATOR_ONLY: [&str; 11] = [
+    "/screening",
+    "/release",
+    "/return",
     "put /v1/accounts/amina",
     "delete /v1/accounts/amina",
     "post /v1/accounts/amina/credits",

@@ -1,0 +1,92 @@
+//! The reviews that are open. What is held is in its account's counters, and in neither its balance nor its statement.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_money::{Method, Name, Total};
+
+use super::{Accounts, Key};
+use crate::business::{Id, Review, ReviewCursor, ReviewState};
+use crate::history::Activity;
+use crate::request::Refusal;
+use crate::snapshot::{OrdMap, snapshot};
+use crate::statement::Booking;
+use crate::store::{Record, entry_key};
+
+/// An account has no more of these places than it leaves free.
+const MAX_OPEN: usize = 65_536;
+
+#[derive(Debug, Default)]
+pub(crate) struct Reviews {
+    open: OrdMap<ReviewCursor, Review>,
+    /// How many are open, and how much of that is held.
+    by_balance: BTreeMap<Key, (usize, Total)>,
+}
+
+impl Reviews {
+    pub fn held(&self, account: Name, method: Method) -> Total {
+        self.by_balance.get(&(account, method)).map_or(Total::ZERO, |(_, held)| *held)
+    }
+
+    pub fn has_room(&self, account: Name, method: Method) -> bool {
+        self.by_balance.get(&(account, method)).map_or(0, |(count, _)| *count) + self.open.len() < MAX_OPEN
+    }
+
+    /// Oldest first.
+    pub fn page(&self, after: Option<ReviewCursor>, limit: usize) -> Vec<Review> {
+        let rest = self.open.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        rest.take(limit).map(|(_, review)| review.clone()).collect()
+    }
+
+    pub fn write(&mut self, cx: &mut Context<'_>, review: &Review) {
+        Record::Review(review.clone()).append(cx, Urgency::Now);
+        Activity::Review(Box::new(review.clone())).archive(cx, key_of(review.account, review.id));
+        self.replay(review.clone());
+    }
+
+    pub fn replay(&mut self, review: Review) {
+        let held = |it: &Review| if it.state == ReviewState::Held { it.amount } else { Total::ZERO };
+        let key = (review.account, review.method);
+        let (count, total) = self.by_balance.entry(key).or_default();
+        if let Some(old) = self.open.remove(&review.cursor()) {
+            (*count, *total) = (*count - 1, *total - held(&old));
+        }
+        if matches!(review.state, ReviewState::Held | ReviewState::Returning) {
+            (*count, *total) = (*count + 1, *total + held(&review));
+            self.open.insert(review.cursor(), review);
+        } else if *count == 0 {
+            self.by_balance.remove(&key);
+        }
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> + use<> {
+        snapshot(&self.open).map(|(_, review)| Record::Review(review))
+    }
+}
+
+impl Accounts {
+    pub fn has_room_for_review(&self, account: Name, method: Method) -> bool {
+        !self.policies.is_screened(account) || self.reviews.has_room(account, method)
+    }
+
+    /// Lets the account have what was held.
+    pub fn release(&mut self, cx: &mut Context<'_>, review: &mut Review) -> Booking {
+        review.state = ReviewState::Released;
+        self.reviews.write(cx, review);
+        self.booking(review.account, review.method, review.amount)
+    }
+}
+
+impl Review {
+    pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
+        match Activity::find(cx, &key_of(account, id)) {
+            Some(Activity::Review(review)) => Ok(*review),
+            _ => Err(Refusal::NotFound(format!("account {account} has no review with the id {id}"))),
+        }
+    }
+}
+
+fn key_of(account: Name, id: Id) -> EntryKey {
+    entry_key("review", account, &id.to_string())
+}

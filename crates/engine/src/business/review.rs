@@ -1,0 +1,76 @@
+//! Money that has come for a screened account, and is kept apart until the operator decides.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::{PublicKey, WallTime};
+use utoipa::ToSchema;
+
+use super::{Id, Payer};
+use crate::address::Address;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Review {
+    /// That of the payment, if it was one.
+    pub id: Id,
+    pub account: Name,
+    pub method: Method,
+    pub amount: Total,
+    pub at: WallTime,
+    pub state: ReviewState,
+    /// More of the payment may come.
+    pub is_arriving: bool,
+    pub memo: String,
+    pub payer: Option<Box<Payer>>,
+    /// Where it goes if it is returned: at first the payer's own word, and then the operator's.
+    pub return_address: Option<Box<Address>>,
+    pub invoice: Option<Id>,
+    /// If it came through the hub, and not as a payment.
+    pub deposit: Option<HubDeposit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReviewState {
+    Held,
+    Released,
+    /// It will never be the account's, and has not yet reached its payer.
+    Returning,
+    Returned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HubDeposit {
+    /// Of the node's statement at the hub.
+    pub line: u64,
+    /// The hub account that sent it.
+    pub from: Option<PublicKey>,
+}
+
+/// A place in the list of open reviews.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReviewCursor(pub(crate) WallTime, pub(crate) [u8; 16]);
+
+impl Review {
+    pub(crate) fn new(id: Id, account: Name, method: Method, amount: Total, at: WallTime) -> Self {
+        let (memo, payer, return_address, invoice, deposit) = Default::default();
+        let (state, is_arriving) = (ReviewState::Held, false);
+        Self {
+            id,
+            account,
+            method,
+            amount,
+            at,
+            state,
+            is_arriving,
+            memo,
+            payer,
+            return_address,
+            invoice,
+            deposit,
+        }
+    }
+
+    pub fn cursor(&self) -> ReviewCursor {
+        ReviewCursor(self.at, self.id.bytes)
+    }
+}

@@ -1,0 +1,105 @@
+//! The operator's decision on what a screened account has received. Each review gets one, and it is final.
+
+use std::time::Duration;
+
+use tallow_journal::Context;
+use tallow_money::{Name, Total};
+
+use super::Node;
+use crate::address::Address;
+use crate::business::{Id, Invoice, Review, ReviewState};
+use crate::funding::key_of_line;
+use crate::history::{Activity, Credit, Receipt, own_account};
+use crate::request::{Refusal, Reply, Ticket};
+
+/// A payment that is still arriving after this long is closed by the decision, so that no payer can put that off.
+const MAX_ARRIVING: Duration = Duration::from_secs(60);
+
+impl Node {
+    pub(super) fn release_review(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        id: Id,
+    ) -> Result<Review, Refusal> {
+        let mut review = Review::find(cx, account, id)?;
+        match review.state {
+            ReviewState::Held => close(cx, &mut review)?,
+            ReviewState::Released => return Ok(review),
+            _ => return Err(Refusal::Invalid("it has been returned, so it cannot be released".into())),
+        }
+        let booking = self.accounts.release(cx, &mut review);
+        let Review { method, amount, at, .. } = review;
+        let activity = match review.deposit {
+            Some(deposit) => Activity::Credit(Credit {
+                account,
+                key: key_of_line(method.hub(), deposit.line),
+                method,
+                amount,
+                at,
+            }),
+            None => Activity::Received(Receipt { withheld: Total::ZERO, ..closed_receipt(cx, id) }),
+        };
+        activity.book(cx, id.bytes, booking);
+        Invoice::end_review(cx, &review);
+        Ok(review)
+    }
+
+    /// `None` if a payment will answer it. The money first moves to the node's own account, so that neither a freeze
+    /// nor a fee touches it, and a payment that fails gives the customer nothing.
+    pub(super) fn return_review(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        (account, id): (Name, Id),
+        to: Option<Address>,
+        wait: Duration,
+    ) -> Result<Option<Reply>, Refusal> {
+        let invalid = |cause: &str| Err(Refusal::Invalid(cause.into()));
+        let mut review = Review::find(cx, account, id)?;
+        let Review { method, amount, state, .. } = review;
+        if state == ReviewState::Released {
+            return invalid("it has been released, so only a refund can send it back");
+        }
+        if let Some(deposit) = review.deposit {
+            if to.is_some() {
+                return invalid("a deposit goes back through the hub to its sender, and takes no address");
+            }
+            if state == ReviewState::Held {
+                self.funding.send_back(cx, method, amount, deposit)?;
+                self.accounts.debit(cx, account, method, amount);
+                review.state = ReviewState::Returned;
+                self.accounts.reviews.write(cx, &review);
+            }
+            return Ok(Some(Reply::Review(review.into())));
+        }
+        let Some(to) = to.or(review.return_address.as_deref().copied()) else {
+            return invalid("the payer gave no return address: say where the money is to go");
+        };
+        if state == ReviewState::Held {
+            close(cx, &mut review)?;
+            Activity::Received(closed_receipt(cx, id)).archive(cx, id.bytes);
+            self.accounts.debit(cx, account, method, amount);
+            self.accounts.credit(cx, own_account(), method, amount);
+            (review.state, review.return_address) = (ReviewState::Returning, Some(to.into()));
+            self.accounts.reviews.write(cx, &review);
+            Invoice::end_review(cx, &review);
+        }
+        self.with_payments(|payments, host| payments.send_back(cx, host, ticket, &review, to, wait))?;
+        Ok(None)
+    }
+}
+
+fn close(cx: &Context<'_>, review: &mut Review) -> Result<(), Refusal> {
+    if std::mem::take(&mut review.is_arriving) && cx.now.wall < review.at + MAX_ARRIVING {
+        return Err(Refusal::Busy("the payment is still arriving: ask again within a minute"));
+    }
+    Ok(())
+}
+
+fn closed_receipt(cx: &mut Context<'_>, id: Id) -> Receipt {
+    let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes) else {
+        unreachable!("a payment's review commits with its receipt");
+    };
+    Receipt { closed: true, ..receipt }
+}

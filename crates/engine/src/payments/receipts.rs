@@ -1,0 +1,54 @@
+//! Writes what a bundle has added to a receipt: to the account's balance, or to a review if the account is screened.
+
+use tallow_ilp::Code;
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Amount, Total};
+
+use super::host::Host;
+use crate::address::Address;
+use crate::business::{Id, Review};
+use crate::frame::Rejection;
+use crate::history::{Activity, Receipt};
+use crate::upstream::Upstream;
+
+impl Host<'_> {
+    /// Whether the next money for this receipt is kept apart. An account's own swaps are not.
+    pub(super) fn withholds(&self, receipt: &Receipt, upstream: Upstream) -> bool {
+        receipt.withheld > Total::ZERO
+            || (self.parts.accounts.policies.is_screened(receipt.account)
+                && !matches!(upstream, Upstream::Payment { account, .. } if account == receipt.account))
+    }
+
+    pub(super) fn check_room_for_review(&self, to: &Address) -> Result<(), Rejection> {
+        let cause = "the account has too many payments that wait for review";
+        let has_room = self.parts.accounts.has_room_for_review(to.account, to.method);
+        if has_room { Ok(()) } else { Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, cause)) }
+    }
+
+    /// The switch is about to add `credit` to the account's counters.
+    pub(super) fn book_receipt(
+        &mut self,
+        cx: &mut Context<'_>,
+        (key, mut receipt): (EntryKey, Receipt),
+        credit: Amount,
+        is_withheld: bool,
+    ) {
+        let Receipt { account, method, .. } = receipt;
+        if !is_withheld {
+            let mut booking = self.parts.accounts.booking(account, method, credit.total());
+            booking.balance += credit.total();
+            Activity::Received(receipt).book(cx, key, booking);
+            return;
+        }
+        receipt.withheld += credit;
+        if receipt.withheld > Total::ZERO {
+            let id = Id { bytes: key };
+            let at = Review::find(cx, account, id).map_or(cx.now.wall, |review| review.at);
+            let Receipt { withheld, closed, memo, payer, return_address, invoice, .. } = receipt.clone();
+            let blank = Review::new(id, account, method, withheld, at);
+            let review = Review { is_arriving: !closed, memo, payer, return_address, invoice, ..blank };
+            self.parts.accounts.reviews.write(cx, &review);
+        }
+        Activity::Received(receipt).archive(cx, key);
+    }
+}

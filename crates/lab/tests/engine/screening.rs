@@ -1,0 +1,143 @@
+//! What arrives for a screened account is its own only once it is released, and goes back at most once.
+
+use tallow_engine::business::{self, Id, InvoiceState, Review, ReviewState};
+use tallow_engine::{Account, Address, Change, Mode, Order, PaymentState, Refusal, Reply, Request};
+use tallow_lab::plan::customer;
+use tallow_lab::sim::Rig;
+use tallow_money::Total;
+
+use crate::selling::{ask, assert_failed, charge, crash, look_up, open_invoice, order_for, refund, till};
+use crate::support::*;
+
+pub fn screen(rig: &mut Rig, node: usize) {
+    ask(rig, node, business::Request::Screen { account: customer(), screened: true }).unwrap();
+}
+
+pub fn open_reviews(rig: &mut Rig, node: usize) -> Vec<Review> {
+    let answer = ask(rig, node, business::Request::Reviews { after: None, limit: 100 });
+    let Ok(Reply::Reviews(reviews)) = answer else { panic!("{answer:?}") };
+    reviews
+}
+
+pub fn release(id: Id) -> Request {
+    business::Request::Release { account: customer(), id }.into()
+}
+
+fn send_back(id: Id, to: Option<Address>) -> Request {
+    business::Request::Return { account: customer(), id, to, wait: SECOND * 60 }.into()
+}
+
+fn refundable(rig: &mut Rig, to: usize, amount: u32) -> Order {
+    Order { refundable: true, mode: Mode::Auto, ..rig.order(to, units(amount)) }
+}
+
+#[test]
+fn what_is_held_is_released_or_returned_once_whoever_crashes() {
+    for victim in 0..2 {
+        let (mut rig, mut released) = (Rig::line(2).start(victim as u64), 0);
+        screen(&mut rig, 1);
+        for moment in 0..30 {
+            // Every third goes in pieces, there and back.
+            let amount = if moment % 3 == 0 { 2_500 } else { 20 };
+            let order = refundable(&mut rig, 1, amount);
+            rig.begin(0, order.clone());
+            crash(&mut rig, victim, moment);
+            let id = pay(&mut rig, 0, order).id.unwrap();
+            let [review] = &open_reviews(&mut rig, 1)[..] else { panic!("at moment {moment}") };
+            assert_eq!((review.id, review.amount, gain(&mut rig, 1)), (id, units(amount).total(), released));
+
+            let [decision, opposite] = if moment % 2 == 0 {
+                [release(id), send_back(id, None)]
+            } else {
+                [send_back(id, None), release(id)]
+            };
+            rig.send(1, decision.clone());
+            crash(&mut rig, victim, moment);
+            for _ in 0..2 {
+                rig.ask(1, decision.clone()).unwrap();
+            }
+            assert!(matches!(rig.ask(1, opposite), Err(Refusal::Invalid(_))));
+            released += if moment % 2 == 0 { i128::from(units(amount).0) } else { 0 };
+            assert_eq!((gain(&mut rig, 0), gain(&mut rig, 1)), (-released, released), "at moment {moment}");
+            assert_eq!(open_reviews(&mut rig, 1), []);
+            rig.run(SECOND * 2);
+        }
+    }
+}
+
+#[test]
+fn the_account_can_neither_spend_nor_refund_what_is_held() {
+    let mut rig = Rig::line(2).start(1);
+    screen(&mut rig, 1);
+    let order = refundable(&mut rig, 1, 20);
+    let id = pay(&mut rig, 0, order).id.unwrap();
+    assert!(matches!(rig.ask(1, refund(id)), Err(Refusal::NotFound(_))));
+    let order = Order { amount: Rig::FUNDS + Total(1), ..rig.order(0, units(1)) };
+    assert!(matches!(rig.ask(1, Request::Pay { order, wait: SECOND }), Err(Refusal::Insufficient { .. })));
+    let others = business::Request::Release { account: till(), id };
+    assert!(matches!(ask(&mut rig, 1, others), Err(Refusal::NotFound(_))));
+
+    // What it pays itself is not held, and the end of screening releases nothing.
+    assert_eq!(rig.pay(1, 1, units(5)).state, PaymentState::Complete);
+    ask(&mut rig, 1, business::Request::Screen { account: customer(), screened: false }).unwrap();
+    assert_eq!((open_reviews(&mut rig, 1).len(), gain(&mut rig, 1)), (1, 0));
+    rig.ask(1, release(id)).unwrap();
+    let ticket = rig.send(1, refund(id));
+    assert_eq!(rig.payment(ticket).delivered, Total::whole(20));
+}
+
+#[test]
+fn a_return_passes_a_freeze_pays_no_fee_and_can_be_sent_elsewhere() {
+    let mut rig = Rig::line(2).start(1);
+    charge(&mut rig, 2);
+    screen(&mut rig, 0);
+    ask(&mut rig, 0, business::Request::Freeze { account: customer(), frozen: true }).unwrap();
+    let id = rig.pay(1, 0, units(20)).id.unwrap();
+    assert!(
+        matches!(rig.ask(0, send_back(id, None)), Err(Refusal::Invalid(it)) if it.contains("no return address"))
+    );
+
+    let ticket = rig.send(0, send_back(id, Some(Address { account: till(), ..Rig::address(1) })));
+    assert_failed(&rig.payment(ticket), "no such account");
+    assert_eq!(open_reviews(&mut rig, 0)[0].state, ReviewState::Returning);
+    rig.ask(0, Request::Change(Change::Account(customer(), None))).unwrap();
+    let ticket = rig.send(0, send_back(id, Some(Rig::address(1))));
+    assert_eq!(rig.payment(ticket).delivered, Total::whole(20));
+    rig.ask(0, Request::Reopen(customer(), Account::new(Rig::method(), "again"))).unwrap();
+    assert_eq!((gain(&mut rig, 0), gain(&mut rig, 1), open_reviews(&mut rig, 0)), (0, 0, Vec::new()));
+}
+
+#[test]
+fn an_invoice_is_paid_when_its_money_is_released_and_open_again_when_that_is_returned() {
+    let mut rig = Rig::line(2).start(1);
+    screen(&mut rig, 1);
+    let invoice = open_invoice(&mut rig, 1, "a", Rig::method(), Total::whole(20));
+    for end in [InvoiceState::Open, InvoiceState::Paid] {
+        let order = order_for(&mut rig, &invoice, 50);
+        let id = pay(&mut rig, 0, order).id.unwrap();
+        assert_eq!(look_up(&mut rig, 1, invoice.id).state, InvoiceState::Processing);
+        let again = order_for(&mut rig, &invoice, 50);
+        assert_failed(&pay(&mut rig, 0, again), "already been paid");
+        rig.ask(1, if end == InvoiceState::Paid { release(id) } else { send_back(id, None) }).unwrap();
+        assert_eq!(look_up(&mut rig, 1, invoice.id).state, end);
+    }
+    assert_eq!(gain(&mut rig, 1), i128::from(units(20).0));
+}
+
+#[test]
+fn a_void_invoice_takes_nothing_and_a_paid_one_cannot_be_voided() {
+    let mut rig = Rig::line(2).start(1);
+    let [void, paid] = ["a", "b"].map(|key| open_invoice(&mut rig, 1, key, Rig::method(), Total::whole(20)));
+    let try_to_void =
+        |rig: &mut Rig, account, id| ask(rig, 1, business::Request::VoidInvoice { account, id });
+    assert!(matches!(try_to_void(&mut rig, till(), void.id), Err(Refusal::NotFound(_))));
+    for moment in 0..2 {
+        try_to_void(&mut rig, customer(), void.id).unwrap();
+        crash(&mut rig, 1, moment);
+    }
+    let order = order_for(&mut rig, &void, 50);
+    assert_failed(&pay(&mut rig, 0, order), "voided");
+    let order = order_for(&mut rig, &paid, 50);
+    pay(&mut rig, 0, order);
+    assert!(matches!(try_to_void(&mut rig, customer(), paid.id), Err(Refusal::Invalid(_))));
+}

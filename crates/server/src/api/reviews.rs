@@ -1,0 +1,145 @@
+//! The routes for screening: the operator's service lists what is held, and releases or returns each.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+use tallow_engine::business::{Id, Request, Review};
+use tallow_engine::{Address, Payment, PaymentState, Reply};
+use tallow_money::Name;
+use tallow_wire::{decode, encode};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::auth::{Operator, Viewer};
+use super::extract::{Json, Path, Query, page_size};
+use super::payments::Wait;
+use super::{ApiError, Routes, Shared, ask};
+
+const MAX_PAGE: usize = 1000;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(screen))
+        .routes(routes!(reviews))
+        .routes(routes!(review))
+        .routes(routes!(release))
+        .routes(routes!(send_back))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Screening {
+    pub screened: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReviewPage {
+    /// Oldest first.
+    pub reviews: Vec<Review>,
+    /// The `after` of the next page, if there may be one.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Return {
+    #[serde(flatten)]
+    pub review: Review,
+    /// The latest try at paying it back. A deposit goes back through the hub, and has none.
+    pub payment: Option<Box<Payment>>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Paging {
+    /// The `next` of the page before.
+    after: Option<String>,
+    /// From 1 to 1,000. Defaults to 100.
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Returning {
+    /// In place of the return address.
+    to: Option<Address>,
+    /// How long to wait for the payment's end. Defaults to 40.
+    wait_s: Option<u32>,
+}
+
+/// Hold what arrives for an account until it is released or returned, or stop doing so
+#[utoipa::path(put, path = "/v1/accounts/{account}/screening", request_body = Screening, responses((status = NO_CONTENT)))]
+async fn screen(
+    _: Operator,
+    State(api): Shared,
+    Path(account): Path<Name>,
+    Json(Screening { screened }): Json<Screening>,
+) -> Result<StatusCode, ApiError> {
+    api.order(Request::Screen { account, screened }.into()).await
+}
+
+/// A page of all accounts' reviews that are held, or whose return has not arrived
+#[utoipa::path(get, path = "/v1/reviews", params(Paging), responses((status = OK, body = ReviewPage)))]
+async fn reviews(
+    _: Operator,
+    State(api): Shared,
+    Query(paging): Query<Paging>,
+) -> Result<Json<ReviewPage>, ApiError> {
+    let read = |text: String| {
+        let cursor = BASE64URL_NOPAD.decode(text.as_bytes()).ok().and_then(|bytes| decode(&bytes).ok());
+        cursor.ok_or_else(|| ApiError::invalid("after is not the next of an earlier page"))
+    };
+    let (after, limit) = (paging.after.map(read).transpose()?, page_size(paging.limit, MAX_PAGE)?);
+    let reviews = ask!(api, Request::Reviews { after, limit }.into() => Reviews);
+    let last = reviews.last().filter(|_| reviews.len() == limit);
+    let next = last.map(|last| BASE64URL_NOPAD.encode(&encode(&last.cursor())));
+    Ok(Json(ReviewPage { reviews, next }))
+}
+
+/// One review
+#[utoipa::path(get, path = "/v1/accounts/{account}/reviews/{id}", responses((status = OK, body = Review)))]
+async fn review(
+    _: Viewer,
+    State(api): Shared,
+    Path((account, id)): Path<(Name, Id)>,
+) -> Result<Json<Review>, ApiError> {
+    Ok(Json(*ask!(api, Request::Review { account, id }.into() => Review)))
+}
+
+/// Let the account have what is held. It happens once, however often it is asked for
+#[utoipa::path(post, path = "/v1/accounts/{account}/reviews/{id}/release", responses((status = OK, body = Review)))]
+async fn release(
+    _: Operator,
+    State(api): Shared,
+    Path((account, id)): Path<(Name, Id)>,
+) -> Result<Json<Review>, ApiError> {
+    Ok(Json(*ask!(api, Request::Release { account, id }.into() => Review)))
+}
+
+/// Send back what is held
+///
+/// It arrives at most once. The same request again gives its state, or tries again if it has fallen short.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/reviews/{id}/return",
+    params(Returning),
+    responses(
+        (status = OK, body = Return, description = "It is `returned`, or else `payment` says why not."),
+        (status = ACCEPTED, body = Return, description = "The payment is durable, and still pending."),
+    ),
+)]
+async fn send_back(
+    _: Operator,
+    State(api): Shared,
+    Path((account, id)): Path<(Name, Id)>,
+    Query(Returning { to, wait_s }): Query<Returning>,
+) -> Result<(StatusCode, Json<Return>), ApiError> {
+    let request = Request::Return { account, id, to, wait: Wait { wait_s }.duration()? };
+    let payment =
+        if let Reply::Payment(payment) = api.ask(request.into()).await? { Some(payment) } else { None };
+    let is_pending = payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);
+    let review = *ask!(api, Request::Review { account, id }.into() => Review);
+    Ok((if is_pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(Return { review, payment })))
+}

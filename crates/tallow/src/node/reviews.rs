@@ -1,0 +1,100 @@
+//! What screened accounts have received, and the operator's decision on each.
+
+use clap::Subcommand;
+use tallow_engine::Address;
+use tallow_engine::business::{Id, Review};
+use tallow_server::api::{Return, ReviewPage};
+
+use super::remote::{Node, explain};
+use super::{pay, payer};
+use crate::exit::Exit;
+use crate::output::{columns, or_dash, printable, row, spinner, timestamp, word};
+
+#[derive(Subcommand)]
+pub enum ReviewAction {
+    /// List what is held for any account, and returns that have not arrived, oldest first
+    List,
+    /// Show one, with its payer
+    Show { id: Id },
+    /// Let the account have it
+    Release { id: Id },
+    /// Send it back. If that fails, run it again
+    Return {
+        id: Id,
+        /// In place of the payer's return address
+        #[arg(long, value_name = "ADDRESS")]
+        to: Option<Address>,
+    },
+}
+
+impl ReviewAction {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let path = |id, rest: &str| node.account_path(&format!("/reviews/{id}{rest}"));
+        let review: Review = match self {
+            Self::List => return list(node).await,
+            Self::Show { id } => node.get(&path(id, "")).await?,
+            Self::Release { id } => node.client.post(&path(id, "/release"), &()).await.map_err(explain)?,
+            Self::Return { id, to } => {
+                let query = to.map(|to| format!("?to={to}")).unwrap_or_default();
+                return send_back(node, &path(id, &format!("/return{query}"))).await;
+            }
+        };
+        node.format.show(&review, describe)
+    }
+}
+
+async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
+    let waiting = spinner("Returning");
+    let answer: Return = node.client.post(path, &()).await.map_err(explain)?;
+    drop(waiting);
+    node.format.show(&answer, |answer| describe(&answer.review))?;
+    match answer.payment.and_then(|payment| Some((pay::exit_for(payment.state)?, payment.failure))) {
+        None => Ok(()),
+        Some((Exit::Unknown, _)) => Err(Exit::Unknown.because("it is still on its way: run this again")),
+        Some((exit, failure)) => {
+            let cause = printable(&failure.map(|it| it.message).unwrap_or_default());
+            Err(exit.because(format!("{cause}: run this again, with --to if it must go elsewhere")))
+        }
+    }
+}
+
+async fn list(node: &Node) -> anyhow::Result<()> {
+    let mut listing =
+        node.format.listing(["time", "id", "account", "state", "amount", "method", "payer", "memo"]);
+    let mut after = Some(String::new());
+    while let Some(cursor) = after.filter(|_| listing.has_reader()) {
+        let ReviewPage { reviews, next } = node.get(&format!("/v1/reviews?limit=1000{cursor}")).await?;
+        for it in &reviews {
+            let cells = row![
+                timestamp(it.at),
+                it.id,
+                it.account,
+                word(it.state),
+                it.amount,
+                it.method,
+                sender(it),
+                it.memo
+            ];
+            listing.add(it, || [cells])?;
+        }
+        after = next.map(|next| format!("&after={next}"));
+    }
+    listing.finish([])
+}
+
+fn describe(review: &Review) -> String {
+    columns([
+        row!["Review", review.id],
+        row!["State", word(review.state)],
+        row!["Time", timestamp(review.at)],
+        row!["Amount", format!("{} {}", review.amount, review.method)],
+        row!["Payer", sender(review)],
+        row!["Return address", or_dash(review.return_address.as_ref())],
+        row!["Memo", review.memo],
+    ])
+}
+
+fn sender(review: &Review) -> String {
+    let at_hub = review.deposit.and_then(|deposit| deposit.from).map(|key| format!("hub account {key}"));
+    or_dash(at_hub.or_else(|| review.payer.as_deref().map(payer::describe)))
+}
