@@ -1,27 +1,24 @@
 //! Maps that may hold an entry for each account. A copy of one is free, and stays as it was while the map changes.
 
-use std::ops::Bound;
-
 pub(crate) use imbl::OrdMap;
 
-const ENTRIES_AT_ONCE: usize = 64;
-
 /// The entries as they are now, to be read at leisure. The map's own `into_iter` visits every leaf before it begins.
+///
+/// It lets go of each as it passes. Whatever the map has changed meanwhile would otherwise be freed in one long step.
 pub(crate) fn snapshot<K: Ord + Clone, V: Clone>(
     map: &OrdMap<K, V>,
 ) -> impl Iterator<Item = (K, V)> + use<K, V> {
-    let (map, mut after) = (map.clone(), Bound::Unbounded);
-    let next = move || {
-        let rest = map.range((after.clone(), Bound::Unbounded)).take(ENTRIES_AT_ONCE);
-        let entries: Vec<_> = rest.map(|(key, value)| (key.clone(), value.clone())).collect();
-        after = Bound::Excluded(entries.last()?.0.clone());
-        Some(entries)
-    };
-    std::iter::from_fn(next).flatten()
+    let mut rest = map.clone();
+    std::iter::from_fn(move || {
+        let first = rest.get_min()?.0.clone();
+        rest.remove_with_key(&first)
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
 
     #[test]
@@ -35,5 +32,14 @@ mod tests {
             map.remove(&(key + 400));
         }
         assert_eq!(seen, (0..1000).map(|key| (key * 2, 0)).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_snapshot_frees_what_it_has_passed() {
+        let value = Arc::new(());
+        let mut reading =
+            snapshot(&(0..1000u32).map(|key| (key, value.clone())).collect::<OrdMap<u32, Arc<()>>>());
+        reading.nth(899);
+        assert_eq!(Arc::strong_count(&value), 1 + 100);
     }
 }

@@ -76,22 +76,6 @@ impl Log {
         Tail { batches: rest[..count].into(), ..tail }
     }
 
-    /// Each batch's part of the archive, which follows its records.
-    pub fn groups(&self) -> impl Iterator<Item = &[u8]> {
-        self.batches.iter().filter_map(|batch| batch.get(sealed_length(batch)?.try_into().ok()?..))
-    }
-
-    /// Up to `length` bytes of the groups, end to end, after the first `skip`.
-    pub fn read_groups(&self, mut skip: usize, length: usize) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for group in self.groups() {
-            let rest = group.get(skip..).unwrap_or_default();
-            skip = skip.saturating_sub(group.len());
-            bytes.extend_from_slice(&rest[..rest.len().min(length - bytes.len())]);
-        }
-        bytes
-    }
-
     /// Whether a copy at `mark` holds nothing that this log has replaced, and enough to go on from.
     fn follows(&self, mark: Mark) -> bool {
         let is_start_of = |log: Mark| mark.epoch == log.epoch && (self.base..=log.tip).contains(&mark.tip);
@@ -122,4 +106,9 @@ impl Tail<'_> {
 
 pub fn total_bytes(batches: &[Bytes]) -> usize {
     batches.iter().map(|batch| batch.len()).sum()
+}
+
+/// A batch's part of the archive, which follows its records.
+pub fn group_of(batch: &[u8]) -> &[u8] {
+    sealed_length(batch).and_then(|length| batch.get(length.try_into().ok()?..)).unwrap_or_default()
 }

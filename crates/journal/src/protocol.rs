@@ -70,7 +70,7 @@ pub enum Request<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Source {
     Bytes(ByteBuf),
-    /// Bytes that the mirror has already: see [`Log::read_groups`](crate::log::Log::read_groups).
+    /// Bytes that the mirror has already: see [`Replica::read_groups`](crate::store::Replica::read_groups).
     Groups {
         skip: usize,
         length: usize,

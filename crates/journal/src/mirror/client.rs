@@ -283,10 +283,10 @@ impl Client {
         if offset > end {
             return malformed("a gap in the archive");
         }
-        let bytes = match (source, store.replica(self.key).and_then(Replica::log)) {
+        let bytes = match (source, store.replica(self.key).filter(|replica| replica.log().is_some())) {
             (Source::Bytes(bytes), _) => Some(bytes.into_vec()),
-            (Source::Groups { skip, length }, log) => {
-                log.map(|log| log.read_groups(skip, length)).filter(|bytes| bytes.len() == length)
+            (Source::Groups { skip, length }, replica) => {
+                replica.map(|it| it.read_groups(skip, length)).filter(|bytes| bytes.len() == length)
             }
         };
         let Some(bytes) = bytes else { return malformed("groups that are not in the log") };

@@ -146,7 +146,7 @@ impl Running {
         is_due
     }
 
-    /// Between checkpoints the archive moves on too, so that little is left to settle for the next.
+    /// The archive moves on between checkpoints and during them, so that no large write to it holds commits up.
     fn plan_checkpoint(&mut self, now: Time, copies: &Copies, writer: &Writer, machine: &impl Machine) {
         let gathered = (self.archive.committed - self.archive.wanted) as usize;
         if matches!(self.checkpointing, Checkpointing::Idle) && self.wants_checkpoint(now, copies) {
@@ -157,7 +157,7 @@ impl Running {
             Checkpointing::Settling if writer.is_all_sealed() => {
                 self.checkpointing = Checkpointing::Writing(Draft::new(tip(copies), &self.archive, machine));
             }
-            Checkpointing::Idle if gathered >= self.sizes.log_bytes => {
+            Checkpointing::Idle | Checkpointing::Writing(_) if gathered >= self.sizes.log_bytes => {
                 self.archive.wanted = self.archive.committed
             }
             _ => {}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Sizes;
-use crate::log::{Epoch, Log, Mark, Tail, total_bytes};
+use crate::log::{Epoch, Log, Mark, Tail, group_of, total_bytes};
 
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct Replica {
     pub durable: Summary,
     log: Option<Log>,
     log_bytes: usize,
+    /// Of those, the archive's.
+    group_bytes: usize,
     /// The last turn of the ring in which it was written, and the batch after which that turn has them all.
     written: Option<(u64, u64)>,
 }
@@ -52,7 +54,39 @@ impl Replica {
         self.log_bytes
     }
 
+    pub fn group_bytes(&self) -> usize {
+        self.group_bytes
+    }
+
+    /// The log's groups from the one that holds their byte number `skip`, and where that one begins.
+    ///
+    /// It searches from the end, which is what is asked for. A large node's log has hundreds of thousands of batches.
+    pub fn groups_from(&self, skip: usize) -> (usize, impl Iterator<Item = &[u8]>) {
+        let batches = self.log.as_ref().map_or(&[][..], |log| &log.batches);
+        let (mut first, mut start) = (batches.len(), self.group_bytes);
+        while start > skip {
+            first -= 1;
+            start -= group_of(&batches[first]).len();
+        }
+        (start, batches[first..].iter().map(|batch| group_of(batch)))
+    }
+
+    /// Up to `length` bytes of the groups, end to end, after the first `skip`.
+    pub fn read_groups(&self, skip: usize, length: usize) -> Vec<u8> {
+        let (start, groups) = self.groups_from(skip);
+        let (mut skip, mut bytes) = (skip - start, Vec::with_capacity(length.min(self.group_bytes - start)));
+        for group in groups {
+            let rest = group.get(std::mem::take(&mut skip)..).unwrap_or_default();
+            bytes.extend_from_slice(&rest[..rest.len().min(length - bytes.len())]);
+            if bytes.len() == length {
+                break;
+            }
+        }
+        bytes
+    }
+
     pub fn install(&mut self, log: Log) {
+        self.group_bytes = group_bytes(&log.batches);
         self.log_bytes = total_bytes(&log.batches);
         self.log = Some(log);
     }
@@ -60,6 +94,7 @@ impl Replica {
     pub fn append(&mut self, batch: Bytes) {
         if let Some(log) = &mut self.log {
             self.log_bytes += batch.len();
+            self.group_bytes += group_of(&batch).len();
             log.batches.push(batch);
         }
     }
@@ -70,6 +105,9 @@ impl Replica {
             let count = base.min(log.mark().tip).saturating_sub(log.base);
             self.log_bytes -= log.batches.drain(..count as usize).map(|batch| batch.len()).sum::<usize>();
             log.base += count;
+            if count > 0 {
+                self.group_bytes = group_bytes(&log.batches);
+            }
         }
     }
 
@@ -116,6 +154,10 @@ impl Replica {
         self.written = written_after(self.written, turn, update.tail.as_ref());
         update.tail.into_iter().for_each(|tail| self.extend(tail));
     }
+}
+
+fn group_bytes(batches: &[Bytes]) -> usize {
+    batches.iter().map(|batch| group_of(batch).len()).sum()
 }
 
 fn written_after(before: Option<(u64, u64)>, turn: u64, tail: Option<&Tail<'_>>) -> Option<(u64, u64)> {

@@ -34,8 +34,10 @@ impl Site {
     pub async fn open(tallow: PathBuf, dir: PathBuf, port: u16) -> anyhow::Result<Self> {
         let run = |operator: &str, line: &str| {
             fs::create_dir_all(dir.join(operator))?;
-            let output =
-                Command::new(&tallow).args(line.split(' ')).current_dir(dir.join(operator)).output()?;
+            let mut command = Command::new(&tallow);
+            // Or the mirrors' copies would stay behind in the user's home.
+            command.env("XDG_STATE_HOME", std::path::absolute(dir.join("state"))?);
+            let output = command.args(line.split(' ')).current_dir(dir.join(operator)).output()?;
             ensure!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
             Ok(String::from_utf8(output.stdout)?.trim().to_owned())
         };

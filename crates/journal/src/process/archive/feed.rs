@@ -134,12 +134,14 @@ impl Feed {
         archive: &Archive,
         sealer: &Sealer,
     ) -> Result<bool, Failure> {
-        let Some(log) = copies.own().log() else { return Ok(false) };
-        let in_log = || log.groups().map(|group| group.len() as u64);
-        let (offset, in_log_from) = (self.window.sent, archive.end() - in_log().sum::<u64>());
+        let Some(own) = Some(copies.own()).filter(|own| own.log().is_some()) else { return Ok(false) };
+        let (offset, in_log_from) = (self.window.sent, archive.end() - own.group_bytes() as u64);
         let (length, source) = if offset >= in_log_from {
-            let length = piece_length(in_log_from, in_log(), offset..archive.wanted, COPIED_PIECE_BYTES);
-            (length, Source::Groups { skip: (offset - in_log_from) as usize, length })
+            let skip = (offset - in_log_from) as usize;
+            let (start, groups) = own.groups_from(skip);
+            let (first, lengths) = (in_log_from + start as u64, groups.map(|group| group.len() as u64));
+            let length = piece_length(first, lengths, offset..archive.wanted, COPIED_PIECE_BYTES);
+            (length, Source::Groups { skip, length })
         } else if offset >= archive.settled {
             let bytes = archive.tail_piece(offset..archive.wanted.min(in_log_from), PIECE_BYTES);
             (bytes.len(), Source::Bytes(bytes.into()))
