@@ -12,7 +12,7 @@ from pathlib import Path
 from doctor import catches_doctored_records
 from evidence import Evidence
 from machine import Machine
-from plan import PLAIN, STANDBYS, TRIALS, UPGRADE, Plan
+from plan import DOOMED, PLAIN, STANDBYS, TRIALS, UPGRADE, Plan
 from programs import Programs
 from record import Record, read_events
 from run import Load, Run
@@ -20,7 +20,7 @@ from trials import TRIAL_NODES, Trials
 from verdict import judge
 
 FIRST_PORT = 9000
-PORTS_PER_NODE = 50
+PORTS_PER_NODE = 60
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -31,6 +31,7 @@ def _parser() -> argparse.ArgumentParser:
     forms = run.add_mutually_exclusive_group()
     forms.add_argument("--upgrade-from", type=Path, help="an older program to begin with")
     forms.add_argument("--standbys", action="store_true", help="give every hub and honest node a standby")
+    forms.add_argument("--doomed", action="store_true", help="the same, and lose the last of --hosts for good")
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--nodes", type=int, default=8, help="honest nodes, 6 or more")
     run.add_argument("--seconds", type=float, default=60, help="of traffic and faults")
@@ -72,7 +73,7 @@ def _hosts(options: argparse.Namespace) -> list[str]:
 
 def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     record = Record(path)
-    form = UPGRADE if options.upgrade_from else STANDBYS if options.standbys else PLAIN
+    form = UPGRADE if options.upgrade_from else STANDBYS if options.standbys else DOOMED if options.doomed else PLAIN
     network = {"seed": options.seed, "nodes": options.nodes, "hosts": _hosts(options), "form": form}
     if any(not network.items() <= start.items() for start in record.earlier_of("start")):
         sys.exit(f"{path} is the record of another run")
@@ -101,6 +102,8 @@ def main() -> bool:
         return _check(options.records, options.doctor)
     if options.hosts and not options.dir:
         sys.exit("--hosts needs --dir")
+    if options.doomed and "," not in (options.hosts or ""):
+        sys.exit("--doomed needs two or more --hosts")
     root = (options.dir or Path(tempfile.mkdtemp(prefix="tallow-checker-"))).resolve()
     root.mkdir(parents=True, exist_ok=True)
     path = options.record or root / "record"

@@ -2,58 +2,34 @@
 
 import asyncio
 import contextlib
-import re
 import time
-from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 
+from ilp import Prepare, outcome, reject
 from machine import Machine
 from plan import ACCOUNT, LARGEST_PACKET, SINK, Node, worth
-from web import CUSTOMER, call
+from web import CUSTOMER, call, read_request, respond
 
-PREPARE, REJECT = 12, 14
 HELD_S = 3
-EXPIRY = timedelta(seconds=12)
+EXPIRY_S = 12
 # The sink's own refusal, which shows that a packet got all the way there.
 SINK_CODE = "F99"
 
 
-def _octets(content: bytes) -> bytes:
-    """A variable-length field of under 256 bytes, in the Octet Encoding Rules."""
-    return (b"\x81" if len(content) > 127 else b"") + bytes([len(content)]) + content
-
-
-def _prepare(amount: int, to: str) -> bytes:
-    expiry = (datetime.now(UTC) + EXPIRY).strftime("%Y%m%d%H%M%S000").encode()
-    fields = amount.to_bytes(8) + expiry + bytes(32) + _octets(to.encode()) + _octets(b"")
-    return bytes([PREPARE]) + _octets(fields)
-
-
-def _reject_code(packet: bytes) -> str:
-    if packet[:1] != bytes([REJECT]):
-        return "not a Reject"
-    start = 2 + (packet[1] & 0x7F if packet[1] > 127 else 0)
-    return packet[start : start + 3].decode()
-
-
 async def serve_sink(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     """Holds a packet and then rejects it, so no money moves."""
-    reject = bytes([REJECT]) + _octets(SINK_CODE.encode() + _octets(b"") * 3)
     with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
-        head = await reader.readuntil(b"\r\n\r\n")
-        if length := re.search(rb"(?i)content-length: *(\d+)", head):
-            await reader.readexactly(int(length[1]))
+        await read_request(reader)
         await asyncio.sleep(HELD_S)
-        lines = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(reject)}"
-        writer.write(lines.encode() + b"\r\n\r\n" + reject)
-        await writer.drain()
+        await respond(writer, 200, reject(SINK_CODE))
 
 
 async def send_packet(node: Node, receiver: Node, amount: Decimal) -> tuple[str, float]:
     """Sends one packet to the sink of `receiver`. Gives its Reject's code and the seconds it took."""
-    packet, asked = _prepare(int(amount * 10**9), receiver.address(SINK)), time.time()
-    reply = await call(node, f"POST {CUSTOMER}/ilp", packet, ACCOUNT, EXPIRY.total_seconds())
-    return _reject_code(reply.content), time.time() - asked
+    asked = time.time()
+    prepare = Prepare(amount, asked + EXPIRY_S, bytes(32), receiver.address(SINK))
+    reply = await call(node, f"POST {CUSTOMER}/ilp", prepare.encode(), ACCOUNT, EXPIRY_S)
+    return outcome(reply.content, prepare), time.time() - asked
 
 
 async def overfill(machine: Machine, node: Node) -> None:

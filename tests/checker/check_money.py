@@ -9,6 +9,7 @@ from plan import (
     ACCOUNTS,
     BILLER,
     CENT,
+    CLIENTS,
     LOSS_BUDGET,
     METHODS,
     POSITION_LIMIT,
@@ -21,13 +22,13 @@ from plan import (
 from record import Event
 
 
-def _total(rows: Iterable[Event], field: str = "amount") -> Decimal:
+def total(rows: Iterable[Event], field: str = "amount") -> Decimal:
     return sum((Decimal(row[field]) for row in rows), ZERO)
 
 
 def _balance(evidence: Evidence, node: Node, method: str, account: str) -> Decimal:
     rows = [r for r in evidence.account(node.name, account)["balances"] if r["method"] == method]
-    return _total(rows, "balance") - _total(rows, "overdrawn")
+    return total(rows, "balance") - total(rows, "overdrawn")
 
 
 def _methods(evidence: Evidence) -> Iterator[tuple[Node, str]]:
@@ -65,6 +66,12 @@ def _paid_out(evidence: Evidence, node: Node, method: str) -> list[Case]:
     return [case for case in _orders(evidence, "payout", node, method) if case.last_state == "paid"]
 
 
+def moved_by_packets(evidence: Evidence, node: Node, account: str) -> Decimal:
+    """What a client's own ILP packets have added to its account. They have no entries in its history."""
+    paid_out = total(case.body for case in _paid_out(evidence, node, node.home) if case.order["account"] == account)
+    return _balance(evidence, node, node.home, account) + paid_out - total(_credits(evidence, node, node.home, account))
+
+
 def a_deposit_is_credited_once(evidence: Evidence) -> Iterator[str]:
     """Each credit is one line of the hub's statement, and goes to the account that the line names."""
     for node, method in _methods(evidence):
@@ -100,8 +107,8 @@ def what_is_not_credited_goes_back_once(evidence: Evidence) -> Iterator[str]:
         for sender in senders:
             owed = [line for line in due if line["from"] == sender.public]
             refunds = [line for line in out if line["to"] == sender.public]
-            if _total(refunds) != _total(owed) or len(refunds) > len(owed):
-                yield f"{node.name} owed '{sender.label}' {_total(owed)} {method}, and sent back {_total(refunds)}"
+            if total(refunds) != total(owed) or len(refunds) > len(owed):
+                yield f"{node.name} owed '{sender.label}' {total(owed)} {method}, and sent back {total(refunds)}"
 
 
 def a_payout_is_paid_once(evidence: Evidence) -> Iterator[str]:
@@ -129,20 +136,20 @@ def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
     """Each account's credits, fees and receipts, less what it was told it had sent, are paid out or in its balance."""
     for node, method in _methods(evidence):
         payments = [(case, result) for case, result in evidence.payments() if (case.node, node.home) == (node, method)]
-        for account in ACCOUNTS:
+        for account in (account for account in ACCOUNTS if account not in CLIENTS):
             sent = [result for case, result in payments if case.order["account"] == account]
             if (account, method) == (BILLER, node.home):
                 sent = evidence.history(node.name, "sent", BILLER)
             fees = [fee for fee in evidence.history(node.name, "fee", account) if fee["method"] == method]
             received = [r for r in evidence.history(node.name, "received", account) if r["method"] == method]
-            due = _total(_credits(evidence, node, method, account)) + _total(fees)
-            due += _total(received, "delivered") - _total(sent, "sent")
-            has = _total(case.body for case in _paid_out(evidence, node, method) if case.order["account"] == account)
+            due = total(_credits(evidence, node, method, account)) + total(fees)
+            due += total(received, "delivered") - total(sent, "sent")
+            has = total(case.body for case in _paid_out(evidence, node, method) if case.order["account"] == account)
             if (has := has + _balance(evidence, node, method, account)) != due:
                 yield f"{account} at {node.name} has {has} {method}, and is due {due}"
     for name, account in evidence.accounts():
         balances = evidence.account(name, account)["balances"]
-        if _total(balances, "reserved") or _total(balances, "overdrawn"):
+        if total(balances, "reserved") or total(balances, "overdrawn"):
             yield f"{account} at {name} ends with {balances}"
 
 
@@ -153,8 +160,8 @@ def hubs_conserve_money(evidence: Evidence) -> Iterator[str]:
         holds = [(n, decimals(c)) for n, c in ledger["holds"] if n["asset"] == asset_of(method)]
         for owner in ledger["statements"]:
             lines = evidence.postings(owner, method)
-            due = _total(line for line in lines if line["to"] == owner)
-            due -= _total(line for line in lines if line["from"] == owner)
+            due = total(line for line in lines if line["to"] == owner)
+            due -= total(line for line in lines if line["from"] == owner)
             due += sum(c["captured"] for n, c in holds if n["payee"] == owner)
             due -= sum(c["funded"] - c["released"] for n, c in holds if n["payer"] == owner)
             if (has := evidence.available(owner, method)) != due:
@@ -168,10 +175,10 @@ def hubs_conserve_money(evidence: Evidence) -> Iterator[str]:
 def _margin(evidence: Evidence, node: Node, method: str) -> Decimal:
     """What a node has gained, were each of its lanes settled for exactly what it counted."""
     lanes = [lane for lane in evidence.books[node.name]["lanes"] if lane["method"] == method]
-    customers = _total(case.body for case in _paid_out(evidence, node, method))
+    customers = total(case.body for case in _paid_out(evidence, node, method))
     for account in ACCOUNTS:
-        customers += _balance(evidence, node, method, account) - _total(_credits(evidence, node, method, account))
-    return _total(lanes, "earned") - _total(lanes, "owed") - customers
+        customers += _balance(evidence, node, method, account) - total(_credits(evidence, node, method, account))
+    return total(lanes, "earned") - total(lanes, "owed") - customers
 
 
 def nodes_lose_only_on_their_lanes(evidence: Evidence) -> Iterator[str]:

@@ -7,7 +7,7 @@ from check_lanes import CLOCK_SLACK_S
 from customers import SHUT, error_code, is_final, is_unknown, state_of, stated
 from evidence import Case, Evidence
 from orders import BILLIONTH, NO_ACCOUNT, order_id
-from plan import BILLER, LEAVER, hub_of
+from plan import BILLER, LEAVER, STORE, WALLET, hub_of
 from record import Event
 from web import NO_ANSWER
 
@@ -97,9 +97,13 @@ def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
 def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
     for case, result in evidence.payments():
         amount, sent = Decimal(case.body["amount"]), Decimal(result["sent"])
-        exact = "deliver" in case.body
+        exact = (
+            result["delivered"] == case.body["deliver"]
+            if "deliver" in case.body
+            else case.order.get("pays_what_is_due")
+        )
         sound = {
-            "complete": sent <= amount and result["delivered"] == case.body["deliver"] if exact else sent == amount,
+            "complete": sent <= amount if exact else sent == amount and "deliver" not in case.body,
             "partial": 0 < sent < amount and "mode" in case.body,
             "failed": sent == 0 == Decimal(result["delivered"]),
         }
@@ -123,7 +127,7 @@ def the_minimum_holds(evidence: Evidence) -> Iterator[str]:
 
 def the_receiver_has_what_the_sender_was_told(evidence: Evidence) -> Iterator[str]:
     for case in evidence.cases_of("payment"):
-        if evidence.nodes[case.order["receiver"]].hostile:
+        if evidence.nodes[case.order["receiver"]].hostile or case.order["payee"] in (STORE, WALLET):
             continue
         result = case.result or {"state": "refused", "delivered": 0}
         told = Decimal(result["delivered"])
@@ -152,14 +156,6 @@ def the_network_recovers(evidence: Evidence) -> Iterator[str]:
             yield f"after the faults, {case.label} got {case.answers[-1:]}"
     for event in evidence.of("stuck"):
         yield event["what"]
-
-
-def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
-    if not evidence.of("takeover"):
-        yield "no instance was lost"
-    for event in evidence.of("takeover"):
-        if not event["served"]:
-            yield f"nothing served for {event['seconds']:.0f} s without {event['lost']}"
 
 
 def _gave_up_early(evidence: Evidence, code: str) -> Iterator[tuple[Case, str]]:

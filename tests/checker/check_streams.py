@@ -11,6 +11,8 @@ from streams import ending
 
 # So many ids are in order by chance once in 10^18 runs.
 ENOUGH_IDS = 20
+# A record that nothing waits for is committed within a second.
+SETTLED_S = 2
 
 
 def _replays(evidence: Evidence) -> dict[str, list[Event]]:
@@ -48,3 +50,27 @@ def event_ids_are_distinct_and_in_no_order(evidence: Evidence) -> Iterator[str]:
             yield f"two events of {name} have one id"
         if len(ids) >= ENOUGH_IDS and ids == sorted(ids, key=lambda text: (len(text), text)):
             yield f"the ids of {name} count up, which shows how much business it does"
+
+
+def a_webhook_gets_every_event(evidence: Evidence) -> Iterator[str]:
+    """At least once, signed, and just as the stream has it."""
+    for name, events in _replays(evidence).items():
+        requests = [request for request in evidence.of("webhook") if request["node"] == name]
+        if not all(request["signed"] for request in requests):
+            yield f"a request from {name} had a wrong signature"
+        got = {(event["id"], event["digest"], event["account"]) for request in requests for event in request["events"]}
+        due = {(event["id"], event["digest"], ACCOUNT) for event in events}
+        # A replay ends with the last order, and later receipts may follow it.
+        known = {event["id"] for event in events}
+        if wrong := (due - got) | {event for event in got - due if event[0] in known or event[2] != ACCOUNT}:
+            yield f"the webhook and the stream of {name} differ on {len(wrong)} events, such as {min(wrong)}"
+
+
+def a_webhook_goes_on_after_a_takeover(evidence: Evidence) -> Iterator[str]:
+    """It may repeat its last events, but never those that it had delivered well before the first fault."""
+    began = min(event["t"] for event in evidence.of("traffic"))
+    requests = evidence.of("webhook")
+    settled = {(r["node"], event["id"]) for r in requests if r["t"] < began - SETTLED_S for event in r["events"]}
+    for request in requests:
+        if request["t"] > began and any((request["node"], event["id"]) in settled for event in request["events"]):
+            yield f"the webhook of {request['node']} began again at {request['t']}"

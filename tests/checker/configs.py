@@ -4,6 +4,7 @@ import hashlib
 
 from keys import base32
 from plan import (
+    ACCOUNT,
     ACCOUNTS,
     CAPPED,
     CEILING_STEP,
@@ -12,7 +13,10 @@ from plan import (
     METHODS,
     POSITION_LIMIT,
     PRICE_LIFE_MS,
+    SHOP,
     SINK,
+    STORE,
+    TRIALS,
     Node,
     Plan,
     Process,
@@ -25,14 +29,15 @@ from plan import (
 def config_text(plan: Plan, process: Process) -> str:
     lines = ['key_file = "key"', 'data = "data"']
     lines.append(f'listen = "{process.host}:{process.port}"')
-    if process.role == "mirror":
-        clients = sorted({p.key.public for p in plan.processes if process in p.mirrors})
-        return "\n".join([*lines, f"clients = {clients}", ""])
-    mirrors = [_endpoint(plan, process, mirror) for mirror in process.mirrors]
-    lines = ["[process]", *lines]
-    lines.append(f"mirrors = [{', '.join('{' + ', '.join(m) + '}' for m in mirrors)}]")
+    if process.command == "mirror":
+        return "\n".join([*lines, *_mirror(plan, process), ""])
+    lines = ["[process]", *lines, f"mirrors = [{_tables(plan, process, process.mirrors)}]"]
+    if process.spares:
+        lines.append(f"spares = [{_tables(plan, process, process.spares)}]")
+    if process.gateway:
+        lines.append(f"gateway = {_tables(plan, process, [process.gateway])}")
     if process.pair:
-        lines.append(f"instance = {process.pair.index(process) + 1}")
+        lines.append(f"instance = {process.instance}")
         addresses = ",".join(f"{instance.host}:{instance.port}" for instance in process.pair)
         lines.append(f'public_address = "{addresses}"')
     if isinstance(process, Node):
@@ -43,17 +48,35 @@ def config_text(plan: Plan, process: Process) -> str:
     return "\n".join([*lines, ""])
 
 
+def _mirror(plan: Plan, mirror: Process) -> list[str]:
+    clients = sorted({p.key.public for p in plan.processes if mirror in p.mirrors + p.spares})
+    lines = [f"clients = {clients}"]
+    if mirror.partners:
+        users = sorted({p.key.public for p in plan.processes if p.gateway is mirror})
+        lines += [f"gateway_for = {users}", f"partners = [{_tables(plan, mirror, mirror.partners)}]"]
+    return lines
+
+
+def _tables(plan: Plan, dialler: Process, targets: list[Process]) -> str:
+    return ", ".join("{" + ", ".join(_endpoint(plan, dialler, target)) + "}" for target in targets)
+
+
 def _endpoint(plan: Plan, dialler: Process, target: Process) -> list[str]:
     addresses = ",".join(f"127.0.0.1:{plan.proxy_ports[dialler, instance]}" for instance in target.instances)
     return [f'key = "{target.key.public}"', f'address = "{addresses}"']
 
 
 def _node(plan: Plan, node: Node) -> list[str]:
-    lines = ["[api]", f'listen = "127.0.0.1:{node.api_port}"']
+    lines = ["[api]", f'listen = "{node.host}:{node.api_port}"', "private_pointers = true"]
     lines.append(f'admin_token = "{node.token("admin")}"')
     lines.append(f'read_token = "{node.token("reader")}"')
     if node.pair:
-        lines.append(f"other_urls = {[f'http://127.0.0.1:{port}' for port in node.api_ports if port != node.api_port]}")
+        lines.append(f"other_urls = {[f'http://{host}:{port}' for host, port in node.apis_other_than(node.api)]}")
+    # Its clients are on the machine of the first of the pair.
+    home = node.instances[0]
+    if not node.hostile and plan.form != TRIALS:
+        lines += ["[webhooks.checker]", f'url = "http://{home.host}:{plan.webhook_ports[home.machine]}/{home.name}"']
+        lines += [f'secret = "{node.token("webhook")}"', f'account = "{ACCOUNT}"']
     for hub in dict.fromkeys(map(hub_of, node.methods)):
         lines += [f"[node.hubs.{hub}]", *_endpoint(plan, node, plan.hubs[hub])]
     for peer in dict.fromkeys(peer for peer, _ in node.lanes):
@@ -72,8 +95,10 @@ def _node(plan: Plan, node: Node) -> list[str]:
         lines += _account(node, name)
         if name == CAPPED:
             lines.append(f'ceiling = "{worth(CEILING_STEP, node.home)}"')
+        if name in (SHOP, STORE):
+            lines.append("interledger = { spsp = true }")
     lines += _account(node, SINK)
-    sink = f"{node.host}:{plan.sink_ports[node.machine]}"
+    sink = f"{home.host}:{plan.sink_ports[home.machine]}"
     lines.append(f'interledger = {{ url = "http://{sink}/" }}')
     return lines + (_maker(node) if node.maker else [])
 

@@ -6,17 +6,39 @@ from decimal import Decimal
 
 import check_accounts
 import check_business
+import check_interledger
 import check_lanes
 import check_money
 import check_orders
+import check_outages
 import check_prices
 import check_streams
 import check_trials
 from evidence import Case, Evidence
+from ilp import FULFILLED
 from orders import BILLIONTH
-from plan import ACCOUNT, BILLER, CENT, LEAVER, NOBODY, PLAIN, SECOND, SHOP, STANDBYS, TILL, UPGRADE, asset_of, hub_of
+from plan import (
+    ACCOUNT,
+    ANSWERER,
+    ASKER,
+    BILLER,
+    CENT,
+    DOOMED,
+    LEAVER,
+    NOBODY,
+    PLAIN,
+    SECOND,
+    SHOP,
+    STANDBYS,
+    STORE,
+    TILL,
+    UPGRADE,
+    asset_of,
+    hub_of,
+)
 from record import Event
 from slips import DONE, REFUSED
+from takeovers import TAKEOVER_S
 from trials import DUST_ALLOWANCE
 from verdict import Check
 
@@ -289,7 +311,7 @@ def another_customers_event(evidence: Evidence) -> Check:
 
 def a_standby_that_stayed_one(evidence: Evidence) -> Check:
     evidence.of("takeover")[-1]["served"] = False
-    return check_orders.a_standby_takes_over
+    return check_outages.a_standby_takes_over
 
 
 def a_stream_packet_that_arrived_twice(evidence: Evidence) -> Check:
@@ -324,6 +346,69 @@ def a_sale_that_was_refunded_twice(evidence: Evidence) -> Check:
     return check_business.a_refund_arrives_at_most_once
 
 
+def a_packet_that_was_delivered_twice(evidence: Evidence) -> Check:
+    evidence.of("packet in").append(evidence.of("packet in")[0])
+    return check_interledger.a_client_gets_a_packet_once
+
+
+def _pay_client(evidence: Evidence, account: str, amounts: list[Event]) -> None:
+    """Adds them all once more to the balance at the first one's node."""
+    row = evidence.account(amounts[0]["node"], account)["balances"][0]
+    row["balance"] = str(Decimal(row["balance"]) + check_money.total(amounts))
+
+
+def fulfills_that_were_paid_twice(evidence: Evidence) -> Check:
+    _pay_client(evidence, ANSWERER, [event for event in evidence.of("packet in") if event["taken"]])
+    return check_interledger.a_client_pays_and_is_paid_for_what_was_fulfilled
+
+
+def packets_that_cost_their_sender_nothing(evidence: Evidence) -> Check:
+    _pay_client(evidence, ASKER, evidence.of("packet"))
+    return check_interledger.a_client_pays_and_is_paid_for_what_was_fulfilled
+
+
+def an_answer_that_was_lost_with_its_connection(evidence: Evidence) -> Check:
+    probes = {event["id"] for event in evidence.of("packet") if event["probe"]}
+    next(e for e in evidence.of("packet answer") if e["id"] in probes and e["outcome"] == FULFILLED)["outcome"] = None
+    return check_interledger.a_client_may_reconnect_with_a_packet_out
+
+
+def a_packet_that_a_wallet_took_twice(evidence: Evidence) -> Check:
+    evidence.of("wallet").append(next(event for event in evidence.of("wallet") if Decimal(event["amount"])))
+    return check_interledger.a_wallet_has_what_its_payer_was_told
+
+
+def an_incoming_payment_that_took_too_much(evidence: Evidence) -> Check:
+    invoices = (invoice for node in evidence.books for invoice in evidence.history(node, "invoice", STORE))
+    invoice = next(invoice for invoice in invoices if Decimal(invoice["received"]))
+    invoice["amount"] = str(Decimal(invoice["received"]) - BILLIONTH)
+    return check_interledger.an_incoming_payment_has_what_its_payers_were_told
+
+
+def an_event_that_no_webhook_got(evidence: Evidence) -> Check:
+    lost = evidence.of("replay")[0]["events"][-1]
+    for request in evidence.of("webhook"):
+        request["events"] = [event for event in request["events"] if event != lost]
+    return check_streams.a_webhook_gets_every_event
+
+
+def a_webhook_that_began_again(evidence: Evidence) -> Check:
+    evidence.of("webhook").append(evidence.of("webhook")[0] | {"t": evidence.of("books")[0]["t"]})
+    return check_streams.a_webhook_goes_on_after_a_takeover
+
+
+def commits_that_waited_for_their_gateway(evidence: Evidence) -> Check:
+    evidence.of("no gateway").append({"lost": "gateway0", "seconds": TAKEOVER_S, "served": False})
+    return check_outages.commits_outlast_their_gateway
+
+
+def a_node_that_went_with_its_machine(evidence: Evidence) -> Check:
+    for case in evidence.cases_of("payment"):
+        for event in case.answers if case.node is evidence.plan.honest[0] else []:
+            event["t"] += TAKEOVER_S
+    return check_outages.a_destroyed_machine_stops_no_node
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -356,10 +441,24 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_sale_that_was_refunded_twice,
     a_stream_packet_that_arrived_twice,
     books_that_add_up_to_a_cent_too_much,
+    a_packet_that_was_delivered_twice,
+    fulfills_that_were_paid_twice,
+    packets_that_cost_their_sender_nothing,
+    an_answer_that_was_lost_with_its_connection,
+    a_packet_that_a_wallet_took_twice,
+    an_incoming_payment_that_took_too_much,
+    an_event_that_no_webhook_got,
+]
+OF_STANDBYS: list[Callable[[Evidence], Check]] = [
+    holds_just_over_the_capital,
+    commits_that_waited_for_their_gateway,
+    a_standby_that_stayed_one,
+    a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
     PLAIN: [
         holds_just_over_the_capital,
+        commits_that_waited_for_their_gateway,
         a_swap_on_the_word_of_one_maker,
         dust_just_over_the_allowance,
         a_start_on_two_old_copies,
@@ -368,7 +467,8 @@ OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
         a_lane_that_was_left_to_starve,
         a_slip_that_passed,
     ],
-    STANDBYS: [holds_just_over_the_capital, a_standby_that_stayed_one],
+    STANDBYS: OF_STANDBYS,
+    DOOMED: [*OF_STANDBYS, a_node_that_went_with_its_machine],
     UPGRADE: [],
 }
 

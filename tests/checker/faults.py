@@ -60,6 +60,9 @@ class Faults:
         cards.append(Card("broke", machine.honest, self._broke))
         cards.append(Card("stutter", machine.honest, self._stutter))
         cards.append(Card("terminate", machine.honest, self._terminate))
+        gateways = [p for p in machine.own if p.role == "gateway"]
+        cards += [Card(name, gateways, act) for name, act in Takeovers(machine).gateway_acts().items()]
+        cards.append(Card("garble gateway", gateways, hostile.garble))
         for role in ("node", "hub", "mirror"):
             targets = [p for p in machine.own if p.role == role and p not in cheats]
             fragile = [p for p in targets if p in self._family]
@@ -75,7 +78,7 @@ class Faults:
                 single = [p for p in targets if not p.pair]
                 cards.append(Card(f"twin {role}", [p for p in single if p in fragile], self._twin, True))
                 cards.append(Card(f"cut both mirrors of {role}", single, self._cut_mirrors))
-                firsts = [p for p in targets if p.pair[:1] == [p]]
+                firsts = [p for p in targets if p.pair[:1] == [p] and set(p.pair) <= set(machine.own)]
                 acts = Takeovers(machine).acts().items()
                 cards += [Card(f"{name} {role}", firsts, loss, takes_pair=True) for name, loss in acts]
                 near = [p for p in targets if set(p.mirrors) <= set(machine.own)]
@@ -164,10 +167,13 @@ class Faults:
             self._processes.start(mirror)
 
     async def _cut_mirrors(self, target: Process, seconds: float) -> None:
-        """The mirrors, which may be on other machines, go silent. Their connections may break too."""
+        """The mirrors, which may be on other machines, go silent. Their connections may break too.
+
+        A gateway still takes the commits, and can bring them nowhere.
+        """
 
         def flows(source: Process, sink: Process) -> bool:
-            return source is target and sink.role == "mirror"
+            return source in (target, target.gateway) and sink in target.mirrors
 
         with self._machine.proxies.held(flows):
             if self._rng.random() < 0.5:

@@ -28,7 +28,7 @@ class Hostile:
             "never fund": self._never_fund,
             "skim": self._skim,
             "lie about prices": self._lie,
-            "garble": self._garble,
+            "garble": self.garble,
             "steal at the hub": self._steal,
         }
 
@@ -86,8 +86,8 @@ class Hostile:
             await asyncio.sleep(max(seconds / 2, 0.5))
         del self._market.lies[node]
 
-    async def _garble(self, node: Node, seconds: float) -> None:
-        with self._machine.proxies.garbled(lambda source, _: source is node):
+    async def garble(self, process: Process, seconds: float) -> None:
+        with self._machine.proxies.garbled(lambda source, _: source is process):
             await asyncio.sleep(seconds)
 
     async def _steal(self, node: Node, _seconds: float) -> None:

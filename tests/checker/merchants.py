@@ -1,13 +1,14 @@
-"""Customers who ask to be paid: a shop over STREAM, and one who sends invoices and refunds."""
+"""Customers who ask to be paid: over STREAM, through Open Payments, and by invoices that they may refund."""
 
 import asyncio
 import itertools
 import time
 
+import wallet
 from customers import Customers
 from machine import Machine
 from orders import Orders
-from plan import BILLER, SHOP, Node, worth
+from plan import BILLER, SHOP, STORE, WALLET, Node, worth
 from record import Event
 from web import RETRY_S, call, get, insist, path_of
 
@@ -23,21 +24,37 @@ class Merchants:
         self._keys = (f"{machine.life}-{number}" for number in itertools.count())
 
     async def trade(self, until: float) -> None:
-        kinds = (self._sell, self._bill)
+        kinds = (self._sell, self._bill, self._collect)
         await asyncio.gather(*(kind(node, until) for kind in kinds for node in self._machine.honest))
 
     async def _sell(self, node: Node, until: float) -> None:
         while time.time() < until:
             details = await insist(node, f"POST {path_of(SHOP)}/spsp", b"")
-            await self._customers.place([[self._orders.outside(node, details)]])
+            host, port = node.serving_api
+            ways = [
+                (SHOP, {"to": details["destination_account"], "shared_secret": details["shared_secret"]}),
+                (SHOP, {"to": f"http://{host}:{port}/pay/{SHOP}"}),
+                (WALLET, wallet.details(node, next(self._keys))),
+            ]
+            await self._customers.place([[self._orders.outside(node, *way)] for way in ways])
             await asyncio.sleep(SALE_EVERY_S)
+
+    async def _open_invoice(self, node: Node, account: str) -> tuple[Event, float]:
+        dollars = self._rng.uniform(1, 80)
+        terms = {"key": next(self._keys), "amount": worth(dollars, node.home), "expires_in_s": INVOICE_S}
+        return await insist(node, f"POST {path_of(account)}/invoices", terms), dollars
+
+    async def _collect(self, node: Node, until: float) -> None:
+        """Several payers share each invoice."""
+        while time.time() < until:
+            invoice, dollars = await self._open_invoice(node, STORE)
+            await self._customers.place([[self._orders.chip_in(node, invoice, dollars)] for _ in range(RIVALS)])
+            await asyncio.sleep(INVOICE_S)
 
     async def _bill(self, node: Node, until: float) -> None:
         """Several payers race for each invoice."""
         while time.time() < until:
-            dollars = self._rng.uniform(1, 80)
-            terms = {"key": next(self._keys), "amount": worth(dollars, node.home), "expires_in_s": INVOICE_S}
-            invoice = await insist(node, f"POST {path_of(BILLER)}/invoices", terms)
+            invoice, dollars = await self._open_invoice(node, BILLER)
             await self._customers.place([[self._orders.settle(node, invoice, dollars)] for _ in range(RIVALS)])
             while invoice["state"] == "open":
                 await asyncio.sleep(RETRY_S)

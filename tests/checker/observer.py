@@ -11,13 +11,15 @@ from machine import Machine
 from plan import ACCOUNT, ACCOUNTS, Node
 from record import Event
 from web import CUSTOMER, NO_ANSWER, RETRY_S, call, get, path_of
+from webhooks import Webhooks
 
 NODE_SAMPLE_S = 0.7
 HUB_SAMPLE_S = 1.5
 LAG_SAMPLE_S = 0.1
 # Small, so that even a short history is read through its cursors.
 PAGE = 100
-REPLAY_S = 60
+# A webhook may wait 60 s before it tries again.
+REPLAY_S = 90
 NOT_UP = (NO_ANSWER, 503)
 
 
@@ -96,7 +98,7 @@ async def history(node: Node, account: str = ACCOUNT) -> AsyncIterator[Any]:
         path = f"{first}&before={quote(page['next'])}"
 
 
-async def read_books(machine: Machine, node: Node) -> None:
+async def read_books(machine: Machine, node: Node, webhooks: Webhooks) -> None:
     accounts = {
         name: {
             "history": [entry async for entry in history(node, name)],
@@ -108,8 +110,12 @@ async def read_books(machine: Machine, node: Node) -> None:
         await asyncio.sleep(RETRY_S)
     rows, lanes = await get(node, "/v1/books"), lane_rows(await get(node, "/v1/peers"))
     machine.record.add("books", node=node.name, accounts=accounts, rows=rows, lanes=lanes)
-    entries = accounts[ACCOUNT]["history"]
-    await machine.within(REPLAY_S, f"the replay of {node.name}'s events", streams.replay(machine, node, entries))
+
+    async def read_events() -> None:
+        events = await streams.replay(machine, node, accounts[ACCOUNT]["history"])
+        await webhooks.wait_for(node, (event["id"] for event in events))
+
+    await machine.within(REPLAY_S, f"the replay and the webhook of {node.name}'s events", read_events())
 
 
 async def read_hub(machine: Machine, hub: str) -> None:

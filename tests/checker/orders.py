@@ -9,7 +9,7 @@ from decimal import Decimal
 from keys import Key
 from machine import Machine
 from market import true_prices
-from plan import ACCOUNT, BILLER, CAPPED, LEAVER, NOBODY, SECOND, SHOP, STEADY, Node, worth
+from plan import ACCOUNT, BILLER, CAPPED, LEAVER, NOBODY, SECOND, STEADY, STORE, Node, worth
 from record import Event
 
 BILLIONTH = Decimal("1e-9")
@@ -21,6 +21,10 @@ MEMOS = {ACCOUNT: 1, SECOND: 1, CAPPED: 1, LEAVER: 1, NOBODY: 2}
 
 def order_id(node: str, account: str, key: str) -> str:
     return f"{node}/{account}/{key}"
+
+
+def _ends_at(receiver: Node, payee: str, into: str) -> Event:
+    return {"receiver": receiver.name, "payee": payee, "into": into}
 
 
 def _zipf(nodes: list[Node]) -> dict[Node, float]:
@@ -99,23 +103,26 @@ class Orders:
         order["body"]["minimum"] = worth(0.9, receiver.home)
         return order | {"probe": True}
 
-    def outside(self, receiver: Node, details: Event) -> Event:
-        """A payment over STREAM, which has no memo."""
+    def outside(self, receiver: Node, payee: str, way: Event) -> Event:
+        """A payment over STREAM, which has no memo. `way` has its `to`, and a secret unless that is a URL."""
         node, dollars = self._rng.choice(self._machine.honest), self._dollars(1, 300)
-        body = {
-            "to": details["destination_account"],
-            "shared_secret": details["shared_secret"],
+        body = way | {
             "amount": worth(dollars, node.home),
             "minimum": worth(dollars * 0.95, receiver.home),
             "mode": "streamed",
             "packet": worth(dollars / self._rng.randint(1, 20), node.home),
             "timeout_s": self._rng.choice([3, 8]),
         }
-        return self._order("payment", node, ACCOUNT, body) | {
-            "receiver": receiver.name,
-            "payee": SHOP,
-            "into": receiver.home,
-        }
+        return self._order("payment", node, ACCOUNT, body) | _ends_at(receiver, payee, receiver.home)
+
+    def chip_in(self, receiver: Node, invoice: Event, dollars: float) -> Event:
+        """Pays an invoice's URL a part, or all that is still due."""
+        node, is_part = self._rng.choice(self._machine.honest), self._rng.random() < 0.5
+        dollars *= self._rng.uniform(0.2, 0.6) if is_part else 1.1
+        body = {"to": invoice["url"], "amount": worth(dollars, node.home), "mode": "auto", "timeout_s": 3}
+        body |= {"minimum": worth(dollars * 0.95, receiver.home)} if is_part else {}
+        facts = {"invoice": invoice["id"], "pays_what_is_due": not is_part}
+        return self._order("payment", node, ACCOUNT, body) | _ends_at(receiver, STORE, receiver.home) | facts
 
     def settle(self, receiver: Node, invoice: Event, dollars: float) -> Event:
         node, account = self._rng.choice(self._machine.honest), self._rng.choice(STEADY)
@@ -128,7 +135,7 @@ class Orders:
         order = self._order("payment", node, account, {"to": to, "amount": amount})
         # The memo ties the receiver's receipt to the payment.
         order["body"]["memo"] = order["id"]
-        return order | {"receiver": receiver.name, "payee": payee, "into": into}
+        return order | _ends_at(receiver, payee, into)
 
     def _payment(self, node: Node, account: str) -> Event:
         rng = self._rng

@@ -22,20 +22,24 @@ ACCOUNT = "customer"
 SECOND, CAPPED, LEAVER = "second", "capped", "leaver"
 # Always open, and with no ceiling. The operator changes the terms of the other two under traffic.
 STEADY = (ACCOUNT, SECOND)
-# It is paid only over STREAM, as an outside receiver would be.
+# It is paid only over STREAM, by its details or at its wallet address.
 SHOP = "shop"
 # One sends invoices and refunds, and the other gets the fees that SECOND pays.
 BILLER, TILL = "biller", "till"
-ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL)
+# Its invoices are paid in parts, through Open Payments.
+STORE = "store"
+# BTP clients: one sends ILP packets, one answers them, and one is a STREAM receiver.
+CLIENTS = ASKER, ANSWERER, WALLET = "asker", "answerer", "wallet"
+ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL, STORE, *CLIENTS)
 SINK = "sink"
 NOBODY = "nobody"
-PLAIN, UPGRADE, STANDBYS, TRIALS = "plain", "upgrade", "standbys", "trials"
+PLAIN, UPGRADE, STANDBYS, DOOMED, TRIALS = "plain", "upgrade", "standbys", "doomed", "trials"
 
 # In dollars. Holds are small beside the traffic, so that lanes are topped up all the time.
 HOLD, CAP, LARGEST_PACKET = 2_000, 500, 100
 HOSTILE_HOLD, HOSTILE_CAP = 300, 150
 CAPITAL = 1_000_000
-OPENING_BALANCES = {ACCOUNT: 200_000, SECOND: 50_000, LEAVER: 20_000}
+OPENING_BALANCES = {ACCOUNT: 200_000, SECOND: 50_000, LEAVER: 20_000, ASKER: 50_000}
 CEILING_STEP = 15
 FIXED_FEE, FEE_PPM = 0.02, 1_000
 # The share of its hold limits that a node with a capital may lock.
@@ -59,7 +63,7 @@ def hub_of(method: str) -> str:
 
 @dataclass(eq=False)
 class Process:
-    """A node, hub or mirror."""
+    """A node, hub, mirror or gateway."""
 
     name: str
     role: str
@@ -68,12 +72,22 @@ class Process:
     host: str
     port: int
     mirrors: list["Process"] = field(default_factory=list, repr=False)
+    spares: list["Process"] = field(default_factory=list, repr=False)
+    gateway: "Process | None" = field(default=None, repr=False)
+    # A gateway's mirrors, or a mirror's gateways.
+    partners: list["Process"] = field(default_factory=list, repr=False)
+    # Number 1 begins the journal, and so is the first primary.
+    instance: int = 1
     # With standbys, every process that has this key. They all share the list.
     pair: list["Process"] = field(default_factory=list, repr=False)
 
     @property
     def instances(self) -> list["Process"]:
         return self.pair or [self]
+
+    @property
+    def command(self) -> str:
+        return "mirror" if self.role == "gateway" else self.role
 
 
 @dataclass(eq=False)
@@ -83,7 +97,7 @@ class Node(Process):
     methods: list[str] = field(default_factory=list)
     api_port: int = 0
     # Where its clients last found an instance that serves.
-    serving_port: int = 0
+    serving_api: tuple[str, int] = ("", 0)
     hostile: bool = False
     capital: dict[str, Decimal] = field(default_factory=dict)
     lanes: list[tuple["Node", str]] = field(default_factory=list, repr=False)
@@ -97,8 +111,11 @@ class Node(Process):
         return len(self.methods) == len(METHODS)
 
     @property
-    def api_ports(self) -> list[int]:
-        return [instance.api_port for instance in self.instances if isinstance(instance, Node)]
+    def api(self) -> tuple[str, int]:
+        return self.host, self.api_port
+
+    def apis_other_than(self, api: tuple[str, int]) -> list[tuple[str, int]]:
+        return [instance.api for instance in self.pair if isinstance(instance, Node) and instance.api != api]
 
     @cached_property
     def wallet(self) -> Key:
@@ -119,7 +136,7 @@ class Node(Process):
 
 @dataclass(eq=False)
 class Family:
-    """Two mirrors and their clients. Only `fragile` ones get a bad disk, and one at a time."""
+    """Some mirrors and their clients. Only `fragile` ones get a bad disk, and one at a time."""
 
     clients: list[Process]
     mirrors: list[Process]
@@ -136,18 +153,26 @@ class Plan:
         self._ports = [itertools.count(int(host.split(":")[1])) for host in hosts]
         self.step_ports = [next(ports) for ports in self._ports]
         self.sink_ports = [next(ports) for ports in self._ports]
+        self.webhook_ports = [next(ports) for ports in self._ports]
+        self.has_standbys = form in (STANDBYS, DOOMED)
+        # The machines that have clients. A doomed one comes after them.
+        self.drivers = len(hosts) - (form == DOOMED)
+        self.doomed = self.drivers if form == DOOMED else None
         self.operator = Key(f"{seed} operator")
         self.hubs = {name: self._process(name, "hub", -1 - i) for i, name in enumerate(HUBS)}
         self.honest = [self._honest_node(i) for i in range(nodes)]
         self.hostile = [self._node(f"hostile{i}", nodes + i, METHODS, hostile=True) for i in range(1 + nodes // 12)]
         self.nodes = self.honest + self.hostile
         self._link_nodes()
-        if form in (PLAIN, STANDBYS):
+        is_new = form not in (UPGRADE, TRIALS)
+        if is_new:
             self._set_capitals()
         self.families = self._families()
-        standbys = [self._standby(p) for p in (*self.hubs.values(), *self.honest) if form == STANDBYS]
-        mirrors = [mirror for family in self.families for mirror in family.mirrors]
-        self.processes: list[Process] = [*mirrors, *self.hubs.values(), *self.nodes, *standbys]
+        mirrored = [*self.hubs.values(), *self.honest]
+        standbys = [self._standby(process) for process in mirrored if self.has_standbys]
+        self.gateways = self._gateways(mirrored) if is_new else []
+        mirrors = dict.fromkeys(mirror for process in mirrored for mirror in process.mirrors + process.spares)
+        self.processes: list[Process] = [*mirrors, *self.gateways, *self.hubs.values(), *self.nodes, *standbys]
         self.proxy_ports = {
             (dialler, target): next(self._ports[dialler.machine])
             for dialler in self.processes
@@ -155,18 +180,18 @@ class Plan:
             for target in dialled.instances
         }
 
-    def _place(self, name: str, turn: int) -> tuple[Key, int, str, int]:
-        machine = turn % len(self.hosts)
+    def _place(self, name: str, machine: int) -> tuple[Key, int, str, int]:
         key = Key(f"{self.seed} {name}")
         return key, machine, self.hosts[machine], next(self._ports[machine])
 
     def _process(self, name: str, role: str, turn: int) -> Process:
-        return Process(name, role, *self._place(name, turn))
+        return Process(name, role, *self._place(name, turn % self.drivers))
 
     def _node(self, name: str, turn: int, methods: list[str], hostile: bool) -> Node:
-        node = Node(name, "node", *self._place(name, turn))
+        node = Node(name, "node", *self._place(name, turn % self.drivers))
         node.methods, node.hostile = methods, hostile
-        node.api_port = node.serving_port = next(self._ports[node.machine])
+        node.api_port = next(self._ports[node.machine])
+        node.serving_api = node.api
         return node
 
     def _honest_node(self, number: int) -> Node:
@@ -215,8 +240,18 @@ class Plan:
             self._process(f"mirror{number}{side}", "mirror", clients[0].machine + away)
             for away, side in enumerate("ab", 1)
         ]
+        spares = []
+        # A doomed machine takes a mirror from every other family, and from the rest their primaries. With only two
+        # mirrors, nothing could start between that loss and the spare's turn.
+        if self.doomed is not None and (number + self.seed) % 2:
+            name = f"mirror{number}c"
+            mirrors.insert(0, Process(name, "mirror", *self._place(name, self.doomed)))
+            spares.append(self._process(f"spare{number}", "mirror", clients[0].machine))
         for client in clients:
-            client.mirrors = mirrors
+            client.mirrors, client.spares = mirrors, spares
+        if self.doomed is not None:
+            # The loss spends the one bad copy that a journal allows.
+            return Family(clients, mirrors, [])
         # Another copy may be spoilt only once the last is seen to be whole again. A hub does
         # not show that, and machines do not confer, so there it is always the same copy.
         if self.form == STANDBYS:
@@ -228,16 +263,30 @@ class Plan:
         return Family(clients, mirrors, same_copy)
 
     def _standby(self, first: Process) -> Process:
-        ports = self._ports[first.machine]
-        second = replace(first, name=f"{first.name}-standby", port=next(ports))
+        machine = first.machine if self.doomed is None or first.spares else self.doomed
+        ports = self._ports[machine]
+        second = replace(first, name=f"{first.name}-b", machine=machine, host=self.hosts[machine], port=next(ports))
+        (first if machine == self.doomed else second).instance = 2
         if isinstance(second, Node):
             second.api_port = next(ports)
         first.pair += [first, second]
         return second
 
+    def _gateways(self, mirrored: list[Process]) -> list[Process]:
+        """Each machine has one, which two journals in three use."""
+        gateways = [Process(f"gateway{m}", "gateway", *self._place(f"gateway{m}", m)) for m in range(len(self.hosts))]
+        for user in (i for number, process in enumerate(mirrored, self.seed) if number % 3 for i in process.instances):
+            gateway = user.gateway = gateways[user.machine]
+            for mirror in user.mirrors + user.spares:
+                if mirror not in gateway.partners:
+                    gateway.partners.append(mirror)
+                    mirror.partners.append(gateway)
+        return gateways
+
     def _dialled_by(self, process: Process) -> list[Process]:
+        journal = [*process.mirrors, *process.spares, *process.partners, *filter(None, [process.gateway])]
         if not isinstance(process, Node):
-            return process.mirrors
+            return journal
         hubs = [self.hubs[hub_of(method)] for method in process.methods]
         peers = [peer for peer, _ in process.lanes]
-        return list(dict.fromkeys([*process.mirrors, *hubs, *peers]))
+        return list(dict.fromkeys([*journal, *hubs, *peers]))

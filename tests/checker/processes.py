@@ -67,7 +67,7 @@ class Processes:
         folder = self.root / process.name
         with (folder / "log").open("ab") as log:
             return subprocess.Popen(
-                [self._programs.of(process), process.role, "--config", folder / config],
+                [self._programs.of(process), process.command, "--config", folder / config],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

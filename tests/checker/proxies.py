@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import random
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 from plan import Plan, Process
@@ -20,6 +21,8 @@ class Proxies:
         self._held: list[Flows] = []
         self._garbled: list[Flows] = []
         self._open: dict[asyncio.StreamWriter, tuple[Process, Process]] = {}
+        # What the users of a gateway have sent, by the role of the process that got it.
+        self.bytes_to: Counter[str] = Counter()
 
     async def listen(self, plan: Plan, machine: int) -> None:
         for (dialler, target), port in plan.proxy_ports.items():
@@ -74,6 +77,7 @@ class Proxies:
                 garbled = any(flows(source, sink) for flows in self._garbled)
                 if garbled and self._rng.random() < 0.1:
                     data = self._rng.randbytes(len(data))
+                self.bytes_to[sink.role] += len(data) if source.gateway else 0
                 writer.write(data)
                 await writer.drain()
         await self._wait_for_way(source, sink)

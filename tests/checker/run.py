@@ -8,10 +8,12 @@ from dataclasses import dataclass
 from decimal import ROUND_DOWN, Decimal
 from typing import Any
 
+import doomed
 import observer
 import streams
 import terms
 from caps import overfill, serve_sink
+from connectors import Connectors
 from customers import Customers
 from faults import Faults
 from machine import Machine
@@ -22,12 +24,14 @@ from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPG
 from steps import Steps
 from upgrade import upgrade
 from web import RETRY_S, get, path_of
+from webhooks import Webhooks
 
 # How long a step may take once no fault is in force, and how long a machine is waited for.
 STEP_S = 120
 ABSENCE_S = 300
 LINGER_S = 3
 REPLAYS = 300
+STEPS_BEFORE_TRAFFIC = 2
 # How long the old release runs, beside the new one.
 OLD_SHARE = 0.5
 
@@ -46,14 +50,16 @@ class Run:
         self._orders = Orders(machine)
         self._customers = Customers(machine, self._orders)
         self._steps = Steps(machine)
+        self._connectors = Connectors(machine)
+        self._webhooks = Webhooks(machine)
 
     async def run(self) -> None:
         machine = self._machine
         machine.processes.write_files(machine.plan)
         await self._steps.listen()
         await machine.proxies.listen(machine.plan, machine.index)
-        sink = machine.plan.hosts[machine.index], machine.plan.sink_ports[machine.index]
-        await asyncio.start_server(serve_sink, *sink)
+        for serve, ports in ((serve_sink, machine.plan.sink_ports), (self._webhooks.serve, machine.plan.webhook_ports)):
+            await asyncio.start_server(serve, machine.plan.hosts[machine.index], ports[machine.index])
         try:
             for process in machine.own:
                 machine.processes.start(process)
@@ -61,6 +67,8 @@ class Run:
                 background = [
                     machine.processes.watch(),
                     observer.sample_own_lag(machine),
+                    doomed.watch(machine),
+                    *(link.run() for link in self._connectors.links),
                     *(self._market.feed(node) for node in machine.nodes if node.maker),
                     *(observer.sample_node(machine, node) for node in machine.honest),
                     *(streams.follow(machine, node) for node in machine.honest),
@@ -68,11 +76,16 @@ class Run:
                 ]
                 tasks = [group.create_task(work) for work in background]
                 self._customers.resume()
-                await self._take_steps()
+                await (self._await_doom() if machine.index == machine.plan.doomed else self._take_steps())
                 for task in tasks:
                     task.cancel()
         finally:
             machine.processes.kill_all()
+
+    async def _await_doom(self) -> None:
+        self._steps.done = STEPS_BEFORE_TRAFFIC
+        await self._machine.within(ABSENCE_S, "another machine", self._steps.wait_for_all())
+        await asyncio.sleep(self._load.seconds * doomed.LIFE_SHARE)
 
     async def _take_steps(self) -> None:
         machine = self._machine
@@ -143,7 +156,7 @@ class Run:
                 await asyncio.gather(self._customers.offer(self._load.rate, time.time() + 1), asyncio.sleep(1))
 
     async def _deal_faults(self, until: float) -> None:
-        gap_s = self._load.fault_gap_s * len(self._machine.plan.hosts)
+        gap_s = self._load.fault_gap_s * self._machine.plan.drivers
         await Faults(self._machine, self._market).deal(gap_s, until)
 
     async def _old_traffic(self) -> None:
@@ -157,7 +170,7 @@ class Run:
         began = [event["t"] for event in machine.record.earlier_of("traffic")] or [time.time()]
         machine.record.add("traffic")
         until = began[0] + self._load.seconds
-        self._market.stalling = True
+        self._market.stalling = self._webhooks.moody = True
         await _each(machine.honest, lambda node: terms.set_fee(machine, node))
         # So that even a short run has refunds to check.
         for node in machine.honest:
@@ -171,10 +184,12 @@ class Run:
                 self._customers.offer(self._load.rate, until),
                 self._deal_faults(until),
                 Merchants(machine, orders, self._customers).trade(until),
+                self._connectors.trade(until),
             )
             for operator in operators:
                 operator.cancel()
-        self._market.stalling = False
+        self._market.stalling = self._webhooks.moody = False
+        machine.record.add("commit bytes", **{way: machine.proxies.bytes_to[way] for way in ("gateway", "mirror")})
 
     async def _last_answers(self) -> None:
         await _each(self._machine.honest, terms.reopen)
@@ -190,6 +205,7 @@ class Run:
             for away in (1, 2)
         ]
         await self._customers.place(probes)
+        await self._connectors.probe()
         await self._customers.finish()
 
     async def _pay_out(self) -> None:
@@ -217,7 +233,7 @@ class Run:
 
     async def _read(self) -> None:
         machine = self._machine
-        await _each(machine.honest, lambda node: observer.read_books(machine, node))
+        await _each(machine.honest, lambda node: observer.read_books(machine, node, self._webhooks))
         await asyncio.gather(*(observer.read_hub(machine, hub) for hub in machine.hubs))
 
 

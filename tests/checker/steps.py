@@ -27,15 +27,15 @@ class Steps:
 
     async def wait_for_all(self) -> None:
         plan = self._machine.plan
-        for host, port in zip(plan.hosts, plan.step_ports, strict=True):
-            while await _steps_done_at(host, port) < self.done:
+        for host, port in zip(plan.hosts[: plan.drivers], plan.step_ports, strict=False):
+            while (await steps_done_at(host, port) or 0) < self.done:
                 await asyncio.sleep(RETRY_S)
 
 
-async def _steps_done_at(host: str, port: int) -> int:
+async def steps_done_at(host: str, port: int) -> int | None:
     with contextlib.suppress(OSError, ValueError):
         async with asyncio.timeout(PATIENCE_S):
             reader, writer = await asyncio.open_connection(host, port)
             with contextlib.closing(writer):
                 return int(await reader.readline())
-    return 0
+    return None

@@ -10,7 +10,10 @@ from customers import state_of, stated
 from machine import Machine
 from plan import ACCOUNT, Node
 from record import Event
-from web import CUSTOMER, RETRY_S, request_head
+from web import CUSTOMER, PATIENCE_S, RETRY_S, request_head
+
+# A quiet stream repeats its cursor every 15 s.
+SILENCE_S = 20
 
 
 async def follow(machine: Machine, node: Node) -> None:
@@ -18,7 +21,7 @@ async def follow(machine: Machine, node: Node) -> None:
         machine.record.add("events", node=node.name, life=machine.life, events=events)
 
 
-async def replay(machine: Machine, node: Node, history: list[Event]) -> None:
+async def replay(machine: Machine, node: Node, history: list[Event]) -> list[Event]:
     """A stream has no end, so this reads until every order in the history has ended in it."""
     due = {ending(entry[kind]) for entry in history for kind in ("sent", "payout") if kind in entry}
     whole: list[Event] = []
@@ -28,6 +31,7 @@ async def replay(machine: Machine, node: Node, history: list[Event]) -> None:
             whole += events
             due -= {event["ends"] for event in events}
     machine.record.add("replay", node=node.name, events=whole)
+    return whole
 
 
 async def _from_start(node: Node) -> AsyncGenerator[list[Event], None]:
@@ -35,27 +39,28 @@ async def _from_start(node: Node) -> AsyncGenerator[list[Event], None]:
     cursor = "start"
     while True:
         with contextlib.suppress(OSError, EOFError):
-            reader, writer = await asyncio.open_connection("127.0.0.1", node.serving_port)
+            api = node.serving_api
+            reader, writer = await asyncio.wait_for(asyncio.open_connection(*api), PATIENCE_S)
             with contextlib.closing(writer):
-                writer.write(request_head(node, f"GET {CUSTOMER}/events?after={cursor}", ACCOUNT, 0))
+                writer.write(request_head(api, f"GET {CUSTOMER}/events?after={cursor}", node.token(ACCOUNT), 0))
                 async for messages in _messages(reader):
                     cursor = next((m["id"] for m in reversed(messages) if "id" in m), cursor)
-                    if events := [_summary(json.loads(m["data"])) for m in messages if "data" in m]:
+                    if events := [summary(json.loads(m["data"])) for m in messages if "data" in m]:
                         yield events
         await asyncio.sleep(RETRY_S)
 
 
 async def _messages(reader: asyncio.StreamReader) -> AsyncGenerator[list[dict[str, str]], None]:
     """The fields of the server-sent events that each chunk of a response completes."""
-    if (await reader.readuntil(b"\r\n\r\n")).split()[1] != b"200":
+    if (await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), SILENCE_S)).split()[1] != b"200":
         return
     rest = b""
-    while size := int(await reader.readuntil(b"\r\n"), 16):
-        *blocks, rest = (rest + (await reader.readexactly(size + 2))[:-2]).split(b"\n\n")
+    while size := int(await asyncio.wait_for(reader.readuntil(b"\r\n"), SILENCE_S), 16):
+        *blocks, rest = (rest + (await asyncio.wait_for(reader.readexactly(size + 2), SILENCE_S))[:-2]).split(b"\n\n")
         yield [dict(line.partition(": ")[::2] for line in block.decode().split("\n")) for block in blocks]
 
 
-def _summary(event: Event) -> Event:
+def summary(event: Event) -> Event:
     """An event's id, a digest of all of it, its account, and the order that it ends."""
     data = event["data"]
     ends = event["type"] in ("payment_finished", "payout") and data["state"] != "pending"

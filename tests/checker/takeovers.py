@@ -1,18 +1,19 @@
-"""Faults that last until the other instance of a node or hub has taken over."""
+"""Faults that last until service goes on without the process: an instance of a node or hub, or a gateway."""
 
 import asyncio
 import contextlib
-import functools
 import signal
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 
 from machine import Machine
-from plan import Node, Process
-from web import CUSTOMER, RETRY_S, get
+from plan import TILL, Node, Process
+from web import CUSTOMER, RETRY_S, get, insist, path_of
 
 # Other faults may have the mirrors meanwhile, and a standby waits 30 s for a primary that was replaying its log.
 TAKEOVER_S = 90
+Act = Callable[[Process, float], Awaitable[None]]
 Loss = Callable[[Process], contextlib.AbstractAsyncContextManager[None]]
 
 
@@ -20,25 +21,44 @@ class Takeovers:
     def __init__(self, machine: Machine) -> None:
         self._machine, self._processes = machine, machine.processes
 
-    def acts(self) -> dict[str, Callable[[Process, float], Awaitable[None]]]:
-        losses: dict[str, Loss] = {"killed": self._killed, "frozen": self._frozen, "cut off": self._cut_off}
-        acts = {f"take over from a {name}": functools.partial(self._lose_each, loss) for name, loss in losses.items()}
+    def acts(self) -> dict[str, Act]:
+        acts = {f"take over from a {name}": partial(self._lose_each, loss) for name, loss in self._losses().items()}
         return {**acts, "hand over": self._hand_over}
+
+    def gateway_acts(self) -> dict[str, Act]:
+        return {f"commit past a {name} gateway": partial(self._bypass, loss) for name, loss in self._losses().items()}
+
+    def _losses(self) -> dict[str, Loss]:
+        return {"killed": self._killed, "frozen": self._frozen, "cut off": self._cut_off}
+
+    async def _lose_until(self, kind: str, loss: Loss, lost: Process, work: Callable[[], Awaitable[object]]) -> None:
+        since, served = time.time(), False
+        async with loss(lost):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(work(), TAKEOVER_S)
+                served = True
+        self._machine.record.add(kind, lost=lost.name, seconds=time.time() - since, served=served)
 
     async def _lose_each(self, loss: Loss, first: Process, _seconds: float) -> None:
         """Whichever was the primary, one of the two losses needs a takeover."""
         for instance in first.pair:
-            since, served = time.time(), False
-            async with loss(instance):
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._served(first, instance), TAKEOVER_S)
-                    served = True
-            self._machine.record.add("takeover", lost=instance.name, seconds=time.time() - since, served=served)
+            await self._lose_until("takeover", loss, instance, partial(self._served, first, instance))
+
+    async def _bypass(self, loss: Loss, gateway: Process, seconds: float) -> None:
+        """Lasts until each node that uses it has committed a change."""
+
+        async def commit(node: Node) -> None:
+            await insist(node, f"POST {path_of(TILL)}/invoices", {"key": f"{time.time()}", "amount": "1"})
+
+        users = [node for node in self._machine.honest if node.gateway]
+        await self._lose_until(
+            "no gateway", loss, gateway, lambda: asyncio.gather(asyncio.sleep(seconds), *map(commit, users))
+        )
 
     async def _served(self, first: Process, lost: Process) -> None:
         """With standbys a read waits for a commit, so only a primary answers it."""
         if isinstance(first, Node) and isinstance(lost, Node):
-            first.serving_port = next(port for port in first.api_ports if port != lost.api_port)
+            first.serving_api = first.apis_other_than(lost.api)[0]
             await get(first, CUSTOMER)
         else:
             await self._machine.ledger.insist(first.name, "balances")

@@ -6,15 +6,17 @@ from decimal import Decimal
 
 import check_accounts
 import check_business
+import check_interledger
 import check_lanes
 import check_money
 import check_orders
+import check_outages
 import check_prices
 import check_streams
 import check_trials
 from customers import state_of
 from evidence import Evidence
-from plan import BILLER, CAP, PLAIN, SHOP, STANDBYS, worth
+from plan import BILLER, CAP, PLAIN, SHOP, STORE, WALLET, worth
 
 Check = Callable[[Evidence], Iterator[str]]
 
@@ -46,7 +48,9 @@ CHECKS: dict[Check, str] = {
     check_orders.faults_never_make_a_maker_alone: "P7",
     check_trials.two_old_copies_stop_a_start: "P7",
     check_trials.a_node_without_mirrors_refuses_and_resumes: "P7",
-    check_orders.a_standby_takes_over: "P7",
+    check_outages.a_standby_takes_over: "P7",
+    check_outages.commits_outlast_their_gateway: "P7",
+    check_outages.a_destroyed_machine_stops_no_node: "P7",
     check_orders.the_network_recovers: "P7",
     check_orders.no_process_dies_of_itself: "P7",
     check_trials.a_starved_lane_gets_unused_credit: "F1",
@@ -67,17 +71,28 @@ CHECKS: dict[Check, str] = {
     check_trials.slips_are_refused_and_undo_nothing: "API",
     check_streams.events_are_never_skipped_or_changed: "API",
     check_streams.event_ids_are_distinct_and_in_no_order: "API",
+    check_streams.a_webhook_gets_every_event: "API",
+    check_streams.a_webhook_goes_on_after_a_takeover: "API",
+    check_interledger.a_client_gets_a_packet_once: "ILP",
+    check_interledger.a_client_pays_and_is_paid_for_what_was_fulfilled: "ILP",
+    check_interledger.a_client_may_reconnect_with_a_packet_out: "ILP",
+    check_interledger.a_wallet_has_what_its_payer_was_told: "ILP",
+    check_interledger.an_incoming_payment_has_what_its_payers_were_told: "ILP",
     check_money.hubs_conserve_money: "hub",
 }
 SHOWN = 5
 
 
 def applies(check: Check, evidence: Evidence) -> bool:
-    """Only the plain form has trials, and the old release has no capital."""
+    """Only the plain form has trials, and the old release has no capital and no gateway."""
     if check is check_lanes.all_peers_together_can_never_take_more_than_the_capital:
         return any(node.capital for node in evidence.plan.honest)
-    if check is check_orders.a_standby_takes_over:
-        return evidence.plan.form == STANDBYS
+    if check in (check_outages.a_standby_takes_over, check_streams.a_webhook_goes_on_after_a_takeover):
+        return evidence.plan.has_standbys
+    if check is check_outages.commits_outlast_their_gateway:
+        return bool(evidence.plan.gateways)
+    if check is check_outages.a_destroyed_machine_stops_no_node:
+        return evidence.plan.doomed is not None
     return evidence.plan.form == PLAIN or check.__module__ != check_trials.__name__
 
 
@@ -120,9 +135,12 @@ def _summarise(evidence: Evidence) -> None:
         result for case, result in evidence.payments() if Decimal(case.body["amount"]) > worth(CAP, case.node.home)
     ]
     _count("payments larger than a lane's cap", [result["state"] for result in large])
-    _count(
-        "payments over STREAM", [result["state"] for case, result in evidence.payments() if case.order["payee"] == SHOP]
-    )
+    for payee, what in ((SHOP, "over STREAM"), (WALLET, "to a wallet outside"), (STORE, "to an invoice's URL")):
+        states = [result["state"] for case, result in evidence.payments() if case.order["payee"] == payee]
+        _count(f"payments {what}", states)
+    _count("packets from BTP clients", [event["outcome"] or "unanswered" for event in evidence.of("packet answer")])
+    hooked = [(request["node"], event["id"]) for request in evidence.of("webhook") for event in request["events"]]
+    print(f"{len(set(hooked))} events by webhook, and {len(hooked) - len(set(hooked))} repeats")
     _count("invoices", [event["invoice"]["state"] for event in evidence.of("invoice")])
     _count("refunds", [r["state"] for node in evidence.books for r in evidence.history(node, "sent", BILLER)])
     memos = [case for case in evidence.cases_of("payout") if "memo" in case.body]
@@ -130,11 +148,18 @@ def _summarise(evidence: Evidence) -> None:
     if waits := sorted(event["seconds"] for event in evidence.of("takeover")):
         print(f"{len(waits)} losses of an instance: the longest wait for service was {waits[-1]:.1f} s")
         _count("handovers", [f"with code {event['code']}" for event in evidence.of("handover")])
+    if plan.gateways:
+        print(f"gateways carried {check_outages.gateway_share(evidence):.0%} of their users' bytes for mirrors")
+    if plan.doomed is not None:
+        lost_at = check_outages.destruction(evidence) - min(event["t"] for event in evidence.of("traffic"))
+        wait = max(check_outages.waits_after_destruction(evidence).values())
+        print(f"a machine was lost for good after {lost_at:.0f} s, and every node had paid again {wait:.1f} s later")
     print(f"{len(evidence.of('shut'))} closings and freezes of an account")
     _count("faults", [event["fault"] for event in evidence.of("fault")])
     answers = [answer for event in evidence.of("overfill") for answer in event["answers"]]
     _count("packets sent to overfill the caps", [code for code, _ in answers])
-    print(f"{len(evidence.of('start')) - len(plan.hosts)} restarts of a whole machine")
+    starts = [event["index"] for event in evidence.of("start")]
+    print(f"{len(starts) - len(set(starts))} restarts of a whole machine")
     stalled = sum(event["seconds"] for event in evidence.of("lag"))
     print(f"the checker and its proxies stalled for {stalled:.1f} s in all")
     share, lane = max(

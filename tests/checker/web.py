@@ -1,4 +1,4 @@
-"""A node's HTTP API, with one connection for each request."""
+"""HTTP with a node, in either direction, with one connection for each request."""
 
 import asyncio
 import contextlib
@@ -36,25 +36,36 @@ async def call(
     patience: float = PATIENCE_S,
 ) -> Reply:
     """Sends `request`, such as "GET /ready", with the token of `holder`."""
-    content = body if isinstance(body, bytes) else json_line(body)
-    received, port = bytearray(), node.serving_port
-    with contextlib.suppress(OSError):
-        async with asyncio.timeout(patience):
-            reader, writer = await asyncio.open_connection("127.0.0.1", port)
-            with contextlib.closing(writer):
-                writer.write(request_head(node, request, holder, len(content)) + content)
-                while piece := await reader.read(1 << 16):
-                    received += piece
-    reply = _parse(bytes(received))
+    api = node.serving_api
+    reply = await call_at(api, node, request, body, holder, patience)
     if reply.status in (NO_ANSWER, 503):
-        node.serving_port = next((other for other in node.api_ports if other != port), port)
+        node.serving_api = next(iter(node.apis_other_than(api)), api)
     return reply
 
 
-def request_head(node: Node, request: str, holder: str, length: int) -> bytes:
+async def call_at(
+    api: tuple[str, int],
+    node: Node,
+    request: str,
+    body: object = b"",
+    holder: str = "admin",
+    patience: float = PATIENCE_S,
+) -> Reply:
+    content, received = body if isinstance(body, bytes) else json_line(body), bytearray()
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(patience):
+            reader, writer = await asyncio.open_connection(*api)
+            with contextlib.closing(writer):
+                writer.write(request_head(api, request, node.token(holder), len(content)) + content)
+                while piece := await reader.read(1 << 16):
+                    received += piece
+    return _parse(bytes(received))
+
+
+def request_head(api: tuple[str, int], request: str, token: str, length: int) -> bytes:
     return (
-        f"{request} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n"
-        f"Authorization: Bearer {node.token(holder)}\r\n"
+        f"{request} HTTP/1.1\r\nHost: {api[0]}:{api[1]}\r\nConnection: close\r\n"
+        f"Authorization: Bearer {token}\r\n"
         f"Content-Length: {length}\r\n\r\n"
     ).encode()
 
@@ -75,21 +86,37 @@ async def insist(node: Node, request: str, body: object) -> Any:
     return reply.json() if reply.content else None
 
 
+async def read_request(reader: asyncio.StreamReader) -> tuple[str, dict[str, str], bytes]:
+    """Its path, headers and body."""
+    first, headers = _head((await reader.readuntil(b"\r\n\r\n")).strip())
+    return first[1], headers, await reader.readexactly(int(headers.get("content-length", 0)))
+
+
+async def respond(writer: asyncio.StreamWriter, status: int, content: bytes = b"") -> None:
+    head = f"HTTP/1.1 {status} \r\nConnection: close\r\nContent-Length: {len(content)}\r\n\r\n"
+    writer.write(head.encode() + content)
+    await writer.drain()
+
+
 def json_line(value: object) -> bytes:
     return json.dumps(value, default=str).encode() + b"\n"
+
+
+def _head(head: bytes) -> tuple[list[str], dict[str, str]]:
+    first, *lines = head.decode().split("\r\n")
+    return first.split(), {name.lower(): value for name, _, value in (line.partition(": ") for line in lines)}
 
 
 def _parse(received: bytes) -> Reply:
     head, whole, content = received.partition(b"\r\n\r\n")
     if not whole:
         return Reply(NO_ANSWER, b"")
-    first, *lines = head.decode().lower().split("\r\n")
-    headers = dict(line.split(": ", 1) for line in lines)
+    first, headers = _head(head)
     if "transfer-encoding" in headers:
         content = _whole_chunks(content)
     if len(content) < int(headers.get("content-length", 0)):
         return Reply(NO_ANSWER, b"")
-    return Reply(int(first.split()[1]), content)
+    return Reply(int(first[1]), content)
 
 
 def _whole_chunks(rest: bytes) -> bytes:

@@ -1,0 +1,88 @@
+"""Checks of BTP clients, of a wallet outside Tallow, and of Open Payments."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from decimal import Decimal
+
+from check_money import moved_by_packets, total
+from evidence import Evidence
+from ilp import FULFILLED
+from plan import ANSWERER, ASKER, STORE, WALLET
+from record import Event
+
+# The share of an invoice that its last packet may bring too much.
+MAX_EXCESS = Decimal("0.1")
+CODE_LENGTH = 3
+
+
+def _packets(evidence: Evidence) -> list[Event]:
+    """Each has the `outcome` that its sender heard, if any, and the deliveries that its receiver `took`."""
+    outcomes = {event["id"]: event["outcome"] for event in evidence.of("packet answer")}
+    took: dict[str, list[Event]] = defaultdict(list)
+    for event in evidence.of("packet in"):
+        took[event["id"]] += [event] if event["taken"] else []
+    return [p | {"outcome": outcomes.get(p["id"]), "took": took[p["id"]]} for p in evidence.of("packet")]
+
+
+def a_client_gets_a_packet_once(evidence: Evidence) -> Iterator[str]:
+    for name, count in Counter(event["id"] for event in evidence.of("packet in")).items():
+        if count > 1:
+            yield f"the packet {name} was delivered {count} times"
+    for packet in _packets(evidence):
+        takers, told = {event["node"] for event in packet["took"]}, packet["outcome"]
+        unfounded = not takers if told == FULFILLED else told and len(told) != CODE_LENGTH
+        if unfounded or takers - {packet["receiver"]}:
+            yield f"the sender and the receiver disagree on {packet}"
+
+
+def a_client_pays_and_is_paid_for_what_was_fulfilled(evidence: Evidence) -> Iterator[str]:
+    """A packet that was taken, and whose sender heard nothing or heard a Reject, may count at one end."""
+    packets = [packet for packet in _packets(evidence) if packet["took"]]
+    for node in evidence.plan.honest:
+        sent = [packet for packet in packets if packet["node"] == node.name]
+        taken = [packet | packet["took"][0] for packet in packets if packet["receiver"] == node.name]
+        paid = [packet for packet in sent if packet["outcome"] in (FULFILLED, None)]
+        for account, sign, possible in ((ASKER, -1, paid), (ANSWERER, 1, taken)):
+            least = total(packet for packet in possible if packet["outcome"] == FULFILLED)
+            if not least <= (moved := sign * moved_by_packets(evidence, node, account)) <= total(possible):
+                yield f"{account} at {node.name} moved by {moved}, and its packets give {least} to {total(possible)}"
+
+
+def a_client_may_reconnect_with_a_packet_out(evidence: Evidence) -> Iterator[str]:
+    probes = [packet for packet in _packets(evidence) if packet["probe"]]
+    for packet in probes:
+        if packet["took"] and packet["outcome"] != FULFILLED:
+            yield f"after the faults, the answer to {packet} was lost"
+    for name in evidence.books.keys() - {packet["node"] for packet in probes if packet["outcome"] == FULFILLED}:
+        yield f"no packet from {name} outlived a new connection"
+
+
+def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
+    """Its node pays it for no more than it took."""
+    totals: dict[str, Decimal] = defaultdict(Decimal)
+    for event in evidence.of("wallet"):
+        totals[event["to"]] += Decimal(event["amount"])
+    for case in evidence.cases_of("payment"):
+        told = Decimal((case.result or {}).get("delivered", 0))
+        if case.order["payee"] == WALLET and told != totals[case.body["to"]]:
+            yield f"{case.label} was told of {told}, and the wallet took {totals[case.body['to']]}"
+    for node in evidence.plan.honest:
+        took = total(event for event in evidence.of("wallet") if event["node"] == node.name)
+        if (paid := moved_by_packets(evidence, node, WALLET)) > took:
+            yield f"{node.name} paid its wallet {paid}, which took {took}"
+
+
+def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Iterator[str]:
+    """Payers share it, and it never takes more than its amount. The node keeps what the last packet brings beyond."""
+    told: dict[str, Decimal] = defaultdict(Decimal)
+    for case, result in evidence.payments():
+        told[case.order.get("invoice", "")] += Decimal(result["delivered"])
+    for name in evidence.books:
+        receipts = evidence.history(name, "received", STORE)
+        for invoice in evidence.history(name, "invoice", STORE):
+            amount, received = Decimal(invoice["amount"]), Decimal(invoice["received"])
+            credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
+            excess = amount * MAX_EXCESS if received == amount else 0
+            sound = credited == received <= amount and (invoice["state"] == "paid") == (received == amount)
+            if not (sound and received <= told[invoice["id"]] <= received + excess):
+                yield f"{name} shows {invoice}, credited {credited}, and its payers were told of {told[invoice['id']]}"

@@ -1,0 +1,59 @@
+"""Checks that service goes on without an instance, a gateway or a whole machine."""
+
+from collections.abc import Iterator
+
+from evidence import Evidence
+from takeovers import TAKEOVER_S
+
+# Of the bytes that its users send towards their mirrors. Less would be only the tests of a way that never opened.
+MIN_GATEWAY_SHARE = 0.05
+
+
+def _unserved(evidence: Evidence, kind: str) -> Iterator[str]:
+    for event in evidence.of(kind):
+        if not event["served"]:
+            yield f"nothing served for {event['seconds']:.0f} s without {event['lost']}"
+
+
+def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
+    if not evidence.of("takeover"):
+        yield "no instance was lost"
+    yield from _unserved(evidence, "takeover")
+
+
+def gateway_share(evidence: Evidence) -> float:
+    through, direct = (sum(event[way] for event in evidence.of("commit bytes")) for way in ("gateway", "mirror"))
+    return float(through / max(1, through + direct))
+
+
+def commits_outlast_their_gateway(evidence: Evidence) -> Iterator[str]:
+    if (share := gateway_share(evidence)) < MIN_GATEWAY_SHARE:
+        yield f"gateways carried only {share:.1%} of their users' commits"
+    yield from _unserved(evidence, "no gateway")
+
+
+def destruction(evidence: Evidence) -> float:
+    """When the doomed machine was last seen."""
+    return float(max(event["t"] for event in evidence.of("doomed") if event["alive"]))
+
+
+def waits_after_destruction(evidence: Evidence) -> dict[str, float]:
+    """For each node, how long it took until a payment that was placed afterwards had arrived."""
+    lost_at, waits = destruction(evidence), dict.fromkeys(evidence.books, float("inf"))
+    lost_by = min((e["asked"] for e in evidence.of("doomed") if e["asked"] > lost_at), default=float("inf"))
+    for case in evidence.cases_of("payment"):
+        for event in case.accepted if case.order["t"] > lost_by else []:
+            if event["answer"]["state"] == "complete":
+                waits[case.node.name] = min(waits[case.node.name], event["t"] - lost_at)
+    return waits
+
+
+def a_destroyed_machine_stops_no_node(evidence: Evidence) -> Iterator[str]:
+    lost_at, began = destruction(evidence), min(event["t"] for event in evidence.of("traffic"))
+    if not began < lost_at < min(event["t"] for event in evidence.of("step") if event["name"] == "traffic"):
+        yield "the doomed machine was not lost under traffic"
+    if not any(event["served"] for event in evidence.of("doomed") if event["t"] > began):
+        yield "the doomed machine served no node"
+    for name, seconds in waits_after_destruction(evidence).items():
+        if seconds > TAKEOVER_S:
+            yield f"{name} completed no new payment for {seconds:.0f} s after the machine was lost"
