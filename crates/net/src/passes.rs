@@ -17,6 +17,8 @@ use crate::files::FileLimit;
 const MAX_KNOWN: usize = 16_384;
 /// A pass is sent in the clear, so one that is copied must gain little.
 const HANDSHAKES_BY_PASS: Budget = Budget::new(50, 200);
+/// A member can teach the listener any number of passes.
+const HANDSHAKES_BY_ALL_PASSES: Budget = Budget::new(1000, 4000);
 const MAX_WAITING: usize = 512;
 /// How long a caller has to send its hello. That follows its last step of TCP's handshake, so distance adds nothing.
 const HELLO_WAIT: Duration = Duration::from_millis(50);
@@ -50,6 +52,7 @@ impl Pass {
 
 pub struct Passes {
     known: HashMap<Pass, Budget>,
+    handshakes: Budget,
     /// Callers over their budget, oldest first, with the time by which their hello must have come.
     waiting: VecDeque<(Time, TcpStream, SocketAddr)>,
     files: FileLimit,
@@ -57,7 +60,7 @@ pub struct Passes {
 
 impl Passes {
     pub fn new(files: FileLimit) -> Self {
-        Self { known: HashMap::new(), waiting: VecDeque::new(), files }
+        Self { known: HashMap::new(), handshakes: HANDSHAKES_BY_ALL_PASSES, waiting: VecDeque::new(), files }
     }
 
     pub fn learn(&mut self, pass: Pass) {
@@ -82,10 +85,30 @@ impl Passes {
         loop {
             let is_full = self.waiting.len() > self.files.share(32, MAX_WAITING);
             let (_, socket, from) = self.waiting.pop_front_if(|(due, ..)| is_full || *due <= now)?;
-            let budget = Pass::shown_by(&socket).and_then(|pass| self.known.get_mut(&pass));
-            if budget.is_some_and(|budget| budget.take(now, 1)) {
+            if Pass::shown_by(&socket).is_some_and(|pass| self.admits(now, pass)) {
                 return Some((socket, from));
             }
         }
+    }
+
+    fn admits(&mut self, now: Time, pass: Pass) -> bool {
+        self.known.get_mut(&pass).is_some_and(|budget| budget.take(now, 1)) && self.handshakes.take(now, 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_passes_share_one_budget() {
+        let mut passes = Passes::new(FileLimit::of_process());
+        (0..100).for_each(|number| passes.learn(Pass(number)));
+        let mut admitted = |numbers: Vec<u128>| {
+            numbers.into_iter().filter(|number| passes.admits(Time(0), Pass(*number))).count()
+        };
+        assert_eq!(admitted(vec![100; 10]), 0);
+        assert_eq!(admitted(vec![0; 300]), 200);
+        assert_eq!(admitted((1..100).cycle().take(10_000).collect()), 3800);
     }
 }
