@@ -3,16 +3,20 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
+from itertools import pairwise
 
 from check_money import moved_by_packets, total
+from connectors import EXPIRY_S
 from evidence import Evidence
 from ilp import FULFILLED
-from plan import ANSWERER, ASKER, STORE, WALLET
+from plan import ANSWERER, ASKER, STORE, WALLET, Node
 from record import Event
 
 # The share of an invoice that its last packet may bring too much.
 MAX_EXCESS = Decimal("0.1")
 CODE_LENGTH = 3
+# The market's largest jump and a lying maker's, both ways, with the hostile node's largest fee.
+MAX_REPRICING = Decimal("0.09")
 
 
 def _packets(evidence: Evidence) -> list[Event]:
@@ -22,6 +26,13 @@ def _packets(evidence: Evidence) -> list[Event]:
     for event in evidence.of("packet in"):
         took[event["id"]] += [event] if event["taken"] else []
     return [p | {"outcome": outcomes.get(p["id"]), "took": took[p["id"]]} for p in evidence.of("packet")]
+
+
+def _repricing(evidence: Evidence, node: Node, deliveries: list[Event]) -> Decimal:
+    """A packet that was out when its last node restarted is paid as it is sent again, which may be at a new price."""
+    samples = [sample for sample in evidence.of("epoch") if sample["node"] == node.name]
+    restarts = [(a["asked"] - EXPIRY_S, b["t"]) for a, b in pairwise(samples) if a["epoch"] != b["epoch"]]
+    return MAX_REPRICING * total(d for d in deliveries if any(since < d["t"] < until for since, until in restarts))
 
 
 def a_client_gets_a_packet_once(evidence: Evidence) -> Iterator[str]:
@@ -43,9 +54,11 @@ def a_client_pays_and_is_paid_for_what_was_fulfilled(evidence: Evidence) -> Iter
         taken = [packet | packet["took"][0] for packet in packets if packet["receiver"] == node.name]
         paid = [packet for packet in sent if packet["outcome"] in (FULFILLED, None)]
         for account, sign, possible in ((ASKER, -1, paid), (ANSWERER, 1, taken)):
-            least = total(packet for packet in possible if packet["outcome"] == FULFILLED)
-            if not least <= (moved := sign * moved_by_packets(evidence, node, account)) <= total(possible):
-                yield f"{account} at {node.name} moved by {moved}, and its packets give {least} to {total(possible)}"
+            slack = _repricing(evidence, node, taken) if account == ANSWERER else 0
+            least = total(packet for packet in possible if packet["outcome"] == FULFILLED) - slack
+            most, moved = total(possible) + slack, sign * moved_by_packets(evidence, node, account)
+            if not least <= moved <= most:
+                yield f"{account} at {node.name} moved by {moved}, and its packets give {least} to {most}"
 
 
 def a_client_may_reconnect_with_a_packet_out(evidence: Evidence) -> Iterator[str]:
@@ -67,9 +80,9 @@ def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
         if case.order["payee"] == WALLET and told != totals[case.body["to"]]:
             yield f"{case.label} was told of {told}, and the wallet took {totals[case.body['to']]}"
     for node in evidence.plan.honest:
-        took = total(event for event in evidence.of("wallet") if event["node"] == node.name)
-        if (paid := moved_by_packets(evidence, node, WALLET)) > took:
-            yield f"{node.name} paid its wallet {paid}, which took {took}"
+        took = [event for event in evidence.of("wallet") if event["node"] == node.name]
+        if (paid := moved_by_packets(evidence, node, WALLET)) > total(took) + _repricing(evidence, node, took):
+            yield f"{node.name} paid its wallet {paid}, which took {total(took)}"
 
 
 def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Iterator[str]:

@@ -62,7 +62,10 @@ def _tables(plan: Plan, dialler: Process, targets: list[Process]) -> str:
 
 
 def _endpoint(plan: Plan, dialler: Process, target: Process) -> list[str]:
-    addresses = ",".join(f"127.0.0.1:{plan.proxy_ports[dialler, instance]}" for instance in target.instances)
+    if target.command != "mirror" and dialler.machine == plan.doomed:
+        # Hubs and peers are in the journal, so their proxies must outlive this machine.
+        dialler = dialler.instances[0]
+    addresses = ",".join(f"{dialler.host}:{plan.proxy_ports[dialler, instance]}" for instance in target.instances)
     return [f'key = "{target.key.public}"', f'address = "{addresses}"']
 
 

@@ -50,6 +50,8 @@ async def sample_node(machine: Machine, node: Node) -> None:
             for snapshot in (await get(node, "/v1/prices"))["snapshots"]
         ]
         machine.record.add("prices", node=node.name, asked=asked, snapshots=snapshots)
+        asked, journal = time.time(), await get(node, "/v1/journal")
+        machine.record.add("epoch", node=node.name, asked=asked, epoch=journal["epoch"])
 
 
 async def sample_hub(machine: Machine, hub: str) -> None:

@@ -28,7 +28,7 @@ class Proxies:
         for (dialler, target), port in plan.proxy_ports.items():
             if dialler.machine == machine:
                 carry = functools.partial(self._carry, dialler, target)
-                await asyncio.start_server(carry, "127.0.0.1", port)
+                await asyncio.start_server(carry, dialler.host, port)
 
     def held(self, flows: Flows) -> contextlib.AbstractContextManager[None]:
         """Holds bytes and closes back, and delivers them late."""
