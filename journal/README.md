@@ -1,7 +1,7 @@
 # Journal
 
 Why Tallow is built as it is: each entry gives a problem, the options, what was measured and what failed. Figures are
-those of the commit that recorded them. The current ones are in [`docs/`](../docs).
+those of the commit that recorded them. The current ones are in [Performance](../docs/performance.md).
 
 | Entry | What it records |
 |---|---|
@@ -27,11 +27,13 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Stripes](stripes.md) | Sending the pieces of a payment side by side |
 | [Prices](prices.md) | How snapshots travel and survive restarts, and what limits a maker's risk |
 | [Plain STREAM](outside-stream.md) | Paying and being paid by other Interledger software |
+| [Open Payments](open-payments.md) | Grants and incoming payments that store nothing, and a trial with a real Rafiki |
 | [API load](api-load.md) | The shape of a batch, and what profiling the API showed |
 | [Fair shares](fair-shares.md) | Keeping one account's flood from delaying everyone else's payments |
 | [A large node](large-node.md) | A million accounts, files of millions of rows, and long histories |
 | [Business](business.md) | The choices behind fees, invoices and the books |
 | [Events](events.md) | Telling a shop of every payment across crashes, and the console |
+| [The console](console.md) | Customers and operators on the same pages, and telling the truth in trouble |
 | [Drills](drills.md) | Sizing holds, keeping money in circulation, and keeping machines in step |
 | [The simulator](simulator.md) | The bugs that it found, and breaking the rules on purpose to test the audit |
 | [A lab that cannot flatter](lab-truth.md) | What the audit took on trust, and how the simulator compares with drills |
@@ -46,5 +48,6 @@ those of the commit that recorded them. The current ones are in [`docs/`](../doc
 | [Power loss](power-loss.md) | Stalled nodes that passed for busy, searches for hopeless payments, and a machine lost with its hub |
 | [One core](one-core.md) | Making a forward cheaper: cold memory, and commits that waited two rounds |
 | [User time](user-time.md) | Where a light node's CPU goes: the allocator, huge pages, and a profile-guided build |
+| [Timings of single parts](part-timings.md) | Routes, prices, metrics, the simulator and plans, each measured alone when it was built |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
 | [The first release's figures](first-release.md) | Every figure and miss of commit 6e2f396 |

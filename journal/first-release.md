@@ -105,7 +105,7 @@ One `tallow drill` of each, at commit f5dcde8. Every audit is clean.
 | Accounts that run short | 300 | 19,925 | 100% | 32 | 143 | 0 |
 | Full size, lightly loaded | 3,000 | 3,996 | 100% | 11 | 33 | 0 |
 
-On a busy machine, lost disks drift [a few hundred USD](funding.md). [Funding](../docs/internals/funding.md) has the fairness and the longest wait on a short account.
+On a busy machine, lost disks drift [a few hundred USD](funding.md). [Funding](funding.md) has the fairness and the longest wait on a short account.
 
 The 3,056 processes at full size are ready in 24.8 s. The median node has 19.2 MiB resident, where the target is 20. Of that,
 7.8 MiB is the node's own, and the rest is shared with the other processes. It depends on the [order of the code](memory.md), which was
@@ -185,7 +185,7 @@ Payments of one packet cross three nodes and a conversion. CPU is the sender's.
 Among ten million entries, the history's index reads a page of 100 in 0.27 ms and finds a key in 2.9 µs, without HTTP and
 with its files in the page cache. That is one run of `target/release/examples/history /var/tmp 10000000` at commit 878d66b.
 
-[Monitoring](../docs/guides/monitoring.md) has the times of the console and the metrics.
+[Timings of single parts](part-timings.md) has the times of the console and the metrics.
 
 ### At rest
 

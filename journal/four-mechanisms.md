@@ -10,7 +10,7 @@ that a window which is always on lengthens the tail (349 ms against 191), while 
 
 ## What replaced them
 
-[Concepts](../docs/concepts.md#under-overload) has the rules. Three choices made them small:
+[Concepts](../docs/reference/payments.md#under-overload) has the rules. Three choices made them small:
 
 - **The window counts payments, not bundles.** A payment that has begun keeps its place, so it goes before new ones with no rule for that.
 - **A payment is in no record until something is sent.** So one that waits can still be refused, and its key stays free.

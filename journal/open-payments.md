@@ -1,7 +1,7 @@
 # Open Payments
 
 Rafiki pays only Open Payments incoming payments, so nobody on it could pay a Tallow account. What Tallow sent it by SPSP landed in an account of
-which its wallet is not told. [The guide](../docs/open-payments.md) says what works now. No choice here was decided by a benchmark, and what a
+which its wallet is not told. [The guide](../docs/guides/open-payments.md) says what works now. No choice here was decided by a benchmark, and what a
 flood of these requests costs payments has not been measured.
 
 ## Where an unpaid incoming payment is kept

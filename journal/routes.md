@@ -1,7 +1,7 @@
 # Routes
 
 Figures are from `examples/routing` on the shared 32-core machine, usually while others were building, so
-times vary by a factor of two. The current ones are in `docs/internals/routes.md`.
+times vary by a factor of two. Later ones are in [Timings of single parts](part-timings.md#routes).
 
 ## Signatures are checked on use, not on arrival
 

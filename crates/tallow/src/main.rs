@@ -50,6 +50,8 @@ enum Command {
     InitMirror(setup::InitMirror),
     /// Write the folder of a standby for a node or hub, and name it in the config
     InitStandby(setup::InitStandby),
+    /// Write a new secret key, such as for a hub's operator, and print its public key
+    Keygen(setup::Keygen),
     /// Print the invite of a node or hub
     Invite(setup::ConfigFile),
     /// Run a node
@@ -84,6 +86,7 @@ impl Command {
             Self::InitHub(init) => init.run(),
             Self::InitMirror(init) => init.run(),
             Self::InitStandby(init) => init.run(),
+            Self::Keygen(keygen) => keygen.run(),
             Self::Invite(file) => output::print(setup::invite_in(&file.config)?),
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),

@@ -163,6 +163,20 @@ impl InitMirror {
     }
 }
 
+#[derive(Args)]
+pub struct Keygen {
+    /// Where to write it. A key that is there already is never replaced
+    file: PathBuf,
+}
+
+impl Keygen {
+    pub fn run(self) -> anyhow::Result<()> {
+        let key = SecretKey::from_seed(random_bytes());
+        write_key(&self.file, &key)?;
+        print(columns([row!["Key", key.public()]]))
+    }
+}
+
 impl Place {
     fn local(&self, offset: u16) -> anyhow::Result<HostPort> {
         let port = self.address.port.checked_add(offset).context("choose a port below 65533")?;

@@ -2,6 +2,8 @@
 
 mod business;
 mod crowds;
+mod guide;
+mod guides;
 mod holds;
 mod hubs;
 mod monitoring;

@@ -13,9 +13,11 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::guide::Guide;
+
 pub struct World {
     folder: TempDir,
-    /// The invites and addresses that `init` printed.
+    /// What commands have printed, such as invites and addresses.
     variables: BTreeMap<String, String>,
     /// By operator and command.
     running: BTreeMap<(String, String), Child>,
@@ -28,31 +30,14 @@ impl World {
         Self { folder: TempDir::new().unwrap(), variables, running, commands_typed }
     }
 
-    /// Only the example hosts are changed, to free ports on loopback.
+    /// A hub, and Alice and Bob who have paid each other, by `running-a-node.md`.
     pub fn after_the_guide() -> Self {
-        let guide = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guides/running-a-node.md");
-        let mut guide = fs::read_to_string(guide).unwrap();
-        for host in ["hub", "alice", "bob"] {
-            guide =
-                guide.replace(&format!("{host}.example:7700"), &format!("127.0.0.1:{}", four_free_ports()));
-        }
-        let mut world = Self::empty();
-        for block in guide.split("```sh\n# ").skip(1) {
-            let mut lines = block.lines().take_while(|line| *line != "```");
-            let operator = lines.next().unwrap().to_lowercase();
-            for line in lines {
-                *world.commands_typed.entry(operator.clone()).or_default() += 1;
-                match line.strip_suffix(" &") {
-                    Some(command) => world.start(&operator, command),
-                    None => world.run_and_note(&operator, line),
-                }
-            }
-            if block.contains("tallow ledger deposit") {
-                eventually("the deposits show", || {
-                    ["alice", "bob"].map(|node| world.balance(node)) == ["5000.00"; 2]
-                });
-            }
-        }
+        let (mut world, mut guide) = (Self::empty(), Guide::open("running-a-node"));
+        guide.follow_until(&mut world, "## Peer, and pay");
+        eventually("the deposits show", || {
+            ["alice", "bob"].map(|node| world.balance(node)) == ["5000.00"; 2]
+        });
+        guide.finish(&mut world);
         world
     }
 
@@ -93,7 +78,7 @@ impl World {
         shell.arg("-c").arg(format!("exec {line}")).current_dir(self.path(operator));
         shell
             .env_clear()
-            .env("PATH", binaries)
+            .env("PATH", format!("{}:/usr/bin:/bin", binaries.display()))
             .env("XDG_STATE_HOME", self.path("state"))
             .envs(&self.variables);
         shell
@@ -104,6 +89,14 @@ impl World {
         let log = File::options().create(true).append(true).open(self.path(operator).join("log")).unwrap();
         self.running
             .insert((operator.into(), line.into()), shell.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    }
+
+    /// As someone does who has just asked the same command to stop.
+    pub fn start_after_exit(&mut self, operator: &str, line: &str) {
+        if let Some(old) = self.running.get_mut(&(operator.into(), line.into())) {
+            eventually(&format!("{operator}'s `{line}` exits"), || old.try_wait().unwrap().is_some());
+        }
+        self.start(operator, line);
     }
 
     pub fn signal(&self, operator: &str, line: &str, signal: Signal) {
@@ -128,7 +121,13 @@ impl World {
         self.running.remove(&(operator.into(), line.into())).unwrap().wait().unwrap()
     }
 
-    fn output(&self, operator: &str, line: &str, code: i32) -> Output {
+    /// What the command printed, if it succeeded.
+    pub fn attempt(&self, operator: &str, line: &str) -> Option<String> {
+        let output = self.shell(operator, line).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    }
+
+    pub fn output(&self, operator: &str, line: &str, code: i32) -> Output {
         let output = self.shell(operator, line).output().unwrap();
         assert_eq!(
             output.status.code(),
@@ -161,13 +160,30 @@ impl World {
     }
 
     pub fn run_and_note(&mut self, operator: &str, line: &str) {
-        for line in self.run(operator, line).lines() {
-            if let [label @ ("Invite" | "Address" | "Key"), value] =
-                line.split_whitespace().collect::<Vec<_>>()[..]
-            {
-                self.variables.insert(format!("{operator}_{label}").to_uppercase(), value.into());
+        let printed = self.run(operator, line);
+        self.note(operator, &printed);
+    }
+
+    /// `Invite X` sets `$INVITE`, and `$ALICE_INVITE` if it is Alice's first. A mirror's entry sets `$MIRROR`.
+    pub fn note(&mut self, operator: &str, printed: &str) {
+        for line in printed.lines() {
+            match line.split_whitespace().collect::<Vec<_>>()[..] {
+                ["{", "key", ..] => self.set_variable("MIRROR", line),
+                [label, value] if label.chars().all(char::is_alphabetic) => {
+                    self.set_variable(&label.to_uppercase(), value);
+                    self.variables
+                        .entry(format!("{operator}_{label}").to_uppercase())
+                        .or_insert(value.into());
+                }
+                _ => {}
             }
         }
+    }
+
+    /// The longest names go first, since one name may begin another.
+    pub fn expand(&self, text: &str) -> String {
+        let variables = self.variables.iter().rev();
+        variables.fold(text.into(), |text, (name, value)| text.replace(&format!("${name}"), value))
     }
 }
 
