@@ -12,8 +12,10 @@ const MAX_UNSORTED: usize = 32_768;
 #[derive(Debug)]
 pub(crate) struct LazySet<T> {
     sorted: BTreeSet<T>,
-    /// In order of arrival. The first is never a gap.
-    unsorted: VecDeque<Option<T>>,
+    /// In order of arrival.
+    unsorted: VecDeque<T>,
+    /// Which of those are still there, as the first always is. It is apart, so that a removal reads no cold item.
+    is_waiting: VecDeque<bool>,
     first: u64,
 }
 
@@ -23,21 +25,23 @@ pub(crate) struct Spot(u64);
 
 impl<T> Default for LazySet<T> {
     fn default() -> Self {
-        Self { sorted: BTreeSet::new(), unsorted: VecDeque::new(), first: 1 }
+        Self { sorted: BTreeSet::new(), unsorted: VecDeque::new(), is_waiting: VecDeque::new(), first: 1 }
     }
 }
 
-impl<T: Ord> LazySet<T> {
+impl<T: Ord + Copy> LazySet<T> {
     /// The item must not be in the set.
     pub fn insert(&mut self, item: T) -> Spot {
         if self.unsorted.is_empty() && self.sorted.len() < ALWAYS_SORTED {
             return self.insert_sorted(item);
         }
         if self.unsorted.len() == MAX_UNSORTED {
-            self.sorted.extend(self.unsorted[0].take());
+            self.sorted.insert(self.unsorted[0]);
+            self.is_waiting[0] = false;
             self.trim();
         }
-        self.unsorted.push_back(Some(item));
+        self.unsorted.push_back(item);
+        self.is_waiting.push_back(true);
         Spot(self.first + self.unsorted.len() as u64 - 1)
     }
 
@@ -47,8 +51,9 @@ impl<T: Ord> LazySet<T> {
     }
 
     pub fn remove(&mut self, spot: Spot, item: &T) {
-        let waiting = spot.0.checked_sub(self.first).and_then(|index| self.unsorted.get_mut(index as usize));
-        if waiting.and_then(Option::take).is_some() {
+        let waiting =
+            spot.0.checked_sub(self.first).and_then(|index| self.is_waiting.get_mut(index as usize));
+        if waiting.is_some_and(std::mem::take) {
             self.trim();
         } else {
             self.sorted.remove(item);
@@ -57,7 +62,12 @@ impl<T: Ord> LazySet<T> {
 
     /// Sorts the items that are `wanted`.
     pub fn sort(&mut self, mut wanted: impl FnMut(&T) -> bool) {
-        self.sorted.extend(self.unsorted.iter_mut().filter_map(|item| item.take_if(|item| wanted(item))));
+        for (item, is_waiting) in self.unsorted.iter().zip(&mut self.is_waiting) {
+            if *is_waiting && wanted(item) {
+                *is_waiting = false;
+                self.sorted.insert(*item);
+            }
+        }
         self.trim();
     }
 
@@ -75,11 +85,13 @@ impl<T: Ord> LazySet<T> {
     }
 
     fn trim(&mut self) {
-        while self.unsorted.pop_front_if(|item| item.is_none()).is_some() {
+        while self.is_waiting.pop_front_if(|is_waiting| !*is_waiting).is_some() {
+            self.unsorted.pop_front();
             self.first += 1;
         }
         if self.unsorted.is_empty() {
             self.unsorted.shrink_to(ALWAYS_SORTED);
+            self.is_waiting.shrink_to(ALWAYS_SORTED);
         }
     }
 }

@@ -34,16 +34,23 @@ impl Payments {
 }
 
 impl Request {
-    /// For a caller with many in hand, before each: the two that follow it.
-    pub fn prefetch(next: Option<&Self>, after_next: Option<&Self>) {
-        if let Some(Self::PayPrepared { order, .. }) = after_next {
-            prefetch(&**order);
-        }
-        let Some(Self::PayPrepared { order, .. }) = next else { return };
-        prefetch(order.order.key.as_str());
-        if let Some(sealing) = &order.sealing {
-            prefetch(&*sealing.envelope);
-            prefetch(&sealing.later_parts[..]);
+    /// For a caller with many in hand, before it takes the first of them.
+    pub fn prefetch<'a>(waiting: impl Iterator<Item = &'a Self>) {
+        for (place, request) in waiting.take(3).enumerate() {
+            let Self::PayPrepared { order, .. } = request else { continue };
+            // Each step follows pointers that the one before has fetched.
+            match place {
+                2 => prefetch(&**order),
+                1 => order.sealing.iter().for_each(|sealing| {
+                    prefetch(order.order.key.as_str());
+                    prefetch(&*sealing.envelope);
+                    prefetch(&sealing.later_parts[..]);
+                }),
+                _ => order.sealing.iter().for_each(|sealing| {
+                    prefetch(sealing.envelope.0.as_str());
+                    sealing.later_parts.iter().for_each(|part| prefetch(&part.data[..]));
+                }),
+            }
         }
     }
 }

@@ -177,8 +177,7 @@ impl Dispatcher {
                 if self.backlog.len() == 0 {
                     self.backlog = self.requests.take_about(REQUESTS_AT_ONCE).into_iter();
                 }
-                let ahead = |place: usize| self.backlog.as_slice().get(place).map(|(request, _)| request);
-                Request::prefetch(ahead(1), ahead(2));
+                Request::prefetch(self.backlog.as_slice().iter().map(|(request, _)| request));
                 (began.elapsed() < intake).then(|| self.backlog.next())?
             });
             let asked = asked.map(|(request, caller)| (request, caller.map(Waiter::Caller)));
