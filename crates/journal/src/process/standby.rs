@@ -23,6 +23,10 @@ use crate::{Io, Machine, StandbySettings};
 /// How long an instance that has stepped down leaves the journal to the others.
 const YIELD: Duration = Duration::from_secs(3);
 
+/// How long one that has just started leaves it to the last primary, which may be starting too. If both claimed, the
+/// loser's disk would no longer vouch for the journal, while the winner's does not yet.
+const HEAD_START: Duration = Duration::from_secs(1);
+
 pub struct Standby {
     /// It only opens groups.
     sealer: Sealer,
@@ -38,6 +42,7 @@ pub struct Standby {
     poll_at: Time,
     retry_at: Time,
     yields_until: Option<Time>,
+    defers_until: Option<Time>,
     is_first_instance: bool,
     /// The token with which the mirrors were asked whether the journal is really vacant.
     asked: Option<u64>,
@@ -55,6 +60,7 @@ impl Standby {
             poll_at: now,
             retry_at: now,
             yields_until: settings.yields.then_some(now + YIELD),
+            defers_until: Some(now + HEAD_START),
             is_first_instance: settings.instance == 1,
             asked: None,
         }
@@ -64,6 +70,7 @@ impl Standby {
     pub fn step(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<bool, Failure> {
         let now = io.now.time;
         self.yields_until.take_if(|until| now >= *until);
+        self.defers_until.take_if(|until| now >= *until);
         let mut reports = parts.copies.mirrors.links.iter().filter_map(Link::report);
         let follows = reports.clone().any(|report| report.presence.is_long);
         self.hearing.replayer.follows = follows;
@@ -144,6 +151,9 @@ impl Standby {
             return true;
         }
         let is_new = self.is_first_instance && heard.iter().flat_map(|copy| copy.log).all(|log| log.tip == 0);
+        if !is_new && self.defers_until.is_some() {
+            return false;
+        }
         // With a mirror that is empty or old, the start would fail, and would first fence the only other good copy.
         let is_sound =
             |report: &Report| report.durable.log.is_some_and(|log| log.tip >= self.hearing.everywhere);
@@ -165,7 +175,7 @@ impl Standby {
 
     pub fn deadline(&self) -> Option<Time> {
         let is_busy = self.catching_up.as_ref().is_some_and(|(restore, _)| restore.is_busy);
-        earliest([is_busy.then_some(Time(0)), Some(self.poll_at), self.yields_until])
+        earliest([is_busy.then_some(Time(0)), Some(self.poll_at), self.yields_until, self.defers_until])
     }
 }
 

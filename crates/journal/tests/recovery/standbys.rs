@@ -71,6 +71,18 @@ fn a_primary_that_exits_is_replaced_without_the_wait() {
 }
 
 #[test]
+fn when_both_start_at_once_only_the_last_primary_claims() {
+    let mut world = pair(13, 2);
+    (0..2).for_each(|host| world.kill(host));
+    world.run(SECOND);
+    world.boot(1);
+    world.run(Duration::from_millis(200));
+    world.boot(0);
+    world.run(3 * SECOND);
+    assert!(world.is_ready(0) && can_take_over(&world, 0) && world.hosts[1].halted.is_none());
+}
+
+#[test]
 fn a_standby_holds_the_archive_before_it_is_needed() {
     let mut world = pair(3, 2);
     world.load = 0.0;
