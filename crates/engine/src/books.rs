@@ -52,6 +52,8 @@ pub struct Lane {
     pub reserved: Total,
     /// Fulfilled packets that this node has sent on it since the process started.
     pub packets_sent: u64,
+    /// The most that the peer has had to spend on it at once, since the process started.
+    pub peak_credit_in: Total,
     pub flying_out: Load,
     pub flying_in: Load,
     counters: Counters,
@@ -233,6 +235,7 @@ impl Books {
                 agreed: false,
                 reserved: Total::ZERO,
                 packets_sent: 0,
+                peak_credit_in: Total::ZERO,
                 flying_out: Load::default(),
                 flying_in: Load::default(),
                 counters: Counters::default(),
@@ -336,6 +339,8 @@ impl Books {
     /// The same for the hold that the peer pays into.
     pub(crate) fn observe_in(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
         self.amend(cx, id, |counters| counters.hold_in = counters.hold_in.merged(hold));
+        let lane = &mut self[id];
+        lane.peak_credit_in = lane.peak_credit_in.max(lane.unused() + lane.flying_in.value);
     }
 
     /// Rule 5: gives up at most `most` of the peer's unused credit, and returns how much.

@@ -221,6 +221,10 @@ impl<L: Layer> Network for Intercepted<'_, L> {
         self.wire.net.close(conn);
     }
 
+    fn ignore(&mut self, conn: Conn) {
+        self.wire.net.ignore(conn);
+    }
+
     fn unsent(&self, conn: Conn) -> usize {
         self.wire.net.unsent(conn)
     }
@@ -248,6 +252,10 @@ impl Network for Counting<'_> {
     fn close(&mut self, conn: Conn) {
         self.deeds += 1;
         self.net.close(conn);
+    }
+
+    fn ignore(&mut self, conn: Conn) {
+        self.net.ignore(conn);
     }
 
     fn unsent(&self, conn: Conn) -> usize {

@@ -88,6 +88,8 @@ struct Slot {
     readable: bool,
     /// It has been read as a stranger.
     had_turn: bool,
+    /// It is read no more.
+    ignored: bool,
 }
 
 pub struct Sockets {
@@ -255,6 +257,7 @@ impl Sockets {
                 deadline,
                 readable: false,
                 had_turn: false,
+                ignored: false,
             })
         })?;
         let conn = Conn(slot.data().as_ffi());
@@ -425,6 +428,10 @@ impl Sockets {
 
     fn read(&mut self, conn: Conn) -> Result<(), Fault> {
         let Some(slot) = self.slots.get_mut(slot_of(conn)) else { return Ok(()) };
+        if slot.ignored {
+            slot.readable = false;
+            return if slot.connection.hung_up { Err(Fault::Closed) } else { Ok(()) };
+        }
         let (is_up, mut early) = (slot.stage == Stage::Up, Arrivals::default());
         let into = if is_up { &mut self.arrivals } else { &mut early };
         let budget = match slot.origin {
@@ -555,6 +562,10 @@ impl Network for Sockets {
             let fault = slot.connection.write().err().unwrap_or(Fault::Dismissed);
             self.remove(conn, fault);
         }
+    }
+
+    fn ignore(&mut self, conn: Conn) {
+        self.slots.get_mut(slot_of(conn)).into_iter().for_each(|slot| slot.ignored = true);
     }
 
     fn expedite(&mut self, conn: Conn) {

@@ -354,3 +354,14 @@ fn a_primary_whose_round_drags_on_still_shows_its_mirror_signs_of_life() {
     primary.sockets.close(primary.conn.unwrap());
     run_until(&mut primary, &mut mirror, |_, mirror| mirror.conn.is_none());
 }
+
+#[test]
+fn an_ignored_connection_is_not_read_but_its_end_is_noticed() {
+    let (mut reader, mut writer) = pair();
+    reader.sockets.ignore(reader.conn.unwrap());
+    writer.send(b"flood");
+    writer.sockets.close(writer.conn.unwrap());
+    let ups = reader.ups;
+    run_until(&mut reader, &mut writer, |reader, _| reader.conn.is_none() || reader.ups > ups);
+    assert!(reader.frames.is_empty());
+}

@@ -76,6 +76,10 @@ pub trait Network {
     /// Makes one try at writing what is queued, and closes. No frame follows; a `Down` does.
     fn close(&mut self, conn: Conn);
 
+    /// Reads nothing more from the connection, so that its other end is held back. Frames that were read already may
+    /// still follow, and so does its `Down`.
+    fn ignore(&mut self, _conn: Conn) {}
+
     /// In a long round, this connection is written to as the round goes on, and is read last. So what it was sent
     /// can be answered within the round.
     fn expedite(&mut self, _conn: Conn) {}

@@ -29,6 +29,8 @@ pub(crate) struct Connection {
     timed: Option<Time>,
     /// The ping has gone unanswered for too long.
     pub is_silent: bool,
+    /// Nothing more that comes on it counts.
+    pub is_shunned: bool,
     /// Something other than a bundle waits for an answer, and nothing has been heard since it left.
     is_asked: bool,
     round_trip: Duration,
@@ -56,6 +58,7 @@ impl Connection {
             pongs_owed: 0,
             timed: None,
             is_silent: false,
+            is_shunned: false,
             is_asked: false,
             round_trip: Duration::ZERO,
             held_up: false,
@@ -72,6 +75,10 @@ impl Connection {
     pub fn heard(&mut self, now: Time) -> bool {
         (self.quiet_since, self.is_silent) = (now, false);
         self.pinged.take().is_some() | std::mem::take(&mut self.is_asked)
+    }
+
+    pub fn shun(&mut self, now: Time) {
+        (self.is_shunned, self.is_silent, self.is_behind, self.pinged) = (true, true, false, Some(now));
     }
 
     pub fn asked(&mut self, now: Time, waiting: bool) {

@@ -1,6 +1,7 @@
 //! Links: the connection to each peer, and what lets it resume where it broke.
 
 mod connection;
+mod flood;
 mod reply_cache;
 
 use std::ops::{Index, IndexMut};
@@ -13,6 +14,7 @@ use tallow_money::Method;
 use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
 
 use self::connection::{Connection, Duty};
+use self::flood::FloodMeter;
 use self::reply_cache::{KEEP, ReplyCache};
 use crate::books::LaneId;
 use crate::frame::{BundleId, Frame, Rejection};
@@ -45,6 +47,7 @@ pub(crate) struct Link {
     pub replies: ReplyCache,
     /// For work that the peer can ask of this node's receiver without paying.
     pub errands: Budget,
+    pub flood: FloodMeter,
     bulky_bytes: Budget,
     connection: Option<Connection>,
     /// Bundles that the peer has yet to answer.
@@ -190,6 +193,7 @@ impl Links {
                     warned_of_hub: false,
                     replies: ReplyCache::default(),
                     errands: ERRANDS,
+                    flood: FloodMeter::default(),
                     bulky_bytes: BULKY_BYTES,
                     connection: None,
                     unanswered: 0,
@@ -236,10 +240,20 @@ impl Links {
         connection.is_open().then_some(id)
     }
 
+    /// Reads no more from the peer. Its link falls silent, and is closed as any silent one is, which gives it a fresh start.
+    pub fn shun(&mut self, cx: &mut Context<'_>, id: LinkId) {
+        let Link { key, connection: Some(connection), .. } = &mut self[id] else { return };
+        tracing::warn!(peer = %key, "ignoring a peer that sends far more than its hold covers");
+        cx.net.ignore(connection.conn);
+        connection.shun(cx.now.time);
+        self.turned.push(id);
+        self.schedule(id);
+    }
+
     /// Notes that a frame came, and returns its link.
     pub fn hear(&mut self, conn: Conn, now: Time) -> Option<LinkId> {
         let id = *self.by_conn.get(&conn)?;
-        let connection = self.links[id.0].connection.as_mut()?;
+        let connection = self.links[id.0].connection.as_mut().filter(|connection| !connection.is_shunned)?;
         if connection.is_silent {
             self.turned.push(id);
         }

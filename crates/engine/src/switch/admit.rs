@@ -93,9 +93,19 @@ impl Switch {
 
         bundle.resent &= self.is_resuming(now);
         let resent = bundle.resent.then_some(frame);
+        // One that has expired may have waited out a pause, long after the peer gave it up.
+        let is_in_flight = !bundle.resent && bundle.deadline > now;
+        let method = bundle.method;
+        let value = bundle.parts.iter().map(|part| part.amount).sum();
         match self.admit(cx, parts, link, conn, outgoing, bundle) {
             Ok(delivery) => return delivery.map(|delivery| Delivery { resent, ..delivery }),
             Err(rejection) => self.refuse_peer(cx, parts, (link, conn, id), rejection, resent),
+        }
+        if let Some(lane) = parts.links[link].lane(method).filter(|_| is_in_flight) {
+            let largest_hold = parts.books[lane].peak_credit_in.max(parts.books[lane].hold_limit());
+            if parts.links[link].flood.refuse(now, lane, value, largest_hold) {
+                parts.links.shun(cx, link);
+            }
         }
         None
     }

@@ -103,6 +103,10 @@ impl Network for Distant {
         }
     }
 
+    fn ignore(&mut self, conn: Conn) {
+        self.sockets.ignore(conn);
+    }
+
     fn expedite(&mut self, conn: Conn) {
         self.sockets.expedite(conn);
     }

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use tallow_engine::frame::{BundleId, Frame};
-use tallow_engine::{Event, LONGEST_EXPIRY, MARGIN, Output, Refusal, Reply, Request, Ticket};
+use tallow_engine::frame::{Bundle, BundleId, Frame};
+use tallow_engine::{
+    Event, LONGEST_EXPIRY, MARGIN, Order, Output, PaymentState, Refusal, Reply, Request, Ticket,
+};
 use tallow_ilp::{Answer, Code, Fulfill, MAX_DATA_BYTES, Prepare, Reject, condition_of};
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
+use tallow_wire::{Conn, decode, encode};
 
 use crate::support::*;
 
@@ -327,4 +331,36 @@ fn a_packet_is_not_delivered_again_after_a_restart_and_its_late_fulfill_counts_o
         rig.run(LONGEST_EXPIRY);
         assert!(fulfill_late(&mut rig, 2, preimage).is_err());
     }
+}
+
+/// Adds 300 copies to each Prepare that is worth 100.
+struct Overspender;
+
+impl Layer for Overspender {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        if let Ok(Frame::Prepare(bundle)) = decode(bytes)
+            && bundle.value() == Ok(units(100))
+            && !bundle.resent
+        {
+            for copy in 0..300 {
+                wire.net
+                    .send(conn, &encode(&Frame::Prepare(Bundle { id: BundleId(copy), ..bundle.clone() })));
+            }
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn a_peer_that_sends_far_more_than_its_hold_covers_is_not_heard_for_a_while() {
+    let mut rig = Rig::line(3).layer(0, || Overspender).start(9);
+    let flood = Order { timeout_s: 1, ..rig.order(2, units(100)) };
+    rig.begin(0, flood);
+    rig.run(SECOND);
+    let refused: u64 = status(&mut rig, 1).traffic.rejected.values().sum();
+    assert!((200..250).contains(&refused), "{refused}");
+    assert_eq!(rig.pay(2, 1, units(1)).state, PaymentState::Complete);
+
+    rig.run(SECOND * 6);
+    assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete);
 }

@@ -16,6 +16,8 @@ use super::agenda::Agenda;
 
 /// What the kernels at both ends hold before a sender sees bytes as unsent.
 const WINDOW: usize = 256 * 1024;
+/// What the server reads from one connection at a time.
+const READ_BUDGET: usize = 256 * 1024;
 const MAX_UNSENT: usize = 4 * 1024 * 1024;
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LAST_REDIAL: Duration = Duration::from_secs(1);
@@ -88,6 +90,8 @@ struct End {
     open: bool,
     /// Its own process closed it, and so gets none of the frames that had already arrived.
     hung_up: bool,
+    /// Once it is ignored: how many more bytes its process gets, which a real one might have read already.
+    last_bytes: Option<usize>,
     expedited: bool,
     writing: Vec<u8>,
     /// Oldest first. An empty segment says that this end has closed.
@@ -171,7 +175,7 @@ impl Net {
     ) -> bool {
         let Some(arrival) = self.take_arrival(host, |end| which.include(end)) else { return false };
         arrival.events(|event| match event {
-            NetEvent::Frame(conn, _) if self.ends[conn.0 as usize].hung_up => {}
+            NetEvent::Frame(conn, frame) if !self.ends[conn.0 as usize].takes(frame) => {}
             event => each(&mut self.socket(host), event),
         });
         true
@@ -272,6 +276,7 @@ impl Net {
         }
         while let Some((_, bytes)) = self.ends[from].travelling.pop_front_if(|(at, _)| *at <= now) {
             match (self.ends[to].open, bytes.is_empty()) {
+                (true, false) if self.ends[to].last_bytes.is_some() => {}
                 (true, false) => self.deliver(receiver, Arrival::Frames(Conn(to as u64), bytes)),
                 (true, true) => self.shut(to),
                 // Only a machine that is running answers a stray segment with a reset.
@@ -351,6 +356,13 @@ impl Net {
     }
 }
 
+impl End {
+    fn takes(&mut self, frame: &[u8]) -> bool {
+        self.last_bytes = self.last_bytes.map(|left| left.saturating_sub(frame.len()));
+        !self.hung_up && self.last_bytes != Some(0)
+    }
+}
+
 impl Conns {
     fn include(self, end: &End) -> bool {
         self == Self::All || end.expedited
@@ -415,6 +427,10 @@ impl Network for Socket<'_> {
 
     fn close(&mut self, conn: Conn) {
         self.net.close(conn.0 as usize);
+    }
+
+    fn ignore(&mut self, conn: Conn) {
+        self.net.ends[conn.0 as usize].last_bytes.get_or_insert(READ_BUDGET);
     }
 
     fn expedite(&mut self, conn: Conn) {
