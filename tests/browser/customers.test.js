@@ -157,3 +157,38 @@ test("history has pages and details, and a failed payment shows what was tried",
   await press(page, "Newer");
   await shown(page, "#history", "Page 2");
 });
+
+test("a search finds what is on no page yet, by its text, its state or its day", async (t) => {
+  const page = await consoleOf(t, busy);
+  const search = async (values, expected) => {
+    await fill(page, values);
+    await press(page, "Search");
+    await shown(page, "#history", expected);
+    return page.locator("#history .memo").allTextContents();
+  };
+  await shown(page, "#history", "Page 1");
+  assert.deepEqual(await search({ text: "RENT 3" }, "rent 3"), ["rent 3"]);
+  assert.deepEqual(await search({ text: HOSTILE }, HOSTILE), [HOSTILE]);
+  await page.locator("[name=state]").selectOption("failed");
+  const day = await page.evaluate("new Date().toLocaleDateString('en-CA')");
+  assert.deepEqual(await search({ text: "", last: day }, "greedy"), ["greedy"]);
+  assert.deepEqual(await search({ last: "2020-01-01" }, "Nothing matches"), []);
+});
+
+test("a statement has a running balance, for the days that are asked", async (t) => {
+  const page = await consoleOf(t, busy, PHONE);
+  await press(page, "Statement");
+  await shown(page, "dialog", /Opening balance0\.00Closing balance75\.00/);
+  const balances = await page.locator("dialog [data-label=Balance]").allTextContents();
+  assert.deepEqual(
+    balances,
+    Array.from({ length: 26 }, (_, index) => `${75 + index}.00`),
+  );
+  await assertStaysText(page, "dialog");
+  await assertFits(page, "the statement");
+  await screenshot(page, "phone-statement");
+  await press(page, "Close");
+  await fill(page, { last: "2020-01-01" });
+  await press(page, "Statement");
+  await shown(page, "dialog", /Closing balance0\.00Nothing moved/);
+});

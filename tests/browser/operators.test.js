@@ -2,9 +2,22 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { KES, Mesh, USD } from "../interop/support/mesh.js";
+import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
-import { assertFits, fill, goTo, launch, open, PHONE, press, screenshot, shown, TALLOW } from "./support.js";
+import {
+  assertFits,
+  assertStaysText,
+  fill,
+  goTo,
+  HOSTILE,
+  launch,
+  open,
+  PHONE,
+  press,
+  screenshot,
+  shown,
+  TALLOW,
+} from "./support.js";
 
 const mesh = new Mesh({ binary: TALLOW });
 const browser = await launch();
@@ -156,7 +169,7 @@ test("capital can be set and lifted, and the books show what is unbacked", async
   await east.call("POST", "/v1/accounts/bruno/credits", { key: "slip", amount: "1000000000" });
   await shown(
     page,
-    "#books-page",
+    "#sheets",
     /not fully backed.*Your equity0\.00Total([\d,.]+)Where.*Unbacked9[\d,.]+Total\1$/,
   );
 });
@@ -172,4 +185,57 @@ test("a peer's total is exact in each currency, and adds them up at the mid pric
     /(?=.*19,000\.00 USD)(?=.*250,000\.00 KES).*about 21,000 USD in all/,
   );
   await screenshot(page, "totals");
+});
+
+test("a failed payment shows its attempts, who refused and what to do next", async (t) => {
+  const to = bruno.address.replace("bruno", "nobody");
+  const { failure } = await amina.call("POST", "/payments", { key: "tried", to, amount: "1", memo: "tried" });
+  const page = await pageOf(t, west, "Pay");
+  await page.getByLabel("Choose an account").selectOption("amina");
+  await page.locator("#history tr", { hasText: "tried" }).getByRole("button").click();
+  await shown(page, "dialog", `What to do${failure.advice}`);
+  const receiver = east.id.slice(0, 8);
+  await shown(page, "dialog li", new RegExp(`by maker → ${receiver}F07 from ${receiver}: .*no such account`));
+  await screenshot(page, "attempts");
+});
+
+test("the books show the month's fees", async (t) => {
+  await west.call("PUT", "/v1/accounts/amina/fee", { fixed: { [USD]: "0.25" }, credit_to: "main" });
+  await amina.call("POST", "/payments", { key: "charged", to: bruno.address, amount: "2" });
+  await west.call("DELETE", "/v1/accounts/amina/fee");
+  const page = await pageOf(t, west, "Books");
+  await shown(page, "#income tr", /^USD@york0\.25/);
+  await screenshot(page, "income");
+  await page.getByLabel("Period").selectOption("last");
+  await page.locator("#income tr", { hasText: "0.25" }).waitFor({ state: "detached" });
+});
+
+test("what comes for a screened account is held, and then released or returned", async (t) => {
+  const [page, before] = [await pageOf(t, east, "Accounts"), await bruno.balance()];
+  await press(page, "Screen bruno");
+  await confirm(page, "Screen");
+  await shown(page, "#account-list tr", /brunoscreened/);
+  /** @param {string} key @param {string} memo */
+  const pay = (key, memo) =>
+    amina.call("POST", "/payments", { key, to: bruno.address, amount: "2", memo, refundable: true });
+  const [{ delivered }] = [await pay("good", HOSTILE), await pay("bad", "suspect")];
+  await assertStaysText(page, "#reviews");
+  await shown(page, "#reviews", "suspect");
+  await screenshot(page, "reviews");
+  const own = await open(t, browser, `${east.url}/console/#account=bruno&token=${bruno.token}`);
+  await shown(own, "#balances", /499\.\d\d more held for review/);
+  await shown(own, "#history tr", /Review heldsuspect/);
+
+  const left = await amina.balance();
+  for (const [memo, verb] of [
+    [HOSTILE, "Release"],
+    ["suspect", "Return"],
+  ]) {
+    await page.locator("#reviews tr", { hasText: memo }).getByRole("button", { name: verb }).click();
+    await confirm(page, verb);
+    await page.locator("dialog").waitFor({ state: "hidden" });
+  }
+  await page.locator("#reviews").waitFor({ state: "hidden" });
+  assert.equal((await bruno.balance()) - before, units(delivered));
+  assert.ok((await amina.balance()) - left > units("1.98"));
 });

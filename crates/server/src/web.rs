@@ -50,6 +50,8 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("accounts.js"),
         asset!("history.js"),
         asset!("entries.js"),
+        asset!("reviews.js"),
+        asset!("statement.js"),
         asset!("peers.js"),
         asset!("funding.js"),
         asset!("prices.js"),

@@ -5,6 +5,7 @@ import { ask } from "./dialog.js";
 import { badge, button, byId, el, onPress, show, table } from "./dom.js";
 import { figure, inFull, money } from "./format.js";
 import { chooseAccount } from "./pay.js";
+import { showReviews } from "./reviews.js";
 
 const ROWS = 25;
 
@@ -26,7 +27,7 @@ async function read(prefix, after) {
 }
 
 /** @param {Api.Account} account */
-function row({ name, closed, frozen, balances, fee }) {
+function row({ name, closed, frozen, screened, balances, fee }) {
   const held = balances.map(({ method, balance, overdrawn }) =>
     el(
       "div",
@@ -37,26 +38,28 @@ function row({ name, closed, frozen, balances, fee }) {
   );
   const fixed = Object.entries(fee?.fixed ?? {}).map(([method, amount]) => inFull(amount, method));
   const parts = [fixed.join(" or "), fee?.share_ppm && `${figure(fee.share_ppm / 1e4, 2)}%`].filter(Boolean);
-  const verb = frozen ? "Unfreeze" : "Freeze";
+  const [verb, screening] = [frozen ? "Unfreeze" : "Freeze", screened ? "Stop screening" : "Screen"];
   return [
     name,
     [
       closed && badge("closed", "plain"),
       frozen && badge("frozen", "warn"),
-      !closed && !frozen && badge("open", "good"),
+      screened && badge("screened", "warn"),
+      !closed && !frozen && !screened && badge("open", "good"),
     ],
     parts.join(" + ") || el("span.note", "none"),
     held.length > 0 ? held : el("span.note", "nothing"),
     [
       button("View", "view", name, `View ${name}`),
       !closed && button(verb, "freeze", name, `${verb} ${name}`),
+      !closed && button(screening, "screen", name, `${screening} ${name}`),
     ],
   ];
 }
 
 export async function showAccounts() {
   const [prefix, after] = [search.value.trim(), earlier.at(-1)];
-  const found = await read(prefix, after);
+  const [found] = await Promise.all([read(prefix, after), showReviews()]);
   if (prefix !== search.value.trim() || after !== earlier.at(-1)) return;
   listed = found.slice(0, ROWS);
   show(
@@ -85,6 +88,20 @@ function freeze(name) {
   );
 }
 
+/** @param {string} name */
+function screen(name) {
+  const screened = !listed.find((account) => account.name === name)?.screened;
+  const [verb, text] = screened
+    ? ["Screen", "What arrives for the account is held until you release or return it."]
+    : [
+        "Stop screening",
+        "What arrives goes into the balance. What is already held still needs your decision.",
+      ];
+  ask({ title: `${verb} account ${name}`, text, verb }, () =>
+    call(`${accountPath(name)}/screening`, { screened }, "PUT"),
+  );
+}
+
 /** @param {string[]} names */
 function turnTo(names) {
   earlier = names;
@@ -94,6 +111,7 @@ function turnTo(names) {
 search.addEventListener("input", () => turnTo([]));
 onPress(byId("accounts-page"), {
   freeze,
+  screen,
   next: () => turnTo([...new Set([...earlier, listed[ROWS - 1].name])]),
   previous: () => turnTo(earlier.slice(0, -1)),
   view(name) {

@@ -107,11 +107,12 @@ declare namespace Api {
     name: string;
     address: string;
     closed: boolean;
+    screened: boolean;
     frozen: boolean;
     balances: Balance[];
     fee: { fixed: Record<string, Amount>; share_ppm: number } | null;
   };
-  type Balance = { method: string; balance: Amount; overdrawn: Amount; reserved: Amount };
+  type Balance = { method: string; balance: Amount; overdrawn: Amount; reserved: Amount; held: Amount };
   type Quote = {
     from: string;
     to: string;
@@ -146,14 +147,52 @@ declare namespace Api {
     fee: Amount;
     minimum: Amount | null;
     outside_asset: string | null;
-    attempts: number;
+    attempt_log?: Attempt[];
     sent: Amount;
     delivered: Amount;
     in_doubt: Amount;
-    failure: { code: string; message: string } | null;
+    failure: { code: string; message: string; advice?: string } | null;
   }
 
+  type Attempt = {
+    at: number;
+    count: number;
+    route: { node: string }[];
+    refused_by: string | null;
+    code: string | null;
+    message: string;
+  };
+  /** Its amounts may be below zero. */
+  type Statement = { opening: Amount; closing: Amount; lines: Line[]; next: string | null };
+  type Line = {
+    at: number;
+    kind: string;
+    reference: string;
+    description: string;
+    amount: Amount;
+    balance: Amount | null;
+  };
+
+  type Income = Record<
+    "method" | "customer_fees" | "forwarding_fees" | "spread" | "recovered" | "losses" | "net_income",
+    string
+  >;
+
+  type Payer = Record<string, string | null>;
+  type Review = {
+    id: string;
+    account: string;
+    method: string;
+    amount: Amount;
+    at: number;
+    state: string;
+    memo: string;
+    payer: Payer | null;
+    return_address: string | null;
+  };
+
   interface Activity {
+    review?: Review;
     sent?: Payment;
     received?: {
       at: number;
@@ -162,6 +201,8 @@ declare namespace Api {
       memo: string;
       id: string | null;
       invoice: string | null;
+      withheld: Amount;
+      payer: Payer | null;
       return_address: string | null;
     };
     credit?: { at: number; method: string; amount: Amount; key: string };

@@ -1,8 +1,8 @@
-// Each method's balance sheet: what is owed, what backs it, and what is left.
+// Each method's income, and its balance sheet: what is owed, what backs it, and what is left.
 
-import { call } from "./client.js";
+import { call, refreshNow } from "./client.js";
 import { badge, byId, card, el, show, table } from "./dom.js";
-import { money, toUnits, total } from "./format.js";
+import { money, signed, toUnits, total } from "./format.js";
 
 /** @param {string} heading @param {[string, Api.Amount | null][]} lines */
 function side(heading, lines) {
@@ -45,11 +45,34 @@ function sheetCard(sheet) {
   );
 }
 
+const chosen = /** @type {HTMLSelectElement} */ (byId("period"));
+
+/** By the reader's calendar. @param {string} name */
+function periodOf(name) {
+  const now = new Date();
+  /** @param {number} monthsAgo @param {number} day */
+  const start = (monthsAgo, day) => new Date(now.getFullYear(), now.getMonth() - monthsAgo, day).getTime();
+  if (name === "last") return `since=${start(1, 1)}&until=${start(0, 1)}`;
+  return `since=${start(0, name === "today" ? now.getDate() : 1)}`;
+}
+
 export async function showBooks() {
-  /** @type {Api.BalanceSheet[]} */
-  const sheets = await call("/v1/books");
+  /** @type {[Api.BalanceSheet[], { methods: Api.Income[] }]} */
+  const [sheets, income] = await Promise.all([
+    call("/v1/books"),
+    call(`/v1/income?${periodOf(chosen.value)}`),
+  ]);
+  const rows = income.methods.map((it) => [
+    it.method,
+    ...[it.customer_fees, it.forwarding_fees, it.spread, it.recovered, it.losses].map(signed),
+    el("b", signed(it.net_income)),
+  ]);
+  const heads = ["~Method", ">Customers' fees", ">Forwarding", ">Spread", ">Recovered", ">Losses", ">Net"];
+  show(byId("income"), table(heads, rows, "None in this period."));
   show(
-    byId("books-page"),
+    byId("sheets"),
     sheets.length > 0 ? sheets.map(sheetCard) : card("Books", el("p.empty", "No money at any hub yet.")),
   );
 }
+
+chosen.addEventListener("input", refreshNow);

@@ -8,6 +8,9 @@ import { byId, el, elWith, show } from "./dom.js";
 
 const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
 
+/** The node has begun a change, and says that it has not ended. */
+export class Unfinished extends Error {}
+
 /** @param {string} title @param {Child[]} content @param {HTMLElement} [action] */
 function open(title, content, action) {
   const close = elWith("button", { type: "button" }, action ? "Cancel" : "Close");
@@ -56,10 +59,8 @@ export function ask({ title, text, verb, fields = [] }, change) {
       // A refusal says nothing of an earlier try whose answer was lost.
       isInDoubt ||= !(error instanceof Refused && error.status < 500);
       const cause = explain(error).replace(/ at line \d+ column \d+$/, "");
-      show(
-        complaint,
-        `${isInDoubt ? "It may have been done, and is safe to repeat" : "Nothing was changed"}: ${cause}.`,
-      );
+      const outcome = isInDoubt ? "It may have been done, and is safe to repeat" : "Nothing was changed";
+      show(complaint, error instanceof Unfinished ? error.message : `${outcome}: ${cause}.`);
     }
     isSending = false;
     refreshNow();

@@ -1,7 +1,7 @@
 // What each kind of entry in a history shows: in its row, and in full.
 
 import { el } from "./dom.js";
-import { assetOf, inFull, methodOf, REJECTS, sixDigits, when } from "./format.js";
+import { assetOf, fromUnits, inFull, methodOf, REJECTS, sixDigits, toUnits, when } from "./format.js";
 import { nameOf, payee } from "./names.js";
 
 /** @typedef {import("./dom.js").Child} Child */
@@ -23,6 +23,13 @@ import { nameOf, payee } from "./names.js";
 /** @param {string | null} text */
 const code = (text) => text && el("code", text);
 
+/** @param {Api.Attempt} attempt */
+function attemptItem({ at, count, route, refused_by: by, code, message }) {
+  const hops = route.flatMap(({ node }, index) => [index ? " → " : ", by ", nameOf(node)]);
+  const end = code ? [`${code} from `, by ? nameOf(by) : "this node", ": ", el("bdi", message)] : "Delivered";
+  return el("li", el("div.note", when(at), count > 1 && `, ${count} times`, hops), end);
+}
+
 /** @param {Api.Payment} payment @returns {Entry} */
 function sent({
   order,
@@ -35,7 +42,7 @@ function sent({
   minimum,
   in_doubt,
   failure,
-  attempts,
+  attempt_log: attempts = [],
   outside_asset,
 }) {
   const [method, target] = [order.from, outside_asset ?? methodOf(order.to)];
@@ -56,7 +63,8 @@ function sent({
       ["Minimum", minimum && inFull(minimum, target)],
       ["In doubt", Number(in_doubt) > 0 && inFull(in_doubt, method)],
       ["Why it stopped", failure && `${failure.message} (${failure.code} ${REJECTS[failure.code] ?? ""})`],
-      ["Attempts", attempts],
+      ["What to do", state !== "pending" && failure?.advice],
+      ["Attempts", attempts.length > 0 && el("ol", attempts.map(attemptItem))],
       ["Key", code(order.key)],
       ["Id", code(id)],
     ],
@@ -64,16 +72,21 @@ function sent({
 }
 
 /** @param {NonNullable<Api.Activity["received"]>} receipt @returns {Entry} */
-const received = ({ at, id, method, delivered, memo, invoice, return_address: from }) => ({
-  ...{ id: `received ${id ?? `${at} ${delivered}`}`, at, kind: "Received", state: "complete", method },
-  ...{ amount: delivered, sign: "+", text: memo, party: from && payee(from) },
-  details: [
-    ["Arrived", inFull(delivered, method)],
-    ["From, by its own word", code(from)],
-    ["Invoice", code(invoice)],
-    ["Id", code(id)],
-  ],
-});
+function received({ at, id, method, delivered, withheld = "0", memo, invoice, payer, return_address: from }) {
+  const amount = fromUnits(toUnits(delivered) - toUnits(withheld));
+  return {
+    ...{ id: `received ${id ?? `${at} ${delivered}`}`, at, kind: "Received", state: "complete", method },
+    ...{ amount, sign: "+", text: memo, party: from && payee(from) },
+    details: [
+      ["Arrived", inFull(delivered, method)],
+      ["Kept apart by screening", Number(withheld) > 0 && inFull(withheld, method)],
+      ["Payer, by its own word", payer && el("bdi", payerOf({ payer }))],
+      ["Return address", code(from)],
+      ["Invoice", code(invoice)],
+      ["Id", code(id)],
+    ],
+  };
+}
 
 /** @param {string} kind @param {Entry["sign"]} sign @param {NonNullable<Api.Activity["credit"]>} credit @returns {Entry} */
 const booked = (kind, sign, { at, method, amount, key }) => ({
@@ -108,6 +121,24 @@ function invoiced({ id, at, address, amount, received, state, reference, expires
   };
 }
 
+/** @param {{ payer: Api.Payer | null }} it */
+export const payerOf = ({ payer }) =>
+  Object.values(payer ?? {})
+    .filter(Boolean)
+    .join(", ");
+
+/** Once it is released, its receipt has the money. @param {Api.Review} review @returns {Entry} */
+const reviewed = (review) => ({
+  ...{ id: `review ${review.id}`, at: review.at, kind: "Review", state: review.state },
+  ...{ method: review.method, amount: review.amount, sign: "", text: review.memo },
+  details: [
+    ["Amount", inFull(review.amount, review.method)],
+    ["Payer, by its own word", payerOf(review) && el("bdi", payerOf(review))],
+    ["Return address", code(review.return_address)],
+    ["Id", code(review.id)],
+  ],
+});
+
 /** A kind that this page does not know gives nothing. @param {Api.Activity} activity @returns {Entry[]} */
 export const entriesOf = (activity) =>
   [
@@ -117,5 +148,6 @@ export const entriesOf = (activity) =>
     activity.reversal && booked("Reversal", "−", activity.reversal),
     activity.fee && booked("Fee", "+", activity.fee),
     activity.payout && paidOut(activity.payout),
+    activity.review && reviewed(activity.review),
     activity.invoice && invoiced(activity.invoice),
   ].filter((entry) => !!entry);

@@ -79,6 +79,10 @@ export function money(amount) {
   return elWith(Number(amount) === 0 ? "span.note" : "span", { title: exact(amount) }, exact(short));
 }
 
+/** For an amount that may be below zero. @param {string | null} amount */
+export const signed = (amount) =>
+  amount?.startsWith("-") ? elWith("span", {}, "−", money(amount.slice(1))) : money(amount);
+
 /** @param {string} amount @param {string} method */
 export const moneyIn = (amount, method) => elWith("span", {}, money(amount), ` ${assetOf(method)}`);
 

@@ -5,6 +5,7 @@ import { inform } from "./dialog.js";
 import { badge, button, byId, el, facts, onPress, show, table } from "./dom.js";
 import { entriesOf } from "./entries.js";
 import { money, when } from "./format.js";
+import { openStatement } from "./statement.js";
 
 const ROWS = 12;
 
@@ -16,6 +17,10 @@ const TONES = {
   partial: "warn",
   open: "plain",
   closed: "plain",
+  void: "plain",
+  held: "warn",
+  returning: "warn",
+  released: "good",
 };
 
 const form = /** @type {HTMLFormElement} */ (byId("search"));
@@ -118,14 +123,25 @@ function midnight(day, later) {
   return day && String(date.setDate(date.getDate() + later));
 }
 
+/** @param {string} name */
+const typed = (name) => String(new FormData(form).get(name)).trim();
+/** @param {Record<string, string>} query */
+const withoutBlanks = (query) => Object.fromEntries(Object.entries(query).filter(([, value]) => value));
+const period = () => withoutBlanks({ since: midnight(typed("first"), 0), until: midnight(typed("last"), 1) });
+
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const [search, state, first, last] = ["text", "state", "first", "last"].map((name) =>
-    String(new FormData(form).get(name)).trim(),
-  );
-  const asked = Object.entries({ search, state, since: midnight(first, 0), until: midnight(last, 1) });
   show(byId("history"), el("p.empty", "Searching…"));
-  void turnTo({ filter: Object.fromEntries(asked.filter(([, value]) => value)), cursors: [] });
+  void turnTo({
+    filter: withoutBlanks({ search: typed("text"), state: typed("state"), ...period() }),
+    cursors: [],
+  });
+});
+
+onPress(form, {
+  statement: () =>
+    view.account &&
+    openStatement(view.account, /** @type {HTMLSelectElement} */ (byId("methods")).value, period()),
 });
 
 onPress(byId("history"), {

@@ -69,6 +69,7 @@ export function describe({ state, sent, delivered, in_doubt, failure, order }) {
     Number(delivered) > 0 && [", and ", arrived, " arrived"],
     ".",
     Number(in_doubt) > 0 && [" Another ", moneyIn(in_doubt, order.from), " is in doubt."],
+    failure?.advice && ` ${failure.advice}`,
   );
 }
 

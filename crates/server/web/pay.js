@@ -182,10 +182,19 @@ async function listAccounts() {
 
 /** @param {Api.Account} account */
 function summary({ name, address, balances, frozen, closed }) {
-  const tiles = balances.map(({ method, balance, overdrawn, reserved }) =>
+  const tiles = balances.map(({ method, balance, overdrawn, reserved, held }) =>
     Number(overdrawn) > 0
       ? tile(method, money(overdrawn), "overdrawn", "warn")
-      : tile(method, money(balance), el("span", money(reserved), " reserved")),
+      : tile(
+          method,
+          money(balance),
+          el(
+            "span",
+            money(reserved),
+            " reserved",
+            Number(held) > 0 && [", and ", money(held), " more held for review"],
+          ),
+        ),
   );
   const states = [frozen && badge("frozen", "warn"), closed && badge("closed", "plain")];
   return [el("h2", `Account ${name}`, states, el("code.note", address)), el("div.tiles", tiles)];
