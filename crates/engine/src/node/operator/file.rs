@@ -55,7 +55,8 @@ impl Node {
         let mut trial = self.settings.clone();
         let changes: Vec<_> =
             edits.iter().map(|edit| self.try_edit(cx, &mut trial, edit)).collect::<Result<_, _>>()?;
-        if self.filed != Settings::default() {
+        // The first config that a node reads is no edit.
+        if !edits.is_empty() && self.filed != Settings::default() {
             record_edits(cx, &edits);
         }
         for (edit, change) in edits.into_iter().zip(changes) {
