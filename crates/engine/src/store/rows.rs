@@ -24,6 +24,10 @@ impl HistoryRow<'_> {
         read_whole(value)
     }
 
+    pub fn to_bytes(&self) -> Vec<u8> {
+        with_written(self, <[u8]>::to_vec)
+    }
+
     pub fn predates_bookings(value: &[u8]) -> bool {
         is_version_1(value)
     }
@@ -117,11 +121,6 @@ impl Activity {
             Self::Packets(account, _) => account.as_str(),
         };
         let row = HistoryRow { activity: Cow::Borrowed(self), booking: booking.into() };
-        cx.journal.archive(Entry {
-            key,
-            owner: owner.into(),
-            at: cx.now.wall,
-            value: with_written(&row, <[u8]>::to_vec),
-        })
+        cx.journal.archive(Entry { key, owner: owner.into(), at: cx.now.wall, value: row.to_bytes() })
     }
 }

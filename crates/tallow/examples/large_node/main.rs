@@ -114,7 +114,7 @@ impl Bench {
         let (seconds, after) = (since.elapsed().as_secs_f64(), Usage::of(self.site.pid())?);
         sleep(Duration::from_millis(300)).await;
         println!(
-            "{what}: {seconds:.2} s; node: {:.2} s of CPU, {:.0} MiB, peak {} MiB; slowest payment {} ms{remark}",
+            "{what}: {seconds:.3} s; node: {:.2} s of CPU, {:.0} MiB, peak {} MiB; slowest payment {} ms{remark}",
             after.cpu_s - before.cpu_s,
             after.resident_mib,
             peak_mib(self.site.pid()).unwrap_or(0),
@@ -256,12 +256,16 @@ impl Bench {
         match trial {
             Trial::Accounts { count } => {
                 self.open_accounts(count, false).await?;
-                for line in
-                    ["account add newcomer KES", "account remove newcomer", "accounts", "export accounts"]
-                {
+                for line in [
+                    "books",
+                    "account add newcomer KES",
+                    "account remove newcomer",
+                    "accounts",
+                    "export accounts",
+                ] {
                     self.command(&format!("tallow {line}")).await?;
                 }
-                for path in ["/metrics", "/v1/accounts", "/v1/settings"] {
+                for path in ["/metrics", "/v1/accounts", "/v1/settings", "/v1/books", "/v1/income"] {
                     self.get(path).await?;
                 }
                 self.restart().await
@@ -281,6 +285,8 @@ impl Bench {
             Trial::History { payments } => {
                 self.time(&format!("{payments} payments"), self.make_history(payments)).await?;
                 self.command("tallow payments --limit 1000000").await?;
+                self.get("/v1/accounts/main/statement?limit=10000").await?;
+                self.command("tallow export transactions").await?;
                 self.command("tallow export history").await
             }
             Trial::Takeover { payments, accounts } => {

@@ -1,14 +1,13 @@
 //! An operator who serves customers, by the commands of docs/guides/business.md.
 
+mod day;
 mod statements;
-
-use std::fs;
-use std::path::Path;
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tallow_money::Total;
 
+use crate::guide::Guide;
 use crate::world::{World, eventually};
 
 fn total(amount: &Value) -> Total {
@@ -24,77 +23,43 @@ pub fn restart(world: &mut World, operator: &str) {
     world.start(operator, "tallow node");
 }
 
-/// The operator's sheet, once the node has caught up with the hub. It must add up.
-fn books(world: &World, operator: &str) -> Value {
-    let mut sheet = Value::Null;
+/// The operator's sheets, once the node has caught up with its hubs. They must add up.
+fn sheets(world: &World, operator: &str) -> Vec<Value> {
+    let mut sheets = Vec::new();
     eventually("the books are reconciled", || {
-        sheet = world.json(operator, "tallow books")[0].take();
-        sheet["reconciled"] == true
+        sheets = serde_json::from_value(world.json(operator, "tallow books")).unwrap();
+        sheets.iter().all(|sheet: &Value| sheet["reconciled"] == true)
     });
-    let sum = |fields: &[&str]| fields.iter().map(|field| total(&sheet[field])).sum::<Total>();
-    assert_eq!(
-        sum(&["owed_to_customers", "owed_in_payouts", "equity"]),
-        sum(&["at_hub", "in_holds", "uncaptured", "unbacked"])
-    );
-    sheet
+    for sheet in &sheets {
+        let sum = |fields: &[&str]| fields.iter().map(|field| total(&sheet[field])).sum::<Total>();
+        assert_eq!(
+            sum(&["owed_to_customers", "owed_in_payouts", "equity"]),
+            sum(&["at_hub", "in_holds", "uncaptured", "unbacked"])
+        );
+    }
+    sheets
+}
+
+fn books(world: &World, operator: &str) -> Value {
+    sheets(world, operator).remove(0)
 }
 
 /// All that has come into the hub and not left it is some node's equity, or is owed to its customers.
-fn assert_books_match_the_hub(world: &World) {
+fn assert_books_match(world: &World, (hub, method): (&str, &str), nodes: &[&str]) {
     eventually("the books agree with the hub's ledger", || {
-        let rows = world.json("hub", "tallow ledger balances");
+        let rows = world.json(hub, "tallow ledger balances");
         let sum = |field| rows.as_array().unwrap().iter().map(|row| total(&row[1][field])).sum::<Total>();
-        let claims = ["alice", "bob"].map(|operator| books(world, operator));
-        let claims = claims.iter().map(|sheet| total(&sheet["owed_to_customers"]) + total(&sheet["equity"]));
+        let sheets = nodes.iter().flat_map(|node| sheets(world, node)).filter(|it| it["method"] == method);
+        let claims = sheets.map(|sheet| total(&sheet["owed_to_customers"]) + total(&sheet["equity"]));
         claims.sum::<Total>() == sum("deposited") - sum("withdrawn")
     });
 }
 
-/// Follows the page until the heading `until`. With `kills`, a node is killed after each of its commands, and those
-/// that name a key are then run again.
-fn follow_the_page(until: &str, kills: bool) -> World {
-    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guides/business.md");
-    let page = fs::read_to_string(page).unwrap();
-    let mut world = World::after_the_guide();
-    for block in page.split_once(&format!("## {until}")).unwrap().0.split("```sh\n# ").skip(1) {
-        let mut lines = block.lines().take_while(|line| *line != "```");
-        let operator = lines.next().unwrap().to_lowercase();
-        for line in lines {
-            for printed in world.run(&operator, line).lines() {
-                if let [label, value] = printed.split_whitespace().collect::<Vec<_>>()[..] {
-                    world.set_variable(&label.to_uppercase(), value);
-                }
-            }
-            if kills && operator != "hub" {
-                restart(&mut world, &operator);
-                books(&world, &operator);
-                if line.contains("--key") {
-                    world.run(&operator, line);
-                }
-            }
-        }
-    }
-    world
-}
-
 pub fn after_opening() -> World {
-    let world = follow_the_page("Read the books", false);
+    let mut world = World::after_the_guide();
+    Guide::open("business").follow_until(&mut world, "## Read the books");
     eventually("the deposits show", || books(&world, "alice")["owed_to_customers"] == "5772.50");
     world
-}
-
-#[test]
-fn a_business_day_ends_with_books_that_match_the_hub_whatever_is_killed() {
-    for kills in [false, true] {
-        let world = follow_the_page("Routes", kills);
-        assert_books_match_the_hub(&world);
-        assert_eq!(books(&world, "alice")["equity"], "1500.00");
-        assert_eq!(balance(&world, "alice", "amina"), "500.00");
-        assert_eq!([world.balance("alice"), world.balance("bob")], ["4985.50", "5514.50"]);
-        let invoice = world.json("alice", "tallow invoice show $INVOICE --account amina");
-        assert_eq!(invoice["state"], "paid");
-        assert_eq!(invoice["payment"], world.json("bob", "tallow payment order-1042")["id"]);
-    }
 }
 
 #[test]
@@ -129,7 +94,7 @@ fn the_operator_can_withdraw_all_of_the_equity_and_none_of_the_backing() {
         [&sheet["equity"], &sheet["unbacked"], &sheet["owed_to_customers"]],
         ["0.00", "0.00", "5772.50"]
     );
-    assert_books_match_the_hub(&world);
+    assert_books_match(&world, ("hub", "KES@nairobi"), &["alice", "bob"]);
 }
 
 #[test]

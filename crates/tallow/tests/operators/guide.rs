@@ -14,6 +14,8 @@ use crate::world::{World, four_free_ports};
 pub struct Guide {
     /// What is left to read.
     text: String,
+    /// Is given each command that has been typed, and who typed it.
+    pub after_each: fn(&mut World, &str, &str),
 }
 
 impl Guide {
@@ -28,14 +30,14 @@ impl Guide {
             }
             _ => word.into(),
         });
-        Self { text: words.collect() }
+        Self { text: words.collect(), after_each: |_, _, _| () }
     }
 
     /// Runs the blocks before the next place where the page says `words`. Returns what the commands printed.
     pub fn follow_until(&mut self, world: &mut World, words: &str) -> String {
         let end = self.text.find(words).unwrap_or_else(|| panic!("the page does not say {words:?}"));
         let part: String = self.text.drain(..end).collect();
-        Self { text: part }.finish(world)
+        Self { text: part, ..*self }.finish(world)
     }
 
     pub fn finish(self, world: &mut World) -> String {
@@ -52,7 +54,12 @@ impl Guide {
                 Some((operator, files)) => {
                     files.split(" and ").for_each(|file| merge(world, &format!("{operator}/{file}"), body));
                 }
-                None => commands(body).iter().for_each(|line| printed += &type_in(world, &who, line)),
+                None => {
+                    for line in commands(body) {
+                        printed += &type_in(world, &who, &line);
+                        (self.after_each)(world, &who, &line);
+                    }
+                }
             }
         }
         printed
@@ -74,7 +81,7 @@ fn commands(block: &str) -> Vec<String> {
     commands
 }
 
-fn type_in(world: &mut World, operator: &str, line: &str) -> String {
+pub fn type_in(world: &mut World, operator: &str, line: &str) -> String {
     *world.commands_typed.entry(operator.into()).or_default() += 1;
     if let Some(command) = line.strip_suffix(" &") {
         world.start_after_exit(operator, command);

@@ -14,7 +14,7 @@ fn balances(world: &World) -> [serde_json::Value; 2] {
     ["alice", "bob"].map(|operator| world.balance(operator))
 }
 
-fn await_output(world: &World, operator: &str, line: &str, words: &str) {
+pub fn await_output(world: &World, operator: &str, line: &str, words: &str) {
     eventually(&format!("`{line}` says {words:?}"), || {
         world.attempt(operator, line).is_some_and(|printed| printed.contains(words))
     });
@@ -99,7 +99,8 @@ fn running_a_hub() {
 fn payroll() {
     let mut world = World::after_the_guide();
     Guide::open("payroll").finish(&mut world);
-    assert_eq!(balances(&world), ["4772.00", "5228.00"]);
+    assert_eq!(balances(&world), ["4721.75", "5228.00"]);
+    assert_eq!(world.json("bob", "tallow balance --account juma")["balances"][0]["balance"], "50.25");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tallow_money::Signed;
 use crate::business::{after_opening, restart};
 use crate::world::{World, eventually};
 
-fn signed(amount: &Value) -> Signed {
+pub fn signed(amount: &Value) -> Signed {
     amount.as_str().unwrap().parse().unwrap()
 }
 
