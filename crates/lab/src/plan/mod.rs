@@ -162,7 +162,7 @@ impl Plan {
 
     /// Mirrors, then hubs, then nodes: a good order to start them in.
     pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
-        ((0..self.placement.mirrors()).map(Process::Mirror))
+        ((0..self.placement.mirrors() + self.placement.gateways()).map(Process::Mirror))
             .chain((0..self.hubs.len()).map(Process::Hub))
             .chain((0..self.nodes.len()).map(Process::Node))
     }

@@ -49,7 +49,8 @@ impl Placement {
         if strikes_machines && copies > 0 {
             placement.assign_spares();
         }
-        placement.machine_of.extend((0..mirrors).map(|mirror| (Process::Mirror(mirror), mirror % machines)));
+        let with_gateways = 0..mirrors + placement.gateways();
+        placement.machine_of.extend(with_gateways.map(|mirror| (Process::Mirror(mirror), mirror % machines)));
         placement
     }
 
@@ -65,6 +66,11 @@ impl Placement {
 
     pub fn mirrors(&self) -> usize {
         self.mirrors
+    }
+
+    /// Each of several machines has one. They are mirrors that keep nothing, numbered after the others.
+    pub fn gateways(&self) -> usize {
+        if self.groups > 1 && self.mirrors > 0 { self.groups } else { 0 }
     }
 
     /// The launcher that runs it.
@@ -89,12 +95,9 @@ impl Placement {
         home - home % near + (home + offset) % near
     }
 
-    /// A mirror on the instance's own machine, unless that keeps its journal.
     pub fn gateway_of(&self, instance: Instance) -> Option<usize> {
-        let (process, machine) = (instance.process, self.group_of(instance));
-        let mut keepers = self.mirrors_of(process).iter().chain(self.spares_of(process)).peekable();
-        keepers.peek()?;
-        keepers.all(|mirror| mirror % self.groups != machine).then_some(machine)
+        let has_one = self.gateways() > 0 && !matches!(instance.process, Process::Mirror(_));
+        has_one.then(|| self.mirrors + self.group_of(instance))
     }
 
     pub fn spares_of(&self, process: Process) -> &[usize] {
