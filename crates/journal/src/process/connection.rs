@@ -150,7 +150,7 @@ impl Connection {
     /// When to give up on what the gateway was given.
     pub fn detour_deadline(&self, gateway: Option<Conn>) -> Option<Time> {
         self.detour.as_ref().filter(|detour| detour.has_carried_last() && self.takes_writes())?;
-        let at = self.pace.stalls_at(detour::PATIENCE)?;
+        let at = self.pace.late_at()? + detour::PATIENCE;
         Some(if gateway.is_some() { at } else { Time(0) })
     }
 

@@ -92,10 +92,11 @@ impl Copies {
 
     fn observe(&mut self, now: Time) {
         let tip = |mark: Option<Mark>| mark.map_or(0, |mark| mark.tip);
-        self.own_pace.observe(now, tip(self.own().durable.log), self.store.is_writing());
+        let quickest = self.mirrors.in_use().map(|to| to.pace.usual).min().unwrap_or_default();
+        self.own_pace.observe(now, tip(self.own().durable.log), self.store.is_writing(), quickest);
         for connection in self.mirrors.connections() {
             if let Some(durable) = connection.granted() {
-                connection.pace.observe(now, tip(durable.log), durable.log != connection.log_sent);
+                connection.pace.observe(now, tip(durable.log), durable.log != connection.log_sent, quickest);
             }
         }
     }

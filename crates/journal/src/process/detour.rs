@@ -11,8 +11,8 @@ use tallow_wire::{Conn, Network, PublicKey, Time};
 use crate::log::{Log, Mark, total_bytes};
 use crate::parcel::{Head, MAX_PARCEL_BYTES, Parcel, Secret};
 
-/// With no progress for this long, beyond the mirror's distance, the gateway counts as down.
-pub const PATIENCE: Duration = Duration::from_millis(100);
+/// Once the mirror has been late for this long, the gateway counts as down.
+pub const PATIENCE: Duration = Duration::from_millis(75);
 /// How often a gateway that is down is tested.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -6,6 +6,12 @@ use tallow_wire::{Time, earliest};
 
 /// A copy that has taken this long over a write loses its place to the next.
 const LATE: Duration = Duration::from_millis(25);
+/// On a busy machine all copies are slow, and more syncs would not help it. So a late one has also taken this many times
+/// what the quickest mirror usually does, or as long as this.
+const LATE_OVER_USUAL: u32 = 5;
+const SURELY_LATE: Duration = Duration::from_millis(100);
+/// The usual time is an average of about this many writes.
+const RECENT: u32 = 16;
 /// A copy that no commit waits for is written to this often, or once this much has gathered.
 const LAZY: Duration = Duration::from_secs(1);
 const LAZY_BYTES: usize = 256 << 10;
@@ -37,6 +43,9 @@ pub struct Pace {
     /// Since when the copy has had a write in flight and made no progress.
     waiting_since: Option<Time>,
     durable_tip: u64,
+    /// How long it takes to make progress, beyond its distance.
+    pub usual: Duration,
+    patience: Duration,
     late: bool,
     forgiven_at: Time,
     /// Since when there are batches that it has not been given.
@@ -74,21 +83,25 @@ impl Backlog {
 }
 
 impl Pace {
-    pub fn observe(&mut self, now: Time, durable_tip: u64, in_flight: bool) {
-        let patience = LATE + self.distance();
-        let is_late = |since: Option<Time>| since.is_some_and(|since| now >= since + patience);
-        if is_late(self.waiting_since) {
+    /// `quickest` is the least [`Pace::usual`] of the mirrors.
+    pub fn observe(&mut self, now: Time, durable_tip: u64, in_flight: bool, quickest: Duration) {
+        self.patience = (quickest * LATE_OVER_USUAL).clamp(LATE, SURELY_LATE);
+        let is_late = |pace: &Self| pace.late_at().is_some_and(|at| now >= at);
+        if is_late(self) {
             self.forgiven_at = now + PENALTY;
+        }
+        if let Some(since) = self.waiting_since.filter(|_| durable_tip != self.durable_tip) {
+            let took = now.since(since).saturating_sub(self.distance()).min(SURELY_LATE);
+            self.usual = (self.usual * (RECENT - 1) + took) / RECENT;
         }
         if durable_tip != self.durable_tip || !in_flight {
             (self.durable_tip, self.waiting_since) = (durable_tip, in_flight.then_some(now));
         }
-        self.late = is_late(self.waiting_since);
+        self.late = is_late(self);
     }
 
-    /// When it will have made no progress for this long, beyond its distance.
-    pub fn stalls_at(&self, patience: Duration) -> Option<Time> {
-        self.waiting_since.map(|since| since + patience + self.distance())
+    pub fn late_at(&self) -> Option<Time> {
+        self.waiting_since.map(|since| since + self.patience + self.distance())
     }
 
     pub fn health(&self, now: Time) -> Health {
@@ -140,7 +153,7 @@ impl Pace {
 
     /// A copy that is not `writable` causes a round by itself when it can take more.
     pub fn deadline(&self, committing: bool, writable: bool) -> Option<Time> {
-        let turns_late = self.stalls_at(LATE).filter(|_| committing && !self.late);
+        let turns_late = self.late_at().filter(|_| committing && !self.late);
         earliest([turns_late, self.behind_since.filter(|_| writable).map(|since| since + LAZY)])
     }
 }
