@@ -22,14 +22,14 @@ pub const MIRROR_ROUND: Duration = Duration::from_millis(1);
 /// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
 const EARLY_COMMIT: Duration = Duration::from_millis(4);
 /// On a crowded machine, rounds are this far apart, over the square root of the inputs a second.
-const SPACING: Duration = Duration::from_millis(450);
+const SPACING: Duration = Duration::from_millis(220);
 /// This is added to that rate, so that a quiet process does not wait long for inputs that are not coming.
 const BASE_INPUTS_PER_S: f64 = 200.0;
 /// The share of its cores at which a machine is crowded.
 const CROWDED: f64 = 0.65;
-/// Spacing goes by this power of the machine's share over that one. A wait buys little until cores run short, and
-/// then a great deal: see `journal/rounds.md`.
-const STEEPNESS: i32 = 6;
+/// Below that, spacing goes by this power of the share. It grows no further above it, since the fullest machine
+/// would then set the tail for all: see `journal/rounds.md`.
+const STEEPNESS: i32 = 3;
 /// Rounds that take under one part in this many of the time are not worth spacing.
 const SHARE: u32 = 200;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
@@ -108,14 +108,14 @@ impl Pace {
     }
 
     fn pause(&mut self, now: Time, crowding: f64) -> Duration {
-        let stretch = crowding / CROWDED;
+        let stretch = (crowding / CROWDED).min(1.0);
         let inputs_per_s = BASE_INPUTS_PER_S + self.inputs.per_second(now);
         let spacing = SPACING.mul_f64(stretch.powi(STEEPNESS) / inputs_per_s.sqrt());
         let cost = spacing.min(now.since(self.began) * SHARE).min(self.longest);
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
         let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MAX_STARVED);
-        self.paid_at.max(self.began + starved.mul_f64(stretch.min(1.0))).since(now)
+        self.paid_at.max(self.began + starved.mul_f64(stretch)).since(now)
     }
 
     /// The least pause that keeps the wait for a core known.
@@ -169,12 +169,12 @@ mod tests {
 
     #[test]
     fn a_busier_process_gets_shorter_rounds() {
-        assert_eq!([700.0, 3_400.0].map(|rate| spacing_ms(rate, CROWDED)), [15.0, 7.5]);
+        assert_eq!([700.0, 3_400.0].map(|rate| spacing_ms(rate, CROWDED)), [7.5, 3.5]);
     }
 
     #[test]
     fn a_quiet_machine_holds_no_round_back() {
-        assert_eq!([0.3, 0.5, 0.65].map(|crowding| spacing_ms(2_300.0, crowding)), [0.5, 2.0, 9.0]);
+        assert_eq!([0.3, 0.5, 0.65, 0.9].map(|crowding| spacing_ms(2_300.0, crowding)), [0.5, 2.0, 4.5, 4.5]);
         assert_eq!(pauses(Duration::from_micros(200), 1, 0.25)[999], Duration::ZERO);
     }
 
