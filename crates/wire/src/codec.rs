@@ -11,8 +11,6 @@ pub struct Malformed(pub String);
 
 /// A scratch buffer that has grown past this is not kept.
 const LARGEST_SCRATCH: usize = 64 << 10;
-/// Of 64 bits.
-const LONGEST_NUMBER: usize = 10;
 
 /// Allocates once, and no more than the value needs.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -60,11 +58,10 @@ impl Flavor for Append<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // A number has just been written a byte at a time. A call to copy would wait for those writes to land.
-        if bytes.len() <= LONGEST_NUMBER {
-            bytes.iter().for_each(|byte| self.0.push(*byte));
-        } else {
-            self.0.extend_from_slice(bytes);
+        match bytes {
+            // Most tags and lengths, for which a call to copy costs more than the copy.
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
         }
         Ok(())
     }
