@@ -29,7 +29,7 @@ const BASE_INPUTS_PER_S: f64 = 200.0;
 const CROWDED: f64 = 0.65;
 /// Below that, spacing goes by this power of the share. It grows no further above it, since the fullest machine
 /// would then set the tail for all: see `journal/rounds.md`.
-const STEEPNESS: i32 = 3;
+const STEEPNESS: i32 = 4;
 /// Rounds that take under one part in this many of the time are not worth spacing.
 const SHARE: u32 = 200;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
@@ -174,7 +174,7 @@ mod tests {
 
     #[test]
     fn a_quiet_machine_holds_no_round_back() {
-        assert_eq!([0.3, 0.5, 0.65, 0.9].map(|crowding| spacing_ms(2_300.0, crowding)), [0.5, 2.0, 4.5, 4.5]);
+        assert_eq!([0.3, 0.5, 0.65, 0.9].map(|crowding| spacing_ms(2_300.0, crowding)), [0.5, 1.5, 4.5, 4.5]);
         assert_eq!(pauses(Duration::from_micros(200), 1, 0.25)[999], Duration::ZERO);
     }
 
