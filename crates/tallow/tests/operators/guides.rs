@@ -132,8 +132,10 @@ fn failing_over() {
     guide.follow_until(&mut world, "Wait until");
     await_standby(&world);
     let before = primary(&world);
-    guide.finish(&mut world);
+    guide.follow_until(&mut world, "## Add a spare mirror");
     assert_ne!(primary(&world), before);
+    await_standby(&world);
+    guide.finish(&mut world);
     await_output(&world, "alice", "tallow status", "1 of 1 connected");
     assert_eq!(balances(&world), ["4967.50", "5032.50"]);
 }
