@@ -225,7 +225,7 @@ fn a_webhook_and_a_stream_go_on_at_the_standby_from_where_they_were() {
     // The second payment is offered only once the place after the first is saved, and so on.
     for memo in ["taken", "refused", "last", "open"] {
         pay_bob(&world, memo);
-        let choose = |body: &str| if body.contains("refused") { 400 } else { 200 };
+        let choose = |body: &str| if body.contains(r#""memo":"refused""#) { 400 } else { 200 };
         while answer_delivery(&shop, choose).iter().all(|event| event["data"]["memo"] != memo) {}
     }
     let (cursor, _) = stream.first_of("payment_received");
@@ -236,7 +236,10 @@ fn a_webhook_and_a_stream_go_on_at_the_standby_from_where_they_were() {
     let mut memos = BTreeSet::new();
     while !memos.is_superset(&["later", "refused"].map(String::from).into()) {
         let of_money = take_delivery(&shop, 200).into_iter().filter(|event| event["subject"].is_string());
-        memos.extend(of_money.map(|event| event["data"]["memo"].as_str().unwrap_or("none").to_owned()));
+        memos.extend(
+            of_money
+                .map(|event| event["data"]["memo"].as_str().map_or_else(|| event.to_string(), String::from)),
+        );
     }
     memos.remove("open");
     assert_eq!(Vec::from_iter(memos), ["later", "refused"]);
