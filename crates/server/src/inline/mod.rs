@@ -30,8 +30,9 @@ const WORK: Budget = Budget::new(30_000, MAX_WORK_AT_ONCE);
 const MAX_WORK_AT_ONCE: u32 = 1024;
 /// Once the budget has run out, nothing is served inline for this long.
 const BACKOFF: Duration = Duration::from_secs(1);
-/// HTTP hands a request's body to its handler by waking its own task, so a line takes a few polls.
-const MAX_PASSES: usize = 4;
+/// HTTP hands a request's body to its handler by waking its own task, so each chunk takes a poll or two. The
+/// budget must end the passes before this does: a batch that is left with lines to read waits a whole round for each few.
+const MAX_PASSES: u32 = MAX_WORK_AT_ONCE;
 
 /// The logic's end. Once it is dropped, connections go back to the API's threads.
 pub struct Inline {

@@ -59,8 +59,12 @@ fn line(key: &str) -> String {
     serde_json::to_string(&swap(key)).unwrap() + "\n"
 }
 
-async fn send(socket: &mut TcpStream, chunk: &str) {
-    socket.write_all(format!("{:x}\r\n{chunk}\r\n", chunk.len()).as_bytes()).await.unwrap();
+fn chunk(text: &str) -> String {
+    format!("{:x}\r\n{text}\r\n", text.len())
+}
+
+async fn send(socket: &mut TcpStream, text: &str) {
+    socket.write_all(chunk(text).as_bytes()).await.unwrap();
 }
 
 async fn read_until(socket: &mut TcpStream, wanted: &str) -> String {
@@ -88,6 +92,25 @@ async fn a_trickle_is_read_and_answered_in_the_logics_round() {
     };
     inline.write(|| end((order, caller), PaymentState::Complete));
     read_until(&mut socket, "rent").await;
+}
+
+#[tokio::test]
+async fn lines_that_came_one_by_one_during_a_long_round_need_no_further_round() {
+    let mut rig = Rig::with_logic(None).open().await;
+    let mut socket = rig.inline_batch().await;
+    let chunks = String::from_iter((0..60).map(|number| chunk(&line(&number.to_string()))));
+    socket.write_all(chunks.as_bytes()).await.unwrap();
+    let (sockets, inline) = rig.logic.as_mut().unwrap();
+    sockets.wait(None).unwrap();
+    inline.read();
+    let mut requests = Vec::new();
+    let all_have_come = async {
+        while requests.len() < 60 {
+            requests.extend(rig.requests.take());
+            sleep(TICK).await;
+        }
+    };
+    assert!(timeout(Duration::from_secs(30), all_have_come).await.is_ok(), "only {}", requests.len());
 }
 
 #[tokio::test]
