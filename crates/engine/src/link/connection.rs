@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallow_journal::Context;
 use tallow_wire::{Conn, Time};
 
 /// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
@@ -11,7 +12,7 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
 const IDLE: Duration = Duration::from_secs(20);
 /// A probe pings a link that has been quiet for this long, and a peer that takes as long to answer is shown as hung.
 const HUNG: Duration = Duration::from_secs(1);
-const DEAD: Duration = Duration::from_secs(5);
+pub(super) const DEAD: Duration = Duration::from_secs(5);
 /// Two monotonic clocks drift apart by no more than one part in this many.
 const CLOCK_TOLERANCE: u64 = 2_000;
 
@@ -77,8 +78,10 @@ impl Connection {
         self.pinged.take().is_some() | std::mem::take(&mut self.is_asked)
     }
 
-    pub fn shun(&mut self, now: Time) {
-        (self.is_shunned, self.is_silent, self.is_behind, self.pinged) = (true, true, false, Some(now));
+    /// It is closed as if it had been silent `since` then.
+    pub fn shun(&mut self, cx: &mut Context<'_>, since: Time) {
+        cx.net.ignore(self.conn);
+        (self.is_shunned, self.is_silent, self.is_behind, self.pinged) = (true, true, false, Some(since));
     }
 
     pub fn asked(&mut self, now: Time, waiting: bool) {

@@ -13,7 +13,7 @@ use tallow_journal::Context;
 use tallow_money::Method;
 use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
 
-use self::connection::{Connection, Duty};
+use self::connection::{Connection, DEAD, Duty};
 use self::flood::FloodMeter;
 use self::reply_cache::{KEEP, ReplyCache};
 use crate::books::LaneId;
@@ -48,6 +48,7 @@ pub(crate) struct Link {
     /// For work that the peer can ask of this node's receiver without paying.
     pub errands: Budget,
     pub flood: FloodMeter,
+    shunned_at: Option<Time>,
     bulky_bytes: Budget,
     connection: Option<Connection>,
     /// Bundles that the peer has yet to answer.
@@ -194,6 +195,7 @@ impl Links {
                     replies: ReplyCache::default(),
                     errands: ERRANDS,
                     flood: FloodMeter::default(),
+                    shunned_at: None,
                     bulky_bytes: BULKY_BYTES,
                     connection: None,
                     unanswered: 0,
@@ -227,8 +229,14 @@ impl Links {
             return cx.net.close(conn);
         };
         self.by_conn.insert(conn, id);
-        self[id].connection = Some(Connection::new(conn, cx.now.time));
-        self[id].ping(cx);
+        let mut connection = Connection::new(conn, cx.now.time);
+        // Or a flooder would only have to dial again.
+        let shunned_at = self[id].shunned_at.filter(|at| cx.now.time < *at + DEAD);
+        shunned_at.into_iter().for_each(|at| connection.shun(cx, at));
+        self[id].connection = Some(connection);
+        if shunned_at.is_none() {
+            self[id].ping(cx);
+        }
         self.schedule(id);
     }
 
@@ -244,8 +252,8 @@ impl Links {
     pub fn shun(&mut self, cx: &mut Context<'_>, id: LinkId) {
         let Link { key, connection: Some(connection), .. } = &mut self[id] else { return };
         tracing::warn!(peer = %key, "ignoring a peer that sends far more than its hold covers");
-        cx.net.ignore(connection.conn);
-        connection.shun(cx.now.time);
+        connection.shun(cx, cx.now.time);
+        self[id].shunned_at = Some(cx.now.time);
         self.turned.push(id);
         self.schedule(id);
     }

@@ -361,6 +361,12 @@ fn a_peer_that_sends_far_more_than_its_hold_covers_is_not_heard_for_a_while() {
     assert!((200..250).contains(&refused), "{refused}");
     assert_eq!(rig.pay(2, 1, units(1)).state, PaymentState::Complete);
 
+    rig.kill(Process::Node(0), Disk::Kept);
+    rig.heal(Process::Node(0));
+    rig.run(SECOND);
+    let early = Order { timeout_s: 1, ..rig.order(2, units(1)) };
+    assert_eq!(pay(&mut rig, 0, early).state, PaymentState::Failed, "a new connection changes nothing");
+
     rig.run(SECOND * 6);
     assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete);
 }
