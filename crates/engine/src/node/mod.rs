@@ -353,6 +353,9 @@ impl Machine for Node {
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
+        if self.announcer.last.is_some() {
+            self.routes.note_restart(cx.now);
+        }
         self.payments.fees.start(cx.now);
         self.funding.start(cx, self.key);
         self.accounts.start(&self.settings.accounts);

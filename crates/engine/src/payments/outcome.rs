@@ -6,6 +6,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
+use super::admission::RETRY_COST;
 use super::envelope::{Tally, Verdict};
 use super::plan::Plan;
 use super::progress::{Attempt, Progress};
@@ -66,6 +67,7 @@ impl Payments {
                     &Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause)
                         .on_behalf_of(sending.progress.exit().0),
                 );
+                sending.retry_cost = RETRY_COST;
                 routes::Outcome::Short
             }
             (_, verdict) => {

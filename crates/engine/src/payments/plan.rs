@@ -29,6 +29,8 @@ const MAX_HALVINGS: u32 = 6;
 #[derive(Clone, Copy)]
 pub(super) struct Shipment<'a> {
     pub want: Want<'a>,
+    /// A probe has just come back on this route. Another might need a probe of its own.
+    pub proven: Option<&'a Path>,
     /// Who pays. A quote has nobody, and does not ask whether the first lane has room.
     pub account: Option<Name>,
     pub value: Total,
@@ -96,6 +98,9 @@ struct Surveyor<'a, 'b> {
 impl Host<'_> {
     pub(super) fn plan(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
         let (mut surveyor, routes) = self.surveyor(cx);
+        if let Some(Ok(plan)) = shipment.proven.map(|path| surveyor.fit(path, shipment)) {
+            return Ok(plan);
+        }
         let (version, boards) = surveyor.prices.recent_boards(cx.now);
         routes.rank_makers(cx.now, version, boards);
         let demand = Demand { amount: shipment.value.saturating_amount(), divisible: shipment.divisible };

@@ -8,14 +8,14 @@ use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::sha256;
 
 use super::Payments;
-use super::admission::{BUSY_RETRY_COST, is_busy, is_unreachable};
+use super::admission::{BUSY_RETRY_COST, RETRY_COST, is_busy, is_unreachable};
 use super::corridor::CorridorId;
 use super::host::Host;
 use super::plan::{Shipment, Stuck};
 use super::progress::expiry;
 use super::sending::{Phase, Probe, Sending};
 use crate::address::Address;
-use crate::frame::{Bundle, Hop, Part};
+use crate::frame::{Bundle, Hop, Part, Rejection};
 use crate::order::Order;
 use crate::routes::{self, Path};
 use crate::switch::{Outcome, lesson};
@@ -96,7 +96,8 @@ impl Payments {
             return None;
         }
         host.switch.let_leave(cx, &mut host.parts, id);
-        self.probes.insert(key, Probe { corridor, path, since: now, waiter });
+        let overdue = self.retries.set(now + host.parts.routes.patience(), key);
+        self.probes.insert(key, Probe { corridor, path, since: now, overdue, waiter });
         Some(key)
     }
 
@@ -108,7 +109,8 @@ impl Payments {
         key: &EntryKey,
         outcome: &Outcome,
     ) {
-        let Some(Probe { corridor, path, since, waiter }) = self.probes.remove(key) else { return };
+        let Some(Probe { corridor, path, since, overdue, waiter }) = self.probes.remove(key) else { return };
+        self.retries.cancel(overdue, *key);
         let now = cx.now.time;
         match outcome.rejection() {
             None => host.parts.routes.report(
@@ -127,13 +129,11 @@ impl Payments {
             }
             _ => self.note_answer(now, corridor),
         }
-        let awaits = |sending: &Sending| matches!(sending.phase, Phase::Probing(probe, _) if probe == *key);
-        if self.sending.get(&waiter).is_some_and(|sending| awaits(sending)) {
-            let mut sending = self.sending.remove(&waiter).expect("just found");
-            sending.phase = Phase::Ready;
+        if let Some(mut sending) = self.take_waiter(key, waiter) {
             match outcome.rejection().filter(|rejection| rejection.reject.code != Code::F07_CANNOT_RECEIVE) {
                 Some(rejection) => {
                     sending.set_back(now, Some(path), rejection);
+                    sending.retry_cost = RETRY_COST;
                     if is_busy(rejection.reject.code) {
                         self.end_try(now, &mut sending, Some(rejection));
                     }
@@ -145,5 +145,26 @@ impl Payments {
                 }
             }
         }
+    }
+
+    /// The probe is left to expire. It is worth nothing, so its payment can try another route at once.
+    pub(super) fn on_overdue_probe(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: &EntryKey) {
+        let Probe { path, waiter, .. } = &self.probes[key];
+        let (path, waiter) = (path.clone(), *waiter);
+        host.parts.routes.report(cx.now, &path, routes::Outcome::Overdue);
+        if let Some(mut sending) = self.take_waiter(key, waiter) {
+            let rejection = Rejection::new(Code::T01_PEER_UNREACHABLE, "the route did not answer a probe");
+            sending.set_back(cx.now.time, Some(path), &rejection);
+            sending.retry_cost = RETRY_COST;
+            self.carry_on(cx, host, waiter, sending);
+        }
+    }
+
+    /// The payment, if it still waits for this probe.
+    fn take_waiter(&mut self, probe: &EntryKey, waiter: EntryKey) -> Option<Box<Sending>> {
+        let sending = self.sending.get_mut(&waiter)?;
+        matches!(sending.phase, Phase::Probing(awaited) if awaited == *probe).then_some(())?;
+        sending.phase = Phase::Ready;
+        self.sending.remove(&waiter)
     }
 }

@@ -131,6 +131,7 @@ impl Payments {
         let lowest_fee = self.fees.lowest(cx.now.time, &want, if divisible { Total::ZERO } else { amount });
         let shipment = Shipment {
             want,
+            proven: None,
             account: None,
             value: amount,
             divisible,

@@ -10,7 +10,6 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{NodeId, Time};
 
-use super::admission::RETRY_COST;
 use super::line::MAX_DELAY;
 use super::plan::Stuck;
 use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
@@ -28,6 +27,10 @@ const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 impl Payments {
     pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         while let Some(key) = self.retries.pop_due(cx.now.time) {
+            if self.probes.contains_key(&key) {
+                self.on_overdue_probe(cx, host, &key);
+                continue;
+            }
             let mut sending = self.sending.remove(&key).expect("a payment that ends cancels its retry");
             if !sending.flights.is_empty() && !matches!(sending.phase, Phase::Recovering { .. }) {
                 // Until these bundles expired, every new payment would follow them into the same stall.
@@ -44,17 +47,6 @@ impl Payments {
                 // Or a few peers that sit on bundles would keep the whole window.
                 self.give_up_place(&mut sending);
                 self.await_answer(cx, host, key, sending);
-            } else if let Phase::Probing(_, path) = &sending.phase {
-                // The probe is left to expire. It is worth nothing, so another route can be tried at once.
-                let (now, path) = (cx.now.time, path.clone());
-                host.parts.routes.report(cx.now, &path, Outcome::Overdue);
-                sending.set_back(
-                    now,
-                    Some(path),
-                    &Rejection::new(Code::T01_PEER_UNREACHABLE, "the route did not answer a probe"),
-                );
-                (sending.phase, sending.retry_cost) = (Phase::Ready, RETRY_COST);
-                self.carry_on(cx, host, key, sending);
             } else {
                 self.advance(cx, host, key, sending);
             }
@@ -219,7 +211,11 @@ impl Payments {
                 if let Some((lane @ Bottleneck::Lane(_), _)) = sending.place {
                     self.note_movement(now, lane);
                 }
-                self.await_answer(cx, host, key, sending);
+                match sending.phase {
+                    // The probe has a timer of its own.
+                    Phase::Probing(_) => self.park(key, sending, None),
+                    _ => self.await_answer(cx, host, key, sending),
+                }
             }
             Err(stuck) => self.on_stuck(cx, host, key, sending, stuck),
         }

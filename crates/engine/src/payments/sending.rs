@@ -112,7 +112,7 @@ pub(super) enum Phase {
     /// It waits for this maker's snapshot.
     Unpriced(NodeId, Path),
     /// Its route is in doubt, and the probe with this key is testing it.
-    Probing(EntryKey, Path),
+    Probing(EntryKey),
 }
 
 /// A bundle that the switch has.
@@ -349,6 +349,7 @@ impl Sending {
         let order = &payment.order;
         Shipment {
             want: self.want(),
+            proven: self.proven.as_ref(),
             account: Some(order.account),
             value,
             divisible: order.mode != Mode::Whole,
@@ -374,6 +375,7 @@ pub(super) struct Probe {
     pub corridor: CorridorId,
     pub path: Path,
     pub since: Time,
+    pub overdue: Timer,
     /// The payment that would take this route.
     pub waiter: EntryKey,
 }

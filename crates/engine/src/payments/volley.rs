@@ -39,15 +39,16 @@ impl Payments {
     ) -> Result<(), Stuck> {
         let now = cx.now.time;
         let lowest_fee = sending.lowest_fee(now, &self.fees);
-        let plan = self.plan_piece(cx, host, sending, lowest_fee)?;
+        let planned = self.plan_piece(cx, host, sending, lowest_fee);
+        let (proven, plan) = (sending.proven.take(), planned?);
         if sending.progress.payment.minimum.is_none() && plan.value > Amount::ZERO {
             self.fees.note(now, &sending.want(), &plan);
         }
-        let is_proven = sending.proven.take().is_some_and(|path| path == plan.path);
+        let is_proven = proven.is_some_and(|path| path == plan.path);
         if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
             let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());
             if let Some(probe) = self.send_probe(cx, host, key, order, corridor, plan.path.clone()) {
-                sending.phase = Phase::Probing(probe, plan.path);
+                sending.phase = Phase::Probing(probe);
                 return Ok(());
             }
         }

@@ -94,6 +94,10 @@ impl Finder {
         self.view.set_link(peer, up);
     }
 
+    pub fn grow_wary(&mut self, now: Time) {
+        self.view.reputation.grow_wary(now);
+    }
+
     pub fn patience(&self) -> Duration {
         self.view.reputation.patience()
     }

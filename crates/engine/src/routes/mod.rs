@@ -202,6 +202,11 @@ impl Routes {
         self.finder.patience()
     }
 
+    /// A node that has restarted has forgotten who stalls, so it probes as if it had just met such a node.
+    pub fn note_restart(&mut self, now: Now) {
+        self.finder.grow_wary(now.time);
+    }
+
     /// Whether the path must deliver a worthless probe before it carries value. Report a probe as any other try,
     /// even when its answer comes late.
     pub fn is_doubtful(&self, now: Now, path: &Path) -> bool {

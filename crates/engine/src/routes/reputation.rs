@@ -182,6 +182,10 @@ impl Reputation {
         SLOW.max(self.usual_delay.unwrap_or_default() * 8)
     }
 
+    pub fn grow_wary(&mut self, now: Time) {
+        self.wary_until = now + WARY_FOR;
+    }
+
     pub fn is_wary(&self, now: Time) -> bool {
         now < self.wary_until
     }
@@ -204,7 +208,7 @@ impl Reputation {
     /// `nodes` is this node and then each step's, so that an outcome's `by` is a place in it.
     pub fn learn(&mut self, now: Time, nodes: &[NodeIndex], outcome: Outcome) {
         if let Outcome::TimedOut { .. } = outcome {
-            self.wary_until = now + WARY_FOR;
+            self.grow_wary(now);
         }
         match outcome {
             Outcome::Delivered { shortfall, took } => self.delivered(now, nodes, shortfall, took),
@@ -253,7 +257,7 @@ impl Reputation {
         // Those that were suspected already explain it, or a silent receiver would discredit every way to itself.
         let longest = others().filter_map(|node| suspected(self.record(node))).min();
         if longest.is_some_and(|longest| now.since(longest) >= self.slow()) {
-            self.wary_until = now + WARY_FOR;
+            self.grow_wary(now);
         }
         for node in others() {
             let record = self.record(node);

@@ -54,6 +54,15 @@ impl Switch {
             Ok((counted, proofs))
                 if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) =>
             {
+                // A probe moves no counter, so a relay has nothing to commit for it.
+                if let (Upstream::Peer { link: from, id: theirs, .. }, Downstream::Peer { link: to, .. }) =
+                    (flight.passage.upstream, flight.downstream)
+                    && flight.passage.taken == Amount::ZERO
+                    && proofs.iter().all(|proof| proof.data.is_empty())
+                {
+                    parts.links[from].send(cx, &encode(&Frame::Fulfill(theirs, Amount::ZERO, proofs)));
+                    return parts.links[to].let_forget(cx, id);
+                }
                 // The next hop's word can only lower what it is owed.
                 let passage = Passage { given: flight.passage.given.min(counted), ..flight.passage };
                 let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);

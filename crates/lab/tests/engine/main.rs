@@ -25,6 +25,7 @@ mod restarts;
 mod retired_hubs;
 mod screening;
 mod selling;
+mod stallers;
 mod streams;
 mod stripes;
 mod support;
