@@ -43,7 +43,11 @@ impl Payments {
             return Err(Refusal::Busy("the node's journal is behind"));
         }
         let retries = self.lines.get(&Bottleneck::Retries);
-        if retries.is_some_and(|line| line.is_overloaded(now, sending.progress.payment.order.account)) {
+        // A payment that will need no retry adds nothing to their backlog, and earns it budget.
+        let is_clear = || self.corridors.get(&sending.progress.corridor()).is_some_and(|it| it.is_clear(now));
+        if retries.is_some_and(|line| line.is_overloaded(now, sending.progress.payment.order.account))
+            && !is_clear()
+        {
             return Err(Refusal::Busy("the mesh is overloaded"));
         }
         Ok(())

@@ -96,6 +96,11 @@ impl Corridor {
         }
     }
 
+    /// The receiver has answered lately, and no refusals have lasted.
+    pub fn is_clear(&self, now: Time) -> bool {
+        self.window.is_none() && self.silence.is_none() && self.has_answered_since(now - MEMORY)
+    }
+
     pub fn is_congested(&self, now: Time) -> bool {
         self.window.as_ref().is_some_and(|window| now < window.cut_at + MAX_PAUSE)
     }
