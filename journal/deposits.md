@@ -26,7 +26,8 @@ so the node reports how far it has read and what it owes.
 
 **A payout that comes back.** A memo alone moves the fault: a mistyped one returns as the sending node's capital. Refunds were added up by sender,
 which keeps a flood of cents small and loses which payout came back. Returning every line by itself runs at 80 a second, against a flood of 1,000.
-So a sender says whether it needs to know, and only those transfers are kept apart, up to a limit.
+So a sender says whether it needs to know, and only those transfers are kept apart. Past a limit they wait in a queue on the disk. Adding those up too
+lost customers' payouts into their node's capital, and leaving the statement unread would let one flood hold up every deposit.
 
 **A hub that went back.** Comparing the statement's length fails once new lines have made it as long again. The node keeps the time of the last
 line that it read, the last batch that was answered, and the holds' counters, and checks all three on each connection. Reading the statement

@@ -99,14 +99,14 @@ impl Deposits {
         match (line.memo, line.trace) {
             (Some(account), _) if has_room(account) => parts.accounts.credit(cx, account, method, amount),
             (Some(_), trace) => {
-                let merge = match trace {
-                    _ if from == self.operator => Merge::Never,
-                    Some(Trace::Wanted) => Merge::IfFull,
-                    _ => Merge::Freely,
-                };
                 let (account, state) = (own_account(), PayoutState::Pending);
                 let refund = Payout { account, key, method, amount, to: from, memo: None, at, state };
-                outbox.refund(cx, outbox.refunds.added_up(refund, merge).ok_or(NoRoom)?);
+                let merge = if from == self.operator { Merge::Never } else { Merge::Freely };
+                if merge == Merge::Freely && trace == Some(Trace::Wanted) {
+                    outbox.refund_apart(cx, refund)?;
+                } else {
+                    outbox.refund(cx, outbox.refunds.added_up(refund, merge).ok_or(NoRoom)?);
+                }
                 return Ok(Owner::Sender);
             }
             (None, Some(Trace::Returns(payout))) if outbox.came_back(cx, parts, payout, line.posting) => {

@@ -80,6 +80,9 @@ impl Funding {
                 self.client(payout.method.hub())
                     .with_account(payout.method, |account| account.outbox.replay(payout));
             }
+            Record::Spill(method, spill) => {
+                self.client(method.hub()).with_account(method, |account| account.outbox.spill = spill);
+            }
             Record::Refund(refund) => {
                 self.client(refund.method.hub())
                     .with_account(refund.method, |account| account.outbox.refunds.replay(refund));
@@ -89,7 +92,7 @@ impl Funding {
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
         let progress = self.hubs.iter().map(|(hub, client)| Record::Progress(*hub, client.progress));
-        progress.chain(self.accounts().flat_map(|account| account.outbox.checkpoint()))
+        progress.chain(self.accounts().flat_map(|account| account.outbox.checkpoint(account.method)))
     }
 
     pub fn start(&mut self, cx: &mut Context<'_>, own: PublicKey) {

@@ -8,14 +8,15 @@ use std::mem;
 
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_ledger::{Movement, MovementKey, Order, Outcome, Posting};
-use tallow_money::{Name, Total};
+use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
+use super::deposits::NoRoom;
 use super::refunds::{self, Refunds};
 use super::{Parts, Record};
 use crate::history::{Activity, Payout, PayoutState};
 use crate::statement::Booking;
-use crate::store::entry_key;
+use crate::store::{Spill, entry_key};
 use crate::view::PayoutWait;
 
 /// For one method. A customer may hold no more of these places than it leaves free.
@@ -36,6 +37,7 @@ pub struct Outbox {
     /// What has gone ahead of the oldest payout while it waits for money, less half of the grants since.
     passed: Total,
     pub refunds: Refunds,
+    pub spill: Spill,
 }
 
 /// Names the payout both in the node's history and at the hub.
@@ -61,7 +63,7 @@ impl Outbox {
     }
 
     pub fn total(&self) -> Total {
-        self.pending_total + self.refunds.total()
+        self.pending_total + self.refunds.total() + self.spill.total
     }
 
     /// The statement lines that have yet to go back to this sender.
@@ -70,8 +72,13 @@ impl Outbox {
         begun.chain(self.refunds.to(sender)).map(refunds::line_of)
     }
 
-    pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
-        self.iter().cloned().map(Record::Payout).chain(self.refunds.iter().cloned().map(Record::Refund))
+    pub fn checkpoint(&self, method: Method) -> impl Iterator<Item = Record> {
+        let spill = (!self.spill.is_empty()).then_some(Record::Spill(method, self.spill));
+        self.iter()
+            .cloned()
+            .map(Record::Payout)
+            .chain(self.refunds.iter().cloned().map(Record::Refund))
+            .chain(spill)
     }
 
     /// A payout enters while it is pending, and leaves in any other state.
@@ -104,6 +111,18 @@ impl Outbox {
         Record::Refund(refund.clone()).append(cx, Urgency::Now);
         self.refunds.replay(refund);
         self.take_refund(cx);
+    }
+
+    /// For a traced transfer, whose sender could not tell it from others if they came back as one.
+    pub fn refund_apart(&mut self, cx: &mut Context<'_>, refund: Payout) -> Result<(), NoRoom> {
+        if self.refunds.has_room_apart(&refund) {
+            self.refund(cx, refund);
+        } else if self.spill.total + refund.amount <= Total::MAX {
+            self.spill.push(cx, &refund);
+        } else {
+            return Err(NoRoom);
+        }
+        Ok(())
     }
 
     fn take_refund(&mut self, cx: &mut Context<'_>) {
@@ -216,6 +235,9 @@ impl Outbox {
         let booking = if payout.state == PayoutState::Paid { None } else { give_back(cx, parts, &payout) };
         self.write(cx, &payout, booking);
         self.take_refund(cx);
+        while let Some(refund) = self.spill.pop_if(cx, payout.method, |it| self.refunds.has_room_apart(it)) {
+            self.refund(cx, refund);
+        }
     }
 
     /// The payee has sent back the payout with this key, by `posting`. Returns whether that is so, since anyone can

@@ -18,7 +18,7 @@ use crate::request::Refusal;
 
 const MAX_IN_OUTBOX: usize = 16;
 pub const MAX_SENDERS: usize = 4_096;
-/// Past either of these, even traced transfers are added up.
+/// Past either of these, the refunds of traced transfers wait on the disk.
 const MAX_PER_SENDER: usize = 1_000;
 const MAX_KEPT_APART: usize = 16_384;
 const _: () =
@@ -28,8 +28,7 @@ const _: () =
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Merge {
     Freely,
-    /// Its sender could then not tell which transfer came back.
-    IfFull,
+
     Never,
 }
 
@@ -96,6 +95,12 @@ impl Refunds {
         self.total
     }
 
+    pub fn has_room_apart(&self, refund: &Payout) -> bool {
+        let queue = self.waiting.get(&refund.to);
+        self.count < MAX_KEPT_APART
+            && queue.map_or(self.waiting.len() < MAX_SENDERS, |it| it.len() < MAX_PER_SENDER)
+    }
+
     /// The last that will be waiting for the sender, with this refund. `None` if there is no room for it.
     pub fn added_up(&self, refund: Payout, merge: Merge) -> Option<Payout> {
         let Some(queue) = self.waiting.get(&refund.to) else {
@@ -103,8 +108,7 @@ impl Refunds {
         };
         match merge {
             Merge::Never => (queue.len() < MAX_PER_SENDER).then_some(refund),
-            Merge::IfFull if queue.len() < MAX_PER_SENDER && self.count < MAX_KEPT_APART => Some(refund),
-            Merge::IfFull | Merge::Freely => {
+            Merge::Freely => {
                 let last = queue.back()?;
                 let amount = last.amount + refund.amount;
                 (amount <= Total::MAX).then(|| Payout { amount, ..last.clone() })

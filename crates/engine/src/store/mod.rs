@@ -13,6 +13,7 @@ mod packed;
 mod periods;
 mod record;
 mod rows;
+mod spill;
 #[cfg(test)]
 mod tests;
 
@@ -26,3 +27,4 @@ pub(crate) use self::record::{
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
+pub(crate) use self::spill::Spill;

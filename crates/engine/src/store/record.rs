@@ -10,7 +10,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
-use super::{Outside, Periods};
+use super::{Outside, Periods, Spill};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop};
 use crate::history::{Payment, Payout};
@@ -172,6 +172,7 @@ pub(crate) enum FundingRecord {
     Payout(Payout),
     /// All that waits to go back to one sender, and is not yet in the outbox.
     Refund(Payout),
+    Spill(Method, Spill),
 }
 
 /// How far the node has got with one hub.

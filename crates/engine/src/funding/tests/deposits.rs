@@ -1,5 +1,7 @@
 //! Deposits that are credited or sent back, and payouts that another node sends back.
 
+use std::collections::BTreeSet;
+
 use tallow_ledger::{CustomerDeposit, Fate, Movement, Order, PAGE, Reply, Request, Trace};
 use tallow_money::Total;
 use tallow_wire::WallTime;
@@ -159,4 +161,46 @@ fn a_flood_of_cents_holds_up_no_deposit_and_no_top_up() {
             (Total::whole(step + 1), usd("100"))
         );
     }
+}
+
+#[test]
+fn traced_transfers_beyond_what_memory_holds_go_back_one_by_one_and_hold_up_no_deposit() {
+    let mut world = World::new(0, "0");
+    world.disconnect();
+    let (to, asset) = (key(NODE), method().asset());
+    for count in 0..1_300 {
+        world.make(
+            WALLET,
+            Movement::TracedTransfer { to, asset, amount: usd("1"), memo: "nobody".parse().unwrap() },
+        );
+        if count % 5 == 0 {
+            world.run(0.01);
+        }
+    }
+    world.make(WALLET, Movement::Transfer { to, asset, amount: usd("7"), memo: Some(customer()) });
+    // Without the money, none goes back yet.
+    world.make(OPERATOR, Movement::Withdraw { account: to, asset, amount: usd("1307") });
+    world.connect();
+    world.run(3.0);
+    assert_eq!((world.customer_balance(), world.views()[0].owed_in_payouts), (usd("7"), usd("1300")));
+
+    world.deposit(NODE, usd("1307"));
+    for checkpoints in [true, false, true, false] {
+        world.run(0.7);
+        if checkpoints {
+            world.node.journal.commit();
+            world.node.checkpoint();
+        }
+        world.crash_node();
+        world.connect();
+    }
+    world.run(60.0);
+    let line_of = |order| match order {
+        Order::Move { movement: Movement::Refund { line, amount, .. }, .. } if amount == usd("1") => {
+            Some(line)
+        }
+        _ => None,
+    };
+    let returned: BTreeSet<_> = world.batches.concat().into_iter().filter_map(line_of).collect();
+    assert_eq!((returned.len(), world.available(WALLET)), (1_300, usd("9993")));
 }

@@ -1,12 +1,20 @@
 use super::*;
 use crate::history::{Payout, PayoutState};
-use crate::store::HubProgress;
+use crate::store::{HubProgress, Spill};
 
 layout!(enum FundingRecord {
     0 => Progress(hub: Name, progress: HubProgress),
     1 => Payout(payout: Payout),
     2 => Refund(refund: Payout),
+    3 => Spill(method: Method, spill: Spill),
 });
+layout!(
+    struct Spill {
+        first: u64,
+        end: u64,
+        total: Total,
+    }
+);
 layout!(
     struct HubProgress {
         sequence: u64,
