@@ -26,7 +26,7 @@ of its own: at most 1,440 unpaid rows a day, and 100 at each start. A flood can 
 | Where a stranger's text goes | `opened_by` | The invoice's `reference` | A stranger could raise `invoice_paid` for "order 1042" with a cent |
 | Signatures | `sfv` for the headers, and `aws-lc-rs` | `httpsig` 0.0.26 | By its source, it writes `created` before `keyid` when it verifies. The official client signs them the other way round |
 | Tokens | Sealed, and bound to the client's key | Stored | Anyone may ask for one |
-| The last packet's excess | The node keeps it, up to a tenth of the invoice | Rejecting it | A cent is 1.25 KES, so a payer in cents cannot hit most amounts |
+| The last packet's excess | The account gets it, up to a tenth of the invoice | Rejecting it, or the node keeping it | A cent is 1.25 KES, so a payer in cents cannot hit most amounts |
 | What a pointer is asked first | JSON | SPSP | Rafiki answers both. A server that takes only SPSP's type is asked twice |
 | An exact amount outside | A probe, and a last packet that must bring all that is left | The node's own quote | The quote ends where the payment leaves the mesh |
 

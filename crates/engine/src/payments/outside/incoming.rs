@@ -126,7 +126,7 @@ impl Invoice {
         }
     }
 
-    /// What the account gets of a packet that brings `arrived`, or `None` if that is too much or just too little.
+    /// What the invoice needs of a packet that brings `arrived`, or `None` if that is too much or just too little.
     pub(super) fn credit_for(&self, arrived: Amount) -> Option<Amount> {
         let (room, surplus) = (self.room(), arrived.saturating_sub(self.room()));
         let tolerated = self.amount.filter(|_| room > Amount::ZERO).unwrap_or_default().0 / MAX_SURPLUS_PART;

@@ -80,7 +80,10 @@ impl Payments {
             && violation.is_none()
             && receipt.delivered + amount <= Total::MAX;
         let is_paid = is_taken && amount > Amount::ZERO;
-        let (arrived, amount) = (amount, credit.filter(|_| is_taken).unwrap_or(amount));
+        // A sender that counts in larger units must round its last packet up. All but a trace of that is the account's.
+        let dust = host.parts.settings.dust_of(to.method.asset());
+        let (arrived, amount) =
+            (amount, credit.filter(|it| is_taken && amount.saturating_sub(*it) < dust).unwrap_or(amount));
         let is_withheld = host.withholds(&receipt, passage.upstream);
         if is_paid {
             self.check_ceiling(host, &to, amount)?;

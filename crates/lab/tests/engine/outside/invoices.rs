@@ -169,3 +169,24 @@ fn what_a_stream_brings_a_screened_account_pays_its_invoice_only_once_all_is_rel
     }
     assert_eq!(read(&mut rig, &name).unwrap().state, InvoiceState::Paid);
 }
+
+#[test]
+fn a_last_packet_that_is_rounded_up_is_all_the_accounts() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(19), 1));
+    let ticket = begin(&mut rig, &name, 1, 20, Minimum::Amount(units(1).total()));
+    let (payment, invoice) = (rig.payment(ticket), read(&mut rig, &name).unwrap());
+    let arrived = rig.lane(PAYEE, 1).counters.earned;
+    assert!(arrived > "19.001".parse().unwrap(), "{arrived}");
+    assert_eq!((invoice.state, invoice.received, payment.delivered), (InvoiceState::Paid, arrived, arrived));
+    assert_eq!(gain(&mut rig, PAYEE), arrived.0 as i128);
+}
+
+#[test]
+fn a_void_invoice_takes_no_packet() {
+    let mut rig = Rig::line(3).start(1);
+    let id = crate::selling::open_invoice(&mut rig, PAYEE, "a", Rig::method(), Total::whole(20)).id;
+    rig.ask(PAYEE, business::Request::VoidInvoice { account: customer(), id }.into()).unwrap();
+    let payment = deliver(&mut rig, &id.to_string(), 1, 20);
+    assert_eq!((payment.state, gain(&mut rig, PAYEE), gain(&mut rig, 0)), (PaymentState::Failed, 0, 0));
+    assert!(payment.failure.as_ref().unwrap().message.contains("voided"), "{payment:?}");
+}
