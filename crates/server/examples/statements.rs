@@ -1,6 +1,6 @@
 //! Times a month's statement in a year's history: `cargo run --release -p tallow-server --example statements -- FOLDER PAYMENTS`.
 //!
-//! One account makes half of the payments, one a hundredth, and 10,000 others share the rest.
+//! One account makes half of the payments, one a hundredth, and about 10,000 others share the rest.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -25,7 +25,7 @@ fn account_of(number: u64) -> String {
     match number % 100 {
         1 => "shop".into(),
         even if even.is_multiple_of(2) => "wholesaler".into(),
-        _ => format!("customer-{}", number / 100 % 10_000),
+        _ => format!("customer-{}", number / 2 % 9_973),
     }
 }
 

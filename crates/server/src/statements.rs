@@ -1,5 +1,8 @@
 //! Statements, read from the history's rows. Each row that moves money carries the balance that it left.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -46,6 +49,8 @@ pub struct Bookmark {
     pub row: Option<u64>,
     pub balance: Signed,
     pub at: WallTime,
+    /// The first release's rows have been reached, so `balance` is their sum.
+    pub is_summed: bool,
 }
 
 /// One account's rows in one method.
@@ -85,7 +90,7 @@ impl Ledger<'_> {
         let row = self.history.last_before(owner, self.history.place_of(until)?.max(start))?;
         let opening = self.balance_after(self.history.last_before(owner, start)?)?;
         let closing = self.balance_after(row)?;
-        Ok(Bookmark { opening, closing, start, row, balance: closing, at: until })
+        Ok(Bookmark { opening, closing, start, row, balance: closing, at: until, is_summed: false })
     }
 
     /// About `limit` lines, newest first, and where the next page begins.
@@ -99,7 +104,12 @@ impl Ledger<'_> {
             rows += 1;
             let (offset, entry) = chain.next().expect("there is a next row")?;
             let Some(change) = self.change(offset, &entry)? else { continue };
-            let after = change.balance.unwrap_or(mark.balance);
+            let after = match change.balance {
+                Some(balance) => balance,
+                // Packets cannot be dated among those rows, so all of them stand after the last.
+                None if !std::mem::replace(&mut mark.is_summed, true) => self.balance_after(Some(offset))?,
+                None => mark.balance,
+            };
             if let Some(packets) = self.packets(mark.at, after, mark.balance) {
                 lines.push(packets);
                 last_key = None;

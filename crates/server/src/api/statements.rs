@@ -162,15 +162,16 @@ async fn read<T: Send + 'static>(
 const NOT_A_CURSOR: &str = "this is not a page's cursor";
 
 fn write_bookmark(mark: Bookmark, veil: &Veil) -> String {
-    let Bookmark { opening, closing, start, row, balance, at } = mark;
-    let fields = ([opening.0, closing.0, balance.0], veil.hide(start), row.map(|row| veil.hide(row)), at);
+    let Bookmark { opening, closing, start, row, balance, at, is_summed } = mark;
+    let fields =
+        ([opening.0, closing.0, balance.0], veil.hide(start), row.map(|row| veil.hide(row)), (at, is_summed));
     BASE64URL_NOPAD.encode(&encode(&fields))
 }
 
 /// A caller who alters its amounts misleads only itself.
 fn read_bookmark(text: &str, veil: &Veil) -> Result<Bookmark, ApiError> {
     let fields = BASE64URL_NOPAD.decode(text.as_bytes()).ok().and_then(|bytes| decode(&bytes).ok());
-    let (amounts, start, row, at): ([i128; 3], u64, Option<u64>, _) = fields
+    let (amounts, start, row, (at, is_summed)): ([i128; 3], u64, Option<u64>, _) = fields
         .filter(|(amounts, ..): &([i128; 3], _, _, _)| {
             amounts.iter().all(|it| it.unsigned_abs() <= Total::MAX.0)
         })
@@ -183,5 +184,6 @@ fn read_bookmark(text: &str, veil: &Veil) -> Result<Bookmark, ApiError> {
         row: row.map(|row| veil.reveal(row)),
         balance,
         at,
+        is_summed,
     })
 }
