@@ -52,6 +52,33 @@ so spacing goes by the sixth power of their share. Time that the host steals is 
 
 That choice has a price on one machine, where waiting is cheap and saves more. With 450 ms at a share of 55% in place of 65%, a payment took 449 µs against 474 and 497.
 
+## The sixth power was wrong
+
+That rule had never run on several machines, and when it did it was a regression. Machines differ, and it gave the fullest ones rounds of 40 ms. Most slow
+payments had crossed one of them. These are a sender's own latencies, on 32 machines, [with probes](gateways.md). Hosts took 8 to 12% of the time on average.
+
+| At 400,000 | Spacing, mean in ms | p50, ms | p99, ms | Cores of the mesh |
+|---|---|---|---|---|
+| 450 ms and the sixth power, up to 40 ms | 5.9, 8.0 | 45, 62 | 294, 399 | 68, 69 |
+| The same, up to 8 ms | 5.6 | 55 | 150 | 71 |
+| 250 ms and the square, up to 12 ms, with the own disk standing in later | 7.5 | 57 | 128 | 66 |
+| None | 0 | 40, 48 | 115, 126 | 73, 76 |
+| With gateways: 400 ms and the cube, no further once crowded | 6.2 | 44 | 106 | 63 |
+| With gateways: 220 ms, likewise | 4.3 | 36 | 90 | 69 |
+| With gateways: none | 0 | 26 | 73 | 67 |
+
+| At 1,600,000, without gateways | Spacing | p50 | p99 | Cores |
+|---|---|---|---|---|
+| The sixth power | 22.3 | 109 | 280 | 100 |
+| A fixed 450 ms | 20.6 | 108 | 275 | 103 |
+| 250 ms | 11.7 | 95 | 272 | 115 |
+| 100 ms | 4.5 | 100 | 365 | 121 |
+| None | 0 | 113 | 453 | 122 |
+
+The first two runs of the sixth power also had the worst hosts, so the size of its harm is uncertain. But a crowded machine gains nothing beyond about 250 ms.
+So spacing now stops growing at a share of 65%, and only a real wait for a core stretches it further. Below that share it goes by the fourth power: the cube
+still held back a lone client's rounds on a machine that was a quarter busy.
+
 ## A mesh that is short of cores
 
 The wake-up for a commit is one more for each round, and a starved mesh cannot afford it. With rounds of up to 40 ms, 150 nodes on 6 cores delivered 99.9% of 120,000
