@@ -2,6 +2,7 @@
 
 mod channel;
 mod disk;
+mod epoch;
 mod failure;
 mod gate;
 mod history;

@@ -6,15 +6,8 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::epoch::Epoch;
 use crate::seal::sealed_length;
-
-/// One run of a process. A mirror that has promised an epoch refuses all earlier ones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch {
-    pub number: u64,
-    /// Tells apart two runs that chose the same number.
-    pub entropy: u64,
-}
 
 /// Batches, numbered from `base + 1`. It grows at its end and shrinks at its start, or is replaced whole by a new
 /// epoch, so a tail never has to be cut off. A copy that holds only batches which the new epoch adopted keeps them.

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tallow_wire::Time;
 
-use crate::log::{Epoch, Mark, Tail};
+use crate::epoch::Epoch;
+use crate::log::{Mark, Tail};
 use crate::parcel::Secret;
 use crate::store::Summary;
 

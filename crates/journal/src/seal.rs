@@ -5,7 +5,7 @@
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tallow_wire::{SecretKey, hmac};
 
-use crate::log::Epoch;
+use crate::epoch::Epoch;
 
 const VERSION: u8 = 1;
 /// The version, then the whole length, the epoch's two halves and the nonce, as little-endian `u64`s.

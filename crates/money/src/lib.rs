@@ -5,11 +5,13 @@
 
 mod amount;
 mod name;
+mod ppm;
 mod rate;
 mod signed;
 mod text;
 
 pub use amount::{Amount, AmountError, SCALE, Total};
 pub use name::{Method, Name, NameError};
-pub use rate::{Ppm, Rate, Round};
+pub use ppm::Ppm;
+pub use rate::{Rate, Round};
 pub use signed::Signed;

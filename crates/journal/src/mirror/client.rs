@@ -11,8 +11,9 @@ use super::liveness::{LONG_SILENCE, Liveness, SILENCE, STANDBY_SILENCE};
 use super::space::{Growth, Space};
 use crate::Io;
 use crate::channel::Channel;
+use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::{Epoch, Mark, Tail, total_bytes};
+use crate::log::{Mark, Tail, total_bytes};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
     Check, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request, Source,

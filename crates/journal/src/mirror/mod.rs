@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 
+use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::Epoch;
 use crate::parcel::Parcel;
 use crate::protocol::Presence;
 use crate::store::{Replica, Store};

@@ -4,7 +4,8 @@ use rand_chacha::ChaCha8Rng;
 use tallow_wire::Now;
 
 use super::*;
-use crate::log::{Epoch, Mark, Tail};
+use crate::epoch::Epoch;
+use crate::log::{Mark, Tail};
 use crate::memory::{MemoryDisk, RecordingNetwork};
 use crate::protocol::{Check, Request, Source};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Endpoint, Network, Time};
 
-use super::mirrors::{Link, Mirrors};
+use super::mirrors::{Link, Mirrors, Seat};
 use crate::store::Summary;
 
 /// A mirror that has had no working connection for this long is replaced, if there is a spare.
@@ -18,25 +18,6 @@ const LOST: Duration = Duration::from_secs(5);
 /// As the log records it. Its layout is a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members(pub Vec<(Endpoint, Seat)>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Seat {
-    Member,
-    /// Only in the old list of a swap.
-    Leaving,
-    /// Only in the new.
-    Joining,
-    /// In no list, and never recorded.
-    Spare,
-    /// A spare that is being given the journal.
-    Filling,
-}
-
-impl Seat {
-    pub fn votes(self) -> bool {
-        matches!(self, Self::Member | Self::Leaving | Self::Joining)
-    }
-}
 
 /// One step after another, a running process's swaps.
 #[derive(Default)]

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest, encode, hmac};
 
 use super::connection::{Connection, Standing};
 use super::detour::Detour;
-use super::members::Seat;
+use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::Epoch;
 use crate::parcel::{Parcel, Secret};
 use crate::protocol::{HEARTBEAT, Report, Request};
 use crate::store::Summary;
@@ -39,6 +39,26 @@ struct GatewayLink {
     conn: Option<Conn>,
     /// That of each connection is derived from it.
     secret: Secret,
+}
+
+/// A mirror's part in commits. Its layout is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seat {
+    Member,
+    /// Only in the old list of a swap.
+    Leaving,
+    /// Only in the new.
+    Joining,
+    /// In no list, and never recorded.
+    Spare,
+    /// A spare that is being given the journal.
+    Filling,
+}
+
+impl Seat {
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Member | Self::Leaving | Self::Joining)
+    }
 }
 
 pub struct Link {

@@ -23,8 +23,8 @@ mod writer;
 
 use tallow_wire::{Endpoint, Instance, NetEvent, Network, Time, earliest};
 
+use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::Epoch;
 use crate::seal::Sealer;
 use crate::store::Store;
 use crate::{Context, History, Io, Journal, JournalSettings, Machine, Service};

@@ -12,8 +12,9 @@ use super::copies::Copies;
 use super::download::Download;
 use super::mirrors::{Link, Mirrors};
 use super::replayer::{Reading, Replayer};
+use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::{Epoch, Log, Mark};
+use crate::log::{Log, Mark};
 use crate::store::Summary;
 use crate::{Disk, FileId, Io, Machine};
 

@@ -9,8 +9,9 @@ use tallow_wire::Network;
 
 use super::archive::index_groups;
 use super::batch::{Replayed, read_log};
-use super::members::{Members, Seat};
+use super::members::Members;
 use super::mirrors::Mirrors;
+use super::mirrors::Seat;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::memory::MemoryHistory;

@@ -13,12 +13,11 @@ use super::copies::Copies;
 use super::mirrors::Link;
 use super::recovery::{Hearing, quorum, reported};
 use super::replayer::Reading;
-use super::startup::Startup;
+use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::Epoch;
 use crate::protocol::{MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
 use crate::seal::Sealer;
-use crate::{Io, Machine, StandbySettings};
+use crate::{History, Io, Machine, StandbySettings};
 
 /// How long an instance that has stepped down leaves the journal to the others.
 const YIELD: Duration = Duration::from_secs(3);
@@ -67,11 +66,16 @@ impl Standby {
     }
 
     /// Does a round's share, and returns whether this process is now to start.
-    pub fn step(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<bool, Failure> {
+    pub fn step(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        reading: &mut Reading<'_, impl Machine>,
+    ) -> Result<bool, Failure> {
         let now = io.now.time;
         self.yields_until.take_if(|until| now >= *until);
         self.defers_until.take_if(|until| now >= *until);
-        let mut reports = parts.copies.mirrors.links.iter().filter_map(Link::report);
+        let mut reports = copies.mirrors.links.iter().filter_map(Link::report);
         let follows = reports.clone().any(|report| report.presence.is_long);
         self.hearing.replayer.follows = follows;
         let has_news = |report: Report| {
@@ -80,19 +84,19 @@ impl Standby {
         };
         let has_news = reports.any(has_news);
         if !self.has_checked || has_news || self.hearing.is_downloading() {
-            self.has_checked |= self.hearing.check(io.net, parts.copies, &mut parts.reading)?;
+            self.has_checked |= self.hearing.check(io.net, copies, reading)?;
         } else if now >= self.poll_at && self.asked.is_none() {
             self.hearing.discard();
         }
-        if self.has_checked && !self.hearing.is_downloading() && self.should_start(parts.copies) {
-            for connection in parts.copies.mirrors.connections() {
+        if self.has_checked && !self.hearing.is_downloading() && self.should_start(copies) {
+            for connection in copies.mirrors.connections() {
                 connection.standing = Standing::Unclaimed;
                 connection.cancel_archive_reads();
             }
             return Ok(true);
         }
-        self.catch_up(io, parts)?;
-        self.poll(now, parts.copies);
+        self.catch_up(io, copies, reading.history)?;
+        self.poll(now, copies);
         Ok(false)
     }
 
@@ -112,8 +116,12 @@ impl Standby {
         }
     }
 
-    fn catch_up(&mut self, io: &mut Io<'_>, parts: &mut Startup<'_, impl Machine>) -> Result<(), Failure> {
-        let Startup { copies, reading: Reading { history, .. } } = parts;
+    fn catch_up(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        history: &mut dyn History,
+    ) -> Result<(), Failure> {
         let (indexed, archived) = (history.indexed(), copies.store.archive_end(copies.key));
         let end = furthest_archive(copies);
         if self.catching_up.is_none() && indexed.min(archived) < end && io.now.time >= self.retry_at {
@@ -121,7 +129,7 @@ impl Standby {
             self.catching_up = Some((Restore::resume(indexed, from), end));
         }
         if let Some((restore, end)) = &mut self.catching_up {
-            match restore.step(io.disk, copies, (*history, &self.sealer), *end) {
+            match restore.step(io.disk, copies, (history, &self.sealer), *end) {
                 Ok(false) => {}
                 Ok(true) => (self.catching_up, self.is_misaligned) = (None, false),
                 // A mirror may also have been emptied since it reported, or be awaiting the primary's repair.

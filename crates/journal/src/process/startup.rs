@@ -8,8 +8,9 @@ use super::recovery::{Choice, Hearing, is_last_copy};
 use super::replayer::Reading;
 use super::running::Running;
 use super::standby::Standby;
+use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::{Epoch, Log};
+use crate::log::Log;
 use crate::seal::Sealer;
 use crate::store::Summary;
 use crate::{Io, Machine};
@@ -57,7 +58,7 @@ impl<M: Machine> Startup<'_, M> {
     pub fn advance(&mut self, io: &mut Io<'_>, stage: Stage) -> Result<Stage, Failure> {
         match stage {
             Stage::StandingBy(mut standby) => {
-                if !standby.step(io, self)? {
+                if !standby.step(io, self.copies, &mut self.reading)? {
                     return Ok(Stage::StandingBy(standby));
                 }
                 tracing::info!("no other instance has the journal: starting as the primary");

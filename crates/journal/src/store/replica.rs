@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Sizes;
-use crate::log::{Epoch, Log, Mark, Tail, group_of, total_bytes};
+use crate::epoch::Epoch;
+use crate::log::{Log, Mark, Tail, group_of, total_bytes};
 
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::log::{Epoch, Log};
+use crate::epoch::Epoch;
+use crate::log::Log;
 use crate::memory::MemoryDisk;
 
 const KEYS: [PublicKey; 3] = [PublicKey([0; 32]), PublicKey([1; 32]), PublicKey([2; 32])];
