@@ -10,7 +10,6 @@ use tallow_ledger::Hold;
 use tallow_money::{Method, Round, Total};
 use tallow_wire::{PublicKey, WallTime};
 
-use super::prices::PriceRecord;
 use super::{CashBook, Ledger, Payouts, Supply, floor};
 use crate::market::Market;
 use crate::plan::Plan;
@@ -19,7 +18,7 @@ use crate::scenario::Act;
 use crate::shortage::Split;
 use crate::traffic::Payment;
 use crate::treasury::Treasury;
-use crate::witness::{LaneTally, Witness};
+use crate::witness::{LaneTally, PriceTally, Witness};
 
 /// A lane of the plan, and one of its two sides.
 pub type LaneEnd = (usize, usize);
@@ -256,4 +255,29 @@ fn ends_of(plan: &Plan, node: usize) -> BTreeMap<(PublicKey, Method), LaneEnd> {
         ((plan.nodes[lane.peer_of(node)].key, plan.methods[lane.method].name), (place, lane.side(node)))
     };
     plan.nodes[node].lanes.iter().map(end).collect()
+}
+
+/// What one node's witness saw of prices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PriceRecord {
+    pub tally: PriceTally,
+    /// The most that its swaps lost over any stretch of the run, each at the true prices of its second.
+    pub loss_usd: f64,
+}
+
+impl PriceRecord {
+    /// `epoch` is the wall time at which the run's clock started.
+    fn new(plan: &Plan, market: &Market, epoch: WallTime, witness: &Witness) -> Self {
+        let methods: BTreeMap<_, _> = plan.methods.iter().zip(0..).map(|(it, at)| (it.name, at)).collect();
+        let mut gains = BTreeMap::<Duration, f64>::new();
+        for (wall, method, net) in witness.swapped() {
+            let at = wall.since(epoch);
+            *gains.entry(at).or_default() += net * market.usd(methods[&method], at);
+        }
+        let losses = gains.values().scan(0.0, |loss: &mut f64, gain| {
+            *loss = (*loss - gain).max(0.0);
+            Some(*loss)
+        });
+        Self { tally: witness.price_tally(), loss_usd: losses.fold(0.0, f64::max) }
+    }
 }

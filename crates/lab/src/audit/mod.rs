@@ -11,12 +11,13 @@ mod hubs;
 mod lanes;
 mod payouts;
 mod prices;
+mod supply;
 
 use std::collections::BTreeMap;
 
 pub use evidence::{Claim, Customer, Evidence, LaneEnd};
-pub use hubs::{CashBook, Ledger, Supply};
 pub use payouts::Payouts;
+pub use supply::{CashBook, Ledger, Supply};
 
 use crate::market::Market;
 use crate::plan::Plan;

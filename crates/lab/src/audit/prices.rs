@@ -1,40 +1,8 @@
 //! P4 and F2: no bad snapshot is accepted, no stale price is used, and no price costs more than its bound.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
-use tallow_wire::WallTime;
-
 use super::{Evidence, Findings};
-use crate::market::Market;
 use crate::plan::{Plan, Process};
-use crate::witness::{PriceTally, Witness};
-
-/// What one node's witness saw of prices.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PriceRecord {
-    pub tally: PriceTally,
-    /// The most that its swaps lost over any stretch of the run, each at the true prices of its second.
-    pub loss_usd: f64,
-}
-
-impl PriceRecord {
-    /// `epoch` is the wall time at which the run's clock started.
-    pub(super) fn new(plan: &Plan, market: &Market, epoch: WallTime, witness: &Witness) -> Self {
-        let methods: BTreeMap<_, _> = plan.methods.iter().zip(0..).map(|(it, at)| (it.name, at)).collect();
-        let mut gains = BTreeMap::<Duration, f64>::new();
-        for (wall, method, net) in witness.swapped() {
-            let at = wall.since(epoch);
-            *gains.entry(at).or_default() += net * market.usd(methods[&method], at);
-        }
-        let losses = gains.values().scan(0.0, |loss: &mut f64, gain| {
-            *loss = (*loss - gain).max(0.0);
-            Some(*loss)
-        });
-        Self { tally: witness.price_tally(), loss_usd: losses.fold(0.0, f64::max) }
-    }
-}
+use crate::witness::PriceTally;
 
 pub fn check(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
     for (&node, record) in evidence.prices.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node)) {

@@ -20,12 +20,13 @@ use tallow_server::storage::{Device, Files};
 use tallow_server::{Harness, run_hub, run_mirror, run_node};
 use tallow_wire::{Now, PublicKey, WallTime, decode, encode};
 
+use super::cues::Cues;
 use super::distance::Distant;
 use super::meter::Metered;
 use super::notes::Notes;
 use crate::hostile::{self, Brief};
 use crate::layer::Layered;
-use crate::mesh::{Mesh, ProcessFolder, RunClock, wall_time};
+use crate::mesh::{Mesh, ProcessFolder, wall_time};
 use crate::plan::{Condition, Episode, Instance, Plan, Process};
 use crate::scenario::Disk;
 use crate::shortage::{self, Split, Terms};
@@ -33,10 +34,6 @@ use crate::witness::Witness;
 
 /// Before a kill that loses unsynced writes, the disk stops syncing for this long.
 const LAST_WRITES: Duration = Duration::from_millis(20);
-/// How often a process that has faults to come looks for the run's start.
-const LOOK_FOR_START: Duration = Duration::from_millis(250);
-/// How far a process's idea of the run's time may be from its launcher's.
-const CLOCK_ERROR: Duration = Duration::from_millis(100);
 
 /// All that one process needs of the plan.
 #[derive(Serialize, Deserialize)]
@@ -124,7 +121,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let (notes, folder) = (Notes::in_run(&folder.join("..")), ProcessFolder(folder.into()));
     let script = fs::read(script_file(&folder)).context("this is not the folder of a drilled process")?;
     let Script { process, episodes, delays, brief, shortage, traffic_ends } = decode(&script)?;
-    let cues = Arc::new(Cues { episodes, notes, clock: RunClock::default() });
+    let cues = Arc::new(Cues::new(episodes, notes));
     let (config, harness) =
         (folder.config(), Drilled { cues: cues.clone(), delays, starts: starts_file(&folder) });
     // What is told of a node is kept in its first instance's folder, or one of that name on another host.
@@ -149,44 +146,6 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
             let witness = witness.kept_in(&witness_file(&folder), move || has_standby || may_be_killed());
             Ok(Layered::new(Metered::new(witness, &meter_file(&folder))?, node))
         }),
-    }
-}
-
-/// What is wrong with this process, and when that changes.
-pub struct Cues {
-    episodes: Vec<Episode>,
-    notes: Notes,
-    clock: RunClock,
-}
-
-impl Cues {
-    pub fn condition(&self) -> Condition {
-        Condition::at(&self.episodes, self.now())
-    }
-
-    pub fn until_change(&self) -> Option<Duration> {
-        let now = self.now();
-        let next = Episode::next_edge(&self.episodes, now)?;
-        Some(if self.clock.is_set() { next - now } else { LOOK_FOR_START })
-    }
-
-    /// A process with no fault of its own is killed only after the traffic, when the drill is over.
-    fn may_be_killed(self: Arc<Self>, traffic_ends: Duration) -> impl Fn() -> bool {
-        move || !self.episodes.is_empty() || self.run_time() + CLOCK_ERROR >= traffic_ends
-    }
-
-    /// Only faults depend on it, so a process that has none does not look.
-    fn now(&self) -> Duration {
-        if self.episodes.is_empty() { Duration::ZERO } else { self.run_time() }
-    }
-
-    fn run_time(&self) -> Duration {
-        if !self.clock.is_set()
-            && let Some(start) = self.notes.start()
-        {
-            self.clock.start_at(start);
-        }
-        self.clock.now()
     }
 }
 

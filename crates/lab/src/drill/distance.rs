@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tallow_net::{Receiver, Sockets, Transport, Woken};
 use tallow_wire::{Conn, Endpoint, Instance, NetEvent, Network, PublicKey};
 
-use super::cast::Cues;
+use super::cues::Cues;
 
 pub struct Distant {
     sockets: Sockets,

@@ -5,6 +5,7 @@
 
 mod cast;
 mod closing;
+mod cues;
 mod demo;
 mod distance;
 mod faults;

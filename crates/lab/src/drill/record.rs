@@ -11,11 +11,10 @@ use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{WallTime, decode, encode};
 
-use super::losses;
 use crate::audit::{Evidence, conclude};
 use crate::mesh::LastWords;
 use crate::plan::{Instance, Plan, Process};
-use crate::report::{Cpu, Histogram, Memory, Report, Tally, judge_takeovers};
+use crate::report::{Cpu, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers};
 
 const HEADER: &[u8] = b"tallow drill record 4\n";
 const COMPRESSION: u8 = 6;
@@ -83,7 +82,7 @@ pub fn merge(records: Vec<Record>) -> anyhow::Result<Report> {
     let spared =
         records.iter().map(|record| record.machine).filter(|&machine| plan.loss_of(machine).is_some());
     let spared = Vec::from_iter(spared.filter(|_| run.real_losses));
-    let lost_machines = losses::retime(&mut plan, &records);
+    let lost_machines = retime(&mut plan, &records);
     let mut report = Report { lost_machines, ..report(&plan, records) };
     if !spared.is_empty() {
         report.missed.push(format!("machines {spared:?} were to be destroyed, and ran to the end"));
@@ -102,7 +101,7 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let cpu_time = sum(|record| record.cpu_time);
     let (load_time, witness_time) = (sum(|record| record.load_time), sum(|record| record.witness_time));
     let mut all = Record::default();
-    for (machine, words) in losses::last_words(&records) {
+    for (machine, words) in last_words(&records) {
         all.cores += words.cores;
         all.starts.extend(words.starts);
         let had_clients =
@@ -157,4 +156,25 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
 fn memory(kib: &Histogram) -> Memory {
     let mib = |share| kib.quantile(share).map(|kib| kib as f64 / 1024.0);
     Memory { p50: mib(0.5), max: mib(1.0) }
+}
+
+/// By machine: the latest that any other heard from one that left no record.
+fn last_words(records: &[Record]) -> BTreeMap<usize, LastWords> {
+    let mut heard = Vec::from_iter(records.iter().flat_map(|record| record.last_words.clone()));
+    heard.retain(|(machine, _)| records.iter().all(|record| record.machine != *machine));
+    heard.sort_by_key(|(_, words)| words.at);
+    heard.into_iter().collect()
+}
+
+/// Moves each loss in the plan to the machine's last beacon, unless it had frozen itself before that.
+fn retime(plan: &mut Plan, records: &[Record]) -> Vec<LostMachine> {
+    let (run, mut lost) = (&records[0].run, Vec::new());
+    for (machine, words) in last_words(records) {
+        let Some(planned) = plan.loss_of(machine) else { continue };
+        let (heard, instances) = (words.at.since(run.start), Vec::from_iter(plan.instances_on(machine)));
+        let at = if run.real_losses { heard } else { heard.min(planned) };
+        plan.schedule.move_loss(machine, &instances, at);
+        lost.push(LostMachine::new(machine, planned, heard));
+    }
+    lost
 }

@@ -10,7 +10,7 @@ use tallow_money::{Amount, Method};
 use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode, sha256};
 
 use super::peers::Peers;
-use super::pump::{Victim, victims};
+use super::victims::{Victim, victims};
 use super::{Cue, Part};
 use crate::layer::{Layer, Verdict, Wire};
 use crate::plan::Plan;

@@ -11,6 +11,7 @@ mod prices;
 mod pump;
 mod routes;
 mod tries;
+mod victims;
 mod voice;
 
 use std::collections::BTreeSet;
@@ -28,11 +29,11 @@ use self::holds::{CaptureAll, NeverFund};
 use self::many_makers::ManyMakers;
 use self::noise::Noise;
 use self::packets::Meddler;
-use self::pump::Victim;
 pub use self::pump::war_chest;
 use self::routes::FalseRoutes;
 use self::tries::Counted;
 pub use self::tries::Tries;
+use self::victims::Victim;
 use crate::layer::{Layer, Layered};
 use crate::plan::{Plan, Process, Target};
 use crate::scenario::{Act, Fault};
@@ -80,7 +81,7 @@ impl Brief {
         Self {
             acts,
             ambushes,
-            victims: pump::victims(plan, node),
+            victims: victims::victims(plan, node),
             methods,
             hostile: hostile.map(|node| plan.nodes[node].key).collect(),
         }

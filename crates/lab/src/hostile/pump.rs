@@ -6,38 +6,24 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tallow_engine::Engine;
 use tallow_ledger::{Frame, FromHub, Hold, HoldId, Order, Request, ToHub};
-use tallow_money::{Amount, Round, Total};
+use tallow_money::Total;
 use tallow_wire::{NetEvent, PublicKey, Time};
 
 use super::ambush::Ambusher;
+use super::victims::{Victim, victims};
 use super::{Cue, Part};
 use crate::layer::{Layer, Verdict, Wire};
-use crate::plan::{Lane, Plan};
+use crate::plan::Plan;
 use crate::scenario::Act;
 
 /// Names the layer's own requests, whose answers the node must not see.
 const OWN_REQUEST: u64 = u64::MAX - 2;
 const ORDER_EVERY: Duration = Duration::from_millis(100);
 const PUMP_FOR: Duration = Duration::from_secs(5);
-const MAX_VICTIMS: usize = 8;
 /// The money that it brings for a lane, over the victim's hold limit. That lasts until the treasury's next round.
 const STAKES: u128 = 6;
-
-/// A lane to an honest peer, on which the bundles go out and come back.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Victim {
-    pub key: PublicKey,
-    pub method: usize,
-    pub largest_packet: Amount,
-    hub: PublicKey,
-    /// The hold that the thief pays into.
-    out: HoldId,
-    /// The victim's hold limit.
-    stake: Total,
-}
 
 struct Pump {
     key: PublicKey,
@@ -48,31 +34,6 @@ struct Pump {
     next_order: Time,
     began: Option<Time>,
     has_struck: Arc<AtomicBool>,
-}
-
-/// The lanes on which honest peers allow `node` most. None unless it performs the act.
-pub fn victims(plan: &Plan, node: usize) -> Vec<Victim> {
-    let lanes = plan.nodes[node].lanes.iter().map(|&lane| &plan.lanes[lane]);
-    let performs = plan.schedule.ever_performs(node, Act::PumpAndCapture);
-    let victim = |lane: &Lane| {
-        let (peer, method) = (lane.peer_of(node), &plan.methods[lane.method]);
-        let (key, limits) = (plan.nodes[peer].key, plan.limits(lane, peer));
-        Victim {
-            key,
-            method: lane.method,
-            largest_packet: limits.largest_packet,
-            hub: plan.hubs[method.hub].key,
-            out: HoldId { payer: plan.nodes[node].key, payee: key, asset: method.name.asset() },
-            stake: limits.hold.round_to(method.decimals, Round::Down),
-        }
-    };
-    let mut victims = Vec::from_iter(
-        lanes.filter(|lane| performs && !plan.schedule.is_hostile(lane.peer_of(node))).map(victim),
-    );
-    let usd = |victim: &Victim| plan.methods[victim.method].in_usd(victim.stake);
-    victims.sort_by(|a, b| usd(b).total_cmp(&usd(a)));
-    victims.truncate(MAX_VICTIMS);
-    victims
 }
 
 /// What a thief brings to the hub on top of what an honest node in its place would.

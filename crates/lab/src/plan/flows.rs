@@ -8,7 +8,7 @@ use tallow_money::Method;
 use tallow_wire::NodeId;
 
 use super::Plan;
-use super::settings::{SWAP_COST, fee};
+use super::fees::{SWAP_COST, fee};
 
 /// Payments sampled for each node in the network. Busy senders get more of them than quiet ones.
 const SAMPLES_PER_NODE: f64 = 40.0;

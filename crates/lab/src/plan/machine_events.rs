@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tallow_wire::MAX_INSTANCES;
 
-use super::schedule::{Episode, Target, busiest_hubs};
-use super::{Instance, Plan, Process, ranked};
+use super::episode::{Episode, Target};
+use super::{Instance, Plan, Process, busiest_hubs, ranked};
 use crate::scenario::{Disk, Event, Fault, Pick};
 
 /// After a loss, a supervisor starts an empty standby this much later.

@@ -5,6 +5,8 @@
 
 mod capital;
 mod demand;
+mod episode;
+mod fees;
 mod flows;
 mod grown;
 mod instances;
@@ -23,6 +25,8 @@ use std::fmt;
 use std::time::Duration;
 
 pub use demand::Demand;
+pub use episode::{Condition, Episode, Target};
+pub use fees::{DEAREST_SWAP, RELAY_FEE};
 pub use flows::{Flow, Flows, profile};
 pub use instances::Instance;
 pub use lanes::Lane;
@@ -30,9 +34,9 @@ pub use placement::Placement;
 pub(crate) use placement::deal;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-pub use schedule::{Condition, Episode, Schedule, Target};
+pub use schedule::Schedule;
 use serde::{Deserialize, Serialize};
-pub use settings::{Addresses, DEAREST_SWAP, RELAY_FEE, customer};
+pub use settings::{Addresses, customer};
 use tallow_money::Name;
 use tallow_wire::{NodeId, PublicKey, SecretKey, hmac};
 pub use world::{DOLLAR, PlannedMethod};
@@ -265,4 +269,8 @@ fn ranked(scores: impl Iterator<Item = f64>) -> Vec<usize> {
     let mut places: Vec<_> = scores.enumerate().collect();
     places.sort_by(|a, b| b.1.total_cmp(&a.1));
     places.into_iter().map(|(place, _)| place).collect()
+}
+
+fn busiest_hubs(plan: &Plan) -> Vec<usize> {
+    ranked(plan.hubs.iter().map(|hub| hub.load))
 }

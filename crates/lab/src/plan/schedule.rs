@@ -1,105 +1,14 @@
-//! The scenario's events with their targets chosen, and what they add up to at any moment.
+//! The scenario's events with their targets chosen.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use serde::{Deserialize, Serialize};
-use tallow_wire::WallTime;
 
+use super::episode::{Condition, Episode, Target, in_force};
 use super::machine_events::MachineEvents;
-use super::{DOLLAR, HEALING, Instance, Placement, Plan, Process, WARM_UP, ranked};
-use crate::scenario::{Act, Disk, Event, Fault, Pick, Role};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Target {
-    /// With all its standbys.
-    Process(Process),
-    /// One instance of a process that has standbys.
-    Instance(Instance),
-    /// The price of one method's asset.
-    Price(usize),
-    Traffic,
-}
-
-/// One fault on one target, on the run's clock.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Episode {
-    pub from: Duration,
-    /// `Duration::MAX` if it is never undone.
-    pub until: Duration,
-    pub fault: Fault,
-}
-
-impl Episode {
-    /// The first moment after `at` when one of them begins or ends.
-    pub fn next_edge(episodes: &[Self], at: Duration) -> Option<Duration> {
-        episodes.iter().flat_map(|episode| [episode.from, episode.until]).filter(|&edge| edge > at).min()
-    }
-
-    pub fn performs(episodes: &[Self], at: Duration, act: Act) -> bool {
-        in_force(episodes, at).any(|fault| matches!(fault, Fault::Hostile(acts) if acts.contains(&act)))
-    }
-}
-
-/// All that is wrong with a process at one moment. Overlapping events add up.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Condition {
-    /// With the disk of the earliest kill that is in force. Only the kill that finds the process alive counts.
-    pub dead: Option<Disk>,
-    pub paused: bool,
-    /// Nothing that it sends arrives.
-    pub mute: bool,
-    /// Nothing that is sent to it arrives.
-    pub deaf: bool,
-    pub sync_delay: Duration,
-    pub disk_full: bool,
-    pub skew_ms: i64,
-    pub feed_stalled: bool,
-    /// The `funding` of a `short` event.
-    pub short: Option<f64>,
-    pub acts: BTreeSet<Act>,
-}
-
-impl Condition {
-    pub fn at(episodes: &[Episode], at: Duration) -> Self {
-        let mut now = Self::default();
-        for fault in in_force(episodes, at) {
-            match *fault {
-                Fault::Kill(disk) => now.dead = now.dead.or(Some(disk)),
-                Fault::Pause => now.paused = true,
-                Fault::Cut { one_way } => (now.mute, now.deaf) = (true, now.deaf || !one_way),
-                Fault::DiskSlow { ms } => now.sync_delay += Duration::from_secs_f64(ms / 1e3),
-                Fault::DiskFull => now.disk_full = true,
-                Fault::Short { funding } => {
-                    now.short = Some(now.short.map_or(funding, |other| other.min(funding)))
-                }
-                Fault::FeedStall => now.feed_stalled = true,
-                Fault::ClockSkew { ms } => now.skew_ms += ms,
-                Fault::Hostile(ref acts) => now.acts.extend(acts),
-                Fault::Surge { .. } | Fault::PriceJump { .. } => {}
-            }
-        }
-        now
-    }
-
-    /// What the process's wall clock shows.
-    pub fn skewed(&self, wall: WallTime) -> WallTime {
-        WallTime(wall.0.saturating_add_signed(self.skew_ms))
-    }
-
-    /// Honest, running and not cut off. A full disk stops a process, so it is not running.
-    pub fn is_sound(&self) -> bool {
-        self.acts.is_empty() && self.dead.is_none() && !self.paused && !self.mute && !self.disk_full
-    }
-}
-
-fn in_force(episodes: &[Episode], at: Duration) -> impl Iterator<Item = &Fault> {
-    episodes
-        .iter()
-        .filter(move |episode| (episode.from..episode.until).contains(&at))
-        .map(|episode| &episode.fault)
-}
+use super::{DOLLAR, HEALING, Instance, Placement, Plan, Process, WARM_UP, busiest_hubs, ranked};
+use crate::scenario::{Act, Event, Fault, Pick, Role};
 
 #[derive(Clone, Debug, Default)]
 pub struct Schedule {
@@ -265,10 +174,6 @@ fn nodes(plan: &Plan, pick: Pick, event: usize) -> Vec<usize> {
         }
     }
     nodes
-}
-
-pub(super) fn busiest_hubs(plan: &Plan) -> Vec<usize> {
-    ranked(plan.hubs.iter().map(|hub| hub.load))
 }
 
 fn busiest_mirrors(plan: &Plan) -> Vec<usize> {

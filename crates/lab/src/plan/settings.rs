@@ -6,17 +6,13 @@ use std::ops::Range;
 use tallow_engine::prices::{MAX_PRICES, MAX_VALIDITY, MIN_REPRICE_MS, MakerSettings};
 use tallow_engine::{Account, Address, Limits, Peer, Settings};
 use tallow_journal::GatewaySettings;
-use tallow_money::{Amount, Name, Ppm, Total};
+use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
+use super::fees::{SPREAD, fee};
 use super::{DOLLAR, Instance, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
 use crate::scenario::Sizing;
 
-const SPREAD: Ppm = Ppm(500);
-pub(super) const SWAP_COST: Ppm = Ppm(2 * SPREAD.0);
-/// On the last rung of both ladders, which by default lies 600 ppm beyond the first.
-pub const DEAREST_SWAP: Ppm = Ppm(2 * (SPREAD.0 + 600));
-pub const RELAY_FEE: Ppm = Ppm(200);
 /// A lane's count cap covers at least this many seconds of its packets.
 const COUNT_S: f64 = 2.0;
 /// A ladder's depth over what it is expected to convert between two repricings.
@@ -36,11 +32,6 @@ pub type Addresses<'a> = dyn Fn(Process) -> String + 'a;
 /// The name of the one account at each node.
 pub fn customer() -> Name {
     "main".parse().expect("it is a name")
-}
-
-/// Makers are cheaper, so that traffic between others crosses the wide lanes.
-pub(super) fn fee(node: &PlannedNode) -> Ppm {
-    if node.is_maker() { Ppm(100) } else { RELAY_FEE }
 }
 
 impl Plan {

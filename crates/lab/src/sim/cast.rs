@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
-use super::mesh::{Hardware, Mesh};
+use super::hardware::Hardware;
+use super::mesh::Mesh;
 use super::program::{Program, Role};
 use crate::hostile::{self, Brief, Part};
 use crate::plan::{Instance, Plan, Process};

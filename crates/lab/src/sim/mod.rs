@@ -7,6 +7,7 @@ mod cast;
 mod clients;
 mod cpu;
 mod disk;
+mod hardware;
 mod mesh;
 mod network;
 mod operator;
@@ -16,7 +17,8 @@ mod rig;
 mod run;
 
 pub use cpu::Costs;
-pub use mesh::{Hardware, Mesh, Notice};
+pub use hardware::Hardware;
+pub use mesh::{Mesh, Notice};
 pub use random::{Draw, sweep};
 pub use rig::{Layout, Rig};
 pub use run::{Options, Outcome, run};

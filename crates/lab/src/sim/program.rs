@@ -11,7 +11,7 @@ use tallow_server::config::ProcessConfig;
 use tallow_server::pacing::MIRROR_ROUND;
 use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
-use super::mesh::Hardware;
+use super::hardware::Hardware;
 use super::operator::Operator;
 use crate::hostile::{Brief, Tries};
 use crate::layer::Layered;

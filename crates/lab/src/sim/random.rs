@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use tallow_journal::{Eager, Sizes};
 
 use super::cpu::Costs;
-use super::mesh::Hardware;
+use super::hardware::Hardware;
 use super::run::{Options, Outcome, run};
 use crate::plan::Plan;
 

@@ -23,7 +23,8 @@ use tallow_ledger::{Hold, HoldId, Movement};
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Endpoint, SecretKey, encode, sha256};
 
-use super::mesh::{Hardware, Mesh, Notice};
+use super::hardware::Hardware;
+use super::mesh::{Mesh, Notice};
 use super::program::{Program, Role, Wrap};
 use crate::hostile::{Brief, inside};
 use crate::layer::Layer;

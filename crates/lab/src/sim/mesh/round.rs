@@ -11,8 +11,9 @@ use tallow_server::pacing::{Intake, Pace};
 use tallow_wire::{NetEvent, Now, Time};
 use tracing::span::EnteredSpan;
 
+use super::Mesh;
 use super::host::{Host, Life, Task};
-use super::{Hardware, Mesh};
+use crate::sim::hardware::Hardware;
 use crate::sim::network::{Conns, HostId};
 use crate::sim::program::Running;
 
