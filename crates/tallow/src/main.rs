@@ -9,6 +9,7 @@ mod lab;
 mod ledger;
 mod node;
 mod output;
+mod percent;
 mod serve;
 mod setup;
 #[cfg(feature = "lab")]

@@ -97,6 +97,16 @@ impl SumWords {
     }
 }
 
+/// An amount, which may name its asset, and must then name the receiver's.
+pub fn minimum(text: &str, arrives: Method) -> anyhow::Result<Total> {
+    if !text.contains(char::is_whitespace) {
+        return Ok(text.parse()?);
+    }
+    let sum: Sum = text.parse()?;
+    ensure!(sum.currency.among(&[arrives].into()).ok() == Some(arrives), "the minimum must be in {arrives}");
+    Ok(sum.total)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -110,5 +120,12 @@ mod tests {
         for wrong in ["1 USD", "1 EUR", "1", "1,000 KES", "0.0000000001 KES", "1 000 KES"] {
             assert!(method(wrong).is_err(), "{wrong}");
         }
+    }
+
+    #[test]
+    fn a_minimum_in_the_wrong_asset_is_refused() {
+        let arrives = "KES@nairobi".parse().unwrap();
+        assert_eq!(minimum("90 KES", arrives).unwrap(), minimum("90", arrives).unwrap());
+        assert!(minimum("90 USD", arrives).is_err() && minimum("90 KES@mombasa", arrives).is_err());
     }
 }

@@ -27,9 +27,9 @@ use self::outcome::{Outcome, Tally};
 use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
 use self::tries::Tries;
-use super::pay::Terms;
 use super::remote::{Node, explain};
 use super::sheet::{self, Decimal, Row, Sheet};
+use super::terms::Terms;
 use crate::output::row;
 
 /// Rows that may wait to be printed, behind one that has not ended or for a slow reader.

@@ -2,10 +2,10 @@
 
 use clap::Args;
 use tallow_engine::business::FeeSchedule;
-use tallow_money::{Name, Ppm, Total};
+use tallow_money::{Name, Ppm};
 
-use super::pay::percent;
 use super::remote::{Node, explain};
+use crate::percent::{as_percent, percent};
 use crate::setup::OWN_ACCOUNT;
 use crate::sum::{Sum, typed};
 
@@ -45,8 +45,4 @@ impl AccountFee {
         node.put(&path, &fee, format!("The account {name} pays {credit_to} {fixed}{share} of each payment"))
             .await
     }
-}
-
-pub fn as_percent(share: Ppm) -> String {
-    format!("{}%", Total(Total::unit(4).0 * u128::from(share.0)))
 }

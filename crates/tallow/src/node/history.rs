@@ -14,8 +14,8 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::filter::Filter;
-use super::pay;
 use super::remote::{Node, explain};
+use super::sent;
 use crate::exit::Exit;
 use crate::output::{or_dash, row, timestamp, word};
 
@@ -104,7 +104,7 @@ impl OnePayment {
         } else {
             node.client.payment(node.account, &self.key).await
         };
-        pay::report(node, &payment.map_err(explain)?)
+        sent::report(node, &payment.map_err(explain)?)
     }
 }
 
@@ -114,10 +114,10 @@ fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
             node.format.show(payment, |_| "Stopped: nothing arrived, and nothing was charged")
         }
         PaymentState::Complete => {
-            pay::report(node, payment)?;
+            sent::report(node, payment)?;
             Err(Exit::Refused.because("it was too late to cancel: ask the receiver for a refund"))
         }
-        _ => pay::report(node, payment),
+        _ => sent::report(node, payment),
     }
 }
 

@@ -6,7 +6,7 @@ use tallow_engine::business::Id;
 use tallow_server::api::{InvoiceView, NewInvoice};
 
 use super::remote::{Node, explain};
-use super::{pay, payer};
+use super::{payer, sent};
 use crate::key::Key;
 use crate::output::{columns, or_dash, row, spinner, timestamp};
 use crate::sum::SumWords;
@@ -106,6 +106,6 @@ impl Refund {
         let payment =
             node.client.post(&node.account_path(&format!("/receipts/{}/refund", self.id)), &()).await;
         drop(waiting);
-        pay::report(node, &payment.map_err(explain)?)
+        sent::report(node, &payment.map_err(explain)?)
     }
 }

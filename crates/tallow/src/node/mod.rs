@@ -20,9 +20,11 @@ mod remote;
 mod retire;
 mod reviews;
 mod routes;
+mod sent;
 mod sheet;
 mod staff;
 mod statement;
+mod terms;
 mod views;
 
 use clap::{Args, Subcommand};
@@ -169,7 +171,7 @@ impl NodeCommand {
             Self::Account(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Peer(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Maker(Do { action, remote }) => remote.run(async |node| action.run(node).await),
-            Self::Status(remote) => remote.status(),
+            Self::Status(remote) => remote.status(views::status),
             Self::Handover(remote) => remote.handover(),
             Self::Balance(remote) => remote.run(views::balance),
             Self::Accounts(remote) => remote.run(views::accounts),

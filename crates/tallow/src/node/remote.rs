@@ -56,14 +56,14 @@ pub struct Node {
 }
 
 impl Remote {
-    pub fn status(self) -> anyhow::Result<()> {
+    pub fn status(self, show: impl AsyncFnOnce(&Node) -> anyhow::Result<()>) -> anyhow::Result<()> {
         if self.api.is_none() && describes_hub(&self.file.config) {
             return Ledger::status(self.file, self.format).run();
         }
         super::block_on(async {
             let (node, url) = self.open()?;
             // A standby whose primary is out of reach has only its own journal to show.
-            let Err(error) = node.wait_for(&url).await else { return super::views::status(&node).await };
+            let Err(error) = node.wait_for(&url).await else { return show(&node).await };
             match node.client.get::<JournalStatus>("/v1/journal").await {
                 Ok(journal) if journal.standby.is_some_and(|it| it.is_standby) => {
                     node.format.show(&json!({"journal": journal}), |_| columns(standby::rows(&journal)))

@@ -6,7 +6,7 @@ use tallow_engine::business::{Id, Review};
 use tallow_server::api::{Return, ReviewPage};
 
 use super::remote::{Node, explain};
-use super::{pay, payer};
+use super::{payer, sent};
 use crate::exit::Exit;
 use crate::output::{columns, or_dash, printable, row, spinner, timestamp, word};
 
@@ -48,7 +48,7 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
     let answer: Return = node.client.post(path, &()).await.map_err(explain)?;
     drop(waiting);
     node.format.show(&answer, |answer| describe(&answer.review))?;
-    match answer.payment.and_then(|payment| Some((pay::exit_for(payment.state)?, payment.failure))) {
+    match answer.payment.and_then(|payment| Some((sent::exit_for(payment.state)?, payment.failure))) {
         None => Ok(()),
         Some((Exit::Unknown, _)) => Err(Exit::Unknown.because("it is still on its way: run this again")),
         Some((exit, failure)) => {

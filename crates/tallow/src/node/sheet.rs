@@ -17,8 +17,7 @@ use tallow_server::api::{Destination, NewPayment};
 use tallow_wire::sha256;
 
 use self::records::{Record, records};
-use super::pay::minimum;
-use crate::sum::{Sum, could_be_thousands};
+use crate::sum::{Sum, could_be_thousands, minimum};
 
 /// Together these keep the command under half a GiB.
 const MAX_FILE_BYTES: u64 = 256 << 20;

@@ -7,8 +7,8 @@ use tallow_engine::{Payment, PaymentState};
 use tallow_server::api::ClientError;
 
 use crate::exit::Exit;
-use crate::node::pay::{EARLIER, Sent, exit_for, failure};
 use crate::node::remote::is_refusal;
+use crate::node::sent::{EARLIER, Sent, exit_for, failure};
 use crate::output::row;
 
 #[derive(Serialize)]

@@ -10,9 +10,10 @@ use tallow_server::api::{Cause, ClientError, Problem};
 use super::outcome::Outcome;
 use super::tries::Tries;
 use crate::exit::Exit;
-use crate::node::pay::{Sent, Terms};
 use crate::node::remote::Node;
+use crate::node::sent::Sent;
 use crate::node::sheet::Row;
+use crate::node::terms::Terms;
 
 /// Before rows that found the node busy are sent again.
 const PAUSE: Duration = Duration::from_millis(100);

@@ -1,0 +1,116 @@
+//! What became of a payment, in words and as an exit code.
+
+use tallow_engine::{AccountView, Address, LoggedAttempt, Payee, Payment, PaymentState};
+use tallow_money::Total;
+use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
+
+use super::remote::Node;
+use crate::exit::Exit;
+use crate::output::{or_dash, printable, row, table, timestamp};
+
+pub const EARLIER: &str = "sent before with another memo or other terms, and not sent again";
+
+pub struct Sent {
+    pub payment: Payment,
+    /// The key had already sent this amount to this receiver, with another memo or other terms.
+    pub is_earlier: bool,
+}
+
+impl Sent {
+    pub async fn of(
+        node: &Node,
+        new: &NewPayment,
+        answer: Result<Payment, ClientError>,
+    ) -> Result<Self, ClientError> {
+        match answer {
+            Err(ClientError::Refused(Problem { code: Cause::KeyReused, .. })) => earlier(node, new).await,
+            answer => answer.map(|payment| Self { payment, is_earlier: false }),
+        }
+    }
+}
+
+/// What a key that the node refuses as used has done. To call that a refusal would invite a second payment.
+async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
+    let problem = |code, message| ClientError::Refused(Problem { code, message });
+    let unknown = |error| problem(Cause::Unavailable, format!("the key was used before, and {error}"));
+    let payment = node.client.payment(node.account, &new.key).await.map_err(unknown)?;
+    let to: Payee = match new.to.clone() {
+        Destination::Address(address) => address.into(),
+        Destination::Outside(name) => Payee::Outside(name),
+        Destination::Own(method) => {
+            let own: AccountView = node.client.get(&node.account_path("")).await.map_err(unknown)?;
+            Address { method, ..own.address }.into()
+        }
+    };
+    let Payment { order, state, .. } = &payment;
+    let deliver =
+        new.deliver.or(new.quote.as_ref().filter(|quote| quote.is_exact()).map(|quote| quote.minimum()));
+    let is_for_same = (order.exact(), order.invoice) == (deliver, new.invoice);
+    let is_as_much = deliver.is_some() || order.amount == new.amount;
+    if is_for_same && is_as_much && (Some(order.from), &order.to) == (new.from, &to) {
+        return Ok(Sent { payment, is_earlier: true });
+    }
+    let first = format!("{} {} to {} ({state:?})", order.amount, order.from, order.to);
+    Err(problem(
+        Cause::KeyReused,
+        format!("the key {:?} was already used for {first}, so this was not sent", new.key),
+    ))
+}
+
+/// Shows a payment, and fails unless it is complete.
+pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
+    node.format.show(payment, |payment| {
+        let Payment { order, sent, delivered, state, .. } = payment;
+        let (key, to) = (printable(&order.key), payment.delivered_in());
+        let doubts = [(payment.in_doubt, "in doubt and reserved"), (payment.written_off, "written off")];
+        let doubts = doubts.iter().filter(|(amount, _)| *amount > Total::ZERO);
+        let doubt: String =
+            doubts.map(|(amount, what)| format!(", {amount} {} {what}", order.from)).collect();
+        let fee =
+            if payment.fee > Total::ZERO { format!(" with a fee of {}", payment.fee) } else { String::new() };
+        let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default();
+        format!(
+            "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}{}",
+            order.from,
+            attempts(payment)
+        )
+    })?;
+    match exit_for(payment.state) {
+        None => Ok(()),
+        Some(_) if payment.state == PaymentState::Pending => {
+            Err(Exit::unknown("the payment is still pending", &payment.order.key))
+        }
+        Some(exit) => Err(exit.because(printable(&failure(payment)))),
+    }
+}
+
+fn attempts(payment: &Payment) -> String {
+    if payment.attempt_log.is_empty() {
+        return String::new();
+    }
+    let cells = |attempt: &LoggedAttempt| {
+        let route: Vec<_> = attempt.route.iter().map(|hop| hop.node.to_string()).collect();
+        let route = if route.is_empty() { "not sent".into() } else { route.join(" > ") };
+        let by =
+            attempt.code.as_ref().map(|_| attempt.refused_by.map_or("this node".into(), |it| it.to_string()));
+        let cause = if attempt.code.is_some() { &attempt.message } else { "delivered" };
+        row![timestamp(attempt.at), attempt.count, route, or_dash(by), or_dash(attempt.code.as_ref()), cause]
+    };
+    let header = ["time", "tries", "route", "refused by", "code", "cause"];
+    format!("\n\n{}", table(header, payment.attempt_log.iter().map(cells)))
+}
+
+pub fn exit_for(state: PaymentState) -> Option<Exit> {
+    match state {
+        PaymentState::Complete => None,
+        PaymentState::Failed => Some(Exit::Refused),
+        PaymentState::Partial => Some(Exit::Partial),
+        PaymentState::Pending | PaymentState::Abandoned => Some(Exit::Unknown),
+    }
+}
+
+pub fn failure(payment: &Payment) -> String {
+    payment.failure.as_ref().map_or(String::new(), |failure| {
+        format!("{} ({}). {}", failure.message, failure.code, failure.advice())
+    })
+}
