@@ -21,8 +21,9 @@ use tokio::time::{sleep, timeout};
 use self::instances::Instances;
 use super::batch::NDJSON;
 use super::lines::{Lines, write_line};
+use super::paging::MAX_PAGE;
 use super::payments::Enquiry;
-use super::payments::pending::{MAX_PAGE, PendingPage};
+use super::payments::pending::PendingPage;
 use super::{ApiError, Cause, Destination, NewPayment, Outcome, Problem};
 use crate::fetch::client_builder;
 

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use axum::Router;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -13,9 +12,6 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt;
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallow_net::FileLimit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -26,7 +22,6 @@ use tokio_rustls::TlsAcceptor;
 
 use super::ApiSettings;
 use super::places::{Place, Places};
-use crate::config::TlsConfig;
 use crate::inline::{Host, Socket, Task};
 
 /// HTTP and BTP together.
@@ -130,19 +125,6 @@ fn start_workers() -> Handle {
             Handle::current()
         }
     }
-}
-
-pub(super) fn acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read the API's certificate from {}", certificate.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key)
-        .with_context(|| format!("cannot read the API's key from {}", key.display()))?;
-    let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key);
-    Ok(Arc::new(config.context("the API's certificate and key do not fit together")?).into())
 }
 
 async fn connect(

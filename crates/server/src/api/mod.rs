@@ -21,6 +21,7 @@ mod new_payment;
 mod open_payments;
 mod openapi;
 mod operator;
+mod paging;
 mod payments;
 mod places;
 mod reviews;

@@ -2,21 +2,18 @@
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, Request, Review};
 use tallow_engine::{Address, Payment, PaymentState, Reply};
 use tallow_money::Name;
-use tallow_wire::{decode, encode};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::{Operator, Viewer};
-use super::extract::{Json, Path, Query, page_size};
+use super::extract::{Json, Path, Query};
+use super::paging::{Paging, cursor_text};
 use super::payments::Wait;
 use super::{ApiError, Routes, Shared, ask};
-
-const MAX_PAGE: usize = 1000;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -52,16 +49,6 @@ pub struct Return {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Paging {
-    /// The `next` of the page before.
-    after: Option<String>,
-    /// From 1 to 1,000. Defaults to 100.
-    limit: Option<usize>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 struct Returning {
     /// In place of the return address.
     to: Option<Address>,
@@ -87,14 +74,10 @@ async fn reviews(
     State(api): Shared,
     Query(paging): Query<Paging>,
 ) -> Result<Json<ReviewPage>, ApiError> {
-    let read = |text: String| {
-        let cursor = BASE64URL_NOPAD.decode(text.as_bytes()).ok().and_then(|bytes| decode(&bytes).ok());
-        cursor.ok_or_else(|| ApiError::invalid("after is not the next of an earlier page"))
-    };
-    let (after, limit) = (paging.after.map(read).transpose()?, page_size(paging.limit, MAX_PAGE)?);
+    let (after, limit) = (paging.after()?, paging.limit()?);
     let reviews = ask!(api, Request::Reviews { after, limit }.into() => Reviews);
     let last = reviews.last().filter(|_| reviews.len() == limit);
-    let next = last.map(|last| BASE64URL_NOPAD.encode(&encode(&last.cursor())));
+    let next = last.map(|last| cursor_text(&last.cursor()));
     Ok(Json(ReviewPage { reviews, next }))
 }
 

@@ -1,9 +1,14 @@
 //! The API's config as it is in force. SIGHUP replaces it.
 
+use std::sync::Arc;
+
+use anyhow::Context;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
-use super::listener::acceptor;
-use crate::config::ApiConfig;
+use crate::config::{ApiConfig, TlsConfig};
 
 pub struct ApiSettings {
     pub config: ApiConfig,
@@ -25,4 +30,17 @@ impl ApiSettings {
         }
         self.config = config;
     }
+}
+
+fn acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read the API's certificate from {}", certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key)
+        .with_context(|| format!("cannot read the API's key from {}", key.display()))?;
+    let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key);
+    Ok(Arc::new(config.context("the API's certificate and key do not fit together")?).into())
 }
