@@ -50,6 +50,7 @@ impl Hub {
             (None, _) | (_, None) => Fate::Booked,
             (Some(Tracked { line, .. }), Some(report)) if report.read < line => Fate::Unread,
             (Some(Tracked { line, .. }), Some(report)) if report.returning.contains(&line) => Fate::Returning,
+            (Some(Tracked { line, .. }), Some(report)) if report.held.contains(&line) => Fate::Held,
             _ => Fate::Credited,
         }
     }

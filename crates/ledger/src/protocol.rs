@@ -164,6 +164,8 @@ pub enum Fate {
     Returning,
     /// It came back, and has left the hub.
     Returned,
+    /// The node screens the account, and its operator has yet to release the deposit or return it.
+    Held,
 }
 
 /// A node's word on the operator's deposits. The hub keeps it only while the node is connected.
@@ -173,6 +175,8 @@ pub struct DepositReport {
     pub read: u64,
     /// The lines that it has yet to send back. At most [`PAGE`].
     pub returning: Vec<u64>,
+    /// The lines that it holds for review. At most [`PAGE`].
+    pub held: Vec<u64>,
 }
 
 /// What an order moved: for a repeated [`Order::Move`], what it moved the first time.

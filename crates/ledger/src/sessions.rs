@@ -183,7 +183,8 @@ impl Sessions {
 
     pub fn note_report(&mut self, conn: Conn, report: DepositReport) {
         let subscriber = self.open.get_mut(&conn).and_then(|session| session.subscriber.as_mut());
-        if let Some(subscriber) = subscriber.filter(|_| report.returning.len() <= PAGE) {
+        if let Some(subscriber) = subscriber.filter(|_| report.returning.len().max(report.held.len()) <= PAGE)
+        {
             subscriber.report = report;
         }
     }

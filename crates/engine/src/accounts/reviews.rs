@@ -1,10 +1,12 @@
 //! The reviews that are open. What is held is in its account's counters, and in neither its balance nor its statement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::{Method, Name, Total};
+
+use tallow_wire::PublicKey;
 
 use super::{Accounts, Key};
 use crate::business::{Id, Review, ReviewCursor, ReviewState};
@@ -22,6 +24,8 @@ pub(crate) struct Reviews {
     open: OrdMap<ReviewCursor, Review>,
     /// How many are open, and how much of that is held.
     by_balance: BTreeMap<Key, (usize, Total)>,
+    /// The deposits that are held, by hub, sender and statement line.
+    deposits: BTreeSet<(Name, Option<PublicKey>, u64)>,
 }
 
 impl Reviews {
@@ -31,6 +35,11 @@ impl Reviews {
 
     pub fn has_room(&self, account: Name, method: Method) -> bool {
         self.by_balance.get(&(account, method)).map_or(0, |(count, _)| *count) + self.open.len() < MAX_OPEN
+    }
+
+    /// In order, the lines of a hub's statement from this sender that are held.
+    pub fn held_lines(&self, hub: Name, sender: PublicKey) -> impl Iterator<Item = u64> {
+        self.deposits.range((hub, Some(sender), 0)..=(hub, Some(sender), u64::MAX)).map(|(.., line)| *line)
     }
 
     /// Oldest first.
@@ -47,6 +56,12 @@ impl Reviews {
 
     pub fn replay(&mut self, review: Review) {
         let held = |it: &Review| if it.state == ReviewState::Held { it.amount } else { Total::ZERO };
+        if let Some(deposit) = review.deposit.map(|it| (review.method.hub(), it.from, it.line)) {
+            match review.state {
+                ReviewState::Held => self.deposits.insert(deposit),
+                _ => self.deposits.remove(&deposit),
+            };
+        }
         let key = (review.account, review.method);
         let (count, total) = self.by_balance.entry(key).or_default();
         if let Some(old) = self.open.remove(&review.cursor()) {

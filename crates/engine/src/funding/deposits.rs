@@ -13,6 +13,7 @@ use tallow_wire::{PublicKey, Time};
 use super::Parts;
 use super::outbox::Outbox;
 use super::refunds::{Merge, key_of_line};
+use crate::accounts::Accounts;
 use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
 use crate::store::entry_key;
@@ -59,14 +60,18 @@ impl Deposits {
         &mut self,
         read: u64,
         outboxes: impl Iterator<Item = &'a Outbox>,
+        (hub, accounts): (Name, &Accounts),
     ) -> Option<DepositReport> {
         let operator = self.operator.filter(|_| std::mem::take(&mut self.owes_report))?;
         let mut returning: Vec<_> = outboxes.flat_map(|outbox| outbox.lines_owed_to(operator)).collect();
         returning.sort_unstable();
+        let mut held: Vec<_> = accounts.reviews.held_lines(hub, operator).take(PAGE + 1).collect();
         // A list that is cut short says nothing of the lines after it.
-        let read = returning.get(PAGE).map_or(read, |first_left_out| first_left_out - 1);
+        let left_out = [&returning, &held].into_iter().filter_map(|lines| lines.get(PAGE)).min();
+        let read = left_out.map_or(read, |first| first - 1);
         returning.truncate(PAGE);
-        Some(DepositReport { read, returning })
+        held.truncate(PAGE);
+        Some(DepositReport { read, returning, held })
     }
 
     pub fn page_ended(&mut self, now: Time, lines: usize) {

@@ -17,7 +17,6 @@ use super::hub_account::HubAccount;
 use super::{Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
-use crate::gate::Gate;
 use crate::history::Activity;
 use crate::store::HubProgress;
 
@@ -59,7 +58,7 @@ pub struct HubClient {
     subscribed: bool,
     trust: Trust,
     told_went_back: bool,
-    deposits: Deposits,
+    pub deposits: Deposits,
     /// Orders that did not fit the last batch.
     planned: VecDeque<Order>,
     /// When an account next has something to do.
@@ -429,7 +428,7 @@ impl HubClient {
             self.ask_next(cx, identity, parts);
         }
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
-            self.read_on(cx, parts.gate, identity.key);
+            self.read_on(cx, parts, identity.key);
         }
         if let Some(connection) = &mut self.connection {
             connection.end_round(cx);
@@ -486,11 +485,12 @@ impl HubClient {
         }
     }
 
-    fn read_on(&mut self, cx: &mut Context<'_>, gate: &mut Gate, account: PublicKey) {
+    fn read_on(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, account: PublicKey) {
         let (Some(connection), after) = (&mut self.connection, self.progress.line) else { return };
-        match self.deposits.take_report(after, self.accounts.values().map(|account| &account.outbox)) {
+        let outboxes = self.accounts.values().map(|account| &account.outbox);
+        match self.deposits.take_report(after, outboxes, (self.hub, parts.accounts)) {
             Some(report) => {
-                connection.ask_when_durable(cx, gate, Channel::Statement, Request::Report(report))
+                connection.ask_when_durable(cx, parts.gate, Channel::Statement, Request::Report(report))
             }
             None => connection.ask(cx, Channel::Statement, Request::Statement { account, after }),
         }

@@ -58,6 +58,11 @@ pub fn line_of(refund: &Payout) -> u64 {
 }
 
 impl Funding {
+    /// The hub tells its operator what has become of each deposit.
+    pub fn note_decision(&mut self, method: Method) {
+        self.client(method.hub()).deposits.owes_report = true;
+    }
+
     /// For a deposit that screening has held. The caller takes it from the account.
     pub fn send_back(
         &mut self,
@@ -67,6 +72,7 @@ impl Funding {
         deposit: HubDeposit,
     ) -> Result<(), Refusal> {
         self.decimals_of(method)?;
+        self.note_decision(method);
         let (key, at, state) = (key_of_line(method.hub(), deposit.line), cx.now.wall, PayoutState::Pending);
         let refund =
             Payout { account: own_account(), key, method, amount, to: deposit.from, memo: None, at, state };

@@ -31,13 +31,16 @@ impl Node {
         let booking = self.accounts.release(cx, &mut review);
         let Review { method, amount, at, .. } = review;
         let activity = match review.deposit {
-            Some(deposit) => Activity::Credit(Credit {
-                account,
-                key: key_of_line(method.hub(), deposit.line),
-                method,
-                amount,
-                at,
-            }),
+            Some(deposit) => {
+                self.funding.note_decision(method);
+                Activity::Credit(Credit {
+                    account,
+                    key: key_of_line(method.hub(), deposit.line),
+                    method,
+                    amount,
+                    at,
+                })
+            }
             None => Activity::Received(Receipt { withheld: Total::ZERO, ..closed_receipt(cx, id) }),
         };
         activity.book(cx, id.bytes, booking);

@@ -116,9 +116,18 @@ impl Operator {
             key_is_checked: booking.owner.is_checked,
         });
         drop(waiting);
-        let refused = format!("the node has no account named {customer}, or none with room for this");
+        let refused = format!(
+            "the node has no account named {customer}, or none with room for this, or has screened it out"
+        );
         let (fate, note) = match fate {
             Ok(fate @ Fate::Credited) => (fate, format!("the node has credited {customer}")),
+            Ok(fate @ Fate::Held) => (
+                fate,
+                format!(
+                    "the node holds it for review, and will credit {customer} or return it. To ask again, run the command with --key {:?}",
+                    booking.key
+                ),
+            ),
             Ok(fate @ (Fate::Booked | Fate::Unread)) => (
                 fate,
                 format!(

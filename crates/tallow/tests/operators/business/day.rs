@@ -84,9 +84,12 @@ fn a_business_day_ends_with_the_same_books_whatever_is_killed() {
 fn a_screened_deposit_is_credited_or_goes_back_and_its_owner_decides_nothing() {
     let mut world = after_opening();
     world.run("alice", "tallow account screen amina");
-    world.run("hub", "tallow ledger deposit $ALICE_INVITE 30 KES --customer amina");
+    let deposit = |amount| {
+        format!("tallow ledger deposit $ALICE_INVITE {amount} KES --customer amina --key {amount} --json")
+    };
+    await_output(&world, "hub", &deposit(30), "\"held\"");
     world.run("bob", "tallow payout $ALICE_KEY 40 KES --memo amina");
-    world.run("hub", "tallow ledger deposit $ALICE_INVITE 50 KES --customer amina");
+    await_output(&world, "hub", &deposit(50), "\"held\"");
     eventually("all are held", || world.json("alice", "tallow review list").as_array().unwrap().len() == 3);
     assert_eq!(statement(&world, "alice", "amina", "KES"), ["credit 800.00"]);
     for review in world.json("alice", "tallow review list").as_array().unwrap() {
@@ -97,10 +100,14 @@ fn a_screened_deposit_is_credited_or_goes_back_and_its_owner_decides_nothing() {
         }
         for _ in 0..2 {
             world.run("alice", &format!("tallow review {decision} {id} --account amina"));
+            if decision == "release" {
+                await_output(&world, "hub", &deposit(30), "\"credited\"");
+            }
             restart(&mut world, "alice");
         }
     }
     assert_eq!(statement(&world, "alice", "amina", "KES"), ["credit 800.00", "credit 30.00"]);
+    eventually("the hub says that the other went back", || world.attempt("hub", &deposit(50)).is_none());
     eventually("Bob has his payout back", || world.balance("bob") == "5027.50");
     assert_books_match(&world, ("hub", "KES@nairobi"), &["alice", "bob"]);
     assert_eq!(books(&world, "alice")["owed_to_customers"], "5802.50");
