@@ -19,6 +19,7 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tallow_journal::{Entry, EntryKey, History};
@@ -35,6 +36,8 @@ const FLUSH_BYTES: usize = 2 << 20;
 /// With this much waiting behind a flush, `add` waits for it.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_ABSENT: usize = 28_000;
+/// A lookup that began before a flush ended is nearly always over after this long.
+const LAST_LOOKUP: Duration = Duration::from_millis(5);
 
 pub struct HistoryIndex {
     reader: HistoryReader,
@@ -84,6 +87,11 @@ impl HistoryIndex {
             let extended = Arc::new(stored.extend(&flushing)?);
             let mut layers = reader.layers();
             (layers.stored, layers.flushing) = (extended, None);
+            drop(layers);
+            // Whoever closes a merged run frees its pages, which for a large one takes tens of milliseconds.
+            if Arc::strong_count(&stored) > 1 {
+                thread::sleep(LAST_LOOKUP);
+            }
             Ok(())
         })?);
         Ok(())
