@@ -10,6 +10,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Connections](connections.md) | Keeping one connection for each key when both ends dial |
 | [Strangers](strangers.md) | Keeping sockets and open files for members, when anyone can make a key |
 | [Commits](commits.md) | Which copies a commit waits for, and which kind of write it uses |
+| [Gateways](gateways.md) | Carrying a machine's commits to each mirror in one stream |
 | [Rounds](rounds.md) | What a payment waits for between commits, and spacing rounds by traffic and load |
 | [Replication](replication.md) | Recovering from copies that disagree, without truncating a log |
 | [Damaged archives](damaged-archives.md) | Verifying, repairing and scrubbing archives, and a client's bytes that passed for a block |
