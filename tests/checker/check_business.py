@@ -1,14 +1,17 @@
-"""Checks of fees, invoices and refunds."""
+"""Checks of fees, invoices, refunds, cancelling and screening."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
 
-from evidence import ZERO, Evidence
+from evidence import ZERO, Case, Evidence
 from orders import BILLIONTH
-from plan import BILLER, SECOND, TILL
+from plan import BILLER, SCREENED, SECOND, TILL
+from record import Event
+from screening import RELEASE, RETURN
 
 ROUNDING = 2 * BILLIONTH
+ENDS = {RELEASE: "released", RETURN: "returned"}
 
 
 def a_fee_is_as_set_and_paid_once(evidence: Evidence) -> Iterator[str]:
@@ -59,3 +62,40 @@ def a_refund_arrives_at_most_once(evidence: Evidence) -> Iterator[str]:
             told = [(refund["order"]["to"], refund["delivered"])] if Decimal(refund["sent"]) else []
             if receipts[refund["id"]] != told:
                 yield f"{name} made the refund {refund}, and its receipts are {receipts[refund['id']]}"
+
+
+def a_cancelled_payment_stops(evidence: Evidence) -> Iterator[str]:
+    """It ends as cancelled, unless a bundle was already on its way. No other does."""
+    asked = {event["id"] for event in evidence.of("cancelling")}
+    granted = {event["id"] for event in evidence.of("cancelled") if event["state"] == "pending"}
+    for case, result in evidence.payments():
+        name, cancelled = case.order["id"], result.get("cancelled")
+        if cancelled and (name not in asked or (result["state"] == "failed" and result["failure"]["code"] != "F00")):
+            yield f"{case.label} is called cancelled: {result}"
+        if name in granted and not (cancelled or Decimal(result["delivered"])):
+            yield f"{case.label} was cancelled, and went on: {result}"
+
+
+def what_is_screened_is_released_or_returned_once(evidence: Evidence) -> Iterator[str]:
+    """Its account sees nothing before the decision, and a return reaches the payer."""
+    for event in evidence.of("held"):
+        if event["has_receipt"]:
+            yield f"{event['node']} showed the receipt {event['id']} before its review"
+    decided = defaultdict(set)
+    for event in evidence.of("decision"):
+        decided[event["id"]].add(ENDS[event["decision"]])
+    for review in evidence.reviews:
+        if review["state"] not in ENDS.values() or decided[review["id"]] - {review["state"]}:
+            yield f"{review} was said to be {decided[review['id']]}"
+    for case in (case for case in evidence.cases_of("payment") if case.order["payee"] == SCREENED):
+        told = Decimal((case.result or {}).get("delivered", 0))
+        held = [(Decimal(review["amount"]), (review["payer"] or {}).get("name")) for review in case.reviews]
+        if held != ([(told, case.body["payer"]["name"])] if told else []):
+            yield f"{case.label} delivered {told}, and its reviews are {case.reviews}"
+        refunds = [r for r in evidence.history(case.node.name, "received", case.order["account"]) if _returns(r, case)]
+        if len(refunds) != case.was_returned:
+            yield f"{case.label} has the reviews {case.reviews}, and its payer got {refunds}"
+
+
+def _returns(receipt: Event, case: Case) -> bool:
+    return bool(Decimal(receipt["delivered"])) and any(review["id"] in receipt["memo"] for review in case.reviews)

@@ -1,6 +1,6 @@
 """Checks of BTP clients, of a wallet outside Tallow, and of Open Payments."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
 from itertools import pairwise
@@ -8,6 +8,7 @@ from itertools import pairwise
 from check_money import moved_by_packets, total
 from connectors import EXPIRY_S
 from evidence import Evidence
+from hostile import SPEND_TWICE
 from ilp import FULFILLED
 from plan import ANSWERER, ASKER, STORE, WALLET, Node
 from record import Event
@@ -36,9 +37,13 @@ def _repricing(evidence: Evidence, node: Node, deliveries: list[Event]) -> Decim
 
 
 def a_client_gets_a_packet_once(evidence: Evidence) -> Iterator[str]:
-    for name, count in Counter(event["id"] for event in evidence.of("packet in")).items():
-        if count > 1:
-            yield f"the packet {name} was delivered {count} times"
+    """A hostile relay on old books may send one again, and pays for that itself."""
+    replays = [(f["t"], f["t"] + f["seconds"] + EXPIRY_S) for f in evidence.of("fault") if f["fault"] == SPEND_TWICE]
+    delivered = set()
+    for event in evidence.of("packet in"):
+        if event["id"] in delivered and not any(since < event["t"] < until for since, until in replays):
+            yield f"the packet {event['id']} was delivered again"
+        delivered.add(event["id"])
     for packet in _packets(evidence):
         takers, told = {event["node"] for event in packet["took"]}, packet["outcome"]
         unfounded = not takers if told == FULFILLED else told and len(told) != CODE_LENGTH
@@ -51,7 +56,12 @@ def a_client_pays_and_is_paid_for_what_was_fulfilled(evidence: Evidence) -> Iter
     packets = [packet for packet in _packets(evidence) if packet["took"]]
     for node in evidence.plan.honest:
         sent = [packet for packet in packets if packet["node"] == node.name]
-        taken = [packet | packet["took"][0] for packet in packets if packet["receiver"] == node.name]
+        taken = [
+            delivery | {"outcome": None if place else packet["outcome"]}
+            for packet in packets
+            for place, delivery in enumerate(packet["took"])
+            if packet["receiver"] == node.name
+        ]
         paid = [packet for packet in sent if packet["outcome"] in (FULFILLED, None)]
         for account, sign, possible in ((ASKER, -1, paid), (ANSWERER, 1, taken)):
             slack = _repricing(evidence, node, taken) if account == ANSWERER else 0

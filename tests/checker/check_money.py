@@ -26,7 +26,7 @@ def total(rows: Iterable[Event], field: str = "amount") -> Decimal:
     return sum((Decimal(row[field]) for row in rows), ZERO)
 
 
-def _balance(evidence: Evidence, node: Node, method: str, account: str) -> Decimal:
+def balance(evidence: Evidence, node: Node, method: str, account: str) -> Decimal:
     rows = [r for r in evidence.account(node.name, account)["balances"] if r["method"] == method]
     return total(rows, "balance") - total(rows, "overdrawn")
 
@@ -69,7 +69,7 @@ def _paid_out(evidence: Evidence, node: Node, method: str) -> list[Case]:
 def moved_by_packets(evidence: Evidence, node: Node, account: str) -> Decimal:
     """What a client's own ILP packets have added to its account. They have no entries in its history."""
     paid_out = total(case.body for case in _paid_out(evidence, node, node.home) if case.order["account"] == account)
-    return _balance(evidence, node, node.home, account) + paid_out - total(_credits(evidence, node, node.home, account))
+    return balance(evidence, node, node.home, account) + paid_out - total(_credits(evidence, node, node.home, account))
 
 
 def a_deposit_is_credited_once(evidence: Evidence) -> Iterator[str]:
@@ -145,7 +145,7 @@ def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
             due = total(_credits(evidence, node, method, account)) + total(fees)
             due += total(received, "delivered") - total(sent, "sent")
             has = total(case.body for case in _paid_out(evidence, node, method) if case.order["account"] == account)
-            if (has := has + _balance(evidence, node, method, account)) != due:
+            if (has := has + balance(evidence, node, method, account)) != due:
                 yield f"{account} at {node.name} has {has} {method}, and is due {due}"
     for name, account in evidence.accounts():
         balances = evidence.account(name, account)["balances"]
@@ -177,7 +177,7 @@ def _margin(evidence: Evidence, node: Node, method: str) -> Decimal:
     lanes = [lane for lane in evidence.books[node.name]["lanes"] if lane["method"] == method]
     customers = total(case.body for case in _paid_out(evidence, node, method))
     for account in ACCOUNTS:
-        customers += _balance(evidence, node, method, account) - total(_credits(evidence, node, method, account))
+        customers += balance(evidence, node, method, account) - total(_credits(evidence, node, method, account))
     return total(lanes, "earned") - total(lanes, "owed") - customers
 
 
@@ -206,7 +206,7 @@ def the_books_agree_with_the_hub(evidence: Evidence) -> Iterator[str]:
                 has += Decimal(lane["earned"]) - back["captured"]
             assets = sum(Decimal(row[field]) for field in ("at_hub", "in_holds", "uncaptured"))
             claims = sum(Decimal(row[field]) for field in ("owed_to_customers", "owed_in_payouts", "equity"))
-            customers = sum(_balance(evidence, node, method, account) for account in ACCOUNTS)
+            customers = sum(balance(evidence, node, method, account) for account in ACCOUNTS)
             due = has - Decimal(row["stranded"]), assets + Decimal(row["unbacked"]), customers
             if (assets, claims, Decimal(row["owed_to_customers"])) != due:
                 yield f"{node.name} shows {row}. By the hub it has {has}, and its customers have {customers}"

@@ -130,7 +130,7 @@ def the_receiver_has_what_the_sender_was_told(evidence: Evidence) -> Iterator[st
         if evidence.nodes[case.order["receiver"]].hostile or case.order["payee"] in (STORE, WALLET):
             continue
         result = case.result or {"state": "refused", "delivered": 0}
-        told = Decimal(result["delivered"])
+        told = 0 if case.was_returned else Decimal(result["delivered"])
         paid = [r for r in case.receipts if Decimal(r["delivered"])]
         found = [(r["node"], r["account"], r["method"], Decimal(r["delivered"])) for r in paid]
         expected = [(case.order["receiver"], case.order["payee"], case.order["into"], told)] if told else []

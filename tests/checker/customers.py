@@ -13,6 +13,7 @@ from web import NO_ANSWER, RETRY_S, call, json_line, path_of
 
 TICK_S = 0.05
 LONGEST_PAUSE_S = 8
+CANCEL_WITHIN_S = 0.5
 ROUTES = {"payment": "payments?wait_s=2", "payout": "payouts"}
 # What an account that is closed or frozen is told. Its customer asks until it may pay again.
 SHUT = ("unauthorized", "not_found", "account_frozen")
@@ -113,7 +114,8 @@ class Customers:
             return
         if habit < 0.15 and order["type"] != "deposit":
             await self._ask(order, patience=self._rng.uniform(0.001, 0.02))
-        answer = await self.until_final(order)
+        cancels = 0.15 <= habit < 0.3 and order["type"] == "payment" and not order.get("probe")
+        answer, _ = await asyncio.gather(self.until_final(order), self._cancel(order) if cancels else asyncio.sleep(0))
         if "error" in answer:
             return
         self.ended.append(order)
@@ -154,6 +156,17 @@ class Customers:
         for order in unanswered.values():
             self._note(order, asked, UNKNOWN)
         await asyncio.gather(*map(self.until_final, unanswered.values()))
+
+    async def _cancel(self, order: Event) -> None:
+        await asyncio.sleep(self._rng.uniform(0, CANCEL_WITHIN_S))
+        if not self._machine.upgraded:
+            return
+        self._machine.record.add("cancelling", id=order["id"])
+        await self._machine.record.sync()
+        asked, account = time.time(), order["account"]
+        request = f"POST {path_of(account)}/payments/{order['body']['key']}/cancel?wait_s=0"
+        if (reply := await call(self._nodes[order["node"]], request, holder=account)).status in (200, 202):
+            self._machine.record.add("cancelled", id=order["id"], state=self._note(order, asked, reply.json())["state"])
 
     async def _reuse_key(self, order: Event) -> None:
         """Asks for a cent more under a key that is taken."""

@@ -12,6 +12,7 @@ import check_money
 import check_orders
 import check_outages
 import check_prices
+import check_statements
 import check_streams
 import check_trials
 from evidence import Case, Evidence
@@ -347,7 +348,7 @@ def a_sale_that_was_refunded_twice(evidence: Evidence) -> Check:
 
 
 def a_packet_that_was_delivered_twice(evidence: Evidence) -> Check:
-    evidence.of("packet in").append(evidence.of("packet in")[0])
+    evidence.of("packet in").append(evidence.of("packet in")[0] | {"t": evidence.of("books")[0]["t"] + 60})
     return check_interledger.a_client_gets_a_packet_once
 
 
@@ -409,6 +410,46 @@ def a_node_that_went_with_its_machine(evidence: Evidence) -> Check:
     return check_outages.a_destroyed_machine_stops_no_node
 
 
+def a_payment_that_went_on_after_it_was_cancelled(evidence: Evidence) -> Check:
+    case = next(
+        case for case, result in evidence.payments() if result["state"] == "failed" and not result.get("cancelled")
+    )
+    evidence.of("cancelled").append({"id": case.order["id"], "state": "pending"})
+    return check_business.a_cancelled_payment_stops
+
+
+def a_review_that_was_released_and_returned(evidence: Evidence) -> Check:
+    evidence.of("decision").extend([evidence.of("decision")[0] | {"decision": way} for way in check_business.ENDS])
+    return check_business.what_is_screened_is_released_or_returned_once
+
+
+def a_return_that_never_reached_its_payer(evidence: Evidence) -> Check:
+    case = next(case for case in evidence.cases_of("payment") if case.was_returned)
+    books = evidence.account(case.node.name, ACCOUNT)
+    books["history"] = [entry for entry in books["history"] if "received" not in entry]
+    return check_business.what_is_screened_is_released_or_returned_once
+
+
+def a_statement_with_two_lines_in_one(evidence: Evidence) -> Check:
+    """It still adds up."""
+    node = evidence.plan.honest[0]
+    lines = evidence.account(node.name, ACCOUNT)["statements"][node.home]["lines"]
+    lines[0]["amount"] = str(Decimal(lines[0]["amount"]) + Decimal(lines.pop(1)["amount"]))
+    return check_statements.a_statement_adds_up
+
+
+def a_hubs_line_that_a_node_left_out(evidence: Evidence) -> Check:
+    node = evidence.plan.honest[0]
+    evidence.books[node.name]["hub_statements"][hub_of(node.home)].pop()
+    return check_statements.a_node_shows_its_hubs_own_statement
+
+
+def income_with_a_billionth_of_fees_too_much(evidence: Evidence) -> Check:
+    row = evidence.books[evidence.plan.honest[0].name]["income"][0]
+    row |= {field: str(Decimal(row[field]) + BILLIONTH) for field in ("customer_fees", "net_income")}
+    return check_statements.income_has_every_fee
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -448,6 +489,12 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_packet_that_a_wallet_took_twice,
     an_incoming_payment_that_took_too_much,
     an_event_that_no_webhook_got,
+    a_payment_that_went_on_after_it_was_cancelled,
+    a_review_that_was_released_and_returned,
+    a_return_that_never_reached_its_payer,
+    a_statement_with_two_lines_in_one,
+    a_hubs_line_that_a_node_left_out,
+    income_with_a_billionth_of_fees_too_much,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,

@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from customers import is_final, state_of
 from orders import order_id
-from plan import ACCOUNTS, FEE_PPM, FIXED_FEE, SHOP, Node, Plan, asset_of, hub_of, worth
+from plan import ACCOUNTS, FEE_PPM, FIXED_FEE, SCREENED, SHOP, Node, Plan, asset_of, hub_of, worth
 from record import Event
 
 ZERO = Decimal(0)
@@ -22,6 +22,7 @@ class Case:
     answers: list[Event] = field(default_factory=list)
     entries: list[Event] = field(default_factory=list)
     receipts: list[Event] = field(default_factory=list)
+    reviews: list[Event] = field(default_factory=list)
 
     @property
     def body(self) -> Event:
@@ -40,6 +41,10 @@ class Case:
         """How the order ended: as its customer first heard, or else as the history has it."""
         told = [e["answer"] for e in self.accepted if is_final(e["answer"])]
         return next(iter(told + self.entries), None)
+
+    @property
+    def was_returned(self) -> bool:
+        return any(review["state"] == "returned" for review in self.reviews)
 
     def fee_on(self, amount: Decimal) -> Decimal:
         """For an account that has a fee."""
@@ -62,6 +67,7 @@ class Evidence:
         self.by_key = {node.key.public: node for node in self.plan.nodes}
         self.books = {event["node"]: event for event in self.of("books")}
         self.ledgers = {event["hub"]: event for event in self.of("ledger")}
+        self.reviews = [review for name in self.books for review in self.history(name, "review", SCREENED)]
         self.cases = self._cases()
         self.unclaimed = self._share_out_shop_receipts()
 
@@ -87,6 +93,9 @@ class Evidence:
             for receipt in self.history(name, "received", account):
                 if case := cases.get(receipt["memo"]):
                     case.receipts.append(receipt | {"node": name, "account": account})
+        for review in self.reviews:
+            if case := cases.get(review["memo"]):
+                case.reviews.append(review)
         return cases
 
     def _share_out_shop_receipts(self) -> list[Event]:

@@ -13,6 +13,7 @@ from web import call
 # Longer than a packet lives after a conversion, and than most live without one.
 LATE_S = 8
 NEARLY_EXPIRED_S = (3.6, 4.9)
+SPEND_TWICE = "spend twice"
 
 
 class Hostile:
@@ -23,7 +24,7 @@ class Hostile:
     def acts(self) -> dict[str, Callable[[Node, float], Awaitable[None]]]:
         return {
             "fulfil late": self._fulfil_late,
-            "spend twice": self._spend_twice,
+            SPEND_TWICE: self._spend_twice,
             "crash with packets out": self._crash,
             "never fund": self._never_fund,
             "skim": self._skim,

@@ -1,4 +1,4 @@
-"""Customers who ask to be paid: over STREAM, through Open Payments, and by invoices that they may refund."""
+"""Customers who ask to be paid: over STREAM, through Open Payments, under screening, and by invoices."""
 
 import asyncio
 import itertools
@@ -8,7 +8,7 @@ import wallet
 from customers import Customers
 from machine import Machine
 from orders import Orders
-from plan import BILLER, SHOP, STORE, WALLET, Node, worth
+from plan import BILLER, SCREENED, SHOP, STORE, WALLET, Node, worth
 from record import Event
 from web import RETRY_S, call, get, insist, path_of
 
@@ -24,7 +24,7 @@ class Merchants:
         self._keys = (f"{machine.life}-{number}" for number in itertools.count())
 
     async def trade(self, until: float) -> None:
-        kinds = (self._sell, self._bill, self._collect)
+        kinds = (self._sell, self._bill, self._collect, self._screen)
         await asyncio.gather(*(kind(node, until) for kind in kinds for node in self._machine.honest))
 
     async def _sell(self, node: Node, until: float) -> None:
@@ -37,6 +37,13 @@ class Merchants:
                 (WALLET, wallet.details(node, next(self._keys))),
             ]
             await self._customers.place([[self._orders.outside(node, *way)] for way in ways])
+            await asyncio.sleep(SALE_EVERY_S)
+
+    async def _screen(self, node: Node, until: float) -> None:
+        while time.time() < until:
+            is_deposit = self._rng.random() < 0.2
+            order = self._orders.deposit(node, SCREENED) if is_deposit else self._orders.to_be_screened(node)
+            await self._customers.place([[order]])
             await asyncio.sleep(SALE_EVERY_S)
 
     async def _open_invoice(self, node: Node, account: str) -> tuple[Event, float]:

@@ -8,7 +8,7 @@ from urllib.parse import quote
 
 import streams
 from machine import Machine
-from plan import ACCOUNT, ACCOUNTS, Node
+from plan import ACCOUNT, ACCOUNTS, Node, hub_of
 from record import Event
 from web import CUSTOMER, NO_ANSWER, RETRY_S, call, get, path_of
 from webhooks import Webhooks
@@ -89,29 +89,52 @@ async def try_wrong_tokens(machine: Machine, node: Node) -> None:
         machine.record.add("trespass", what=what, let_in=status not in (401, 403))
 
 
-async def history(node: Node, account: str = ACCOUNT) -> AsyncIterator[Any]:
-    path = first = f"{path_of(account)}/history?limit={PAGE}"
+async def _pages(node: Node, first: str, cursor: str = "before") -> AsyncIterator[Any]:
+    path = first
     while True:
-        page = await get(node, path)
-        for entry in page["entries"]:
-            yield entry
+        yield (page := await get(node, path))
         if page["next"] is None:
             return
-        path = f"{first}&before={quote(page['next'])}"
+        path = f"{first}&{cursor}={quote(str(page['next']))}"
+
+
+async def history(node: Node, account: str = ACCOUNT) -> AsyncIterator[Any]:
+    async for page in _pages(node, f"{path_of(account)}/history?limit={PAGE}"):
+        for entry in page["entries"]:
+            yield entry
+
+
+async def _statement(node: Node, account: str, method: str) -> Event:
+    pages = [page async for page in _pages(node, f"{path_of(account)}/statement?limit={PAGE}&method={method}")]
+    fields = ("kind", "reference", "amount", "balance")
+    lines = [{field: line[field] for field in fields} for page in pages for line in page["lines"]]
+    return {"opening": pages[0]["opening"], "closing": pages[0]["closing"], "lines": lines}
+
+
+async def _hub_statement(node: Node, hub: str) -> list[Event]:
+    return [line async for page in _pages(node, f"/v1/hubs/{hub}/statement?", "after") for line in page["lines"]]
+
+
+async def _account(node: Node, name: str) -> Event:
+    balances = (await get(node, path_of(name)))["balances"]
+    methods = {node.home, *(row["method"] for row in balances)}
+    return {
+        "history": [entry async for entry in history(node, name)],
+        "balances": balances,
+        "statements": {method: await _statement(node, name, method) for method in methods},
+    }
 
 
 async def read_books(machine: Machine, node: Node, webhooks: Webhooks) -> None:
-    accounts = {
-        name: {
-            "history": [entry async for entry in history(node, name)],
-            "balances": (await get(node, path_of(name)))["balances"],
-        }
-        for name in ACCOUNTS
-    }
+    accounts = {name: await _account(node, name) for name in ACCOUNTS}
     while not all(row["reconciled"] for row in await get(node, "/v1/books")):
         await asyncio.sleep(RETRY_S)
     rows, lanes = await get(node, "/v1/books"), lane_rows(await get(node, "/v1/peers"))
-    machine.record.add("books", node=node.name, accounts=accounts, rows=rows, lanes=lanes)
+    reports = {
+        "hub_statements": {hub: await _hub_statement(node, hub) for hub in map(hub_of, node.methods)},
+        "income": (await get(node, "/v1/income"))["methods"],
+    }
+    machine.record.add("books", node=node.name, accounts=accounts, rows=rows, lanes=lanes, **reports)
 
     async def read_events() -> None:
         events = await streams.replay(machine, node, accounts[ACCOUNT]["history"])

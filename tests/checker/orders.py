@@ -9,7 +9,7 @@ from decimal import Decimal
 from keys import Key
 from machine import Machine
 from market import true_prices
-from plan import ACCOUNT, BILLER, CAPPED, LEAVER, NOBODY, SECOND, STEADY, STORE, Node, worth
+from plan import ACCOUNT, BILLER, CAPPED, LEAVER, NOBODY, SCREENED, SECOND, STEADY, STORE, Node, worth
 from record import Event
 
 BILLIONTH = Decimal("1e-9")
@@ -123,6 +123,12 @@ class Orders:
         body |= {"minimum": worth(dollars * 0.95, receiver.home)} if is_part else {}
         facts = {"invoice": invoice["id"], "pays_what_is_due": not is_part}
         return self._order("payment", node, ACCOUNT, body) | _ends_at(receiver, STORE, receiver.home) | facts
+
+    def to_be_screened(self, receiver: Node) -> Event:
+        node, dollars = self._rng.choice(self._machine.honest), self._dollars(1, 600)
+        order = self._to(node, ACCOUNT, receiver, SCREENED, receiver.home, worth(dollars, node.home))
+        order["body"] |= {"mode": "auto", "refundable": True, "payer": {"name": f"<{order['id']}>"}, "timeout_s": 3}
+        return order
 
     def settle(self, receiver: Node, invoice: Event, dollars: float) -> Event:
         node, account = self._rng.choice(self._machine.honest), self._rng.choice(STEADY)

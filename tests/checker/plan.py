@@ -28,9 +28,10 @@ SHOP = "shop"
 BILLER, TILL = "biller", "till"
 # Its invoices are paid in parts, through Open Payments.
 STORE = "store"
+SCREENED = "screened"
 # BTP clients: one sends ILP packets, one answers them, and one is a STREAM receiver.
 CLIENTS = ASKER, ANSWERER, WALLET = "asker", "answerer", "wallet"
-ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL, STORE, *CLIENTS)
+ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL, STORE, SCREENED, *CLIENTS)
 SINK = "sink"
 NOBODY = "nobody"
 PLAIN, UPGRADE, STANDBYS, DOOMED, TRIALS = "plain", "upgrade", "standbys", "doomed", "trials"

@@ -10,6 +10,7 @@ from typing import Any
 
 import doomed
 import observer
+import screening
 import streams
 import terms
 from caps import overfill, serve_sink
@@ -71,6 +72,7 @@ class Run:
                     *(link.run() for link in self._connectors.links),
                     *(self._market.feed(node) for node in machine.nodes if node.maker),
                     *(observer.sample_node(machine, node) for node in machine.honest),
+                    *(screening.review(machine, node) for node in machine.honest),
                     *(streams.follow(machine, node) for node in machine.honest),
                     *(observer.sample_hub(machine, hub) for hub in machine.hubs),
                 ]
@@ -148,6 +150,7 @@ class Run:
         machine = self._machine
         await _each(machine.honest, lambda n: observer.try_wrong_tokens(machine, n))
         await _each(machine.honest, lambda node: overfill(machine, node))
+        await _each(machine.honest if machine.upgraded else [], screening.screen)
 
     async def _under_load(self, work: Coroutine[Any, Any, None]) -> None:
         async with asyncio.TaskGroup() as group:
@@ -164,6 +167,7 @@ class Run:
 
     async def _upgrade(self) -> None:
         await self._under_load(upgrade(self._machine))
+        await _each(self._machine.honest, screening.screen)
 
     async def _traffic(self) -> None:
         machine, orders = self._machine, self._orders
@@ -206,6 +210,7 @@ class Run:
         ]
         await self._customers.place(probes)
         await self._connectors.probe()
+        await _each(self._machine.honest, screening.wait_until_decided)
         await self._customers.finish()
 
     async def _pay_out(self) -> None:

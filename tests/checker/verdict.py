@@ -12,6 +12,7 @@ import check_money
 import check_orders
 import check_outages
 import check_prices
+import check_statements
 import check_streams
 import check_trials
 from customers import state_of
@@ -66,6 +67,11 @@ CHECKS: dict[Check, str] = {
     check_business.a_fee_is_as_set_and_paid_once: "API",
     check_business.an_invoice_takes_one_payment: "API",
     check_business.a_refund_arrives_at_most_once: "API",
+    check_business.a_cancelled_payment_stops: "API",
+    check_business.what_is_screened_is_released_or_returned_once: "API",
+    check_statements.a_statement_adds_up: "API",
+    check_statements.a_node_shows_its_hubs_own_statement: "API",
+    check_statements.income_has_every_fee: "API",
     check_orders.keys_and_tokens_open_only_their_own: "API",
     check_trials.dust_is_limited: "API",
     check_trials.slips_are_refused_and_undo_nothing: "API",
@@ -141,6 +147,8 @@ def _summarise(evidence: Evidence) -> None:
     _count("packets from BTP clients", [event["outcome"] or "unanswered" for event in evidence.of("packet answer")])
     hooked = [(request["node"], event["id"]) for request in evidence.of("webhook") for event in request["events"]]
     print(f"{len(set(hooked))} events by webhook, and {len(hooked) - len(set(hooked))} repeats")
+    _count("payments that were cancelled", [r["state"] for _, r in evidence.payments() if r.get("cancelled")])
+    _count("reviews", [review["state"] for review in evidence.reviews])
     _count("invoices", [event["invoice"]["state"] for event in evidence.of("invoice")])
     _count("refunds", [r["state"] for node in evidence.books for r in evidence.history(node, "sent", BILLER)])
     memos = [case for case in evidence.cases_of("payout") if "memo" in case.body]
