@@ -36,7 +36,7 @@ def a_statement_adds_up(evidence: Evidence) -> Iterator[str]:
                 yield f"{label} has the opening, closing and sum {ends}, and the balance is {has}"
             parts: dict[object, Decimal] = defaultdict(Decimal)
             for place, line in enumerate(statement["lines"]):
-                parts[line["reference"] if line["kind"] == "received" else place] += Decimal(line["amount"])
+                parts[(line["kind"] == "received" and line["reference"]) or place] += Decimal(line["amount"])
             listed, due = Counter(filter(None, parts.values())), _movements(evidence, node, account, method)
             if listed != due and account not in CLIENTS:
                 yield f"{label} lacks {list(due - listed)[:3]}, and has extra {list(listed - due)[:3]}"

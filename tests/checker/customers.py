@@ -30,14 +30,14 @@ def state_of(result: Event) -> str:
 
 
 def stated(value: object) -> object:
-    """Leaves out the fields that say nothing, and ids, since an older release lacks them."""
+    """Leaves out the fields that say nothing, and ids and advice, since an older release lacks them."""
     if not isinstance(value, dict):
         return value
-    nothing = (("in_doubt", "0.00"), ("written_off", "0.00"), ("fee", "0.00"), ("refundable", False))
+    nothing = [("refundable", False), *((field, "0.00") for field in ("in_doubt", "written_off", "fee", "withheld"))]
     return {
         field: stated(part)
         for field, part in value.items()
-        if part is not None and field != "id" and (field, part) not in nothing
+        if part is not None and field not in ("id", "advice") and (field, part) not in nothing
     }
 
 
