@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
 
+from check_money import total
 from evidence import ZERO, Case, Evidence
 from orders import BILLIONTH
 from plan import BILLER, SCREENED, SECOND, TILL
@@ -60,7 +61,7 @@ def a_refund_arrives_at_most_once(evidence: Evidence) -> Iterator[str]:
             yield f"{name} refunded {list(extra)}, which it had not received"
         for refund in refunds:
             told = [(refund["order"]["to"], refund["delivered"])] if Decimal(refund["sent"]) else []
-            if receipts[refund["id"]] != told:
+            if (receipts[refund["id"]] if refund["id"] else []) != told:
                 yield f"{name} made the refund {refund}, and its receipts are {receipts[refund['id']]}"
 
 
@@ -77,7 +78,7 @@ def a_cancelled_payment_stops(evidence: Evidence) -> Iterator[str]:
 
 
 def what_is_screened_is_released_or_returned_once(evidence: Evidence) -> Iterator[str]:
-    """Its account sees nothing before the decision, and a return reaches the payer."""
+    """Its account sees nothing before the decision, and a return reaches the payer in full, though it may take several tries."""
     for event in evidence.of("held"):
         if event["has_receipt"]:
             yield f"{event['node']} showed the receipt {event['id']} before its review"
@@ -93,7 +94,7 @@ def what_is_screened_is_released_or_returned_once(evidence: Evidence) -> Iterato
         if held != ([(told, case.body["payer"]["name"])] if told else []):
             yield f"{case.label} delivered {told}, and its reviews are {case.reviews}"
         refunds = [r for r in evidence.history(case.node.name, "received", case.order["account"]) if _returns(r, case)]
-        if len(refunds) != case.was_returned:
+        if total(refunds, "taken") != (told if case.was_returned else 0):
             yield f"{case.label} has the reviews {case.reviews}, and its payer got {refunds}"
 
 

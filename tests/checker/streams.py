@@ -6,7 +6,7 @@ import hashlib
 import json
 from collections.abc import AsyncGenerator
 
-from customers import state_of, stated
+from customers import is_final, state_of, stated
 from machine import Machine
 from plan import ACCOUNT, Node
 from record import Event
@@ -63,7 +63,7 @@ async def _messages(reader: asyncio.StreamReader) -> AsyncGenerator[list[dict[st
 def summary(event: Event) -> Event:
     """An event's id, a digest of all of it, its account, and the order that it ends."""
     data = event["data"]
-    ends = event["type"] in ("payment_finished", "payout") and data["state"] != "pending"
+    ends = event["type"] in ("payment_finished", "payout") and is_final(data)
     return {
         "id": event["id"],
         "digest": hashlib.sha256(json.dumps(stated(event), sort_keys=True).encode()).hexdigest()[:12],
