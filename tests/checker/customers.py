@@ -9,11 +9,13 @@ from machine import Machine
 from orders import Orders
 from plan import CENT, STEADY
 from record import Event
-from web import NO_ANSWER, RETRY_S, call, json_line, path_of
+from web import NO_ANSWER, PATIENCE_S, RETRY_S, call, json_line, path_of
 
 TICK_S = 0.05
 LONGEST_PAUSE_S = 8
 CANCEL_WITHIN_S = 0.5
+# How long a node may take to ask a wallet address.
+POINTER_S = 10
 ROUTES = {"payment": "payments?wait_s=2", "payout": "payouts"}
 # What an account that is closed or frozen is told. Its customer asks until it may pay again.
 SHUT = ("unauthorized", "not_found", "account_frozen")
@@ -133,11 +135,12 @@ class Customers:
             await asyncio.sleep(pause * self._rng.uniform(0.5, 1))
         return answer
 
-    async def _ask(self, order: Event, patience: float = 5) -> Event:
+    async def _ask(self, order: Event, patience: float | None = None) -> Event:
         asked, node, body = time.time(), self._nodes[order["node"]], order["body"]
         if order["type"] == "deposit":
             deposit = (node.key.public, body["amount"], body["method"], order["id"])
             return self._note(order, asked, {"state": await self._machine.ledger.deposit_for(body["memo"], *deposit)})
+        patience = patience or PATIENCE_S + (POINTER_S if body["to"].startswith("http") else 0)
         reply = await call(node, _request(order), body, order["account"], patience)
         answer = UNKNOWN if reply.status == NO_ANSWER else reply.json()
         return self._note(order, asked, answer)
