@@ -215,7 +215,10 @@ impl Finder {
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
         let source = self.view.graph.port(self.home, want.from).ok_or(NoRoute::Unknown)?;
-        let target = self.view.graph.port(want.to, want.to_method).ok_or(NoRoute::Unknown)?;
+        // Tables are not journalled, so a node that has been down since the others restarted is known only to its peers.
+        let missing =
+            || if self.view.graph.is_unheard(want.to) { NoRoute::Refused } else { NoRoute::Unknown };
+        let target = self.view.graph.port(want.to, want.to_method).ok_or_else(missing)?;
         let home = self.view.graph.owner(source);
         let mut goal = Goal {
             source,

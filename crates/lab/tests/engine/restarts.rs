@@ -200,3 +200,16 @@ fn a_replay_just_after_a_restart_costs_only_the_replayer() {
     assert_eq!(rig.lane(1, 2).loss, Total::ZERO);
     assert!(rig.halts.is_empty(), "{:?}", rig.halts);
 }
+
+#[test]
+fn a_receiver_that_has_been_down_since_a_blackout_is_waited_for() {
+    let mut rig = Rig::line(3).start(5);
+    (0..3).for_each(|node| rig.kill(Process::Node(node), Disk::Kept));
+    (0..2).for_each(|node| rig.heal(Process::Node(node)));
+    rig.run(SECOND * 40);
+    let order = rig.order(2, units(20));
+    rig.begin(0, order.clone());
+    rig.run(SECOND * 5);
+    rig.heal(Process::Node(2));
+    assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Complete);
+}

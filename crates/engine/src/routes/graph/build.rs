@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use foldhash::HashSet;
 use tallow_money::Method;
 use tallow_wire::NodeId;
 
@@ -24,6 +25,7 @@ pub(in crate::routes) struct Builder {
     /// The edges that either end claims, and for each whether the other end does too.
     offered: Adjacency,
     mutual: Vec<bool>,
+    unheard: HashSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,9 +56,12 @@ impl Builder {
             let lanes = match self.pass {
                 Pass::Count => self.count(&announced(self.next).1),
                 Pass::AddNodes => self.graph.add_node(announced(self.next)),
-                Pass::OfferEdges => {
-                    self.graph.offer_edges(self.next, &announced(self.next).1, &mut self.offered)
-                }
+                Pass::OfferEdges => self.graph.offer_edges(
+                    self.next,
+                    &announced(self.next).1,
+                    &mut self.offered,
+                    &mut self.unheard,
+                ),
                 Pass::MatchEdges => self.match_edges(),
             };
             (self.next, work) = (self.next + 1, work.saturating_sub(NODE_WORK + lanes));
@@ -81,9 +86,9 @@ impl Builder {
             Pass::AddNodes => Pass::OfferEdges,
             Pass::OfferEdges => Pass::MatchEdges,
             Pass::MatchEdges => {
-                let Self { graph, mut offered, mutual, .. } = std::mem::take(self);
+                let Self { graph, mut offered, mutual, unheard, .. } = std::mem::take(self);
                 offered.keep(&mutual);
-                return Some(Graph { edges: offered, ..graph });
+                return Some(Graph { edges: offered, unheard, ..graph });
             }
         };
         None
@@ -136,7 +141,13 @@ impl Graph {
     }
 
     /// Adds the edges that one node claims for its vertices.
-    fn offer_edges(&self, node: usize, terms: &Terms<'_>, offered: &mut Adjacency) -> usize {
+    fn offer_edges(
+        &self,
+        node: usize,
+        terms: &Terms<'_>,
+        offered: &mut Adjacency,
+        unheard: &mut HashSet<NodeId>,
+    ) -> usize {
         let node = &self.nodes[node];
         let inner = |to| Edge { to, ..Edge::default() };
         let ports = || node.vertices.clone().zip(&terms.methods);
@@ -145,7 +156,11 @@ impl Graph {
             let method = self.vertices[port as usize].method;
             let in_method = std::iter::from_fn(|| lanes.next_if(|lane| usize::from(lane.method) == place));
             let to_peers = in_method.filter_map(|lane| {
-                let to = self.vertex(self.node_index(lane.peer)?, method)?;
+                let Some(peer) = self.node_index(lane.peer) else {
+                    unheard.insert(lane.peer);
+                    return None;
+                };
+                let to = self.vertex(peer, method)?;
                 let Lane { largest_packet, largest_bundle, largest_bundle_in, .. } = lane;
                 Some(Edge { to, largest_packet, largest_bundle, largest_bundle_in })
             });

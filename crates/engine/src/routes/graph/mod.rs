@@ -8,7 +8,7 @@ mod build;
 
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tallow_money::{Method, Ppm};
 use tallow_wire::NodeId;
 
@@ -31,6 +31,8 @@ pub(super) struct Graph {
     method_index: HashMap<Method, MethodIndex>,
     vertices: Vec<Vertex>,
     edges: Adjacency,
+    /// Nodes that a peer announces a lane with, and whose own announcement has not come.
+    unheard: HashSet<NodeId>,
 }
 
 pub(super) struct Node {
@@ -102,6 +104,10 @@ impl Graph {
 
     pub fn node_index(&self, id: NodeId) -> Option<NodeIndex> {
         self.index.get(&id).copied()
+    }
+
+    pub fn is_unheard(&self, id: NodeId) -> bool {
+        self.unheard.contains(&id)
     }
 
     pub fn vertex_count(&self) -> usize {
