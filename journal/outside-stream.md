@@ -63,6 +63,10 @@ go unpaid while the customer was charged, so the sender pays it with a bundle th
 a peer has rejected the packet, since otherwise the first hop may have counted it. A relay can keep that bundle's money, which
 leaves the connector as unpaid as it was. Where there is no such bundle, the sender's node keeps the difference as drift.
 
+The outside checker then found a connector paid twice. A relay had crashed with the Fulfill and came back to reject the packet, so the sender paid
+for what the last node had already credited. Reimbursing only on the last node's own Reject would have left connectors unpaid whenever that node was down
+past the expiry. So the bundle names the packet, and the last node journals the latest 16,384 that it has paid for.
+
 One way to a second delivery was left: the connector delivers and then rejects, and that Reject is lost with the sender or a link. The bundle is
 sent again, to a last node that has not restarted and keeps no Rejects. So that node remembers such bundles' ids for as long as they can live.
 

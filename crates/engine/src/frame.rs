@@ -64,8 +64,18 @@ pub enum Handover {
     Repeatable,
     /// Never gives it twice. The sender will ask the receiver whether it arrived.
     Once,
-    /// Credits the client without asking it: it has carried a packet for which it was not paid.
-    Owed { preimage: [u8; 32] },
+    /// Credits the client without asking it, unless it has been paid for the `packet` that it carried.
+    Owed { preimage: [u8; 32], packet: PacketId },
+}
+
+/// The start of a packet's condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PacketId([u8; 8]);
+
+impl PacketId {
+    pub fn of(condition: &[u8; 32]) -> Self {
+        Self(*condition.first_chunk().expect("32 bytes hold 8"))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

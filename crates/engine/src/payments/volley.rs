@@ -249,22 +249,22 @@ impl Payments {
             progress.payment.id =
                 progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
         }
-        let (order, sealed) =
-            (&progress.payment.order, progress.seal(host.parts.id, envelope, attempt, sealed_ahead));
-        let parts = sealed.iter().map(|(amount, part)| Part {
+        let sealed = progress.seal(host.parts.id, envelope, attempt, sealed_ahead);
+        let parts = Vec::from_iter(sealed.iter().map(|(amount, part)| Part {
             amount: *amount,
             condition: part.condition,
             data: &part.data,
-        });
+        }));
+        let (handover, order) = (progress.handover(envelope, &parts[0]), &progress.payment.order);
         let bundle = Bundle {
             id: bundle_id(host.switch, key, number),
             deadline,
             resent: plan.is_none(),
-            handover: progress.handover(envelope, &sealed[0].1.data),
+            handover,
             method: order.from,
             route: attempt.route.clone(),
             destination,
-            parts: parts.collect(),
+            parts,
         };
         let upstream = Upstream::Payment { account: order.account, method: order.from, key, number };
         if let Some(delivery) = host.switch.forward(cx, &mut host.parts, upstream, bundle, attempt.value)? {

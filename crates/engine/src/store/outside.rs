@@ -3,6 +3,7 @@
 use tallow_money::{Method, Total};
 use tallow_wire::{NodeId, WallTime};
 
+use crate::frame::PacketId;
 use crate::payee::StreamDetails;
 
 #[derive(Clone, Debug)]
@@ -25,6 +26,8 @@ pub(crate) struct Outside {
     pub is_unpaid: bool,
     /// What will have been sent when an exact amount has arrived, at the rate that the receiver last showed.
     pub cost: Option<Total>,
+    /// The last with money for the receiver.
+    pub last_packet: PacketId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use super::codec::{read_whole, with_written};
 use super::{Outside, Periods, Spill};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
-use crate::frame::{BundleId, Hop};
+use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
 use crate::prices::{self, Fill};
 use crate::routes::Profile;
@@ -65,6 +65,8 @@ pub(crate) enum Record<'a> {
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),
     LowFee(LowFee),
+    /// Packets of payments for which a client here was paid.
+    Carried(Vec<PacketId>),
 }
 
 /// The fees of a route that was quoted or delivered, from which a slippage is measured for a while.

@@ -9,7 +9,7 @@ use tallow_wire::{Conn, encode, with_encoded};
 
 use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch, lesson};
 use crate::address::PREFIX;
-use crate::frame::{BundleId, Frame, Proof, Rejection};
+use crate::frame::{BundleId, Frame, Handover, PacketId, Proof, Rejection};
 use crate::gate::Held;
 use crate::link::LinkId;
 use crate::upstream::Upstream;
@@ -72,6 +72,10 @@ impl Switch {
                 }
                 if let Downstream::Client { account, method } = flight.downstream {
                     parts.accounts.note_packet(cx.now.time, account, method);
+                    let bundle = flight.bundle();
+                    if bundle.handover == Handover::Once && passage.given > Amount::ZERO {
+                        self.carried.note(cx, PacketId::of(&bundle.parts[0].condition));
+                    }
                 }
                 if let Some(path) = &flight.path {
                     let took = cx.now.time.since(flight.since);

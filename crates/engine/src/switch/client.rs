@@ -9,7 +9,7 @@ use super::Passage;
 use super::{Delivery, Downstream, Flight, MARGIN, Parts, Switch};
 use crate::address::Address;
 use crate::books::{Full, Load};
-use crate::frame::{Bundle, BundleId, Handover, Hop, Part, Proof, Rejection};
+use crate::frame::{Bundle, BundleId, Handover, Hop, PacketId, Part, Proof, Rejection};
 use crate::request::{Output, Refusal, Ticket};
 use crate::routes::{NoRoute, Path, Want};
 use crate::settings::Gateway;
@@ -215,8 +215,11 @@ impl Switch {
         passage: Passage,
         (account, method): (Name, Method),
         bundle: &Bundle<'_>,
-        preimage: [u8; 32],
+        (preimage, packet): ([u8; 32], PacketId),
     ) -> Result<(), Rejection> {
+        if self.carried.contains(packet) {
+            return Err(Rejection::new(Code::F00_BAD_REQUEST, "the client has been paid for that packet"));
+        }
         if !matches!(bundle.parts[..], [Part { condition, .. }] if condition == sha256(&preimage)) {
             return Err(Rejection::new(Code::F05_WRONG_CONDITION, "the preimage does not fit"));
         }

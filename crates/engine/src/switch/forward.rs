@@ -56,9 +56,9 @@ impl Switch {
             match next {
                 Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
                 Next::Away(Downstream::Client { account, method })
-                    if let Handover::Owed { preimage } = bundle.handover =>
+                    if let Handover::Owed { preimage, packet } = bundle.handover =>
                 {
-                    self.credit_client(cx, parts, passage, (account, method), &bundle, preimage)
+                    self.credit_client(cx, parts, passage, (account, method), &bundle, (preimage, packet))
                         .map(|()| None)
                 }
                 Next::Away(downstream) => {
@@ -330,7 +330,7 @@ impl Switch {
 }
 
 impl Flight {
-    fn bundle(&self) -> Bundle<'_> {
+    pub(super) fn bundle(&self) -> Bundle<'_> {
         match decode(&self.frame) {
             Ok(Frame::Prepare(bundle)) => bundle,
             _ => unreachable!("a flight holds the Prepare that this node encoded"),

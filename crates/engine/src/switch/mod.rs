@@ -8,6 +8,7 @@
 
 mod admit;
 mod answer;
+mod carried;
 mod client;
 mod conditions;
 mod flights;
@@ -28,6 +29,7 @@ use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
 
 use self::admit::Deferred;
 
+use self::carried::Carried;
 use self::conditions::{Conditions, Fingerprint};
 use self::flights::Flights;
 use self::late::Late;
@@ -123,6 +125,7 @@ pub(crate) struct Switch {
     shares: Shares,
     deferred: Deferred,
     late: Late,
+    pub carried: Carried,
     outcomes: VecDeque<(EntryKey, u32, Outcome)>,
     traffic: Traffic,
     /// Keyed, so that no peer can aim an id at another's bundle.
@@ -142,6 +145,7 @@ impl Switch {
             shares: Shares::default(),
             deferred: Deferred::default(),
             late: Late::default(),
+            carried: Carried::default(),
             outcomes: VecDeque::new(),
             traffic: Traffic::default(),
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),

@@ -6,7 +6,7 @@ use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
 use tallow_money::{Amount, Round, SCALE, Total};
 use tallow_wire::{Now, Time};
 
-use crate::frame::Handover;
+use crate::frame::{Handover, PacketId, Part};
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::progress::Attempt;
@@ -99,12 +99,15 @@ impl Progress {
     }
 
     /// For the bundle whose first part is `sealed`.
-    pub(in crate::payments) fn handover(&self, envelope: &Envelope, sealed: &[u8]) -> Handover {
-        match self.outside.as_ref().map(|outside| outside.stage) {
-            None => Handover::Repeatable,
-            Some(Stage::Reimbursing(_)) => Handover::Owed { preimage: envelope.preimage(sealed) },
-            Some(_) => Handover::Once,
+    pub(in crate::payments) fn handover(&mut self, envelope: &Envelope, sealed: &Part<'_>) -> Handover {
+        let Some(outside) = &mut self.outside else { return Handover::Repeatable };
+        if let Stage::Reimbursing(_) = outside.stage {
+            return Handover::Owed { preimage: envelope.preimage(sealed.data), packet: outside.last_packet };
         }
+        if sealed.amount > Amount::ZERO {
+            outside.last_packet = PacketId::of(&sealed.condition);
+        }
+        Handover::Once
     }
 
     /// Readies an outside payment for a new attempt or a repeated one, and gives the packet's deadline.

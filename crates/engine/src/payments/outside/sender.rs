@@ -53,6 +53,7 @@ impl Payments {
             is_shared: false,
             is_unpaid: false,
             cost: None,
+            last_packet: Default::default(),
         })))
     }
 

@@ -21,11 +21,24 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use super::codec::{Reader, Stored};
 use super::{Counters, FundingRecord, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, Transfer};
 use crate::business::{Earnings, NamedToken, Policy, Review};
-use crate::frame::BundleId;
+use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change};
 
-scalars!(Amount, Total, Ppm, Name, Method, WallTime, PublicKey, ExchangeKey, NodeId, TokenHash, BundleId);
+scalars!(
+    Amount,
+    Total,
+    Ppm,
+    Name,
+    Method,
+    WallTime,
+    PublicKey,
+    ExchangeKey,
+    NodeId,
+    TokenHash,
+    BundleId,
+    PacketId
+);
 
 layout!(enum<'a> Record<'a> {
     0 => Fulfilled(transfer: Transfer, kept: Option<KeptFulfill<'a>>),
@@ -51,6 +64,7 @@ layout!(enum<'a> Record<'a> {
     30 => Earned(method: Method, earnings: Earnings),
     31 => Periods(periods: Periods),
     32 => Review(review: Review),
+    33 => Carried(packets: Vec<PacketId>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
 });

@@ -3,6 +3,7 @@ use crate::address::Address;
 use crate::business::{Id, Payer, QuoteId, Tariff};
 use crate::failure::{LoggedAttempt, RouteHop};
 use crate::frame::Hop;
+use crate::frame::PacketId;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
@@ -153,6 +154,8 @@ layout!(
         is_unpaid: bool,
         #[since(2, None)]
         cost: Option<Total>,
+        #[since(2, PacketId::default())]
+        last_packet: PacketId,
     }
 );
 layout!(enum Stage {

@@ -295,6 +295,30 @@ fn a_connector_that_delivers_and_then_rejects_does_not_get_the_receiver_paid_twi
 }
 
 #[test]
+fn a_connector_that_was_paid_is_not_reimbursed_when_a_relay_loses_its_fulfill() {
+    for (step, exit_restarts) in (0..16).flat_map(|step| [(step, false), (step, true)]) {
+        let mut world = World::new(2, Counting::Remembers);
+        world.pay("key");
+        let (id, prepare) = world.hold_money();
+        world.rig.kill(Process::Node(1), Disk::Kept);
+        let answer = world.receive(&prepare);
+        world.answer(id, answer);
+        world.rig.run(SECOND);
+        if exit_restarts {
+            world.restart(Process::Node(2));
+        }
+        // At some steps it comes back with too little time to pass the packet on again.
+        world.rig.run(SECOND * (11 - u32::from(exit_restarts)) + SECOND / 4 * step);
+        world.rig.heal(Process::Node(1));
+        world.assert_paid_once("key");
+        assert_eq!(
+            [0, 2].map(|node| gain(&mut world.rig, node)),
+            [-1, 1].map(|sign| sign * i128::from(units(50).0))
+        );
+    }
+}
+
+#[test]
 fn a_crash_while_the_connector_is_reimbursed_pays_nobody_twice() {
     for (step, victim) in (0..40).flat_map(|step| [0, 1, 2].map(|victim| (step, victim))) {
         let mut world = World::new(2, Counting::Remembers);
