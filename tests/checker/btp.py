@@ -54,6 +54,7 @@ async def _receive(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -
 class Btp:
     def __init__(self, node: Node, account: str, handler: Handler) -> None:
         self.node, self._account, self._handler = node, account, handler
+        self._api = node.api
         self._writer: asyncio.StreamWriter | None = None
         self._asked: dict[int, asyncio.Future[bytes]] = {}
         self._fulfills: deque[tuple[float, bytes]] = deque()
@@ -61,9 +62,8 @@ class Btp:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as answering:
             while True:
-                api = self.node.serving_api
                 with contextlib.suppress(OSError, EOFError):
-                    await self._serve(api, answering)
+                    await self._serve(answering)
                 self._writer = None
                 await asyncio.sleep(RETRY_S)
 
@@ -90,11 +90,14 @@ class Btp:
             await asyncio.sleep(RETRY_S / 5)
         self._writer.write(_frame(message))
 
-    async def _serve(self, api: tuple[str, int], answering: asyncio.TaskGroup) -> None:
+    async def _serve(self, answering: asyncio.TaskGroup) -> None:
+        # Unless this instance lets it in, the other is next.
+        api = self._api
+        self._api = next(iter(self.node.apis_other_than(api)), api)
         reader, writer = await asyncio.wait_for(asyncio.open_connection(*api), PATIENCE_S)
         with contextlib.closing(writer):
             await asyncio.wait_for(self._sign_in(reader, writer), PATIENCE_S)
-            self._writer = writer
+            self._writer, self._api = writer, api
             self._repeat_fulfills(writer)
             while True:
                 kind, request, packet = await asyncio.wait_for(_receive(reader, writer), SILENCE_S)

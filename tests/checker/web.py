@@ -38,7 +38,7 @@ async def call(
     """Sends `request`, such as "GET /ready", with the token of `holder`."""
     api = node.serving_api
     reply = await call_at(api, node, request, body, holder, patience)
-    if reply.status in (NO_ANSWER, 503):
+    if reply.status == 503 or (reply.status == NO_ANSWER and patience >= PATIENCE_S):
         node.serving_api = next(iter(node.apis_other_than(api)), api)
     return reply
 
