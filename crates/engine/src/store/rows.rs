@@ -114,6 +114,8 @@ impl Activity {
             Self::Received(receipt) if receipt.delivered == receipt.withheld => "",
             Self::Received(receipt) => receipt.account.as_str(),
             Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) => credit.account.as_str(),
+            // No stranger can put anything before an account's owner without paying.
+            Self::Invoice(it) if it.opened_by.is_some() && it.received == it.withheld => "",
             Self::Invoice(invoice) => invoice.address.account.as_str(),
             Self::Review(review) => review.account.as_str(),
             Self::Action(_) => Action::OWNER,
