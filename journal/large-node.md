@@ -63,9 +63,36 @@ An export spent 13 µs on each row, one step after another. A page now names the
 overlap. That alone gained nothing here: 80 s. On a busy machine each wake-up waits for a time slice, and a page of 1,000 rows needs
 five. With pages of 10,000 it takes 9.8 s. Only the operator gets those, since an unread page stays in the node's memory.
 
+## Stalls
+
+Samples of the logic's thread, cut at each wait, showed what its long rounds did.
+
+| Cause | Round, ms | Cure |
+|---|---|---|
+| A reload that adds 100,000 accounts | 1,100 | It compares 4,096 accounts or makes 512 edits in a round. The slowest payment took 25 ms, and 19 with one edit |
+| The end of a checkpoint freed every node of the maps that had changed meanwhile | 31 to 42 | A snapshot lets go of each entry as it passes |
+| Each piece of the archive was found by reading the whole log, at the node and again at each mirror | 10 to 16 | A replica counts its groups' bytes, and searches from the end |
+| The archive stood still during a checkpoint, and then moved 6 MiB at once | 15 at a mirror, and a write of 34 | It moves on meanwhile |
+| A lookup held the last reference to a merged run of the history, and so freed its pages | 25 | The flush's thread outlasts it. Not measured |
+
+A reload still tries all its edits before it makes any. Making them in one commit, over many rounds, would have held back every other commit. So a large one
+can be cut short by a crash, and the next start finishes it.
+
+After the first four cures no round of the logic took 9 ms of CPU. The slowest payment while the accounts were opened was still 62 ms on a quiet machine,
+and 86 ms just after. That was not traced there. On a busy machine, what remained was waiting for a core, and single writes of up to 47 ms.
+
+## Restarts
+
+The 2.8 to 3.5 s were a busy machine's. On quiet ones the same start takes 1.5 to 1.7 s. Half of it is inserting into the two maps, mostly the log's tail in no order.
+After every account had been rewritten several times, the two files of the ring had grown to 500 MB each, and a start took 1.9 to 2.4 s, a quarter of it reading them.
+
+| Option | |
+|---|---|
+| A checkpoint after once its size, not twice | It shortens the tail, but doubles what a busy large node spends on checkpoints. Not built |
+| Gather the tail's accounts, and insert them in order | Other records read them in between, so it needs a second map. About a quarter, by estimate. Not built |
+
 ## What is still slow
 
-- A restart misses 2 s here. Before packing, 40% of it was inserting into the two maps, and a quarter was parsing the log twice.
-- A reload is one step. One that adds 100,000 accounts holds payments up for 1.1 s, where 6e2f396 took 1.4 s.
+- A start after a long log can miss 2 s, and its memory peaked at 1.3 GiB once.
 - In one run of three, commits took up to a second for 14 s while a test suite was starting its nodes on the same disk, and payments
   were refused as `busy`. It did not come back without the suite.

@@ -233,3 +233,23 @@ fn status_and_metrics_say_that_both_mirrors_are_down() {
     });
     assert_eq!(settings(&world)["fee_ppm"], 7);
 }
+
+#[test]
+fn a_start_finishes_a_large_reload_that_a_crash_cut_short() {
+    const ADDED: usize = 20_000;
+    let mut world = World::after_the_guide();
+    let count = |world: &World| settings(world)["accounts"].as_object().unwrap().len();
+    let (before, api) = (count(&world), config(&world).api);
+    let shops = (0..ADDED).map(|number| SHOP.replace("shop", &format!("shop-{number:05}")));
+    world.edit("alice/tallow.toml", |config| config + &String::from_iter(shops));
+    world.signal_node("alice", Signal::HUP);
+    let first = format!(
+        "tallow balance --account shop-00000 --api http://{} --token {}",
+        api.listen,
+        api.admin_token.as_str()
+    );
+    eventually("the first edits are durable", || world.attempt("", &first).is_some());
+
+    world.kill_all("alice").iter().for_each(|line| world.start("alice", line));
+    assert_eq!(count(&world), before + ADDED);
+}
