@@ -21,7 +21,7 @@ use super::line::{Line, MAX_DELAY};
 use super::sending::{Bottleneck, PROMPT_RETRIES, Sending};
 use crate::books::{LaneId, Load};
 use crate::frame::Rejection;
-use crate::request::Refusal;
+use crate::request::{Mode, Refusal};
 use crate::store::Party;
 
 /// From one line, in one round.
@@ -126,9 +126,12 @@ impl Payments {
                 Bottleneck::Window(_) | Bottleneck::Retries => true,
             };
             sending.note_wait(bottleneck);
-            let line = self.lines.entry(bottleneck).or_insert_with(|| Line::new(now));
+            let line = self
+                .lines
+                .entry(bottleneck)
+                .or_insert_with(|| Line::new(now, matches!(bottleneck, Bottleneck::Lane(_))));
             let cost = sending.next_value(now).min(sending.progress.remaining());
-            sending.place = Some((bottleneck, line.join(now, key, account, cost, sending.has_priority(now))));
+            sending.place = Some((bottleneck, line.join(now, key, account, cost, sending.began_at)));
         }
         let wake_at =
             if now < sending.give_up_at { sending.give_up_at } else { now + sending.spread(SWEEP / 4, &key) };
@@ -203,7 +206,18 @@ impl Payments {
     fn serve(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, bottleneck: Bottleneck) -> Option<Time> {
         let now = cx.now.time;
         for _ in 0..MAX_BATCH {
-            let front @ (_, key) = self.lines.get(&bottleneck)?.front()?;
+            let line = self.lines.get(&bottleneck)?;
+            let front @ (place, key) = line.front()?;
+            // A backlog that came in quickly and leaves slowly would let its payments begin late, and end in part.
+            if matches!(bottleneck, Bottleneck::Window(_))
+                && line.is_stale(now, place)
+                && self.sending[&key].is_untouched()
+                && self.sending[&key].progress.payment.order.mode != Mode::Whole
+            {
+                let sending = self.sending.remove(&key).expect("just found");
+                self.turn_away(host, key, *sending);
+                continue;
+            }
             if let Err(wake_at) = self.take_turn(cx, host, bottleneck, key) {
                 return wake_at;
             }
@@ -235,8 +249,10 @@ impl Payments {
                 if now < wake_at {
                     return Err(Some(wake_at));
                 }
-                // No top-up has made room for it, so less may have to do.
-                sending.halve(sending.tried_value);
+                // Neither a top-up nor a bundle's end will make room for it, so less may have to do.
+                if host.parts.books[lane].flying_out.count == 0 {
+                    sending.halve(sending.tried_value);
+                }
             }
             Bottleneck::Window(id) if !self.corridors[&id].has_room(now, sending.progress.remaining()) => {
                 return Err(None);

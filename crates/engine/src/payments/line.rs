@@ -12,19 +12,30 @@ use tallow_wire::Time;
 
 /// A queue that lasts this long is a backlog. A shorter one is a hiccup, and refuses nothing.
 pub(super) const MAX_DELAY: Duration = Duration::from_millis(500);
+/// A payment that has begun goes before other accounts' for this long. After that it is a stream, and takes its turn.
+const PRIORITY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
-    is_new: bool,
-    /// How much each account will have been served by its turn.
-    finish: Total,
+    turn: Turn,
     number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Oldest(Time),
+    /// These two say how much each account will have been served by then.
+    Begun(Total),
+    Fair(Total),
 }
 
 #[derive(Debug)]
 pub(super) struct Line {
     waiting: BTreeMap<Place, (EntryKey, Name)>,
     shares: BTreeMap<Name, Share>,
+    /// Begun payments go oldest first, so that few are part paid at once. That suits only a wait for room: among retries,
+    /// the oldest are the likeliest to be hopeless.
+    is_by_age: bool,
     served: Total,
     joined: u64,
     moved_at: Time,
@@ -41,24 +52,50 @@ struct Share {
 }
 
 impl Line {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, is_by_age: bool) -> Self {
         let (waiting, shares, served) = Default::default();
-        Self { waiting, shares, served, joined: 0, moved_at: now, moving_since: now, wake_at: None }
+        Self {
+            waiting,
+            shares,
+            is_by_age,
+            served,
+            joined: 0,
+            moved_at: now,
+            moving_since: now,
+            wake_at: None,
+        }
     }
 
-    pub fn join(&mut self, now: Time, key: EntryKey, account: Name, cost: Total, has_begun: bool) -> Place {
+    pub fn join(
+        &mut self,
+        now: Time,
+        key: EntryKey,
+        account: Name,
+        cost: Total,
+        began_at: Option<Time>,
+    ) -> Place {
         let share = self.shares.entry(account).or_default();
         share.finish = share.finish.max(self.served) + cost;
         self.joined += 1;
         share.since.insert(self.joined, now);
-        let place = Place { is_new: !has_begun, finish: share.finish, number: self.joined };
+        let finish = share.finish;
+        let turn = match began_at.map(|at| (at, now < at + PRIORITY)) {
+            Some((at, is_young)) if self.is_by_age && (is_young || self.shares.len() == 1) => {
+                Turn::Oldest(at)
+            }
+            Some((_, true)) => Turn::Begun(finish),
+            _ => Turn::Fair(finish),
+        };
+        let place = Place { turn, number: self.joined };
         self.waiting.insert(place, (key, account));
         place
     }
 
     pub fn leave(&mut self, place: Place) {
-        if place.is_new && self.front().is_some_and(|(front, _)| front == place) {
-            self.served = self.served.max(place.finish);
+        if let Turn::Fair(finish) = place.turn
+            && self.front().is_some_and(|(front, _)| front == place)
+        {
+            self.served = self.served.max(finish);
         }
         let (_, account) = self.waiting.remove(&place).expect("a payment leaves only the line that it is in");
         let share = self.shares.get_mut(&account).expect("an account that waits has a share");
@@ -82,6 +119,12 @@ impl Line {
 
     pub fn is_stopped(&self, now: Time) -> bool {
         now >= self.moved_at + MAX_DELAY
+    }
+
+    /// Whether the payment has waited twice as long as a backlog takes to show.
+    pub fn is_stale(&self, now: Time, place: Place) -> bool {
+        let since = self.shares[&self.waiting[&place].1].since[&place.number];
+        !self.is_stopped(now) && now >= self.moving_since.max(since) + MAX_DELAY * 2
     }
 
     /// The admission test. As in CoDel, it looks at how long payments have waited and not at how many do. Time for
@@ -110,17 +153,28 @@ mod tests {
 
     #[test]
     fn accounts_get_equal_value_and_begun_payments_go_first() {
-        let mut line = Line::new(Time(0));
-        (0..100).for_each(|_| _ = line.join(Time(0), [1; 16], name("small"), Total(300), false));
-        (0..3).for_each(|_| _ = line.join(Time(0), [2; 16], name("large"), Total(1_000), false));
-        line.join(Time(0), [3; 16], name("small"), Total(300), true);
+        let mut line = Line::new(Time(0), false);
+        (0..100).for_each(|_| _ = line.join(Time(0), [1; 16], name("small"), Total(300), None));
+        (0..3).for_each(|_| _ = line.join(Time(0), [2; 16], name("large"), Total(1_000), None));
+        line.join(Time(0), [3; 16], name("small"), Total(300), Some(Time(0)));
         assert_eq!([0; 10].map(|_| serve(&mut line)), [3, 1, 1, 1, 2, 1, 1, 1, 2, 1]);
     }
 
     #[test]
+    fn a_long_payment_goes_before_its_own_accounts_others_but_not_before_another_accounts() {
+        let (mut line, now) = (Line::new(Time(0), true), Time(0) + PRIORITY);
+        line.join(now, [1; 16], name("own"), Total(100), None);
+        line.join(now, [2; 16], name("own"), Total(100), Some(now));
+        line.join(now, [3; 16], name("own"), Total(100), Some(Time(0)));
+        line.join(now, [4; 16], name("other"), Total(150), None);
+        line.join(now, [5; 16], name("own"), Total(100), Some(Time(0)));
+        assert_eq!([0; 5].map(|_| serve(&mut line)), [3, 2, 1, 4, 5]);
+    }
+
+    #[test]
     fn only_a_backlog_that_moves_refuses_and_only_the_account_that_made_it() {
-        let (mut line, at) = (Line::new(Time(0)), |ms: u64| Time(ms * 1_000));
-        (0..100).for_each(|_| _ = line.join(at(0), [1; 16], name("heavy"), Total(1), false));
+        let (mut line, at) = (Line::new(Time(0), false), |ms: u64| Time(ms * 1_000));
+        (0..100).for_each(|_| _ = line.join(at(0), [1; 16], name("heavy"), Total(1), None));
         assert!(!line.is_overloaded(at(5_000), name("heavy")), "an outage");
         let refused = [5_000, 5_400, 5_800].map(|ms| {
             line.note_movement(at(ms));

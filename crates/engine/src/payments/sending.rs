@@ -30,8 +30,6 @@ use crate::timers::Timer;
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
 /// The first retries take another route at once. Later ones wait, each twice as long.
 pub(super) const PROMPT_RETRIES: u32 = 2;
-/// A payment that has begun goes before new ones for this long. After that it is a stream, and takes its turn.
-const PRIORITY: Duration = Duration::from_secs(5);
 /// A bundle shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
 const MAX_NARROWING: u64 = 256;
 const MAX_AVOIDED: usize = 8;
@@ -196,10 +194,6 @@ impl Sending {
         self.progress.outside.is_none() && self.progress.payment.sent > Total::ZERO
     }
 
-    pub fn has_priority(&self, now: Time) -> bool {
-        self.began_at.is_some_and(|at| now < at + PRIORITY)
-    }
-
     /// The reason to give, if the payment's time runs out before it has a better one.
     pub fn note_wait(&mut self, bottleneck: Bottleneck) {
         let (code, message) = match bottleneck {
@@ -247,9 +241,9 @@ impl Sending {
         }
     }
 
-    /// A bundle has arrived.  Under shortage, pieces that grow again have half the tail of those that only shrink.
+    /// A bundle has arrived. Small pieces waste a short lane's time, so they grow by all that prompt retries can undo.
     pub fn widen(&mut self) {
-        self.window = Amount(self.window.0.saturating_mul(2));
+        self.window = Amount(self.window.0.saturating_mul(1 << PROMPT_RETRIES));
     }
 
     /// An avoided route may be the only one that is good enough, and a narrow bundle may lose too much to
