@@ -1,6 +1,7 @@
 //! All of a process's connections, with at most one up for each key.
 
 mod instances;
+mod opening;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
@@ -16,7 +17,7 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Registry, Token};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tallow_wire::{
-    Budget, Conn, Endpoint, Instance, NetEvent, Network, PublicKey, SecretKey, Time, decode, earliest,
+    Budget, Conn, Endpoint, Instance, NetEvent, Network, PublicKey, SecretKey, Time, earliest,
 };
 
 use self::instances::Instances;
@@ -288,55 +289,6 @@ impl Sockets {
         }
     }
 
-    fn accept(&mut self, now: Time) {
-        for (socket, from) in self.listener.as_mut().map(|listener| listener.accept(now)).unwrap_or_default()
-        {
-            match self.make_room(socket).and_then(|socket| self.add(now, socket, Origin::Caller(from))) {
-                Ok(conn) => self.strangers.handshakes.insert(conn, from.ip().into(), now),
-                Err(fault) => self.warn_of_caller(from, &fault),
-            }
-            self.evict_excess();
-        }
-    }
-
-    /// When the process is full a stranger gives way, since the new caller may be a member.
-    fn make_room(&mut self, socket: TcpStream) -> Result<TcpStream, Fault> {
-        if self.slots.len() < MAX_CONNECTIONS && self.files.allows_caller(&socket) {
-            return Ok(socket);
-        }
-        let full = if self.slots.len() < MAX_CONNECTIONS { Fault::OutOfFiles } else { Fault::Full };
-        self.remove(self.strangers.victim().ok_or(full)?, Fault::Evicted);
-        // The copy takes the descriptor that was just freed.
-        let socket = TcpStream::from_std(std::net::TcpStream::from(socket).try_clone()?);
-        if self.files.allows_caller(&socket) { Ok(socket) } else { Err(Fault::OutOfFiles) }
-    }
-
-    fn evict_excess(&mut self) {
-        while let Some(conn) = self.strangers.excess() {
-            self.remove(conn, Fault::Evicted);
-        }
-    }
-
-    fn warn_of_caller(&mut self, from: SocketAddr, fault: &Fault) {
-        if self.warnings.take(self.now(), 1) {
-            tracing::warn!(%from, %fault, "refused a caller");
-        }
-    }
-
-    fn dial(&mut self, now: Time) {
-        while let Some((key, address)) = self.dialler.next_due(now) {
-            match self.connect(now, address, Origin::Dialled(key)) {
-                Ok(conn) => self.dialler.dialling(key, conn),
-                Err(fault) => self.dialler.lost(now, key, &fault),
-            }
-        }
-    }
-
-    fn connect(&mut self, now: Time, address: io::Result<SocketAddr>, origin: Origin) -> Result<Conn, Fault> {
-        let socket = TcpStream::connect(address?)?;
-        if self.files.allows_dial(&socket) { self.add(now, socket, origin) } else { Err(Fault::OutOfFiles) }
-    }
-
     fn on_event(&mut self, now: Time, event: &Event) {
         match event.token() {
             WAKER => {}
@@ -463,71 +415,6 @@ impl Sockets {
             self.come_up(self.now(), conn, &early)?;
         }
         more.map(drop)
-    }
-
-    /// Moves a connection on from its handshake, given the frames that it has just brought.
-    fn come_up(&mut self, now: Time, conn: Conn, early: &Arrivals) -> Result<(), Fault> {
-        let slot = &mut self.slots[slot_of(conn)];
-        let Some(key) = slot.connection.proven_key()? else { return Ok(()) };
-        if let Origin::Watch { name, .. } = slot.origin {
-            return self.hear_watched(now, conn, name, early);
-        }
-        let (dialled, is_watcher) = (slot.key.is_some(), slot.stage == Stage::Watch);
-        if dialled && mem::replace(&mut slot.stage, Stage::Greeted) != Stage::Greeted {
-            self.greet(conn);
-        }
-        let mut frames = early.iter();
-        let Some(NetEvent::Frame(_, first)) = frames.next() else { return Ok(()) };
-        let greeting: Greeting = decode(first).map_err(|_| Fault::BadGreeting)?;
-        let key = if dialled { key } else { self.name_of(key, &greeting) };
-        if !dialled {
-            // A dialler waits to be greeted back. Frames sent sooner would get round the strangers' share.
-            if frames.next().is_some() || is_watcher {
-                return Err(Fault::BadGreeting);
-            }
-            if greeting.is_watch() {
-                self.accept_watch(now, conn);
-                return Ok(());
-            }
-            if self.greeting.is_from_standby() {
-                return Err(Fault::Standby);
-            }
-            self.make_way(now, key, &greeting)?;
-            self.strangers.remove(conn);
-            self.newly_up.push(conn);
-            self.greet(conn);
-        }
-        let slot = &mut self.slots[slot_of(conn)];
-        (slot.stage, slot.key) = (Stage::Up, Some(key));
-        self.coming_up.remove(&(slot.deadline, conn));
-        let instance = greeting.instance();
-        self.up.insert(key, (conn, greeting));
-        self.dialler.up(now, key);
-        self.learn_addresses(key, instance);
-        self.arrivals.push(NetEvent::Up(conn, key));
-        frames.for_each(|frame| self.arrivals.push(frame));
-        Ok(())
-    }
-
-    fn greet(&mut self, conn: Conn) {
-        let greeting = self.greeting.advance();
-        self.send(conn, &greeting);
-    }
-
-    /// Drops our other connection to a key that has dialled us, unless that is the one to keep.
-    fn make_way(&mut self, now: Time, key: PublicKey, greeting: &Greeting) -> Result<(), Fault> {
-        let (current, attempt) = (self.up.get(&key), self.dialler.attempt(key));
-        let crossed = attempt.is_some_and(|attempt| self.slots[slot_of(attempt)].stage == Stage::Greeted);
-        if (crossed && self.key <= key) || current.is_some_and(|(_, latest)| greeting.precedes(latest)) {
-            return Err(Fault::Superseded);
-        }
-        if !self.by_key.take(now, key) {
-            return Err(Fault::Storm);
-        }
-        if let Some(other) = attempt.or(current.map(|(conn, _)| *conn)) {
-            self.remove(other, Fault::Superseded);
-        }
-        Ok(())
     }
 }
 
