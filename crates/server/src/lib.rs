@@ -1,6 +1,7 @@
 //! Node, hub and mirror processes, with the API and the console.
 
 pub mod api;
+mod clock;
 pub mod config;
 mod directory;
 mod events;
@@ -16,6 +17,7 @@ pub mod statements;
 pub mod storage;
 pub mod web;
 
+pub use clock::wall_time;
 pub(crate) use handle::{Handle, Labelled, Unavailable};
 pub use hub_client::{HubClient, HubError};
 pub use logs::start_logs;

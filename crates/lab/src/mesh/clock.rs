@@ -1,13 +1,10 @@
 //! The run's clock, on a real machine.
 
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
+pub use tallow_server::wall_time;
 use tallow_wire::WallTime;
-
-pub fn wall_time() -> WallTime {
-    WallTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
 
 /// It shows zero until the run starts. Clones are one clock, which a change of the wall clock does not move.
 #[derive(Clone, Debug, Default)]

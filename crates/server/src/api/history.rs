@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::body::Body;
 use axum::extract::{RawQuery, State};
@@ -23,6 +22,7 @@ use super::auth::Viewer;
 use super::extract::{Query, page_size};
 use super::search::Search;
 use super::{Api, ApiError, Cause, Routes, Shared};
+use crate::clock::wall_time;
 use crate::events::Veil;
 use crate::storage::PageCursor;
 
@@ -148,10 +148,6 @@ pub fn period(since: Option<WallTime>, until: Option<WallTime>) -> Result<(WallT
     }
 }
 
-pub fn wall_clock() -> WallTime {
-    WallTime(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
-}
-
 fn read_cursor(text: &str, veil: &Veil) -> Result<PageCursor, ApiError> {
     let reveal = |hidden: &str| Some(veil.reveal(hidden.parse().ok()?));
     let cursor = text
@@ -169,7 +165,7 @@ pub fn unreadable(error: io::Error) -> ApiError {
 }
 
 fn write_page(entries: &[Entry], search: &Search, next: Option<String>) -> io::Result<Vec<u8>> {
-    let now = wall_clock();
+    let now = wall_time();
     let as_of_now = |mut activity| {
         if let Activity::Invoice(invoice) = &mut activity {
             invoice.expire_by(now);

@@ -24,8 +24,7 @@ pub struct Paging {
 impl Paging {
     pub fn after<T: DeserializeOwned>(&self) -> Result<Option<T>, ApiError> {
         let read = |text: &String| {
-            let cursor = BASE64URL_NOPAD.decode(text.as_bytes()).ok().and_then(|bytes| decode(&bytes).ok());
-            cursor.ok_or_else(|| ApiError::invalid("after is not the next of an earlier page"))
+            read_cursor(text).ok_or_else(|| ApiError::invalid("after is not the next of an earlier page"))
         };
         self.after.as_ref().map(read).transpose()
     }
@@ -37,4 +36,8 @@ impl Paging {
 
 pub fn cursor_text(cursor: &impl Serialize) -> String {
     BASE64URL_NOPAD.encode(&encode(cursor))
+}
+
+pub fn read_cursor<T: DeserializeOwned>(text: &str) -> Option<T> {
+    decode(&BASE64URL_NOPAD.decode(text.as_bytes()).ok()?).ok()
 }

@@ -3,19 +3,20 @@
 use std::io;
 
 use axum::extract::State;
-use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Request, business, own_account};
 use tallow_money::{Method, Name, Signed, Total};
-use tallow_wire::{WallTime, decode, encode};
+use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::{Operator, Viewer};
 use super::extract::{Json, Query};
-use super::history::{page_size_for, period, unreadable, wall_clock};
+use super::history::{page_size_for, period, unreadable};
+use super::paging::{cursor_text, read_cursor};
 use super::{Api, ApiError, Routes, Shared, ask};
+use crate::clock::wall_time;
 use crate::events::Veil;
 use crate::statements::{self, Bookmark, Ledger, Transaction};
 use crate::storage::HistoryReader;
@@ -86,7 +87,7 @@ async fn statement(
     Query(query): Query<OfAccount>,
 ) -> Result<Json<Statement>, ApiError> {
     let (account, veil, limit) = (viewer.name, api.events.veil, page_size_for(query.limit, Some(&viewer))?);
-    let ((since, until), now) = (period(query.since, query.until)?, wall_clock());
+    let ((since, until), now) = (period(query.since, query.until)?, wall_time());
     let view = ask!(api, Request::Account(account) => Account);
     let method = query.method.unwrap_or(view.address.method);
     if method != view.address.method && view.balances.iter().all(|it| it.method != method) {
@@ -165,13 +166,12 @@ fn write_bookmark(mark: Bookmark, veil: &Veil) -> String {
     let Bookmark { opening, closing, start, row, balance, at, is_summed } = mark;
     let fields =
         ([opening.0, closing.0, balance.0], veil.hide(start), row.map(|row| veil.hide(row)), (at, is_summed));
-    BASE64URL_NOPAD.encode(&encode(&fields))
+    cursor_text(&fields)
 }
 
 /// A caller who alters its amounts misleads only itself.
 fn read_bookmark(text: &str, veil: &Veil) -> Result<Bookmark, ApiError> {
-    let fields = BASE64URL_NOPAD.decode(text.as_bytes()).ok().and_then(|bytes| decode(&bytes).ok());
-    let (amounts, start, row, (at, is_summed)): ([i128; 3], u64, Option<u64>, _) = fields
+    let (amounts, start, row, (at, is_summed)): ([i128; 3], u64, Option<u64>, _) = read_cursor(text)
         .filter(|(amounts, ..): &([i128; 3], _, _, _)| {
             amounts.iter().all(|it| it.unsigned_abs() <= Total::MAX.0)
         })

@@ -4,8 +4,8 @@
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{SystemTime, UNIX_EPOCH};
 
+use crate::clock::since_1970;
 use serde::{Deserialize, Serialize};
 use tallow_engine::Event;
 use tallow_wire::WallTime;
@@ -31,7 +31,7 @@ pub struct Notices {
 impl Notices {
     /// Wakes no thread unless someone is waiting.
     pub fn add(&self, event: Event) {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = since_1970();
         let mut latest = self.latest();
         let number = latest.back().map_or(0, |last| last.number + 1).max(now.as_micros() as u64);
         if latest.len() >= MAX_NOTICES {

@@ -16,7 +16,8 @@ use tallow_wire::sha256;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Links, wall_ms};
+use super::Links;
+use crate::clock::wall_time;
 
 const HEARTBEAT: Duration = Duration::from_secs(30);
 const HOLD_DOWN_MS: u32 = 45_000;
@@ -222,7 +223,7 @@ impl Speaker {
     }
 
     fn send(&self, destination: &str, data: Vec<u8>) {
-        let expiry = wall_ms() + HEARTBEAT.as_millis() as u64;
+        let expiry = wall_time().0 + HEARTBEAT.as_millis() as u64;
         self.links.send(self.name, Prepare::to_peer(destination, expiry, data), None);
     }
 

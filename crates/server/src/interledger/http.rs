@@ -19,7 +19,8 @@ use uuid::Uuid;
 
 use super::links::Unsent;
 use super::open_requests::OpenRequests;
-use super::{Intake, Links, wall_ms};
+use super::{Intake, Links};
+use crate::clock::wall_time;
 use crate::config::random_bytes;
 use crate::fetch::{client_builder, read_up_to};
 
@@ -147,7 +148,7 @@ pub(super) fn post(
     let id = uuid::Builder::from_random_bytes(random_bytes()).into_uuid();
     let request = request(links, &account, account.interledger.url.as_ref().ok_or(absent)?)?
         .header(REQUEST_ID, id.to_string())
-        .timeout(Duration::from_millis(prepare.expires_at_ms.saturating_sub(wall_ms())))
+        .timeout(Duration::from_millis(prepare.expires_at_ms.saturating_sub(wall_time().0)))
         .body(prepare.encode());
     let slot = links.with(name, |link| {
         let slot = link.http.prepares.clone().try_acquire_owned().ok()?;

@@ -11,8 +11,6 @@ pub(crate) mod open_payments;
 mod open_requests;
 pub(crate) mod pointer;
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use tallow_engine::{Account, Address, MESH_PREFIX, Refusal, Reply};
 use tallow_ilp::{Answer, Code, Fulfill, PEER_PREIMAGE, Prepare, Reject, ccp, ildcp};
 use tallow_money::{Name, SCALE};
@@ -77,8 +75,4 @@ impl Links {
     fn reject(&self, code: Code, message: impl ToString) -> Reject {
         Reject::new(code, self.own_address(), message.to_string())
     }
-}
-
-fn wall_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }

@@ -5,9 +5,8 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 
+use crate::clock::wall_time;
 use tallow_engine::frame::BundleId;
-
-use super::wall_ms;
 
 pub(super) struct OpenRequests<Id> {
     /// With the packet's expiry.
@@ -25,7 +24,7 @@ impl<Id> Default for OpenRequests<Id> {
 impl<Id: Eq + Hash> OpenRequests<Id> {
     pub fn insert(&mut self, id: Id, bundle: BundleId, expires_at_ms: u64) {
         if self.bundles.len() >= self.sweep_at {
-            let now = wall_ms();
+            let now = wall_time().0;
             self.bundles.retain(|_, (_, expiry)| *expiry > now);
             self.sweep_at = 2 * self.bundles.len() + 64;
         }

@@ -8,16 +8,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Wake, Waker};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tallow_journal::{Io, Service};
 use tallow_net::{Sockets, Transport, Woken};
-use tallow_wire::{Now, SecretKey, Time, WallTime, earliest};
+use tallow_wire::{Now, SecretKey, Time, earliest};
 
 use super::pacing::Pace;
 use super::{Harness, cpus};
+use crate::clock::wall_time;
 use crate::storage::{DataFolder, ThreadedDisk};
 
 /// One mirror's answer gets no round of its own for this long, while the commit waits for another's.
@@ -100,8 +101,7 @@ impl<'a> Driver<'a> {
     }
 
     pub fn now(&self) -> Now {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.harness.clock(Now { time: Time(0) + self.started.elapsed(), wall: WallTime(0) + since_1970 })
+        self.harness.clock(Now { time: Time(0) + self.started.elapsed(), wall: wall_time() })
     }
 
     pub fn io(&mut self) -> Io<'_> {

@@ -13,9 +13,10 @@ use tokio::time::timeout;
 use super::tokens::{Action, Grant};
 use super::{Call, Cause, Failure, answer, no_wallet};
 use crate::api::extract::{Path, parse_json};
+use crate::clock::wall_time;
 use crate::config::random_bytes;
+use crate::interledger::open_payments::INCOMING_PAYMENT;
 use crate::interledger::open_payments::signature::Jwk;
-use crate::interledger::open_payments::{INCOMING_PAYMENT, now};
 
 const MAX_ACCESS_ITEMS: usize = 3;
 const KEYS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -144,7 +145,7 @@ impl Call {
         json!({
             "value": self.api.open_payments.tokens.seal(grant),
             "manage": format!("{}/token/{}", self.origin.auth_server(), HEXLOWER.encode(&grant.token_id)),
-            "expires_in": grant.expires_at.since(now()).as_secs(),
+            "expires_in": grant.expires_at.since(wall_time()).as_secs(),
             "access": access.collect::<Vec<_>>(),
         })
     }

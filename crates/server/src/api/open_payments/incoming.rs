@@ -17,9 +17,10 @@ use super::tokens::{Action, Grant};
 use super::{Call, Cause, Failure, answer, no_wallet};
 use crate::api::ask;
 use crate::api::extract::{Path, parse_json};
+use crate::clock::wall_time;
 use crate::config::random_bytes;
 use crate::interledger::open_payments::{
-    IncomingPayment, Money, NewIncomingPayment, PaymentMethod, now, timestamp,
+    IncomingPayment, Money, NewIncomingPayment, PaymentMethod, timestamp,
 };
 
 const MAX_METADATA_BYTES: usize = 512;
@@ -35,7 +36,7 @@ pub async fn create(call: Call) -> Result<Response, Failure> {
         call.public_account(call.origin.account_of(&new.wallet_address)).ok_or_else(no_wallet)?;
     require(grant.allows(account, Action::Create))?;
 
-    let (at, address) = (now(), Address { node: call.api.id, method: terms.method, account });
+    let (at, address) = (wall_time(), Address { node: call.api.id, method: terms.method, account });
     let amount = new.incoming_amount.map(|money| amount_of(&money, terms.method.asset())).transpose()?;
     let expires_at =
         new.expires_at.map_or(at + DEFAULT_LIFETIME, |it| WallTime(it.as_millisecond().max(0) as u64));

@@ -29,8 +29,9 @@ use self::tokens::Tokens;
 use super::extract::{Json, Path, read_body_up_to};
 use super::places::Place;
 use super::{Api, ApiError, Cause};
+use crate::clock::wall_time;
 use crate::interledger::open_payments::signature::{Jwk, Message, Signed};
-use crate::interledger::open_payments::{Payer, WalletAddress, now};
+use crate::interledger::open_payments::{Payer, WalletAddress};
 
 const MAX_BODY: usize = 4 * 1024;
 
@@ -147,7 +148,7 @@ impl Call {
             format!("{}{}", self.origin.0, self.parts.uri.path_and_query().map_or("", |it| it.as_str()));
         let message =
             Message { method: &self.parts.method, url: &url, headers: &self.parts.headers, body: &self.body };
-        message.signed(now()).map_err(|error| self.unauthorized(format!("{error:#}")))
+        message.signed(wall_time()).map_err(|error| self.unauthorized(format!("{error:#}")))
     }
 
     fn check_signer(&self, signed: &Signed, key: &[u8; 32]) -> Result<(), Failure> {

@@ -12,8 +12,8 @@ use tallow_money::Name;
 use tallow_wire::{SecretKey, WallTime, decode, encode, sha256};
 
 use super::{Cause, Failure};
+use crate::clock::wall_time;
 use crate::config::random_bytes;
-use crate::interledger::open_payments::now;
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 const MAX_REVOKED: usize = 65_536;
@@ -55,7 +55,7 @@ struct Revoked {
 
 impl Grant {
     pub fn new(key: [u8; 32], access: Vec<(Option<Name>, Vec<Action>)>) -> Self {
-        Self { id: random_bytes(), token_id: random_bytes(), key, access, expires_at: now() + LIFETIME }
+        Self { id: random_bytes(), token_id: random_bytes(), key, access, expires_at: wall_time() + LIFETIME }
     }
 
     pub fn client(&self) -> Id {
@@ -82,12 +82,12 @@ impl Tokens {
     pub fn open(&self, token: &str) -> Option<Grant> {
         let grant: Grant = decode(&self.keys.open(&BASE64URL_NOPAD.decode(token.as_bytes()).ok()?)?).ok()?;
         let is_revoked = [grant.id, grant.token_id].iter().any(|id| self.revoked().until.contains_key(id));
-        (!is_revoked && now() < grant.expires_at).then_some(grant)
+        (!is_revoked && wall_time() < grant.expires_at).then_some(grant)
     }
 
     /// `id` is the grant's, or one token's.
     pub(super) fn revoke(&self, id: [u8; 16], until: WallTime) -> Result<(), Failure> {
-        let (now, mut revoked) = (now(), self.revoked());
+        let (now, mut revoked) = (wall_time(), self.revoked());
         if now >= revoked.swept_at + SWEEP_EVERY {
             revoked.until.retain(|_, until| now < *until);
             revoked.swept_at = now;

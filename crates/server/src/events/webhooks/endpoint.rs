@@ -1,6 +1,6 @@
 //! One request to a webhook's server, signed as Standard Webhooks are.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::Context;
 use data_encoding::{BASE64, BASE64_NOPAD, HEXLOWER};
@@ -9,6 +9,7 @@ use reqwest::header::CONTENT_TYPE;
 use tallow_wire::{hmac, sha256};
 
 use super::backlog::Parcel;
+use crate::clock::since_1970;
 use crate::config::WebhookConfig;
 use crate::fetch::client_builder;
 
@@ -56,7 +57,7 @@ impl Endpoint {
         // A server may skip an id that it has seen, so two requests share one only if they hold the same events.
         let id = format!("msg_{}", HEXLOWER.encode(&sha256(ids.join(" ").as_bytes())[..16]));
         let body = format!(r#"{{"events":[{}]}}"#, events.join(","));
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let now = since_1970().as_secs();
         let signature = hmac(&self.key, format!("{id}.{now}.{body}").as_bytes());
         let request = (self.http.post(&self.url))
             .header(CONTENT_TYPE, "application/json")

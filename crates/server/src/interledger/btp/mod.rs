@@ -25,7 +25,8 @@ use tokio::time::{Instant, interval_at, timeout};
 
 pub(super) use self::link::Link;
 use self::link::{Connection, LateResponse};
-use super::{Intake, Links, broadcast, wall_ms};
+use super::{Intake, Links, broadcast};
+use crate::clock::wall_time;
 use crate::{Labelled, Unavailable};
 
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
@@ -144,7 +145,7 @@ fn response(request: u32, answer: &Answer) -> Message {
 }
 
 fn error(request: u32, (code, name): ErrorKind, why: &str) -> Message {
-    let now = timestamp::encode_variable(wall_ms());
+    let now = timestamp::encode_variable(wall_time().0);
     let call = Call::Error { code, name, triggered_at: now.as_bytes(), data: why.as_bytes() };
     message(&Packet { request, call, entries: Vec::new() })
 }

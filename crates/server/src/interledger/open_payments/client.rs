@@ -16,9 +16,9 @@ use tallow_money::Total;
 
 use super::signature::{Jwk, sign};
 use super::{
-    INCOMING_PAYMENT, IncomingPayment, Money, NewIncomingPayment, PaymentMethod, WalletAddress, now,
-    timestamp,
+    INCOMING_PAYMENT, IncomingPayment, Money, NewIncomingPayment, PaymentMethod, WalletAddress, timestamp,
 };
+use crate::clock::wall_time;
 use crate::interledger::pointer::{Resolver, read_answer, stream_details};
 
 /// What an incoming payment should say, if one has to be opened.
@@ -66,7 +66,7 @@ impl Payer<'_> {
         let new = NewIncomingPayment {
             wallet_address: id,
             incoming_amount: amount.transpose()?,
-            expires_at: Some(timestamp(now() + wish.lifetime)),
+            expires_at: Some(timestamp(wall_time() + wish.lifetime)),
             metadata: (!wish.memo.is_empty()).then(description),
         };
         let Some(token) = self.grant(from, &auth_server, &["create", "complete"]).await? else {
@@ -92,7 +92,10 @@ impl Payer<'_> {
             .transpose()?
             .map(|it| it.saturating_sub(received));
         ensure!(!found.completed && due != Some(Total::ZERO), "the incoming payment is already complete");
-        ensure!(found.expires_at.is_none_or(|at| at > timestamp(now())), "the incoming payment has expired");
+        ensure!(
+            found.expires_at.is_none_or(|at| at > timestamp(wall_time())),
+            "the incoming payment has expired"
+        );
         Ok((details_of(found)?, due))
     }
 
@@ -143,7 +146,7 @@ impl Payer<'_> {
             request.headers_mut().insert(AUTHORIZATION, format!("GNAP {token}").parse()?);
         }
         *request.body_mut() = body.map(|body| body.to_string().into());
-        sign(&mut request, &self.key, now())?;
+        sign(&mut request, &self.key, wall_time())?;
         let response = self.resolver.client()?.execute(request).await?;
         let (status, body) = (response.status(), read_answer(response).await?);
         if !status.is_success() {

@@ -104,10 +104,6 @@ fn ten_to(power: u8) -> Option<Total> {
     10u64.checked_pow(power.into()).map(|it| Total(it.into()))
 }
 
-pub fn now() -> WallTime {
-    WallTime(super::wall_ms())
-}
-
 pub fn timestamp(at: WallTime) -> Timestamp {
     Timestamp::from_millisecond(at.0 as i64).unwrap_or(Timestamp::MAX)
 }
