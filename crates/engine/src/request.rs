@@ -19,7 +19,7 @@ use crate::history::{Credit, Payment, Receipt};
 use crate::order::DEFAULT_SLIPPAGE;
 pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
-use crate::payments::{PreparedOrder, Preparer};
+use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
 use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings};
 use crate::view::{AccountView, PayoutView, PeerView, Status};

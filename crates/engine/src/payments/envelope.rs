@@ -1,15 +1,12 @@
 //! What a sender and a receiver say to each other inside STREAM, where no hop can read or change it.
 
-use std::collections::HashMap;
-
 use data_encoding::BASE64URL_NOPAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_money::{Amount, Total};
-use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, decode, encode, hmac, sha256};
+use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 
-use super::prepared::{Preparer, Receiver};
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, Payer, Unpayable};
 use crate::order::Order;
@@ -18,7 +15,6 @@ use crate::order::Order;
 const TALLOW_FRAME: u8 = 0x70;
 const STRIPE_FRAME: u8 = 0x71;
 const PARTICULARS_FRAME: u8 = 0x72;
-pub(super) const MAX_SECRETS: usize = 8_192;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,15 +92,6 @@ pub(super) struct SealedPart {
     pub condition: [u8; 32],
 }
 
-/// This node's exchange key, and the secrets that it has agreed on lately.
-#[derive(Debug)]
-pub(super) struct Secrets {
-    key: SecretKey,
-    home: NodeId,
-    agreed: HashMap<ExchangeKey, [u8; 32]>,
-    pub preparer: Preparer,
-}
-
 pub(super) fn sender_of(destination: &str) -> Option<ExchangeKey> {
     let token = BASE64URL_NOPAD.decode(destination.rsplit_once(PAYMENT_MARK)?.1.as_bytes()).ok()?;
     token.first_chunk().copied().map(ExchangeKey)
@@ -117,50 +104,6 @@ impl Particulars {
             order.refundable.then_some(Address { node: home, method: order.from, account: order.account });
         (exact.is_some() || order.refundable || order.payer.is_some()).then(|| {
             Box::new(Self { exact, invoice: order.invoice, return_address, payer: order.payer.clone() })
-        })
-    }
-}
-
-impl Secrets {
-    pub fn new(key: &SecretKey) -> Self {
-        Self {
-            key: key.clone(),
-            home: key.public().node_id(),
-            agreed: HashMap::new(),
-            preparer: Preparer::new(key),
-        }
-    }
-
-    /// `announced` is asked only for a node that has not been paid lately.
-    pub fn receiver(
-        &mut self,
-        node: NodeId,
-        announced: impl FnOnce() -> Option<ExchangeKey>,
-    ) -> Option<ExchangeKey> {
-        if let Some(known) = self.preparer.receiver(node) {
-            return Some(known.key);
-        }
-        let key = if node == self.home { self.preparer.own_key() } else { announced()? };
-        if let Some(secret) = self.agree(&key) {
-            self.preparer.learn(node, Receiver { key, secret });
-        }
-        Some(key)
-    }
-
-    pub fn knows(&self, other: &ExchangeKey) -> bool {
-        self.agreed.contains_key(other)
-    }
-
-    pub fn envelope(&mut self, other: &ExchangeKey, destination: &str) -> Option<Envelope> {
-        Some(Envelope::for_payment(&self.agree(other)?, destination))
-    }
-
-    fn agree(&mut self, other: &ExchangeKey) -> Option<[u8; 32]> {
-        self.agreed.get(other).copied().or_else(|| {
-            if self.agreed.len() >= MAX_SECRETS {
-                self.agreed.clear();
-            }
-            self.key.agree(other).inspect(|secret| _ = self.agreed.insert(*other, *secret))
         })
     }
 }

@@ -12,11 +12,12 @@ use tallow_journal::EntryKey;
 use tallow_money::Amount;
 use tallow_wire::{ExchangeKey, NodeId, SecretKey};
 
-use super::envelope::{Envelope, MAX_SECRETS, SealedPart};
+use super::envelope::{Envelope, SealedPart};
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::Id;
 use crate::order::{Mode, Order};
 
+pub(super) const MAX_SECRETS: usize = 8_192;
 const USUAL_DESTINATION: usize = 176;
 /// The parts that are sealed ahead wait in memory with their order.
 const MAX_PARTS_AHEAD: u128 = 32;
