@@ -13,6 +13,7 @@ fuzz_target!(|input: ([Number; 3], [[Number; 3]; 2], Vec<Damage>, Number)| {
         method: method(euros),
         mid: Price::from_steps(mid.amount().0.into()),
         room: Sides { bid: bid.amount(), ask: ask.amount() },
+        limited_by: Default::default(),
     };
     let board = Board {
         unit: method(false).asset(),
