@@ -49,7 +49,12 @@ function sent({
   const hasPaid = state !== "pending" && Number(sent) > 0;
   const rate = Number(delivered) / (Number(sent) - Number(fee));
   return {
-    ...{ id: `sent ${order.key}`, at, kind: "Sent", state, method, party: payee(order.to) },
+    id: `sent ${order.key}`,
+    at,
+    kind: "Sent",
+    state,
+    method,
+    party: payee(order.to),
     // A pending payment may have been sent from elsewhere, and its key is how to find it there.
     text: state === "pending" ? `${order.memo} (key ${order.key})` : order.memo,
     ...(hasPaid ? { amount: sent, sign: "−" } : { amount: order.amount, sign: "" }),
@@ -75,8 +80,15 @@ function sent({
 function received({ at, id, method, delivered, withheld = "0", memo, invoice, payer, return_address: from }) {
   const amount = fromUnits(toUnits(delivered) - toUnits(withheld));
   return {
-    ...{ id: `received ${id ?? `${at} ${delivered}`}`, at, kind: "Received", state: "complete", method },
-    ...{ amount, sign: "+", text: memo, party: from && payee(from) },
+    id: `received ${id ?? `${at} ${delivered}`}`,
+    at,
+    kind: "Received",
+    state: "complete",
+    method,
+    amount,
+    sign: "+",
+    text: memo,
+    party: from && payee(from),
     details: [
       ["Arrived", inFull(delivered, method)],
       ["Kept apart by screening", Number(withheld) > 0 && inFull(withheld, method)],
@@ -90,7 +102,14 @@ function received({ at, id, method, delivered, withheld = "0", memo, invoice, pa
 
 /** @param {string} kind @param {Entry["sign"]} sign @param {NonNullable<Api.Activity["credit"]>} credit @returns {Entry} */
 const booked = (kind, sign, { at, method, amount, key }) => ({
-  ...{ id: `${kind} ${key}`, at, kind, state: "complete", method, amount, sign, text: key },
+  id: `${kind} ${key}`,
+  at,
+  kind,
+  state: "complete",
+  method,
+  amount,
+  sign,
+  text: key,
   details: [["Amount", inFull(amount, method)]],
 });
 
@@ -110,8 +129,14 @@ function paidOut(payout) {
 function invoiced({ id, at, address, amount, received, state, reference, expires_at }) {
   const method = methodOf(address);
   return {
-    ...{ id: `invoice ${id}`, at, kind: "Invoice", state, method, text: reference },
-    ...{ amount: amount ?? received, sign: "" },
+    id: `invoice ${id}`,
+    at,
+    kind: "Invoice",
+    state,
+    method,
+    text: reference,
+    amount: amount ?? received,
+    sign: "",
     details: [
       ["Amount", amount ? inFull(amount, method) : "any"],
       ["Received", inFull(received, method)],
@@ -129,8 +154,14 @@ export const payerOf = ({ payer }) =>
 
 /** Once it is released, its receipt has the money. @param {Api.Review} review @returns {Entry} */
 const reviewed = (review) => ({
-  ...{ id: `review ${review.id}`, at: review.at, kind: "Review", state: review.state },
-  ...{ method: review.method, amount: review.amount, sign: "", text: review.memo },
+  id: `review ${review.id}`,
+  at: review.at,
+  kind: "Review",
+  state: review.state,
+  method: review.method,
+  amount: review.amount,
+  sign: "",
+  text: review.memo,
   details: [
     ["Amount", inFull(review.amount, review.method)],
     ["Payer, by its own word", payerOf(review) && el("bdi", payerOf(review))],
