@@ -193,13 +193,14 @@ impl Sending {
             self.progress.learn_rate(attempt, reply);
         }
         if arrived < least {
-            let cause = "less than the minimum reached the receiver";
-            return self.fail(
-                now,
-                plan.filter(|_| !keeps_rate),
-                Code::F04_INSUFFICIENT_DESTINATION_AMOUNT,
-                cause,
-            );
+            let (code, cause) =
+                (Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, "less than the minimum reached the receiver");
+            // Within the order's limit only the estimate was short, and the next packet has a better one.
+            return match (keeps_rate, is_probe) {
+                (true, true) => (),
+                (true, false) => self.set_back(now, None, &Rejection::new(code, cause)),
+                (false, _) => self.fail(now, plan, code, cause),
+            };
         }
         if is_probe {
             return;

@@ -1,5 +1,8 @@
 //! Invoices that are paid over STREAM, and exact amounts to outside receivers.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use tallow_engine::business::{self, Incoming, Invoice, InvoiceState, Opener};
 use tallow_engine::{Payment, Refusal, Reply};
 use tallow_money::Total;
@@ -189,4 +192,21 @@ fn a_void_invoice_takes_no_packet() {
     let payment = deliver(&mut rig, &id.to_string(), 1, 20);
     assert_eq!((payment.state, gain(&mut rig, PAYEE), gain(&mut rig, 0)), (PaymentState::Failed, 0, 0));
     assert!(payment.failure.as_ref().unwrap().message.contains("voided"), "{payment:?}");
+}
+
+#[test]
+fn an_exact_amount_arrives_though_its_estimate_falls_short_several_times() {
+    static PACKETS: AtomicU64 = AtomicU64::new(0);
+    // Each of the first packets loses a little more than the one before, as with rounding or a moving price.
+    let shave = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame
+            && bundle.parts[0].amount > Amount::ZERO
+        {
+            bundle.parts[0].amount.0 -= 1_000 * PACKETS.fetch_add(1, Relaxed).min(5);
+        }
+        true
+    };
+    let (mut rig, (_, name)) = (Rig::line(3).layer(1, move || Tamper(shave)).start(1), opened(Some(5), 1));
+    let payment = deliver(&mut rig, &name, 1, 5);
+    assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, Total::whole(5)), "{payment:?}");
 }
