@@ -27,7 +27,7 @@ mod usage;
 
 use std::collections::BTreeMap;
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest};
 
@@ -64,6 +64,9 @@ pub(crate) struct Funding {
     identity: Option<Identity>,
     has_seen_lanes: bool,
     asked_to_release: Vec<(LaneId, Total)>,
+    /// A primary that was replaced unawares finds its books old too. It cannot commit this far, and becomes a standby.
+    halts_at: Option<Position>,
+    is_halted: bool,
 }
 
 impl Record {
@@ -170,6 +173,10 @@ impl Funding {
                 .with_account(method, |account| account.asked_to_release(now, id, total));
         }
         self.hubs.values_mut().for_each(|client| client.end_round(cx, identity, parts));
+        if self.hubs.values().any(|client| client.halted.is_some()) {
+            let halts_at = *self.halts_at.get_or_insert_with(|| cx.journal.read_barrier());
+            self.is_halted = cx.journal.committed() >= halts_at;
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -177,7 +184,7 @@ impl Funding {
     }
 
     pub fn halted(&self) -> Option<&str> {
-        self.hubs.values().find_map(|client| client.halted.as_deref())
+        self.hubs.values().find_map(|client| client.halted.as_deref()).filter(|_| self.is_halted)
     }
 
     /// Takes the amount from the customer and queues it for the hub, or gives the state of the payout that

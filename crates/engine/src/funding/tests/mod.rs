@@ -250,6 +250,28 @@ fn p7_a_node_on_old_books_halts_and_settles_nothing() {
 }
 
 #[test]
+fn p7_a_node_that_may_have_been_replaced_does_not_call_its_books_old_until_it_commits() {
+    let mut world = World::new(1, "1000");
+    let old_disk = world.node.journal.clone();
+    world.send(0, "50");
+    world.run(1.0);
+    let batches = world.batches.len();
+    world.disconnect();
+    world.node.journal = old_disk;
+    world.crash_node();
+    world.node_disk_works = false;
+    let record = crate::store::Record::ClosedUntil(tallow_wire::WallTime(0));
+    world.node.call(|_, cx| record.append(cx, tallow_journal::Urgency::Now));
+    world.connect();
+    world.run(2.0);
+    assert_eq!(world.node.machine.funding.halted(), None);
+    world.node_disk_works = true;
+    world.run(1.0);
+    assert!(world.node.machine.funding.halted().is_some());
+    assert_eq!(world.batches.len(), batches);
+}
+
+#[test]
 fn p7_nothing_that_a_peer_does_and_no_crash_makes_a_node_halt() {
     let mut world = World::new(1, "1000");
     for step in 1..40 {
