@@ -9,11 +9,13 @@ from itertools import pairwise
 
 from caps import HELD_S, SINK_CODE
 from evidence import Evidence, decimals
-from plan import Node, hub_of
+from observer import NODE_SAMPLE_S
+from plan import HOSTILE_CAP, Node, hub_of, worth
 from record import Event
 
 # How far the clocks of two machines may differ.
 CLOCK_SLACK_S = 0.2
+RESUMING_S = 15
 
 
 @dataclass
@@ -126,12 +128,27 @@ def nodes_never_forget(evidence: Evidence) -> Iterator[str]:
                     )
 
 
+def _replayed(evidence: Evidence, lane: Lane) -> Decimal:
+    """The most that a hostile node can have made it count twice: it passes on a replay as re-sent just after a start."""
+    restarts = evidence.restarts(lane.node)
+    return sum(
+        (
+            min(worth(HOSTILE_CAP, lane.method), lane.owed_after(until) - lane.owed_after(since - NODE_SAMPLE_S))
+            for since, until in evidence.on_old_books()
+            if any(before < until and since < after + RESUMING_S for before, after in restarts)
+        ),
+        Decimal(0),
+    )
+
+
 def payees_remember_what_they_answered(evidence: Evidence) -> Iterator[str]:
     """A payer counts a packet only on its Fulfill, so a payee that has less has forgotten one."""
-    last = {(ln.node, ln.peer, ln.method): ln.samples[-1] for ln in lanes(evidence)}
-    for (payer, payee, method), sample in last.items():
-        other = last.get((payee, payer, method))
-        if other and Decimal(other["earned"]) < Decimal(sample["owed"]):
+    sides = {(lane.node, lane.peer, lane.method): lane for lane in lanes(evidence)}
+    for (payer, payee, method), lane in sides.items():
+        if (payee, payer, method) not in sides:
+            continue
+        sample, other = lane.samples[-1], sides[payee, payer, method].samples[-1]
+        if Decimal(other["earned"]) < Decimal(sample["owed"]) - _replayed(evidence, lane):
             yield (
                 f"{payee.name} answered for {sample['owed']} {method} from {payer.name}, "
                 f"and remembers {other['earned']}"

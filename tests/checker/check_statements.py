@@ -8,22 +8,25 @@ from check_money import balance, total
 from customers import state_of
 from evidence import ZERO, Evidence
 from plan import ACCOUNTS, CLIENTS, METHODS, TILL, Node, hub_of
+from record import Event
 
 
 def _movements(evidence: Evidence, node: Node, account: str, method: str) -> Counter[Decimal]:
-    """What each entry of the history has added to the balance."""
-    moved = []
-    for kind, field in (("credit", "amount"), ("fee", "amount"), ("received", "delivered")):
-        moved += [Decimal(e[field]) for e in evidence.history(node.name, kind, account) if e["method"] == method]
-    moved += [-Decimal(p["sent"]) for p in evidence.history(node.name, "sent", account) if p["order"]["from"] == method]
-    for payout in evidence.history(node.name, "payout", account):
-        signs = (-1, 1) if state_of(payout) == "returned" else (-1,)
-        moved += [sign * Decimal(payout["amount"]) for sign in signs if payout["method"] == method]
+    """What each entry of the history has added to the balance. The old release's receipts have no id, and count as one."""
+
+    def entries(kind: str) -> list[Event]:
+        return [e for e in evidence.history(node.name, kind, account) if e.get("method", node.home) == method]
+
+    moved = [Decimal(credit["amount"]) for credit in entries("credit") + entries("fee")]
+    moved += [Decimal(receipt["delivered"]) for receipt in entries("received") if receipt["id"]]
+    moved.append(total((receipt for receipt in entries("received") if not receipt["id"]), "delivered"))
+    moved += [-Decimal(payment["sent"]) for payment in entries("sent")]
+    moved += [-Decimal(payout["amount"]) for payout in entries("payout") if state_of(payout) != "returned"]
     return Counter(filter(None, moved))
 
 
 def a_statement_adds_up(evidence: Evidence) -> Iterator[str]:
-    """Line by line and never below zero, with all that the history has. A receipt may take several lines."""
+    """Line by line and never below zero, with all that the history has. An entry may take several lines."""
     for node, account in ((node, account) for node in evidence.plan.honest for account in ACCOUNTS):
         for method, statement in evidence.account(node.name, account)["statements"].items():
             label, running = f"the {method} statement of {account} at {node.name}", ZERO
@@ -35,8 +38,8 @@ def a_statement_adds_up(evidence: Evidence) -> Iterator[str]:
             if ends != (ZERO, *[has := balance(evidence, node, method, account)] * 2):
                 yield f"{label} has the opening, closing and sum {ends}, and the balance is {has}"
             parts: dict[object, Decimal] = defaultdict(Decimal)
-            for place, line in enumerate(statement["lines"]):
-                parts[(line["kind"] == "received" and line["reference"]) or place] += Decimal(line["amount"])
+            for line in statement["lines"]:
+                parts[line["kind"], line["reference"]] += Decimal(line["amount"])
             listed, due = Counter(filter(None, parts.values())), _movements(evidence, node, account, method)
             if listed != due and account not in CLIENTS:
                 yield f"{label} lacks {list(due - listed)[:3]}, and has extra {list(listed - due)[:3]}"
