@@ -180,6 +180,10 @@ impl<L: Layer> Machine for Layered<L> {
 }
 
 impl<L: Layer> Engine for Layered<L> {
+    fn set_starved(&mut self, is_starved: bool) {
+        self.inner.set_starved(is_starved);
+    }
+
     fn node(&self) -> &Node {
         self.inner.node()
     }

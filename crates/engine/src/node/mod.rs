@@ -42,6 +42,9 @@ pub trait Engine: Machine {
     /// Moves what is ready into `outputs`. Called after each round.
     fn take_outputs(&mut self, outputs: &mut Vec<Output>);
 
+    /// Says whether the process has lately had to wait for a core. Call it before a round's requests.
+    fn set_starved(&mut self, is_starved: bool);
+
     /// The node itself, inside any wrappers.
     fn node(&self) -> &Node;
 }
@@ -232,6 +235,10 @@ impl Node {
 }
 
 impl Engine for Node {
+    fn set_starved(&mut self, is_starved: bool) {
+        self.payments.set_starved(is_starved);
+    }
+
     fn node(&self) -> &Node {
         self
     }

@@ -2,7 +2,8 @@
 //!
 //! Four mechanisms keep an overload from feeding itself:
 //!
-//! - a congestion window for each corridor, which is also its circuit breaker ([`super::corridor`]);
+//! - a congestion window for each corridor, which is also its circuit breaker ([`super::corridor`]), and one for
+//!   the node while it is short of cores ([`super::node_window`]);
 //! - one retry budget, which deliveries earn;
 //! - one admission test, on how long payments have waited ([`super::line`]) or commits have been late ([`super::lag`]);
 //! - one batching rule, so that a backlog never takes a whole round.
@@ -42,6 +43,9 @@ impl Payments {
         if self.journal_lag.is_overloaded(now, cx.journal.lag(now)) {
             return Err(Refusal::Busy("the node's journal is behind"));
         }
+        if !self.window.admits() {
+            return Err(Refusal::Busy("the node's machine is overloaded"));
+        }
         let retries = self.lines.get(&Bottleneck::Retries);
         // A payment that will need no retry adds nothing to their backlog, and earns it budget.
         let is_clear = || self.corridors.get(&sending.progress.corridor()).is_some_and(|it| it.is_clear(now));
@@ -78,6 +82,7 @@ impl Payments {
                 return Some(Bottleneck::Window(id));
             }
             corridor.enter();
+            self.window.under_way += 1;
             sending.has_place = true;
         }
         if sending.retry_cost > 0 {
@@ -186,6 +191,7 @@ impl Payments {
     /// Lets the payments at the front of each line try, for as long as what they wait for is there.
     pub(super) fn serve_lines(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         let now = cx.now.time;
+        self.window.watch(cx);
         let is_behind = self.journal_lag.watch(now, cx.journal.lag(now)) || host.parts.is_draining;
         for bottleneck in self.lines.keys().copied().collect::<Vec<_>>() {
             let wake_at = if is_behind { Some(now + RECHECK) } else { self.serve(cx, host, bottleneck) };
@@ -327,6 +333,7 @@ impl Payments {
 
     pub(super) fn give_up_place(&mut self, sending: &mut Sending) {
         if std::mem::take(&mut sending.has_place) {
+            self.window.under_way -= 1;
             self.corridors.get_mut(&sending.progress.corridor()).expect("it is in use").leave();
         }
     }

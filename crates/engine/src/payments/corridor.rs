@@ -19,7 +19,7 @@ const MIN_WINDOW: f32 = 4.0;
 /// Refusals last once they have held up a payment for this long. The window halves no more often.
 pub(super) const LASTING: Duration = Duration::from_millis(300);
 /// What a corridor has shown counts for this long.
-const MEMORY: Duration = Duration::from_secs(3);
+pub(super) const MEMORY: Duration = Duration::from_secs(3);
 /// Probes are this part of the silence apart, so that the end of a short one is noticed soon.
 const PROBES_PER_SILENCE: u32 = 8;
 pub(super) const MIN_PAUSE: Duration = Duration::from_millis(10);

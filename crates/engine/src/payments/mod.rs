@@ -20,6 +20,7 @@ mod host;
 mod lag;
 mod line;
 mod lowest_fees;
+mod node_window;
 mod orders;
 mod outcome;
 mod outside;
@@ -48,6 +49,7 @@ pub(crate) use self::host::Host;
 use self::lag::Lag;
 use self::line::Line;
 use self::lowest_fees::LowestFees;
+use self::node_window::NodeWindow;
 use self::outside::Connections;
 pub use self::outside::{Invitations, StreamDetails};
 use self::prepared::Sealing;
@@ -99,6 +101,7 @@ pub(crate) struct Payments {
     lines: BTreeMap<Bottleneck, Line>,
     retry_budget: Allowance,
     journal_lag: Lag,
+    window: NodeWindow,
     probes: HashMap<EntryKey, Probe>,
     invitations: Invitations,
     connections: Connections,
@@ -127,6 +130,7 @@ impl Payments {
             lines: BTreeMap::new(),
             retry_budget: Allowance::new(FREE_RETRIES, 1, MAX_SAVED_RETRIES),
             journal_lag: Lag::default(),
+            window: NodeWindow::default(),
             probes: HashMap::new(),
             invitations: Invitations::new(key),
             connections: Connections::default(),
@@ -135,6 +139,10 @@ impl Payments {
 
     pub fn preparer(&self) -> Preparer {
         self.secrets.preparer.clone()
+    }
+
+    pub fn set_starved(&mut self, is_starved: bool) {
+        self.window.is_starved = is_starved;
     }
 
     pub fn pending(&self) -> usize {

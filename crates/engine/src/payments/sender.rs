@@ -214,7 +214,10 @@ impl Payments {
                 match sending.phase {
                     // The probe has a timer of its own.
                     Phase::Probing(_) => self.park(key, sending, None),
-                    _ => self.await_answer(cx, host, key, sending),
+                    _ => {
+                        self.window.time_commit(now, cx.journal.flush());
+                        self.await_answer(cx, host, key, sending);
+                    }
                 }
             }
             Err(stuck) => self.on_stuck(cx, host, key, sending, stuck),

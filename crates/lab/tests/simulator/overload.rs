@@ -1,5 +1,6 @@
 //! A relay that its senders cannot go round, when it stalls and when it is offered too much.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use tallow_lab::plan::Plan;
@@ -97,4 +98,23 @@ fn nodes_that_are_always_busy_do_not_get_payments_to_the_others_refused() {
     // Three quarters of the payments neither start nor end at one of the four.
     let is_open = |second: &Second| second.fulfilled * 10 >= second.offered * 7;
     assert!(report.timeline.iter().all(is_open), "{:?}", report.timeline);
+}
+
+#[test]
+fn a_mesh_that_is_short_of_cores_refuses_the_excess_and_carries_the_rest_promptly() {
+    let scenario = r#"
+        event = [{ at_s = 2, kind = "surge", times = 3, for_s = 6 }]
+        traffic = { seconds = 11, packets_per_s = 5000 }
+        network = { nodes = 50, hubs = 2, methods = 6, countries = 4, peers = [6, 30] }
+    "#;
+    let hardware = Hardware { cores: Some(NonZeroUsize::MIN), ..Hardware::default() };
+    let options = Options { hardware, ..Options::default() };
+    let report = run(&Plan::new(scenario.parse().unwrap(), 1), options).unwrap().report;
+    let (during, afterwards) = (&report.timeline[3..8], &report.timeline[9..]);
+    assert!(
+        during.iter().all(|second| second.fulfilled > 5000 && second.p99_ms < Some(1000.0)),
+        "{during:?}"
+    );
+    assert!(during.iter().all(|second| second.fulfilled < second.offered), "{during:?}");
+    assert!(afterwards.iter().all(|second| second.fulfilled == second.offered), "{afterwards:?}");
 }

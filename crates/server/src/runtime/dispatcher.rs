@@ -164,6 +164,7 @@ impl Dispatcher {
     }
 
     pub fn take_in(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
+        process.machine_mut().set_starved(driver.is_starved());
         self.inline.read();
         if driver.was_called() {
             self.answer_questions(process, driver);

@@ -171,6 +171,10 @@ impl<'a> Driver<'a> {
         }
     }
 
+    pub fn is_starved(&self) -> bool {
+        self.pace.is_starved()
+    }
+
     pub fn count_requests(&mut self, requests: usize) {
         self.pace.count_inputs(requests);
     }

@@ -232,6 +232,7 @@ impl Mesh {
             return cost;
         };
         let Rounds { requests, intake, pace, .. } = &mut life.rounds;
+        process.machine_mut().set_starved(pace.is_starved());
         let allowance = intake.allowance(now.time);
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
         while let Some((ticket, request)) = requests.pop_front_if(|_| cost < allowance) {

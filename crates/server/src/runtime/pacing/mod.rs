@@ -55,6 +55,7 @@ pub struct Pace {
     /// By how much the last few pauses overran.
     wait: Duration,
     paused_at: Time,
+    is_starved: bool,
     began: Time,
     committed_at: Time,
     crowding: Crowding,
@@ -67,7 +68,7 @@ impl Pace {
     /// No round is held back further than `longest` from the start of the one before, unless cores are short.
     pub fn new(longest: Duration) -> Self {
         let (wait, paused_at, began, committed_at, crowding, inputs, paid_at) = Default::default();
-        Self { longest, wait, paused_at, began, committed_at, crowding, inputs, paid_at }
+        Self { longest, wait, paused_at, began, committed_at, crowding, inputs, paid_at, is_starved: false }
     }
 
     pub fn begin_round(&mut self, now: Time) {
@@ -97,8 +98,14 @@ impl Pace {
         cpus: impl FnOnce() -> Option<Ticks>,
     ) -> Duration {
         let crowding = self.crowding.share(now, cpus);
+        self.is_starved = crowding >= FULL && self.wait > FAIR_WAIT;
         let pause = self.pause(now, crowding).max(self.nap(now, crowding));
         latest.map_or(pause, |latest| pause.min(latest.since(now)))
+    }
+
+    /// Whether the machine is full, and this process has lately had to wait for a core.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
     }
 
     /// Takes by how much a rest overran.
