@@ -15,6 +15,7 @@ from record import Event
 
 # The share of an invoice that its last packet may bring too much.
 MAX_EXCESS = Decimal("0.1")
+DUST = Decimal("0.001")
 CODE_LENGTH = 3
 # The market's largest jump and a lying maker's, both ways, with the hostile node's largest fee.
 MAX_REPRICING = Decimal("0.09")
@@ -96,7 +97,7 @@ def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
 
 
 def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Iterator[str]:
-    """Payers share it, and it never takes more than its amount. The node keeps what the last packet brings beyond."""
+    """Payers share it, and the last packet may bring a tenth more. The node keeps that only if it is dust."""
     told: dict[str, Decimal] = defaultdict(Decimal)
     for case, result in evidence.payments():
         told[case.order.get("invoice", "")] += Decimal(result["delivered"])
@@ -105,7 +106,8 @@ def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Ite
         for invoice in evidence.history(name, "invoice", STORE):
             amount, received = Decimal(invoice["amount"]), Decimal(invoice["received"])
             credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
-            excess = amount * MAX_EXCESS if received == amount else 0
-            sound = credited == received <= amount and (invoice["state"] == "paid") == (received == amount)
-            if not (sound and received <= told[invoice["id"]] <= received + excess):
+            kept = told[invoice["id"]] - received
+            sound = credited == received and (invoice["state"] == "paid") == (received >= amount)
+            is_fair = kept == 0 or (received == amount and 0 < kept < DUST)
+            if not (sound and is_fair and received + kept <= amount * (1 + MAX_EXCESS)):
                 yield f"{name} shows {invoice}, credited {credited}, and its payers were told of {told[invoice['id']]}"
