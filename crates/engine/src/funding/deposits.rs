@@ -11,7 +11,7 @@ use tallow_money::{Method, Name};
 use tallow_wire::{PublicKey, Time};
 
 use super::Parts;
-use super::outbox::Outbox;
+use super::outbox::{NoRoom, Outbox};
 use super::refunds::{Merge, key_of_line};
 use crate::accounts::Accounts;
 use crate::business::{HubDeposit, Id, Review};
@@ -23,9 +23,6 @@ const PACE: Duration = Duration::from_millis(50);
 /// The wait after a line that could not be acted on.
 const REREAD_AFTER: Duration = Duration::from_secs(2);
 const MAX_SENT_BACK_AT_ONCE: usize = 256;
-
-/// A line would take the node past one of its limits.
-pub struct NoRoom;
 
 /// Whose money a transfer turned out to be.
 #[derive(PartialEq, Eq)]

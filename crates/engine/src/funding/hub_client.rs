@@ -12,8 +12,9 @@ use tallow_money::{Method, Name, SCALE};
 use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
 
 use super::connection::{Channel, HubConnection};
-use super::deposits::{Deposits, NoRoom, Owner};
+use super::deposits::{Deposits, Owner};
 use super::hub_account::HubAccount;
+use super::outbox::NoRoom;
 use super::{Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;

@@ -11,7 +11,6 @@ use tallow_ledger::{Movement, MovementKey, Order, Outcome, Posting};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
-use super::deposits::NoRoom;
 use super::refunds::{self, Refunds};
 use super::{Parts, Record};
 use crate::history::{Activity, Payout, PayoutState};
@@ -25,6 +24,9 @@ pub const MAX_PENDING: usize = 20_000;
 const MAX_PER_BATCH: usize = 128;
 /// Customers whose oldest payout may go in a batch, however long the queue before it.
 const MAX_CUSTOMERS: usize = 128;
+
+/// A line would take the node past one of its limits.
+pub struct NoRoom;
 
 #[derive(Default)]
 pub struct Outbox {

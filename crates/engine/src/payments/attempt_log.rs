@@ -2,7 +2,7 @@
 
 use tallow_wire::Time;
 
-use super::sending::Sending;
+use super::sending::{Sending, message_of};
 use crate::address::PREFIX;
 use crate::failure::{LoggedAttempt, RouteHop};
 use crate::frame::Rejection;
@@ -10,12 +10,6 @@ use crate::routes::Path;
 
 /// The first half and the last half of this many are kept.
 const MAX_LOGGED: usize = 8;
-const MAX_MESSAGE: usize = 200;
-
-pub(super) fn message_of(rejection: &Rejection) -> &str {
-    let message = &rejection.reject.message;
-    &message[..message.floor_char_boundary(MAX_MESSAGE)]
-}
 
 impl Sending {
     /// Without a rejection, the receiver took the bundle.

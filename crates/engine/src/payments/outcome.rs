@@ -8,9 +8,9 @@ use tallow_wire::{Time, WallTime};
 
 use super::admission::RETRY_COST;
 use super::envelope::{Tally, Verdict};
-use super::plan::Plan;
+use super::plan::{Flight, Plan};
 use super::progress::{Attempt, Progress};
-use super::sending::{Flight, Sending};
+use super::sending::Sending;
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::host::Host;

@@ -3,11 +3,10 @@
 use tallow_ilp::Code;
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
-use tallow_wire::NodeId;
+use tallow_wire::{NodeId, Time};
 
 use super::fees::fee_of;
 use super::host::Host;
-use super::sending::Flight;
 use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MAX_PARTS, Rejection};
 use crate::link::Links;
@@ -24,6 +23,15 @@ const HEADROOM: Ppm = Ppm(20_000);
 const MAX_CUT: u128 = 4;
 /// For a ladder that is drawn down, a bundle is halved at most this often. Then it waits for the next repricing.
 const MAX_HALVINGS: u32 = 6;
+
+/// A bundle that the switch has.
+#[derive(Debug)]
+pub(super) struct Flight {
+    pub number: u32,
+    pub since: Time,
+    /// One that was sent again after a restart has none.
+    pub plan: Option<Plan>,
+}
 
 /// What a sender would like to send next.
 #[derive(Clone, Copy)]

@@ -9,13 +9,12 @@ use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Progress;
-use super::attempt_log::message_of;
 use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
 use super::envelope::Envelope;
 use super::fees::combined;
 use super::line::Place;
 use super::lowest_fees::LowestFees;
-use super::plan::{Plan, Shipment};
+use super::plan::{Flight, Shipment};
 use crate::books::{LaneId, Load};
 use crate::frame::Rejection;
 use crate::history::{Failure, Payment, PaymentState};
@@ -26,6 +25,7 @@ use crate::store::Record;
 use crate::switch::{MAX_LAG, lesson};
 use crate::timers::Timer;
 
+const MAX_MESSAGE: usize = 200;
 /// After a restart, how long the bundle that was in flight waits for its first link.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
 /// The first retries take another route at once. Later ones wait, each twice as long.
@@ -111,15 +111,6 @@ pub(super) enum Phase {
     Unpriced(NodeId, Path),
     /// Its route is in doubt, and the probe with this key is testing it.
     Probing(EntryKey),
-}
-
-/// A bundle that the switch has.
-#[derive(Debug)]
-pub(super) struct Flight {
-    pub number: u32,
-    pub since: Time,
-    /// One that was sent again after a restart has none.
-    pub plan: Option<Plan>,
 }
 
 impl Sending {
@@ -372,4 +363,9 @@ pub(super) struct Probe {
     pub overdue: Timer,
     /// The payment that would take this route.
     pub waiter: EntryKey,
+}
+
+pub(super) fn message_of(rejection: &Rejection) -> &str {
+    let message = &rejection.reject.message;
+    &message[..message.floor_char_boundary(MAX_MESSAGE)]
 }

@@ -20,11 +20,10 @@ mod tests;
 pub(crate) use self::closed::ClosedAccounts;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
-pub(crate) use self::periods::Periods;
 pub(crate) use self::record::{
-    Attempt, FundingRecord, HubProgress, KeptFulfill, LowFee, Party, Progress, Record, Stripe, Transfer,
+    Attempt, FundingRecord, HubProgress, KeptFulfill, LowFee, Party, Periods, Progress, Record, Spill,
+    Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
-pub(crate) use self::spill::Spill;

@@ -7,20 +7,13 @@ use tallow_money::Method;
 use tallow_wire::WallTime;
 
 use super::codec::{read_whole, with_written};
-use super::{Record, entry_key};
+use super::{Periods, Record, entry_key};
 use crate::business::{Earnings, Income, IncomeStatement, Totals};
 use crate::history::own_account;
 
 /// Every time zone's midnight falls on a multiple of this.
 const PERIOD_MS: u64 = 15 * 60_000;
 const PERIODS_A_DAY: u64 = 96;
-
-/// Periods are numbered from 1970.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Periods {
-    pub first: u64,
-    pub current: u64,
-}
 
 impl Periods {
     /// What the totals already hold belongs to no period.

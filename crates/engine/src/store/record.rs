@@ -9,8 +9,8 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
+use super::Outside;
 use super::codec::{read_whole, with_written};
-use super::{Outside, Periods, Spill};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
@@ -67,6 +67,21 @@ pub(crate) enum Record<'a> {
     LowFee(LowFee),
     /// Packets of payments for which a client here was paid.
     Carried(Vec<PacketId>),
+}
+
+/// The quarters of an hour for which totals are kept, numbered from 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Periods {
+    pub first: u64,
+    pub current: u64,
+}
+
+/// The refunds from number `first` up to `end` are rows of the history, which have no owner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Spill {
+    pub first: u64,
+    pub end: u64,
+    pub total: Total,
 }
 
 /// The fees of a route that was quoted or delivered, from which a slippage is measured for a while.

@@ -1,19 +1,11 @@
 //! A queue of refunds on the disk, for those that find no room in memory and must not be added up.
 
 use tallow_journal::{Context, Entry, EntryKey, Urgency};
-use tallow_money::{Method, Total};
+use tallow_money::Method;
 
 use super::codec::{read_whole, with_written};
-use super::{FundingRecord, Record, entry_key};
+use super::{FundingRecord, Record, Spill, entry_key};
 use crate::history::{Payout, own_account};
-
-/// The refunds from number `first` up to `end` are rows of the history, which have no owner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Spill {
-    pub first: u64,
-    pub end: u64,
-    pub total: Total,
-}
 
 impl Spill {
     pub fn is_empty(&self) -> bool {
