@@ -12,7 +12,7 @@ from record import Event
 from web import NO_ANSWER, PATIENCE_S, RETRY_S, call, json_line, path_of
 
 TICK_S = 0.05
-LONGEST_PAUSE_S = 8
+MAX_PAUSE_S = 8
 CANCEL_WITHIN_S = 0.5
 # How long a node may take to ask a wallet address.
 POINTER_S = 10
@@ -131,7 +131,7 @@ class Customers:
         pause = RETRY_S
         while not is_final(answer := await self._ask(order)):
             # At a fixed pace, retries would starve the proxies that share this loop.
-            pause = min(pause * 2, LONGEST_PAUSE_S)
+            pause = min(pause * 2, MAX_PAUSE_S)
             await asyncio.sleep(pause * self._rng.uniform(0.5, 1))
         return answer
 

@@ -14,7 +14,7 @@ pub const PREFIX: &str = "g.tallow";
 pub(crate) const PAYMENT_MARK: &str = "~1";
 /// Starts the segment after the account in an address that this node gave out.
 pub(crate) const INVITATION_MARK: &str = "~s";
-const LONGEST: usize = 101;
+const MAX_LENGTH: usize = 101;
 
 /// One account's balance in one method at one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +63,7 @@ impl FromStr for Address {
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut text = String::with_capacity(LONGEST);
+        let mut text = String::with_capacity(MAX_LENGTH);
         self.push_to(&mut text);
         f.write_str(&text)
     }

@@ -29,7 +29,7 @@ pub const LONGEST_MEMO: usize = 256;
 /// Each packet costs the node work, and costs the customer nothing.
 const MAX_PACKETS_ORDERED: u64 = 100_000;
 
-pub const LONGEST_TIMEOUT_S: u32 = 3600;
+pub const MAX_TIMEOUT_S: u32 = 3600;
 
 /// Chosen by the caller. Each request gets exactly one [`Output::Reply`] with its ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -355,8 +355,8 @@ impl Order {
             "outside Tallow, only a wallet address takes a memo".into()
         } else if self.memo.len() > LONGEST_MEMO {
             format!("the memo is over {LONGEST_MEMO} bytes")
-        } else if !(1..=LONGEST_TIMEOUT_S).contains(&self.timeout_s) {
-            format!("the timeout must be 1 to {LONGEST_TIMEOUT_S} seconds")
+        } else if !(1..=MAX_TIMEOUT_S).contains(&self.timeout_s) {
+            format!("the timeout must be 1 to {MAX_TIMEOUT_S} seconds")
         } else {
             return Ok(());
         };

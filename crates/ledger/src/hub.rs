@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A hub whose disk is further behind than this takes no more work.
-pub(crate) const LONGEST_LAG: Duration = Duration::from_secs(2);
+pub(crate) const MAX_LAG: Duration = Duration::from_secs(2);
 
 pub struct Hub {
     pub(crate) settings: Settings,
@@ -174,7 +174,7 @@ impl Hub {
             {
                 Err(Refusal::Busy)
             }
-            _ if cx.journal.lag(cx.now.time) > LONGEST_LAG || self.sessions.is_backed_up(conn) => {
+            _ if cx.journal.lag(cx.now.time) > MAX_LAG || self.sessions.is_backed_up(conn) => {
                 Err(Refusal::Busy)
             }
             _ => self.allowance(conn, caller).take(cx.now.time, cost).then_some(()).ok_or(Refusal::Busy),

@@ -7,7 +7,7 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::PublicKey;
 
-use crate::hub::LONGEST_LAG;
+use crate::hub::MAX_LAG;
 use crate::ledger::Change;
 use crate::sessions::Haste;
 use crate::store::{records, rows};
@@ -111,7 +111,7 @@ impl Hub {
     fn has_room_for(&mut self, cx: &Context<'_>, caller: PublicKey, payee: Option<PublicKey>) -> bool {
         let (now, payee) = (cx.now.time, payee.filter(|payee| self.ledger.account(*payee).is_some()));
         caller == self.settings.operator
-            || (cx.journal.lag(now) <= LONGEST_LAG / 2
+            || (cx.journal.lag(now) <= MAX_LAG / 2
                 && payee.is_none_or(|payee| self.budgets.take_inflow(now, payee)))
             || self.budgets.take_reserve(now, caller)
     }

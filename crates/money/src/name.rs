@@ -7,7 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
-use crate::text::{LONGEST, Text};
+use crate::text::{MAX_LENGTH, Text};
 
 /// The name of an account, a peer, a hub or an asset.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
@@ -21,9 +21,11 @@ pub struct Method(Text);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NameError {
-    #[error("{0:?} is not a name: use 1 to {LONGEST} letters, digits, '-' or '_'")]
+    #[error("{0:?} is not a name: use 1 to {MAX_LENGTH} letters, digits, '-' or '_'")]
     Name(String),
-    #[error("{0:?} is not a method: write ASSET@hub, such as KES@nairobi, in at most {LONGEST} characters")]
+    #[error(
+        "{0:?} is not a method: write ASSET@hub, such as KES@nairobi, in at most {MAX_LENGTH} characters"
+    )]
     Method(String),
 }
 
@@ -62,7 +64,7 @@ impl Method {
     pub const FIRST: Self = Self(Text::FIRST_METHOD);
 
     pub fn new(asset: &str, hub: &str) -> Result<Self, NameError> {
-        let mut joined = [b'@'; LONGEST];
+        let mut joined = [b'@'; MAX_LENGTH];
         let Some(bytes) = joined.get_mut(..asset.len() + 1 + hub.len()) else {
             return Err(NameError::Method([asset, "@", hub].concat()));
         };

@@ -5,23 +5,23 @@
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
-pub const LONGEST: usize = 32;
+pub const MAX_LENGTH: usize = 32;
 
 /// Zeros fill what the characters leave, so it sorts as its string does.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Text([u8; LONGEST]);
+pub struct Text([u8; MAX_LENGTH]);
 
 impl Text {
     /// The first method in order, since `-` sorts before every other character of a name.
     pub const FIRST_METHOD: Self = {
-        let mut bytes = [b'-'; LONGEST];
-        bytes[LONGEST - 2] = b'@';
+        let mut bytes = [b'-'; MAX_LENGTH];
+        bytes[MAX_LENGTH - 2] = b'@';
         Self(bytes)
     };
 
     /// None if it is too long. The caller has checked that it is all ASCII, with no zero.
     pub fn new(ascii: &[u8]) -> Option<Self> {
-        let mut bytes = [0; LONGEST];
+        let mut bytes = [0; MAX_LENGTH];
         bytes.get_mut(..ascii.len())?.copy_from_slice(ascii);
         Some(Self(bytes))
     }
@@ -29,7 +29,7 @@ impl Text {
     pub fn as_bytes(&self) -> &[u8] {
         let (front, back) = self.halves();
         let zero_bits = if back == 0 { u128::BITS + front.trailing_zeros() } else { back.trailing_zeros() };
-        &self.0[..LONGEST - zero_bits as usize / 8]
+        &self.0[..MAX_LENGTH - zero_bits as usize / 8]
     }
 
     pub fn as_str(&self) -> &str {

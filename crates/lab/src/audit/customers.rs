@@ -11,13 +11,13 @@ use crate::plan::{Plan, Process};
 use crate::traffic::Traffic;
 
 /// No payment of the traffic is still on its way this long after that ends.
-const LONGEST_PAYMENT: Duration = Duration::from_secs(120);
+const MAX_PAYMENT_TIME: Duration = Duration::from_secs(120);
 /// No price that a hostile maker shows is this many times better than the market's.
 const BEST_LIE: f64 = 4.0;
 
 pub fn check(plan: &Plan, market: &Market, evidence: &Evidence, found: &mut Findings) {
     let unheard_usd = unheard_usd(plan, evidence);
-    let play = market.play(Duration::ZERO, plan.end() + LONGEST_PAYMENT)
+    let play = market.play(Duration::ZERO, plan.end() + MAX_PAYMENT_TIME)
         * if plan.schedule.has_hostile_nodes() { BEST_LIE } else { 1.0 };
     for (&node, customer) in evidence.customers.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node)) {
         let Customer { credited, sent, received, balance: Some(balance), wallet: Some(wallet), .. } =

@@ -29,7 +29,7 @@ const MAX_THREADS: usize = 16;
 /// Between tries at a node that is down or busy.
 const RETRY: Duration = Duration::from_millis(50);
 /// After the traffic: a payment's 30 s of trying, and time to learn how its last try went.
-const LONGEST_DRAIN: Duration = Duration::from_secs(45);
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(45);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// Nothing is sent that is due later than this after the last saved progress. So a machine that comes back
 /// knows which payments it may have sent.
@@ -175,7 +175,8 @@ impl Load {
             progress.drawn = progress.drawn.max(until);
         }
         self.ask_for_forgotten();
-        while self.progress.borrow().still_open().next().is_some() && clock.now() < plan.end() + LONGEST_DRAIN
+        while self.progress.borrow().still_open().next().is_some()
+            && clock.now() < plan.end() + MAX_DRAIN_TIME
         {
             sleep(RETRY).await;
         }

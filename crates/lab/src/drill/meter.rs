@@ -15,7 +15,7 @@ use crate::layer::{Layer, Verdict, Wire};
 use crate::mesh::wall_time;
 
 /// A longer call waited for a core, and counts for this long.
-const LONGEST_CALL: Duration = Duration::from_micros(200);
+const MAX_CALL_TIME: Duration = Duration::from_micros(200);
 const PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Metered<L> {
@@ -35,7 +35,7 @@ impl<L> Metered<L> {
     fn timed<T>(&mut self, call: impl FnOnce(&mut L) -> T) -> T {
         let began = Instant::now();
         let result = call(&mut self.layer);
-        self.spent += began.elapsed().min(LONGEST_CALL);
+        self.spent += began.elapsed().min(MAX_CALL_TIME);
         result
     }
 }

@@ -40,7 +40,7 @@ use treasurer::Treasurer;
 /// How long a machine listens for a run that is under way, before it takes part in a new one.
 const LISTEN: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
-const LONGEST_REFILL: Duration = Duration::from_secs(30);
+const MAX_REFILL_TIME: Duration = Duration::from_secs(30);
 const MAX_LISTED: usize = 20;
 
 /// Takes the time since the drill began, and what it does next.
@@ -215,7 +215,7 @@ impl Drill {
 
         let healed = mesh.plan.schedule.changes().last().map_or(Duration::ZERO, |&(at, _)| at);
         mesh.clock.sleep_until(healed.min(mesh.plan.end() + HEALING)).await;
-        tokio::time::timeout(LONGEST_REFILL, until(|| self.treasurers.iter().all(Treasurer::has_refilled)))
+        tokio::time::timeout(MAX_REFILL_TIME, until(|| self.treasurers.iter().all(Treasurer::has_refilled)))
             .await
             .ok();
         mesh.roll.meet(Stage::Drained).await;

@@ -16,7 +16,7 @@ const AT_ONCE: usize = 8;
 /// Some networks are never quite ready: one that is short of money, say. They start once nothing has
 /// improved for this long.
 const STALLED: Duration = Duration::from_secs(20);
-const LONGEST_WAIT: Duration = Duration::from_secs(300);
+const MAX_WAIT: Duration = Duration::from_secs(300);
 
 /// What a node still lacks.
 struct Unready {
@@ -65,8 +65,8 @@ impl Mesh {
             bail!("{process} stopped ({status}): {}", self.folder.of(process).last_words());
         }
         ensure!(
-            began.elapsed() < LONGEST_WAIT,
-            "not ready after {LONGEST_WAIT:?}. Machines {:?} are behind: is each running this scenario, with these hosts?",
+            began.elapsed() < MAX_WAIT,
+            "not ready after {MAX_WAIT:?}. Machines {:?} are behind: is each running this scenario, with these hosts?",
             self.roll.behind(awaited),
         );
         tokio::time::sleep(PAUSE).await;

@@ -23,8 +23,8 @@ use crate::treasury::Treasury;
 const SCENARIO: &str = "scenario.toml";
 const WATCH: Duration = Duration::from_millis(500);
 /// Nodes get this long to drain. One that is killed then loses nothing that it confirmed.
-const LONGEST_DRAIN: Duration = Duration::from_secs(5);
-const LONGEST_STOP: Duration = Duration::from_secs(60);
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(5);
+const MAX_STOP_TIME: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(20);
 
 /// `net.json`, which exists only while the network is up. It lists the processes of one machine.
@@ -235,7 +235,7 @@ fn open_accounts(mesh: &Mesh, hub: usize) -> anyhow::Result<()> {
 
 /// Nodes drain first, while their hubs and mirrors are still there.
 fn stop(mesh: &Mesh) {
-    let (mut children, deadline) = (mesh.children(), Instant::now() + LONGEST_DRAIN);
+    let (mut children, deadline) = (mesh.children(), Instant::now() + MAX_DRAIN_TIME);
     let nodes = || mesh.instances().filter(|it| matches!(it.process, Process::Node(_)));
     nodes().for_each(|node| children.signal(node, Signal::TERM));
     while nodes().any(|node| children.id(node).is_some()) && Instant::now() < deadline {
@@ -249,9 +249,9 @@ fn stop(mesh: &Mesh) {
 pub fn down(dir: &Path) -> anyhow::Result<bool> {
     let Some(launcher) = Folder::holder(dir)?.and_then(Pid::from_raw) else { return Ok(false) };
     kill_process(launcher, Signal::TERM).context("cannot signal the launcher")?;
-    let deadline = Instant::now() + LONGEST_STOP;
+    let deadline = Instant::now() + MAX_STOP_TIME;
     while Folder::holder(dir)?.is_some() {
-        ensure!(Instant::now() < deadline, "the launcher has not stopped after {LONGEST_STOP:?}");
+        ensure!(Instant::now() < deadline, "the launcher has not stopped after {MAX_STOP_TIME:?}");
         thread::sleep(POLL);
     }
     Ok(true)

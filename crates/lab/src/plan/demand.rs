@@ -17,7 +17,7 @@ use crate::scenario::Scenario;
 /// Rounds of iterative proportional fitting.
 const FITTING_ROUNDS: usize = 100;
 /// Keeps every weight above zero, however steep the skew.
-const LEAST_WEIGHT: f64 = 1e-30;
+const MIN_WEIGHT: f64 = 1e-30;
 
 #[derive(Clone, Debug)]
 pub struct Demand {
@@ -90,7 +90,7 @@ impl Demand {
 }
 
 fn weighted(weights: impl IntoIterator<Item = f64>) -> WeightedIndex<f64> {
-    WeightedIndex::new(weights.into_iter().map(|weight| weight.max(LEAST_WEIGHT)))
+    WeightedIndex::new(weights.into_iter().map(|weight| weight.max(MIN_WEIGHT)))
         .expect("weights are positive")
 }
 
@@ -125,7 +125,7 @@ fn corridors(scenario: &Scenario, groups: &[Group]) -> Vec<Vec<f64>> {
             return 0.0;
         }
         let within = from.sends / sends[from.country] * to.receives / receives[to.country];
-        (shares[from.country * countries + to.country] * within).max(LEAST_WEIGHT)
+        (shares[from.country * countries + to.country] * within).max(MIN_WEIGHT)
     };
     groups.iter().map(|from| groups.iter().map(|to| flow(from, to)).collect()).collect()
 }
@@ -135,7 +135,7 @@ fn corridors(scenario: &Scenario, groups: &[Group]) -> Vec<Vec<f64>> {
 fn fit(flows: &mut [Vec<f64>], groups: &[Group], swap_share: f64) {
     let receives: Vec<_> = groups.iter().map(|group| group.receives).collect();
     let sends: Vec<_> = groups.iter().map(|group| group.sends).collect();
-    let swaps = [1.0 - swap_share, swap_share].map(|share| share.max(LEAST_WEIGHT));
+    let swaps = [1.0 - swap_share, swap_share].map(|share| share.max(MIN_WEIGHT));
     scale(flows, &receives, |_, to| to);
     for _ in 0..4 {
         scale(flows, &swaps, |from, to| usize::from(groups[from].method != groups[to].method));

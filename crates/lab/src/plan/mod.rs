@@ -47,7 +47,7 @@ use crate::scenario::{Scenario, Topology};
 pub const WARM_UP: Duration = Duration::from_secs(2);
 /// A fault that the scenario never undoes is undone this long after the traffic, so that the books can settle.
 pub const HEALING: Duration = Duration::from_secs(5);
-const SHORTEST_PERIOD: Duration = Duration::from_millis(10);
+const MIN_PERIOD: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Process {
@@ -201,7 +201,7 @@ impl Plan {
     /// Between the treasury's rounds. A `treasury_s` of zero means none during the traffic.
     pub fn treasury_period(&self) -> Duration {
         let period = Duration::try_from_secs_f64(self.scenario.network.treasury_s).ok();
-        period.filter(|period| !period.is_zero()).unwrap_or(Duration::MAX).clamp(SHORTEST_PERIOD, self.end())
+        period.filter(|period| !period.is_zero()).unwrap_or(Duration::MAX).clamp(MIN_PERIOD, self.end())
     }
 
     pub fn home(&self, node: usize) -> &PlannedMethod {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{LONGEST_S, ScenarioError, within};
+use super::{MAX_SECONDS, ScenarioError, within};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "Table")]
@@ -224,14 +224,14 @@ impl TryFrom<Table> for Event {
 
 impl Event {
     pub(super) fn check(&self) -> Result<(), ScenarioError> {
-        within("at_s", self.at_s, 0.0..=LONGEST_S)?;
-        within("for_s", self.for_s.unwrap_or_default(), 0.0..=LONGEST_S)?;
+        within("at_s", self.at_s, 0.0..=MAX_SECONDS)?;
+        within("for_s", self.for_s.unwrap_or_default(), 0.0..=MAX_SECONDS)?;
         if let Role::Machine { index, of } = self.role {
             within("machines", of as f64, 1.0..=1e3)?;
             within("machine", index as f64, 0.0..=of as f64 - 1.0)?;
         }
         match self.fault {
-            Fault::DiskSlow { ms } => within("ms", ms, 0.0..=LONGEST_S * 1e3),
+            Fault::DiskSlow { ms } => within("ms", ms, 0.0..=MAX_SECONDS * 1e3),
             Fault::ClockSkew { ms } => within("ms", ms as f64, -1e12..=1e12),
             Fault::Short { funding } => within("funding", funding, 0.0..=1e6),
             Fault::Surge { times } => within("times", times, 0.0..=1e6),

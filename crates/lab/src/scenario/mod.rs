@@ -13,7 +13,7 @@ use toml::{Table, Value};
 const MAX_NODES: f64 = 1e6;
 const MAX_METHODS: f64 = 1e3;
 /// A week. It keeps every time far from overflow.
-const LONGEST_S: f64 = 604_800.0;
+const MAX_SECONDS: f64 = 604_800.0;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
@@ -213,11 +213,11 @@ impl Scenario {
     pub fn check(&self) -> Result<(), ScenarioError> {
         self.network.check()?;
         self.traffic.check()?;
-        within("hold_s", self.limits.hold_s, 0.0..=LONGEST_S)?;
+        within("hold_s", self.limits.hold_s, 0.0..=MAX_SECONDS)?;
         within("hold_floor_usd", self.limits.hold_floor_usd, 0.0..=1e12)?;
         within("cap_share", self.limits.cap_share, 0.0..=1e3)?;
-        within("reprice_ms", self.prices.reprice_ms.into(), 1.0..=LONGEST_S * 1e3)?;
-        within("valid_ms", self.prices.valid_ms.into(), 1.0..=LONGEST_S * 1e3)?;
+        within("reprice_ms", self.prices.reprice_ms.into(), 1.0..=MAX_SECONDS * 1e3)?;
+        within("valid_ms", self.prices.valid_ms.into(), 1.0..=MAX_SECONDS * 1e3)?;
         within("volatility_ppm", self.prices.volatility_ppm, 0.0..=1e6)?;
         within("maker_error_ppm", self.prices.maker_error_ppm, 0.0..=1e6)?;
         self.events.iter().try_for_each(Event::check)?;
@@ -265,7 +265,7 @@ impl Network {
 
 impl Traffic {
     fn check(&self) -> Result<(), ScenarioError> {
-        within("seconds", self.seconds, 0.001..=LONGEST_S)?;
+        within("seconds", self.seconds, 0.001..=MAX_SECONDS)?;
         within("packets_per_s", self.packets_per_s, 0.0..=1e9)?;
         within("sender_zipf", self.sender_zipf, 0.0..=20.0)?;
         within("corridor_zipf", self.corridor_zipf, 0.0..=20.0)?;

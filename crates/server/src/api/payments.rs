@@ -18,7 +18,7 @@ use super::extract::{Json, KeyHeader, Path, Query};
 use super::{ApiError, Destination, NewPayment, Routes, Shared, ask};
 
 const USUAL_WAIT_S: u32 = 40;
-const LONGEST_WAIT_S: u32 = 3660;
+const MAX_WAIT_S: u32 = 3660;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -68,8 +68,8 @@ struct Abandon {
 impl Wait {
     pub fn duration(&self) -> Result<Duration, ApiError> {
         match self.wait_s.unwrap_or(USUAL_WAIT_S) {
-            seconds @ ..=LONGEST_WAIT_S => Ok(Duration::from_secs(seconds.into())),
-            _ => Err(ApiError::invalid(format!("wait_s is over {LONGEST_WAIT_S}"))),
+            seconds @ ..=MAX_WAIT_S => Ok(Duration::from_secs(seconds.into())),
+            _ => Err(ApiError::invalid(format!("wait_s is over {MAX_WAIT_S}"))),
         }
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::process::Started;
 
-const LONGEST_START: Duration = Duration::from_secs(120);
+const MAX_START_TIME: Duration = Duration::from_secs(120);
 
 const INSTANCES: [&str; 2] = ["alice node", "alice standby"];
 
@@ -111,7 +111,7 @@ impl Site {
                 let primary = usize::from(standby["instance"] != 1);
                 return Ok([primary, 1 - primary].map(|place| self.running[INSTANCES[place]].0.id()));
             }
-            ensure!(since.elapsed() < LONGEST_START, "the standby is not ready");
+            ensure!(since.elapsed() < MAX_START_TIME, "the standby is not ready");
             sleep(Duration::from_millis(100)).await;
         }
     }
@@ -152,7 +152,7 @@ async fn main_account(api: &Client) -> anyhow::Result<Value> {
     let since = Instant::now();
     loop {
         match api.get("/v1/accounts/main").await {
-            Err(_) if since.elapsed() < LONGEST_START => sleep(Duration::from_millis(5)).await,
+            Err(_) if since.elapsed() < MAX_START_TIME => sleep(Duration::from_millis(5)).await,
             answer => return answer.context("the node has not started"),
         }
     }

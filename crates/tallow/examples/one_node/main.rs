@@ -27,7 +27,7 @@ const WARM_UP: Duration = Duration::from_secs(2);
 const LINE_EVERY: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 const POLL_WHILE_STARTING: Duration = Duration::from_millis(5);
-const LONGEST_START: Duration = Duration::from_secs(60);
+const MAX_START_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]
 struct Options {
@@ -136,7 +136,7 @@ impl Subject {
 
     async fn wait_until(&self, since: Instant, holds: impl Fn(Status) -> bool) -> anyhow::Result<Duration> {
         while !self.status().await.is_ok_and(&holds) {
-            ensure!(since.elapsed() < LONGEST_START, "the node has not come back");
+            ensure!(since.elapsed() < MAX_START_TIME, "the node has not come back");
             sleep(POLL_WHILE_STARTING).await;
         }
         Ok(since.elapsed())

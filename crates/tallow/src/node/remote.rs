@@ -24,7 +24,7 @@ use crate::standby::{self, HANDOVER_POLL, HANDOVER_TIMEOUT};
 use crate::sum::Currency;
 
 /// A command may follow the node's start at once.
-const LONGEST_START: Duration = Duration::from_secs(5);
+const MAX_START_TIME: Duration = Duration::from_secs(5);
 /// Longer than the node itself waits for anything but a payment.
 const SLOWEST_ANSWER: Duration = Duration::from_secs(60);
 
@@ -135,9 +135,9 @@ impl Node {
     }
 
     async fn wait_until_ready(&self) -> anyhow::Result<()> {
-        let give_up = Instant::now() + LONGEST_START;
+        let give_up = Instant::now() + MAX_START_TIME;
         loop {
-            match tokio::time::timeout(LONGEST_START, self.client.get("/ready")).await? {
+            match tokio::time::timeout(MAX_START_TIME, self.client.get("/ready")).await? {
                 Ok(()) => return Ok(()),
                 Err(ClientError::Refused(_)) if self.has_started().await => return Ok(()),
                 Err(_) if Instant::now() < give_up => tokio::time::sleep(Duration::from_millis(50)).await,
