@@ -19,8 +19,8 @@ use crate::order::{Mode, Order};
 
 pub(super) const MAX_SECRETS: usize = 8_192;
 const USUAL_DESTINATION: usize = 176;
-/// The parts that are sealed ahead wait in memory with their order.
-const MAX_PARTS_AHEAD: u128 = 32;
+/// They wait in memory with their order. A larger payment seldom goes in one bundle.
+const MAX_PARTS_AHEAD: u128 = 128;
 
 /// Cheap to clone, and for any thread.
 #[derive(Clone)]

@@ -9,7 +9,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::body::{Body, BodyDataStream};
@@ -42,6 +42,8 @@ const MIN_OPEN: usize = 16;
 /// The most lines for one hand-over, and about the most bytes for one write.
 const LINES_AT_ONCE: usize = 1024;
 const BYTES_AT_ONCE: usize = 256 * 1024;
+/// Lines of many packets take long to prepare, so a hand-over also ends after this.
+const MAX_TURN: Duration = Duration::from_millis(5);
 /// A batch whose lines come in fewer parts than this ends before a move to the logic's thread could pay.
 const TURNS_BEFORE_INLINE: u64 = 4;
 
@@ -171,6 +173,7 @@ impl Batch {
             return self.stop_reading(revoked);
         }
         let (mut numbers, mut requests) = (Vec::new(), Vec::new());
+        let began = Instant::now();
         for line in (self.next_line..).take(LINES_AT_ONCE.min(self.room())) {
             let Some(text) = self.lines.pop() else { break };
             self.next_line += 1;
@@ -182,6 +185,9 @@ impl Batch {
                 }
                 Ok(None) => {}
                 Err(error) => self.refuse(line, error),
+            }
+            if began.elapsed() >= MAX_TURN {
+                break;
             }
         }
         if !requests.is_empty() {

@@ -24,9 +24,9 @@ use tallow_wire::{Budget, Time};
 pub use socket::Socket;
 pub use task::Task;
 
-/// A unit of work is a poll, a line, an outcome or [`socket::BYTES_PER_UNIT`] read. This allows about 10,000 payments
-/// a second, which take a twentieth of the logic's time.
-const WORK: Budget = Budget::new(30_000, MAX_WORK_AT_ONCE);
+/// A unit of work is a poll, a line, an outcome or [`socket::BYTES_PER_UNIT`] read. This allows about 2,000 payments
+/// a second. A busier sender's logic may be what binds, and the API's thread seals most of its packets.
+const WORK: Budget = Budget::new(6_000, MAX_WORK_AT_ONCE);
 const MAX_WORK_AT_ONCE: u32 = 1024;
 /// Once the budget has run out, nothing is served inline for this long.
 const BACKOFF: Duration = Duration::from_secs(1);
