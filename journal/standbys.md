@@ -74,6 +74,7 @@ Nine handovers in 40 s, of the two busiest nodes and the busiest hub at 10,000 p
 |---|---|
 | 10 payments | 1.06 to 1.12 s |
 | 1,000,000 | 1.02 to 1.12 s |
+| 10,000,000, with its files in memory for lack of disk | 1.00 to 1.10 s. An earlier run, at a load of 100, took 1.25 to 1.55 s |
 | 990,000 accounts | 1.50 to 1.63 s. A restart alone takes about 3 s |
 
 ## What failed
@@ -93,6 +94,6 @@ Nine handovers in 40 s, of the two busiest nodes and the busiest hub at 10,000 p
 
 ## What is left
 
-An instance that dies between its claim and its first write, while one of two mirrors is spoilt, leaves the journal waiting for `accept_loss`. The old primary's disk could vouch
+One of two mirrors that is spoilt between a new instance's claim and its first write leaves the journal waiting for `accept_loss`. The old primary's disk could vouch
 if a takeover confirmed nothing until two mirrors held its log. But a start would then hang on a mirror that refuses writes, and the model does not cover that rule.
-The simulator's operator follows the manual in exactly that case, and the audit must still find nothing lost.
+The simulator's operator follows the manual if that instance was killed in its start, and the audit must still find nothing lost.

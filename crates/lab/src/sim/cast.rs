@@ -50,7 +50,10 @@ pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]
         let (spares, instance) =
             (plan.spare_endpoints(process, &addresses), plan.has_standby(process).then_some(number));
         let gateway = plan.gateway_endpoint(placed, &addresses);
-        (process, Program { key: plan.secret_key(process), mirrors, spares, gateway, instance, role })
+        (
+            process,
+            Program { spares, gateway, instance, ..Program::new(plan.secret_key(process), mirrors, role) },
+        )
     };
     let planned = plan.clone();
     let round_trip = move |a, b| planned.round_trip(a, b);
