@@ -95,7 +95,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
 /// Returns at SIGTERM or SIGINT. SIGHUP reads the lists of keys from the file again.
 pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = MirrorConfig::read(path)?;
-    priority::raise();
+    priority::raise_for_mirror();
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
     let monitor = Monitor::new(driver.waker());
