@@ -74,6 +74,19 @@ between 25 and 100 ms. That cut the stand-ins from 31,000 a second to 19,000 (on
 | Writing to all three copies at once | At 400,000, commits a fifth quicker for a fifth more CPU, and the same p99 |
 | Swapping the nine most robbed machines for new ones | The new ones were robbed as much |
 
+## The first sender
+
+With the tunnel relieved, the first sender's logic was the next limit: 9,200 payments of 21 packets a second filled its thread on a slow machine, and 2% were
+refused. Routes took 22% of that thread, cryptography 12%, the allocator 7% and copying 6%. These runs are of 20 s on quiet machines, with the API's time.
+
+| At 1,600,000 | p99, ms | Its thread runs | And waits for a core |
+|---|---|---|---|
+| As it was | 215 | 70% | 8% |
+| A busy class's tree grown again at once, and only 2,000 deliveries a second earn searches | 182 | 76% | 10% |
+| And a node that uses a quarter of a core takes a nice value of -5 | 168 | 62% | 6% |
+
+The change to routes saved about a tenth of the mesh's searches and none of that thread's time, so it was left out. The priority was kept, on one run's evidence.
+
 ## What binds now
 
 A machine that loses a third of its time to its host cannot carry its share of 1,600,000, and over a tenth of all payments cross it or its mirrors. Nothing moves
