@@ -63,6 +63,10 @@ Amounts and addresses are also written without format strings, which took the AP
 is streamed. A heavy batch makes them on the API's thread, which a node has anyway. The engine makes the same bytes by itself otherwise,
 so the simulator needs no threads, and a test compares all that the network carries in both ways.
 
+**The budget for inline work** allowed 10,000 payments a second. At 1,600,000 packets of remittances the first sender has 9,200, and its logic was full
+with a batch that it served itself, unprepared. The budget is now 2,000, and 128 parts are sealed ahead where 32 were. In two pairs of simultaneous drills with about 7,800 such
+payments a second from one node, its logic took 2.57 and 2.47 s where it had taken 3.48 and 2.88, and its API 1.5 s where it had taken under 0.4. Other changes came between those builds.
+
 **foldhash** is seeded in each process, but is weaker than SipHash against one who can time many guesses. It is on the tables of payments, corridors, fees,
 links, uncommitted rows and the graph. Bundle ids, which a peer picks freely, keep SipHash.
 
