@@ -79,6 +79,8 @@ The first two runs of the sixth power also had the worst hosts, so the size of i
 So spacing now stops growing at a share of 65%, and only a real wait for a core stretches it further. Below that share it goes by the fourth power: the cube
 still held back a lone client's rounds on a machine that was a quarter busy.
 
+The constant is a trade. With gateways at 1,600,000, 220 ms gave a p99 of 168 ms for 1,364 µs a payment, and 400 ms gave 207 for 1,246. It is 300.
+
 ## A mesh that is short of cores
 
 The wake-up for a commit is one more for each round, and a starved mesh cannot afford it. With rounds of up to 40 ms, 150 nodes on 6 cores delivered 99.9% of 120,000
