@@ -56,3 +56,36 @@ shortage of capital, large remittances that have begun take up to 15 s.
 
 A checkpoint wrote every payment that the node held, recorded or not. One that was later refused as busy had no record of its end, so it came back at the next
 restart, and could have been paid. The black-box checker found it. A checkpoint now leaves out payments that are in no record.
+
+## Short of cores
+
+Hops refused once their commits were 125 ms late, and senders only after half a second of that. So work that was half done went first. A node now has one
+window for all its payments, which shrinks while commits take 94 ms and the process waits for a core. That second condition spares slow disks, which undid the
+try above. The table is 100 simulated nodes on two cores, whose best is about 24,000 packets a second: thousands delivered during a surge of 8 s, and their p99.
+
+| Offered | 24,000 | 30,000 | 40,000 |
+|---|---|---|---|
+| No node window | 24.0, 0.7 s | 10.2, 5.2 s | 3.9, 9.6 s |
+| A window from the first late commit | 22.4, 0.6 s | 18.6, 0.8 s | 8.0, 2.3 s |
+| **From the second in a row** | 22.9, 0.6 s | 18.5, 0.8 s | 5.6, 6.9 s |
+
+The first late commit is the better signal in a surge, but one slow sync on a busy machine would then refuse most of a batch. A queue in front of the window gained little, and doubled the p99.
+
+On real processes, 60 nodes on 3 cores carry about 115,000. Offered 120,000 they delivered 104,000, and offered 240,000, 66,000. The build before this and other work on CPU delivered 69,000 and 40,000.
+
+**90% at twice the load is still missed.** Making and refusing a request costs the simulator 160 µs of a payment's 500, on the same cores, which by itself leaves about half.
+
+## Short of capital, for long
+
+A surge that outlasts the timeout ended 0.2 to 0.3% of payments in part. The figures are for 30 nodes, with 64,000 packets a second offered for 36 s, of which about 45,000 fit.
+
+| | Delivered | In part, of 109,585 | p99, s |
+|---|---|---|---|
+| Stale payments in a window's queue get `busy` | 63.3% | 327 | 28.6 |
+| And a begun payment keeps its priority | 60.4% | 75 | 19.9 |
+| And oldest first; no halving while the lane is in use; pieces grow fourfold | 71.5% | 0 | 5.4 |
+| The same without the first row | 71.6% | 2 | 13.2 |
+
+Finishing large payments first costs throughput, since they then go in small pieces. Larger pieces won that back. Oldest first in every queue was wrong: among retries it
+let hopeless payments starve the rest. A backlog of retries also refused payments on corridors that needed none, which are what earns the budget. With 4 of 30 nodes always busy,
+letting those pass took the worst second of five seeds from 66% to 75%.

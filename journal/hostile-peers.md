@@ -66,7 +66,7 @@ spoils the second or two after each wave. A corridor's window filled with stalle
 overdue bundle now prevents by giving up its place; the table is from before that. And the floods saturate the widest honest nodes, so
 that a round trip on an honest path takes 300 to 500 ms. In the last row 28.5 of the 32 cores were busy, and the hostile nodes made
 104 million tries, against 29 million in the first. The likely cause is that an overspender copies each of its node's probes a hundred
-times, as it does any Prepare. That was not confirmed.
+times, as it does any Prepare. [Floods](floods.md) has what was found, and done.
 
 ## Saturated cores
 

@@ -47,3 +47,29 @@ The floor stays at 1/256, so that a stream still fits a hold that is far smaller
   payment ended in part. Halving what was left only made smaller crumbs. A piece now leaves nothing, or at least 1/1,024 of the largest.
 - **A refusal that is final ends a payment.** For one that is part paid, it now only delays it. An `auto` payment may also spend what its
   earlier pieces delivered beyond their share.
+
+## Volleys that stay open
+
+On 3,000 simulated nodes of a grown network the p99 was still four times the median. Of the slowest hundredth of packets, 81% had been sent in two turns
+or more, and 65% in four or more. Two thirds had met T04, but a refusal takes a fifth of a delivery's time: the cost was deliveries in turn. A volley ended at the first
+stripe whose maker had no price at hand (523 of 658 early ends, on 1,000 nodes), and a refused stripe waited for its siblings.
+
+A stripe may now join a volley that is in flight. A refused one may still arrive, so the receiver takes none beyond the amount, and it stays in doubt.
+
+| 1,000 grown nodes, 130,000 packets a second, 5 s; the median is 13 or 14 ms | p99, ms | p99.9, ms | Delivered when short of money |
+|---|---|---|---|
+| Before | 47 | 83 | 82.7% |
+| Stripes join, within the room that their siblings leave | 38 | 72 | 82.5% |
+| **And a volley halves its pieces once, however many are refused** | 35 | 70 | 83.0% |
+| Small stripes allowed too | 33 | 61 | 69.4% |
+| Small stripes alone | 47 | 79 | 66.7% |
+
+The first two columns leave out the 120 ms around each visit of the lab's treasury. The last is the network "short of money" above, at 64,000 packets a second.
+Small stripes looked like a plain fix, and were caught only there. Lifting the limit on searching gained nothing. Twice the median is not reached: the slowest
+hundredth now has routes of five hops or more, or ends whose lanes hold less than the payment.
+
+## A payment that cannot end
+
+A ladder showed only its depth until the next repricing, so a payment beyond a maker's position limit began, and ended in part. A snapshot now states the
+whole room in place of the depth, which follows from the rungs. It is no longer, but it shows the room to everyone. Asking the maker would show it too, by bisection.
+A payment can still begin that the ladders cannot refill for within its timeout.
