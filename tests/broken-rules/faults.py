@@ -75,6 +75,8 @@ PRELUDES = {"crates/wire/src/lib.rs": SWITCH, "crates/engine/src/lib.rs": ENGINE
 PATCHES = [
     # The engine's own assertions would stop it before the audit could speak.
     ("switch/answer.rs", "transfer.fill.is_some() || transfer.given <= transfer.taken", "true || $0"),
+    ("books/earnings.rs", "taken.total() - given", "taken.saturating_sub(given).total()"),
+    ("books/earnings.rs", "fill.given.total() - given", "fill.given.saturating_sub(given).total()"),
     (
         "books.rs",
         "assert!(*earned + *released <= hold_in.funded",
