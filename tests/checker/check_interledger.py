@@ -3,12 +3,10 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
-from itertools import pairwise
 
 from check_money import moved_by_packets, total
 from connectors import EXPIRY_S
 from evidence import Evidence
-from hostile import SPEND_TWICE
 from ilp import FULFILLED
 from plan import ANSWERER, ASKER, STORE, WALLET, Node
 from record import Event
@@ -32,19 +30,17 @@ def _packets(evidence: Evidence) -> list[Event]:
 
 def _repricing(evidence: Evidence, node: Node, deliveries: list[Event]) -> Decimal:
     """A packet that was out when its last node restarted is paid as it is sent again, which may be at a new price."""
-    samples = [sample for sample in evidence.of("epoch") if sample["node"] == node.name]
-    restarts = [(a["asked"] - EXPIRY_S, b["t"]) for a, b in pairwise(samples) if a["epoch"] != b["epoch"]]
+    restarts = [(before - EXPIRY_S, after) for before, after in evidence.restarts(node)]
     return MAX_REPRICING * total(d for d in deliveries if any(since < d["t"] < until for since, until in restarts))
 
 
 def a_client_gets_a_packet_once(evidence: Evidence) -> Iterator[str]:
-    """A hostile relay on old books may send one again, and pays for that itself."""
-    replays = [(f["t"], f["t"] + f["seconds"] + EXPIRY_S) for f in evidence.of("fault") if f["fault"] == SPEND_TWICE]
-    delivered = set()
+    """Once it has taken one, only a hostile relay on old books may send that again, and pays for it itself."""
+    replays, taken = evidence.on_old_books(), set()
     for event in evidence.of("packet in"):
-        if event["id"] in delivered and not any(since < event["t"] < until for since, until in replays):
+        if event["id"] in taken and not any(since < event["t"] < until for since, until in replays):
             yield f"the packet {event['id']} was delivered again"
-        delivered.add(event["id"])
+        taken |= {event["id"]} if event["taken"] else set()
     for packet in _packets(evidence):
         takers, told = {event["node"] for event in packet["took"]}, packet["outcome"]
         unfounded = not takers if told == FULFILLED else told and len(told) != CODE_LENGTH

@@ -133,6 +133,12 @@ def a_debt_that_a_node_forgot(evidence: Evidence) -> Check:
     return check_lanes.nodes_never_forget
 
 
+def a_fulfill_that_its_payee_forgot(evidence: Evidence) -> Check:
+    for lane in (lane for books in evidence.books.values() for lane in books["lanes"]):
+        lane["earned"] = str(Decimal(lane["earned"]) / 2)
+    return check_lanes.payees_remember_what_they_answered
+
+
 def a_top_up_that_a_hub_forgot(evidence: Evidence) -> Check:
     for ledger in evidence.ledgers.values():
         for _, hold in ledger["holds"]:
@@ -348,7 +354,8 @@ def a_sale_that_was_refunded_twice(evidence: Evidence) -> Check:
 
 
 def a_packet_that_was_delivered_twice(evidence: Evidence) -> Check:
-    evidence.of("packet in").append(evidence.of("packet in")[0] | {"t": evidence.of("books")[0]["t"] + 60})
+    taken = next(event for event in evidence.of("packet in") if event["taken"])
+    evidence.of("packet in").append(taken | {"t": evidence.of("books")[0]["t"] + 60})
     return check_interledger.a_client_gets_a_packet_once
 
 
@@ -461,6 +468,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_loss_just_over_the_bound,
     a_payout_that_was_paid_twice,
     a_debt_that_a_node_forgot,
+    a_fulfill_that_its_payee_forgot,
     a_top_up_that_a_hub_forgot,
     a_deposit_for_nobody_that_was_kept,
     a_refund_that_was_paid_twice,
