@@ -66,6 +66,24 @@ a second, stayed under the budget, and fell 10 to 28 s behind. The budget now en
 Each round looked into five channels that are nearly always empty, and now looks at one flag. A single TLS record leaves by `send`, not `writev`.
 The profile put these at 2% together, which no run could confirm.
 
+## The result
+
+`one-machine.toml` in full, in three alternating pairs on a quiet 32-core machine, with fat LTO and each build's own pacing and defaults.
+
+| | 6e2f396 | d8d37ca |
+|---|---|---|
+| p50, ms | 71.7, 69.6, 66.6 | 27.9, 24.6, 25.9 |
+| p99, ms | 109, 108, 101 | 70, 48, 54 |
+| For each payment: nodes, hubs and mirrors, with the witness, µs | 523, 514, 500 | 515, 505, 505 |
+| The witness | Not metered. About 43 in other runs | 29, 28, 28 |
+| The mesh | About 480, 470, 455, by subtraction | 489, 481, 483 |
+| The load | 47, 45, 43 | 36, 35, 35 |
+| A lone payment over 4 hops, p50 of 100, in ms | 4.46, 5.01, 5.84 | 4.85, 5.36, 6.18 |
+
+**The CPU target is missed.** The wait is 0.37 of what it was, for about 3% more CPU. Pacing spent the saving on shorter rounds. In one run with a fixed spacing
+of 590 ms a payment took 346 µs, but its p50 was 73 ms. **The lone payment is 6 to 9% slower**, and the cause was not found. It was timed on five nodes in a line,
+with the two builds' payments interleaved.
+
 ## What was left out
 
 | Idea | Result |

@@ -78,12 +78,14 @@ Samples of the logic's thread, cut at each wait, showed what its long rounds did
 A reload still tries all its edits before it makes any. Making them in one commit, over many rounds, would have held back every other commit. So a large one
 can be cut short by a crash, and the next start finishes it.
 
-After the first four cures no round of the logic took 9 ms of CPU. The slowest payment while the accounts were opened was still 62 ms on a quiet machine,
-and 86 ms just after. That was not traced there. On a busy machine, what remained was waiting for a core, and single writes of up to 47 ms.
+After the first four cures, the slowest payment while the accounts were opened was still 62 ms on a quiet machine, and 86 ms just after. That was not traced
+there. On a busy machine, the longest rounds were now waits and not work, and single writes took up to 47 ms. With all five, in one run of a `dist` build of
+d8d37ca on a quiet machine, it was 34 ms, and 34 ms during the reload.
 
 ## Restarts
 
-The 2.8 to 3.5 s were a busy machine's. On quiet ones the same start takes 1.5 to 1.7 s. Half of it is inserting into the two maps, mostly the log's tail in no order.
+On quiet machines a start took 1.5 to 1.7 s in two runs, and 2.4 to 2.8 s in the last, of d8d37ca. That one peaked at 950 to 1,120 MiB against 860 to 930,
+so its log was probably longer, but a regression was not ruled out. Half of a start is inserting into the two maps, mostly the log's tail in no order.
 After every account had been rewritten several times, the two files of the ring had grown to 500 MB each, and a start took 1.9 to 2.4 s, a quarter of it reading them.
 
 | Option | |
@@ -93,6 +95,6 @@ After every account had been rewritten several times, the two files of the ring 
 
 ## What is still slow
 
-- A start after a long log can miss 2 s, and its memory peaked at 1.3 GiB once.
+- A start often misses 2 s, and its memory has peaked at 1.3 GiB.
 - In one run of three, commits took up to a second for 14 s while a test suite was starting its nodes on the same disk, and payments
   were refused as `busy`. It did not come back without the suite.
