@@ -92,8 +92,8 @@ def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
 
 
 def _check(paths: list[Path], doctor: bool) -> bool:
-    events = [event for path in paths for event in read_events(path)]
-    return judge(Evidence(events)) and (not doctor or catches_doctored_records(events))
+    evidence = Evidence([event for path in paths for event in read_events(path)])
+    return judge(evidence) and (not doctor or catches_doctored_records(evidence))
 
 
 def main() -> bool:

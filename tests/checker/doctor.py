@@ -1,6 +1,8 @@
 """Tests the checks: each doctors a copy of a sound record, and names the check that must fail."""
 
-import json
+import gc
+import multiprocessing
+import sys
 from collections.abc import Callable
 from decimal import Decimal
 
@@ -134,7 +136,7 @@ def a_debt_that_a_node_forgot(evidence: Evidence) -> Check:
 
 
 def a_fulfill_that_its_payee_forgot(evidence: Evidence) -> Check:
-    for lane in (lane for books in evidence.books.values() for lane in books["lanes"]):
+    for lane in (lane for event in evidence.of("lanes") + evidence.of("books") for lane in event["lanes"]):
         lane["earned"] = str(Decimal(lane["earned"]) / 2)
     return check_lanes.payees_remember_what_they_answered
 
@@ -434,7 +436,7 @@ def a_review_that_was_released_and_returned(evidence: Evidence) -> Check:
 def a_return_that_never_reached_its_payer(evidence: Evidence) -> Check:
     case = next(case for case in evidence.cases_of("payment") if case.was_returned)
     books = evidence.account(case.node.name, ACCOUNT)
-    books["history"] = [entry for entry in books["history"] if "received" not in entry]
+    books["history"][:] = [entry for entry in books["history"] if "received" not in entry]
     return check_business.what_is_screened_is_released_or_returned_once
 
 
@@ -529,11 +531,19 @@ OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
 }
 
 
-def catches_doctored_records(events: list[Event]) -> bool:
-    text, caught = json.dumps(events), []
-    for doctor in DOCTORS + OF_FORM[Evidence(events).plan.form]:
-        copy = Evidence(json.loads(text))
-        check = doctor(copy)
-        caught.append(any(check(Evidence(copy.events()))))
-        print(f"{'ok' if caught[-1] else 'FAIL':5} catches {doctor.__name__}")
+def _exit_if_missed(doctor: Callable[[Evidence], Check], evidence: Evidence) -> None:
+    check = doctor(evidence)
+    sys.exit(not any(check(Evidence(evidence.events()))))
+
+
+def catches_doctored_records(evidence: Evidence) -> bool:
+    """Each doctor works in a fork, which is far quicker than a copy of a long record."""
+    gc.disable()
+    caught = []
+    for doctor in DOCTORS + OF_FORM[evidence.plan.form]:
+        child = multiprocessing.get_context("fork").Process(target=_exit_if_missed, args=(doctor, evidence))
+        child.start()
+        child.join()
+        caught.append(child.exitcode == 0)
+        print(f"{'ok' if caught[-1] else 'FAIL':5} catches {doctor.__name__}", flush=True)
     return all(caught)
