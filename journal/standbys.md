@@ -41,8 +41,9 @@ The real code passed 1,000 seeds of random pauses, cuts, kills, swaps and bad di
 
 ## Figures
 
-`machine-loss-small.toml` in the simulator: 300 nodes, each with a standby, 40,000 packets a second, and two of eight machines lost. Seeds 1 to 4 missed nothing.
-Every packet was delivered, the longest failover was about 1.06 s, and no takeover was needless. The p99 was over 250 ms for two or three seconds at each loss.
+`machine-loss-small.toml` in the simulator: 300 nodes, each with a standby, 40,000 packets a second, and two of eight machines lost. Seeds 1, 71, 72 and 73 missed nothing.
+Every packet was delivered, the longest failover was about 1.06 s, and no takeover was needless.
+As a drill it needs more than eight cores: there it delivered 95 to 99.8%, with clean audits, no needless takeover, and failovers of up to 2.6 s.
 
 `scenarios/machine-losses.toml` on real processes, in a development build on one overloaded machine of 32 cores:
 
@@ -74,7 +75,7 @@ Nine handovers in 40 s, of the two busiest nodes and the busiest hub at 10,000 p
 |---|---|
 | 10 payments | 1.06 to 1.12 s |
 | 1,000,000 | 1.02 to 1.12 s |
-| 10,000,000, with its files in memory for lack of disk | 1.00 to 1.10 s. An earlier run, at a load of 100, took 1.25 to 1.55 s |
+| 10,000,000, with its files in memory for lack of disk | 1.00 to 1.13 s, against 1.01 to 1.17 for a new node in turns with it. An earlier run, at a load of 100, took 1.25 to 1.55 s |
 | 990,000 accounts | 1.50 to 1.63 s. A restart alone takes about 3 s |
 
 ## What failed
@@ -97,3 +98,5 @@ Nine handovers in 40 s, of the two busiest nodes and the busiest hub at 10,000 p
 One of two mirrors that is spoilt between a new instance's claim and its first write leaves the journal waiting for `accept_loss`. The old primary's disk could vouch
 if a takeover confirmed nothing until two mirrors held its log. But a start would then hang on a mirror that refuses writes, and the model does not cover that rule.
 The simulator's operator follows the manual if that instance was killed in its start, and the audit must still find nothing lost.
+
+Two standbys of one primary hear of its loss together, and both claim. The epochs order them, but the loser may first commit once. Nothing staggers them yet.
