@@ -33,12 +33,14 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Fair shares](fair-shares.md) | Keeping one account's flood from delaying everyone else's payments |
 | [A large node](large-node.md) | A million accounts, files of millions of rows, and long histories |
 | [Business](business.md) | The choices behind fees, invoices and the books |
+| [Statements](statements.md) | Running balances without a further index, holding what arrives, and income for a period |
 | [Events](events.md) | Telling a shop of every payment across crashes, and the console |
 | [The console](console.md) | Customers and operators on the same pages, and telling the truth in trouble |
 | [Drills](drills.md) | Sizing holds, keeping money in circulation, and keeping machines in step |
 | [The simulator](simulator.md) | The bugs that it found, and breaking the rules on purpose to test the audit |
 | [A lab that cannot flatter](lab-truth.md) | What the audit took on trust, and how the simulator compares with drills |
 | [Hostile peers](hostile-peers.md) | A simulation that never ended, stalls, saturated cores, lone makers, dust and full route tables |
+| [Floods](floods.md) | A peer that floods its neighbours, and no longer reading it |
 | [Review and fuzzing](review-and-fuzzing.md) | What reading and fuzzing found, and what is left open |
 | [Peak](peak.md) | What binds at 800,000 packets a second, what did not help, and overload |
 | [The tail](tail.md) | From a p99 of 623 ms to under 250: round spacing, placement, mirrors and two stalls |
@@ -49,6 +51,8 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Power loss](power-loss.md) | Stalled nodes that passed for busy, searches for hopeless payments, and a machine lost with its hub |
 | [One core](one-core.md) | Making a forward cheaper: cold memory, and commits that waited two rounds |
 | [User time](user-time.md) | Where a light node's CPU goes: the allocator, huge pages, and a profile-guided build |
+| [Cold rounds](cold-rounds.md) | What a light node's round costs, and serving a batch within it |
+| [The busiest sender](busiest-sender.md) | Where one sender's time goes, and the targets that it misses |
 | [Timings of single parts](part-timings.md) | Routes, prices, metrics, the simulator and plans, each measured alone when it was built |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
 | [The first release's figures](first-release.md) | Every figure and miss of commit 6e2f396 |
