@@ -79,7 +79,9 @@ The first two runs of the sixth power also had the worst hosts, so the size of i
 So spacing now stops growing at a share of 65%, and only a real wait for a core stretches it further. Below that share it goes by the fourth power: the cube
 still held back a lone client's rounds on a machine that was a quarter busy.
 
-The constant is a trade. With gateways at 1,600,000, 220 ms gave a p99 of 168 ms for 1,364 µs a payment, and 400 ms gave 207 for 1,246. It is 300.
+The constant is a trade. With gateways at 1,600,000, 220 ms gave a p99 of 168 ms for 1,364 µs a payment, and 400 ms gave 207 for 1,246. It is 400.
+300 was tried and taken back: a simulated mesh on one core then still refused two packets a second after its surge, on one seed of eight. That is a thin
+margin either way. Dropping the node's window as soon as commits are quick cured it too, but lowered the worst second of a surge from 5,600 packets to 2,400.
 
 ## A mesh that is short of cores
 
