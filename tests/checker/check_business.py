@@ -84,10 +84,11 @@ def what_is_screened_is_released_or_returned_once(evidence: Evidence) -> Iterato
             yield f"{event['node']} showed the receipt {event['id']} before its review"
     decided = defaultdict(set)
     for event in evidence.of("decision"):
-        decided[event["id"]].add(ENDS[event["decision"]])
+        decided[event["node"], event["id"]].add(ENDS[event["decision"]])
     for review in evidence.reviews:
-        if review["state"] not in ENDS.values() or decided[review["id"]] - {review["state"]}:
-            yield f"{review} was said to be {decided[review['id']]}"
+        said = decided[review["node"], review["id"]]
+        if review["state"] not in ENDS.values() or said - {review["state"]}:
+            yield f"{review} was said to be {said}"
     for case in (case for case in evidence.cases_of("payment") if case.order["payee"] == SCREENED):
         told = Decimal((case.result or {}).get("delivered", 0))
         held = [(Decimal(review["amount"]), (review["payer"] or {}).get("name")) for review in case.reviews]

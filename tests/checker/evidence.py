@@ -70,7 +70,7 @@ class Evidence:
         self.by_key = {node.key.public: node for node in self.plan.nodes}
         self.books = {event["node"]: event for event in self.of("books")}
         self.ledgers = {event["hub"]: event for event in self.of("ledger")}
-        self.reviews = [review for name in self.books for review in self.history(name, "review", SCREENED)]
+        self.reviews = [it | {"node": name} for name in self.books for it in self.history(name, "review", SCREENED)]
         self.cases = self._cases()
         self.unclaimed = self._share_out_shop_receipts()
 
