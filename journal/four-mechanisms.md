@@ -89,3 +89,9 @@ A surge that outlasts the timeout ended 0.2 to 0.3% of payments in part. The fig
 Finishing large payments first costs throughput, since they then go in small pieces. Larger pieces won that back. Oldest first in every queue was wrong: among retries it
 let hopeless payments starve the rest. A backlog of retries also refused payments on corridors that needed none, which are what earns the budget. With 4 of 30 nodes always busy,
 letting those pass took the worst second of five seeds from 66% to 75%.
+
+## Thin capital after a kill
+
+`thin-capital-small` in the simulator delivers 98.96% on its own seed and 99.58% on seed 7301, with 8 and 2 payments in part. All of the loss follows the kill. On 7301 the
+two killed nodes were the makers that carried nine tenths of the payments to one busy receiver. The other makers' ladders are sized for their own volume, and
+two thirds of the refusals say that a ladder is not deep enough. The own seed was not traced. This is not cured.

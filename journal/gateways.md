@@ -87,6 +87,21 @@ refused. Routes took 22% of that thread, cryptography 12%, the allocator 7% and 
 
 The change to routes saved about a tenth of the mesh's searches and none of that thread's time, so it was left out. The priority was kept, on one run's evidence.
 
+## Sets of machines
+
+Whole drills at 1,600,000, with `dist` builds and the API's time. Steal is the worst machine's, over the run.
+
+| Build | Machines | For, s | Delivered | p99, ms | Steal |
+|---|---|---|---|---|---|
+| 9591839 | One set | 20 | 100% | 143 | 13% |
+| 9591839 | A second and a third, twice each, side by side | 20 | 99.05 to 99.86% | 389 to 696 | 24 to 28% |
+| 72d7652 | The same, in turn with it; three of four runs were read | 20 | 99.76 to 99.95% | 344 to 373 | 15 to 22% |
+| 72d7652 | The second | 180 | 99.91% | 299 | 11% |
+| a5ce796 | The 32 of those two sets that had been robbed least | 180 | 99.62% | 590 | 46% |
+
+Four `release` runs beside the first also passed, with 168 to 215 ms. The alternating runs show that the later build is no worse. Choosing machines by their past
+was the wrong guess, for the second time: steal moves. A mean over the run hides its bursts, so even that column explains only part of the spread.
+
 ## What binds now
 
 A machine that loses a third of its time to its host cannot carry its share of 1,600,000, and over a tenth of all payments cross it or its mirrors. Nothing moves
