@@ -123,7 +123,10 @@ impl Switch {
         let rejection = match resent {
             Some(frame) if may_pass && self.deferred.push(cx.now.time, link, conn, frame) => return,
             // It may have gone on before the crash, and any other code would say that it had not.
-            Some(_) if rejection.reject.data.is_empty() => {
+            Some(_)
+                if rejection.reject.data.is_empty()
+                    || rejection.reject.code == Code::F08_AMOUNT_TOO_LARGE =>
+            {
                 Rejection::new(Code::R00_TRANSFER_TIMED_OUT, rejection.reject.message)
             }
             _ => rejection,

@@ -434,3 +434,26 @@ fn a_packet_that_was_delivered_and_rejected_is_not_delivered_again_when_the_reje
     world.rig.run(SECOND);
     world.assert_paid_once("once");
 }
+
+#[test]
+fn a_relay_that_restarts_with_a_lower_largest_packet_does_not_get_it_paid_twice() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.pay("key");
+    let (id, prepare) = world.hold_money();
+    let answer = world.receive(&prepare);
+    let (received, usual) = (world.received, world.rig.lane(1, 2).limits.unwrap());
+    let set = |world: &mut World, limits| {
+        let change = Change::Lane(Process::Node(2).name(), Rig::method(), Some(limits));
+        world.rig.ask(1, Request::Change(change)).unwrap();
+    };
+    set(&mut world, tallow_engine::Limits { largest_packet: units(10), ..usual });
+    world.rig.kill(Process::Node(1), Disk::Kept);
+    world.answer(id, answer);
+    world.rig.run(SECOND);
+    world.rig.heal(Process::Node(1));
+    world.rig.run(2 * SECOND);
+    set(&mut world, usual);
+    let ticket = world.pay("key");
+    let payment = world.finish(ticket);
+    assert_eq!((payment.state, world.received), (PaymentState::Complete, received));
+}
