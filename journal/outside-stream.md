@@ -95,3 +95,11 @@ low. So only packets of a probe's size get it.
 
 Learned routes could live in memory and expire with their hold-down. They are ordinary journalled routes instead: an
 expired route gives F02, which ends a client's payment, while a route to an absent connector gives T01, which it retries.
+
+## A refusal that carried data
+
+A relay turns its refusal of a re-sent bundle into R00, since the bundle may have gone on before the crash. It skipped refusals that carry data, and F08 does. So a relay
+that came back with a lower largest packet got an outside receiver paid 100 for 50. F08 is now turned too.
+
+The same trial, with the connector's Fulfill 5 s late, still credits the *connector* twice. Its node reimburses it while its packet is in flight, and then counts the Fulfill.
+`credit_client` checks only packets that have been paid, and should check those in flight too. That is not done.
