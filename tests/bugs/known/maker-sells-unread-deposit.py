@@ -1,0 +1,79 @@
+"""A maker with a far hub takes a customer's new deposit for its own money, and sells it.
+
+The maker has 1,000 KES of its own, and its hub is 400 ms away there and back. A customer deposits 20,000 KES a few times,
+while a sender keeps asking for swaps of 40 USD (5,150 KES). With --control the swaps wait for each deposit to be read.
+"""
+
+import queue
+import socket
+import threading
+import time
+from contextlib import suppress
+from decimal import Decimal
+
+from firm import CONTROL, run
+from operators import HOST, Feed, link, listen, need
+
+
+def slow_proxy(net, target, delay):
+    server = net.cleanup.enter_context(listen(net.ports()))
+    spawn = lambda work, *arguments: threading.Thread(target=work, args=arguments, daemon=True).start()
+
+    def write(chunks, sink):
+        with suppress(OSError):
+            while (chunk := chunks.get())[1]:
+                time.sleep(max(0, chunk[0] - time.monotonic()))
+                sink.sendall(chunk[1])
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def read(source, sink):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        spawn(write, chunks := queue.Queue(), sink)
+        with suppress(OSError):
+            while data := source.recv(65536):
+                chunks.put((time.monotonic() + delay, data))
+        chunks.put((0, b""))
+
+    def accept():
+        with suppress(OSError):
+            while True:
+                near, far = server.accept()[0], socket.create_connection((HOST, target))
+                spawn(read, near, far)
+                spawn(read, far, near)
+
+    spawn(accept)
+    return f"{HOST}:{server.getsockname()[1]}"
+
+
+def case(net):
+    hub = net.hub("york", "USD:2", "KES:2")
+    sender, receiver = net.node("sender", hub, "5000 USD"), net.node("receiver", hub, "50000 KES")
+    maker = net.node("maker", hub, "100000 KES", "1000 USD")
+    hub.must("ledger", "deposit", maker.invite, "1000", "KES")
+    Feed(maker, '{"KES": "0.00775"}')
+    maker.put("/v1/hubs/york", maker.get("/v1/settings")["hubs"]["york"] | {"address": slow_proxy(net, hub.port, 0.2)})
+    maker.restart()
+    terms = {"unit": "USD", "methods": ["USD@york", "KES@york"], "depth": "1000", "loss_budget": "1000"}
+    maker.put("/v1/maker", terms | {"position_limits": {"USD": "5000", "KES": "500000"}})
+    link(sender, maker, "200 USD@york")
+    link(maker, receiver, "26000 KES@york")
+    need("a first swap", lambda: sender.pay(receiver.address, "1", minimum="1").complete)
+    sold, deposit = 0, ("ledger", "deposit", maker.invite, "20000", "KES", "--customer", "main")
+    for _ in range(10):
+        threading.Thread(target=hub.run, args=deposit).start()
+        time.sleep(3 if CONTROL else 0)
+        ends = time.monotonic() + 2.3
+        while time.monotonic() < ends:
+            sold += sender.pay(receiver.address, "40", timeout_s=1, minimum="1").delivered
+        if sold:
+            break
+    time.sleep(3)
+    books = next(row for row in maker.get("/v1/books") if row["method"] == "KES@york")
+    return (
+        Decimal(books["unbacked"]) == 0,
+        "no swap beyond the maker's own 1000 KES",
+        f"{sold} KES sold, and {books['unbacked']} of the customer's unbacked",
+    )
+
+
+run(case)

@@ -1,0 +1,80 @@
+"""A snapshot that expired long ago confirms a false price, if a fresh one takes over 100 ms to come.
+
+The sender pays through `stuck`, and trusts `honest`, which is 150 ms away there and back. After a first payment KES falls
+by 10%, and only `honest` follows. 15 s later a payment by slippage must be refused. The control has no delay.
+"""
+
+import queue
+import socket
+import threading
+import time
+from contextlib import suppress
+
+from frame import run
+from operators import HOST, Feed, carries, link, listen, need
+
+
+def slow_proxy(net, target, delay):
+    """Returns the address of a proxy to the port `target`, which delays each direction."""
+    server = net.cleanup.enter_context(listen(net.ports()))
+    spawn = lambda work, *arguments: threading.Thread(target=work, args=arguments, daemon=True).start()
+
+    def write(chunks, sink):
+        with suppress(OSError):
+            while (chunk := chunks.get())[1]:
+                time.sleep(max(0, chunk[0] - time.monotonic()))
+                sink.sendall(chunk[1])
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def read(source, sink):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        spawn(write, chunks := queue.Queue(), sink)
+        with suppress(OSError):
+            while data := source.recv(65536):
+                chunks.put((time.monotonic() + delay, data))
+        chunks.put((0, b""))
+
+    def accept():
+        with suppress(OSError):
+            while True:
+                near, far = server.accept()[0], socket.create_connection((HOST, target))
+                spawn(read, near, far)
+                spawn(read, far, near)
+
+    spawn(accept)
+    return f"{HOST}:{server.getsockname()[1]}"
+
+
+def case(net, control):
+    hub = net.hub("york", "USD:2", "KES:2")
+    sender, receiver = net.node("sender", hub, "5000 USD"), net.node("receiver", hub, "50000 KES")
+    stuck, honest = (net.node(name, hub, "1000 USD", "50000 KES") for name in ("stuck", "honest"))
+    feeds = [Feed(maker, '{"KES": "0.00775"}') for maker in (stuck, honest)]
+    for maker in (stuck, honest):
+        hub.must("ledger", "deposit", maker.invite, "100000", "KES")
+        maker.restart()
+        terms = {"unit": "USD", "methods": ["USD@york", "KES@york"], "depth": "1000", "loss_budget": "1000"}
+        maker.put("/v1/maker", terms | {"position_limits": {"USD": "5000", "KES": "500000"}})
+    link(sender, stuck, "200 USD@york")
+    link(stuck, receiver, "26000 KES@york")
+    for one, other in ((sender, honest), (honest, sender)):
+        address = slow_proxy(net, other.port, 0 if control else 0.075)
+        key, lanes = other.key, {"USD@york": {"hold": "200", "cap": "100", "largest_packet": "20"}}
+        one.put(f"/v1/peers/{other.name}", {"key": key, "address": address, "lanes": lanes})
+    need("the far link", lambda: carries(sender, honest))
+    sender.put("/v1/trusted-makers", {"makers": [honest.get("/v1/status")["id"]]})
+    need("a first payment", lambda: sender.pay(receiver.address, "1").complete)
+    time.sleep(1)
+
+    feeds[1].prices = '{"KES": "0.006975"}'
+    time.sleep(15)
+    paid = sender.pay(receiver.address, "50", timeout_s=3)
+    time.sleep(1)
+    later = sender.pay(receiver.address, "50", timeout_s=3)
+    return (
+        not paid.complete,
+        f"expected T99, since 50 USD are now worth 7168 KES; saw {paid} (a second later: {later.state} {later.why[:3]})",
+    )
+
+
+run(case)
