@@ -365,3 +365,13 @@ fn an_ignored_connection_is_not_read_but_its_end_is_noticed() {
     run_until(&mut reader, &mut writer, |reader, _| reader.conn.is_none() || reader.ups > ups);
     assert!(reader.frames.is_empty());
 }
+
+#[test]
+fn a_caller_that_knows_only_a_standbys_address_finds_the_primary() {
+    let (mut caller, (mut first, mut second, _)) = (End::new(1), instances());
+    caller.sockets.keep(&second.endpoint);
+    let key = second.endpoint.key;
+    run_until(&mut caller, &mut second, |caller, _| caller.sockets.fault(key).is_some());
+    run_until(&mut caller, &mut first, both_up);
+    assert_eq!((caller.ups, second.ups), (1, 0));
+}

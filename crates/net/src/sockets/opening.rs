@@ -82,6 +82,10 @@ impl Sockets {
         let Some(NetEvent::Frame(_, first)) = frames.next() else { return Ok(()) };
         let greeting: Greeting = decode(first).map_err(|_| Fault::BadGreeting)?;
         let key = if dialled { key } else { self.name_of(key, &greeting) };
+        if dialled && greeting.is_from_standby() {
+            self.learn_addresses(key, greeting.instance());
+            return Err(Fault::Standby);
+        }
         if !dialled {
             // A dialler waits to be greeted back. Frames sent sooner would get round the strangers' share.
             if frames.next().is_some() || is_watcher {
@@ -92,6 +96,9 @@ impl Sockets {
                 return Ok(());
             }
             if self.greeting.is_from_standby() {
+                // The caller may know no other address, and the greeting names them all.
+                self.greet(conn);
+                self.slots.get_mut(slot_of(conn)).map_or(Ok(()), |slot| slot.connection.write().map(drop))?;
                 return Err(Fault::Standby);
             }
             self.make_way(now, key, &greeting)?;
