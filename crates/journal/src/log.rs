@@ -45,6 +45,13 @@ pub struct Mark {
     pub base: u64,
 }
 
+impl Mark {
+    /// Two logs that end alike hold the same records, whichever of them has dropped more.
+    pub fn end(self) -> (Epoch, u64) {
+        (self.epoch, self.tip)
+    }
+}
+
 impl Log {
     pub fn mark(&self) -> Mark {
         Mark { epoch: self.epoch, tip: self.base.saturating_add(self.batches.len() as u64), base: self.base }

@@ -8,6 +8,7 @@ mod space;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 
@@ -25,6 +26,8 @@ use space::Space;
 
 /// Standbys follow a log of this many times [`Sizes::log_bytes`]. A shorter one is not worth a copy of every commit.
 const FOLLOWED_LOG: usize = 16;
+/// Anybody can call, so strangers are logged no more often than this.
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Mirror {
     sizes: Sizes,
@@ -40,6 +43,7 @@ pub struct Mirror {
     gateway: Gateway,
     /// Until the start.
     first_gateway: GatewaySettings,
+    warn_at: Time,
     halted: Option<String>,
 }
 
@@ -76,6 +80,7 @@ impl Mirror {
             owed,
             gateway,
             first_gateway,
+            warn_at: Time(0),
             halted: None,
         }
     }
@@ -119,7 +124,10 @@ impl Mirror {
     fn on_up(&mut self, io: &mut Io<'_>, conn: Conn, name: PublicKey) {
         let Some(&key) = self.allowed.range(name.instances()).next() else {
             if !self.gateway.on_up(conn, name) {
-                tracing::warn!(key = %name, "refused a process that is not among this mirror's clients");
+                if io.now.time >= self.warn_at {
+                    self.warn_at = io.now.time + WARNING_INTERVAL;
+                    tracing::warn!(key = %name, "refused a process that is not among this mirror's clients");
+                }
                 io.net.close(conn);
             }
             return;

@@ -34,7 +34,7 @@ impl Detour {
     }
 
     /// Sends what a mirror lacks beyond `sent`, or returns false if that must go on the connection. A parcel only
-    /// appends, since a new epoch or a new base must keep its place among the writes to the archive.
+    /// appends, so it waits until a new epoch or a new base is durable there, and overtakes neither.
     pub fn carry(
         &mut self,
         now: Time,
@@ -43,7 +43,7 @@ impl Detour {
         log: &Log,
         (durable, sent): (Mark, Mark),
     ) -> bool {
-        if durable.epoch != log.epoch || sent.base != log.base || durable.tip < log.base {
+        if (durable.epoch, durable.base) != (log.epoch, log.base) {
             return false;
         }
         if !self.is_open {

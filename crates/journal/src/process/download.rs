@@ -36,7 +36,7 @@ impl Download {
             self.replica.install(own.clone());
         }
         // A copy that has gone further in that epoch holds what the mirror has since lost, or never synced.
-        if self.log().map(Log::mark).is_some_and(|held| held.epoch == mark.epoch && held > mark) {
+        if self.log().map(Log::mark).is_some_and(|held| held.epoch == mark.epoch && held.tip > mark.tip) {
             self.take_log();
         }
         source.log_pieces.clear();
@@ -52,7 +52,7 @@ impl Download {
             let mark = tail.mark();
             self.replica.extend(tail);
             if is_last {
-                let is_same = self.log().map(Log::mark) == Some(mark);
+                let is_same = self.log().is_some_and(|log| log.mark().end() == mark.end());
                 if !is_same {
                     self.take_log();
                 }

@@ -107,7 +107,7 @@ impl Hearing {
         let has_quorum = |copies: &Copies| quorum(&copies.mirrors, reported).is_some();
         if self.download.receive(&mut copies.mirrors) {
             let log = self.download.log().expect("a download ends with a log");
-            self.checked = self.checked.max(Some(end(log.mark())));
+            self.checked = self.checked.max(Some(log.mark().end()));
             self.everywhere = self.replayer.check(net, &mut copies.mirrors, log, reading)?;
             if self.had_quorum && has_quorum(copies) {
                 return Ok(true);
@@ -126,7 +126,7 @@ impl Hearing {
             }
             let own = copies.store.replica(copies.key).and_then(|own| own.log());
             if let Some(log) = own.filter(|own| copies.mirrors.exist() && self.is_news(own.mark())) {
-                self.checked = Some(end(log.mark()));
+                self.checked = Some(log.mark().end());
                 self.everywhere = self.replayer.check(net, &mut copies.mirrors, log, reading)?;
             }
         }
@@ -135,7 +135,7 @@ impl Hearing {
 
     /// Whether a log that reaches so far holds anything that has not been checked.
     pub fn is_news(&self, mark: Mark) -> bool {
-        Some(end(mark)) > self.checked
+        Some(mark.end()) > self.checked
     }
 
     pub fn is_downloading(&self) -> bool {
@@ -155,7 +155,7 @@ impl Hearing {
             return Some(copies.own().log().cloned().map_or(Choice::Blank, Choice::Adopt));
         };
         self.download.receive(&mut copies.mirrors);
-        if self.download.log().is_some_and(|log| log.mark() == furthest) {
+        if self.download.log().is_some_and(|log| log.mark().end() == furthest.end()) {
             return self.download.take_log().map(Choice::Adopt);
         }
         self.fetch(copies, furthest);
@@ -179,14 +179,14 @@ fn check_room(copies: &Copies, disk: &mut dyn Disk) -> Result<(), Failure> {
     Ok(())
 }
 
-fn end(mark: Mark) -> (Epoch, u64) {
-    (mark.epoch, mark.tip)
-}
-
 /// The furthest of the mirrors' logs, if it has what the own log lacks.
 fn further_than_own(copies: &Copies, heard: &[Summary]) -> Option<Mark> {
     let own = copies.own().summary().log;
-    heard.iter().filter_map(|copy| copy.log).max().filter(|furthest| Some(end(*furthest)) > own.map(end))
+    heard
+        .iter()
+        .filter_map(|copy| copy.log)
+        .max()
+        .filter(|furthest| Some(furthest.end()) > own.map(Mark::end))
 }
 
 /// Whether the adopted log is the only copy heard that is not known to be lost or old. Any one copy may have missed

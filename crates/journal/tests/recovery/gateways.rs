@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tallow_journal::Eager;
+use tallow_journal::{Eager, FileId};
 use tallow_wire::Time;
 
 use crate::world::{STEP, World};
-use crate::{FOR_EVER, SECOND};
+use crate::{FOR_EVER, SECOND, restart_empty};
 
 /// Returns the gateway's index too.
 fn through_a_gateway() -> (World, usize) {
@@ -84,4 +84,42 @@ fn a_gateway_that_is_one_of_the_mirrors_is_refused() {
     world.boot(0);
     world.step();
     assert!(world.hosts[0].halted.as_ref().is_some_and(|why| why.contains("the gateway cannot be")));
+}
+
+/// A checkpoint's new base goes only on the direct connection, and later batches must not overtake it.
+#[test]
+fn a_start_follows_a_stall_of_the_direct_connections_at_any_moment() {
+    for moment in 0..25 {
+        let (mut world, _) = through_a_gateway();
+        world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = 20_000;
+        world.run(moment * SECOND / 10);
+        world.delays = [(0, 3 * SECOND), (1, 3 * SECOND)].into();
+        world.run(SECOND * 3 / 2);
+        world.kill(0);
+        world.delays.clear();
+        world.boot(0);
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn a_mirror_that_is_a_checkpoint_ahead_of_the_adopted_log_gets_the_right_history() {
+    for moment in 0..25 {
+        let (mut world, _) = through_a_gateway();
+        world.run(moment * SECOND / 10);
+        world.delays = [(0, 3 * SECOND)].into();
+        world.run(SECOND / 2);
+        world.kill_mirror(1);
+        world.run(SECOND / 4);
+        world.delays.clear();
+        restart_empty(&mut world);
+        world.boot_mirror(1);
+        world.expect_progress();
+        world.run(SECOND);
+        let file = FileId::Archive(world.hosts[0].key);
+        let own = &world.hosts[0].disk.files[&file];
+        for mirror in &world.mirrors[..2] {
+            assert!(mirror.disk.files[&file].iter().zip(own).all(|(one, other)| one == other), "{moment}");
+        }
+    }
 }

@@ -134,14 +134,21 @@ impl Feed {
         archive: &Archive,
         sealer: &Sealer,
     ) -> Result<bool, Failure> {
-        let Some(own) = Some(copies.own()).filter(|own| own.log().is_some()) else { return Ok(false) };
+        let held = copies.mirrors.connection(self.conn).and_then(|to| to.granted()?.log);
+        let own = copies.own();
+        let Some(base) = own.log().map(|log| log.base) else { return Ok(false) };
         let (offset, in_log_from) = (self.window.sent, archive.end() - own.group_bytes() as u64);
         let (length, source) = if offset >= in_log_from {
             let skip = (offset - in_log_from) as usize;
             let (start, groups) = own.groups_from(skip);
             let (first, lengths) = (in_log_from + start as u64, groups.map(|group| group.len() as u64));
-            let length = piece_length(first, lengths, offset..archive.wanted, COPIED_PIECE_BYTES);
-            (length, Source::Groups { skip, length })
+            // A mirror counts from its own base, which may be that of a checkpoint that this run did not adopt.
+            let is_ahead = held.is_some_and(|held| held.base > base);
+            let max_bytes = if is_ahead { PIECE_BYTES } else { COPIED_PIECE_BYTES };
+            match piece_length(first, lengths, offset..archive.wanted, max_bytes) {
+                length if is_ahead => (length, Source::Bytes(own.read_groups(skip, length).into())),
+                length => (length, Source::Groups { skip, length }),
+            }
         } else if offset >= archive.settled {
             let bytes = archive.tail_piece(offset..archive.wanted.min(in_log_from), PIECE_BYTES);
             (bytes.len(), Source::Bytes(bytes.into()))
