@@ -1,9 +1,12 @@
 //! One connection to a peer: whether it is alive, and what time it is at the other end.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use tallow_journal::Context;
 use tallow_wire::{Conn, Time};
+
+use crate::frame::BundleId;
 
 /// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
 /// unanswered before the link takes no new ones. Two round trips are added to each.
@@ -39,6 +42,8 @@ pub(crate) struct Connection {
     held_up: bool,
     /// The last Pong was late: the peer is there, but slow to read.
     pub is_behind: bool,
+    /// Bundles that have ended here, and that the peer may yet answer on this connection.
+    pub barred: HashSet<BundleId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +69,7 @@ impl Connection {
             round_trip: Duration::ZERO,
             held_up: false,
             is_behind: false,
+            barred: HashSet::new(),
         }
     }
 

@@ -25,6 +25,8 @@ use crate::timers::Timers;
 const MAX_UNSENT: usize = 512 << 10;
 /// `Forget` rides with any other frame but a Fulfill, and goes by itself only once there is this much to say.
 const FORGET_BATCH: usize = 512;
+/// Beyond this the connection is closed, which ends the wait for its answers.
+const MAX_BARRED: usize = 65_536;
 const ERRANDS: Budget = Budget::new(2_000, 4_000);
 /// An answer that says more than this is bulky, and its bytes come out of the link's budget for such.
 const ORDINARY_ANSWER: usize = 256;
@@ -122,6 +124,24 @@ impl Link {
             return Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the next hop is not answering"));
         }
         Ok(())
+    }
+
+    /// An answer names only an id, and whoever sent the bundle here can use that again. So an id that may still be
+    /// answered takes no other bundle, which that answer would end while the peer went on to fulfil it.
+    pub fn bar(&mut self, cx: &mut Context<'_>, id: BundleId) {
+        let Some(connection) = &mut self.connection else { return };
+        if connection.barred.insert(id) && connection.barred.len() > MAX_BARRED {
+            self.close(cx);
+        }
+    }
+
+    pub fn is_barred(&self, id: BundleId) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.barred.contains(&id))
+    }
+
+    /// Nothing follows a Reject, whereas a Fulfill may come twice.
+    pub fn hear_reject(&mut self, id: BundleId) {
+        self.connection.iter_mut().for_each(|connection| _ = connection.barred.remove(&id));
     }
 
     pub fn on_peer_clock(&self, ours: Time) -> Option<Time> {

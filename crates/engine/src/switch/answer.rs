@@ -34,7 +34,14 @@ impl Switch {
         let awaited = |flight: &Flight| {
             !flight.held && matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link)
         };
+        if answer.is_err() {
+            parts.links[link].hear_reject(id);
+        }
         if let Some(flight) = self.flights.remove_if(id, awaited) {
+            // The peer may have sent its Fulfill unasked, and will send it again for the repeat.
+            if flight.is_repeat && answer.is_ok() {
+                parts.links[link].bar(cx, id);
+            }
             self.conclude(cx, parts, id, flight, answer);
         }
     }
@@ -55,12 +62,17 @@ impl Switch {
                 if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) =>
             {
                 // A probe moves no counter, so a relay has nothing to commit for it.
-                if let (Upstream::Peer { link: from, id: theirs, .. }, Downstream::Peer { link: to, .. }) =
-                    (flight.passage.upstream, flight.downstream)
+                if let (
+                    Upstream::Peer { link: from, conn, id: theirs, .. },
+                    Downstream::Peer { link: to, .. },
+                ) = (flight.passage.upstream, flight.downstream)
                     && flight.passage.taken == Amount::ZERO
                     && proofs.iter().all(|proof| proof.data.is_empty())
                 {
-                    parts.links[from].send(cx, &encode(&Frame::Fulfill(theirs, Amount::ZERO, proofs)));
+                    // It is not kept, so on another connection it could be taken for a new bundle's answer.
+                    if parts.links[from].conn() == Some(conn) {
+                        parts.links[from].send(cx, &encode(&Frame::Fulfill(theirs, Amount::ZERO, proofs)));
+                    }
                     return parts.links[to].let_forget(cx, id);
                 }
                 // The next hop's word can only lower what it is owed.
@@ -105,7 +117,12 @@ impl Switch {
 
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
         self.forget_late(cx);
-        while let Some(flight) = self.flights.pop_expired(cx.now.time) {
+        while let Some((id, flight)) = self.flights.pop_expired(cx.now.time) {
+            if let Downstream::Peer { link, .. } = flight.downstream
+                && !flight.held
+            {
+                parts.links[link].bar(cx, id);
+            }
             self.land(parts, cx.now.time, &flight);
             let rejection = self.counted(expired());
             self.abort(cx, parts, flight, rejection);

@@ -3,7 +3,7 @@
 use tallow_ilp::{Answer, Code, Prepare, Reject, address};
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{NodeId, Time, WallTime, sha256};
+use tallow_wire::{NodeId, WallTime, sha256};
 
 use super::Passage;
 use super::{Delivery, Downstream, Flight, MARGIN, Parts, Switch};
@@ -181,7 +181,43 @@ impl Switch {
         Ok(())
     }
 
+    /// The flight's bundle has one part.
+    pub(super) fn give_to_client(
+        &mut self,
+        cx: &Context<'_>,
+        parts: &mut Parts<'_>,
+        account: Name,
+        id: BundleId,
+    ) {
+        let delivery = self.fresh_id();
+        self.deliveries.insert(delivery, id);
+        let flight = self.flights.get_mut(id).expect("the caller found it");
+        flight.delivery = Some(delivery);
+        let bundle = flight.bundle();
+        let Part { amount, condition, data } = bundle.parts[0];
+        let prepare = Prepare {
+            amount: amount.0,
+            expires_at_ms: (cx.now.wall + flight.deadline.since(cx.now.time)).0,
+            condition,
+            destination: bundle.destination.into(),
+            data: data.into(),
+        };
+        parts.gate.pass(Output::Deliver { id: delivery, account, prepare });
+    }
+
     pub(crate) fn on_client_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        delivery: BundleId,
+        answer: &Answer,
+    ) {
+        if let Some(&id) = self.deliveries.get(&delivery) {
+            self.conclude_for_client(cx, parts, id, answer);
+        }
+    }
+
+    pub(super) fn conclude_for_client(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
@@ -250,17 +286,4 @@ impl Switch {
         }
         Ok(())
     }
-}
-
-/// `bundle` has one part.
-pub(super) fn delivery(cx: &Context<'_>, account: Name, bundle: &Bundle<'_>, deadline: Time) -> Output {
-    let Part { amount, condition, data } = bundle.parts[0];
-    let prepare = Prepare {
-        amount: amount.0,
-        expires_at_ms: (cx.now.wall + deadline.since(cx.now.time)).0,
-        condition,
-        destination: bundle.destination.into(),
-        data: data.into(),
-    };
-    Output::Deliver { id: bundle.id, account, prepare }
 }

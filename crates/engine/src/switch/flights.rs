@@ -87,11 +87,11 @@ impl Flights {
     }
 
     /// Removes the flight that expired first.
-    pub fn pop_expired(&mut self, now: Time) -> Option<Flight> {
+    pub fn pop_expired(&mut self, now: Time) -> Option<(BundleId, Flight)> {
         if self.expiries.survey_at.take_if(|at| *at <= now).is_some() {
             self.by_id.iter().for_each(|(id, flight)| self.expiries.watch(now, *id, flight.deadline));
         }
-        self.expiries.nearly_due.pop_due(now).and_then(|id| self.remove_if(id, |_| true))
+        self.expiries.nearly_due.pop_due(now).and_then(|id| Some((id, self.remove_if(id, |_| true)?)))
     }
 }
 
@@ -129,6 +129,8 @@ mod tests {
             since,
             deadline,
             held: false,
+            is_repeat: false,
+            delivery: None,
             conditions: Fingerprint::default(),
             frame: Vec::new(),
             conn: None,
@@ -149,7 +151,7 @@ mod tests {
             }
             surveys += u32::from(flights.expiries.survey_at.is_some_and(|at| at <= now));
             while flights.deadline().is_some_and(|at| at <= now) {
-                let late_by = flights.pop_expired(now).map(|flight| now.0.abs_diff(flight.deadline.0));
+                let late_by = flights.pop_expired(now).map(|(_, flight)| now.0.abs_diff(flight.deadline.0));
                 expired += u32::from(late_by == Some(0));
             }
         }

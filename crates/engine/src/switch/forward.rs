@@ -8,7 +8,7 @@ use tallow_money::{Amount, Method, Round};
 use tallow_wire::{Time, decode, encode};
 
 use super::admit::no_lane;
-use super::client::{delivery, passable};
+use super::client::passable;
 use super::{
     Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Parts, Passage, Switch,
 };
@@ -128,10 +128,14 @@ impl Switch {
         }
 
         let held = matches!(passage.upstream, Upstream::Payment { .. });
-        let conditions = self.conditions.of(&bundle);
+        let (conditions, is_repeat) = (self.conditions.of(&bundle), bundle.resent);
         let mut delivered_before = None;
         let frame = match downstream {
             Downstream::Peer { link, lane } => {
+                if parts.links[link].is_barred(id) {
+                    let cause = "the next hop may yet answer an earlier bundle with this id";
+                    return Err(Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
+                }
                 parts.links[link].check(cx)?;
                 let (from, load) = (passage.upstream.party(), passage.load_out());
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
@@ -157,8 +161,6 @@ impl Switch {
                 }
                 if bundle.resent && self.had_clients {
                     delivered_before = Some((account, bundle.parts[0].condition));
-                } else if !held {
-                    parts.gate.pass(delivery(cx, account, &bundle, deadline));
                 }
                 encode(&Frame::Prepare(bundle))
             }
@@ -168,10 +170,24 @@ impl Switch {
         self.take_off(
             parts,
             id,
-            Flight { passage, downstream, since: now, deadline, held, conditions, frame, conn, path: None },
+            Flight {
+                passage,
+                downstream,
+                since: now,
+                deadline,
+                held,
+                is_repeat,
+                delivery: None,
+                conditions,
+                frame,
+                conn,
+                path: None,
+            },
         );
         if let Some(key) = delivered_before {
             self.await_late_fulfill(cx, parts, key, id);
+        } else if !held && matches!(downstream, Downstream::Client { .. }) {
+            self.send_prepare(cx, parts, id, false);
         }
         Ok(())
     }
@@ -221,6 +237,7 @@ impl Switch {
             flying.remove(passage.load_in());
         }
         Self::flying_out(parts, *downstream).remove(passage.load_out());
+        flight.delivery.inspect(|delivery| _ = self.deliveries.remove(delivery));
         if let Downstream::Peer { link, lane } = *downstream {
             let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
             self.shares.give_back(now, key, limits, passage.load_out(), flight.since);
@@ -269,9 +286,10 @@ impl Switch {
     }
 
     fn send_prepare(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId, again: bool) {
-        let flight = self.flights.get(id).expect("the caller found it");
+        let flight = self.flights.get_mut(id).expect("the caller found it");
+        flight.is_repeat |= again;
         if let Downstream::Client { account, .. } = flight.downstream {
-            parts.gate.pass(delivery(cx, account, &flight.bundle(), flight.deadline));
+            self.give_to_client(cx, parts, account, id);
         } else if let Downstream::Peer { link, .. } = flight.downstream
             && let Some(deadline) = parts.links[link].on_peer_clock(flight.deadline)
         {

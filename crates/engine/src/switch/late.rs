@@ -38,7 +38,7 @@ impl Switch {
         id: BundleId,
     ) {
         match self.late.fulfills.get_mut(&key).and_then(Vec::pop) {
-            Some(fulfill) => self.on_client_answer(cx, parts, id, &Ok(fulfill)),
+            Some(fulfill) => self.conclude_for_client(cx, parts, id, &Ok(fulfill)),
             None => self.late.bundles.entry(key).or_default().push_back(id),
         }
     }
@@ -56,7 +56,7 @@ impl Switch {
         let key = (account, condition_of(&fulfill.preimage));
         while let Some(id) = self.late.bundles.get_mut(&key).and_then(VecDeque::pop_front) {
             if self.flights.get(id).is_some() {
-                self.on_client_answer(cx, parts, id, &Ok(fulfill));
+                self.conclude_for_client(cx, parts, id, &Ok(fulfill));
                 return Ok(());
             }
         }

@@ -21,6 +21,7 @@ mod shares;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 use tallow_ilp::Reject;
 use tallow_journal::EntryKey;
@@ -109,6 +110,10 @@ struct Flight {
     deadline: Time,
     /// The payment's record is not yet durable, so the bundle has not left.
     held: bool,
+    /// An earlier copy may have left on another connection, or in another run.
+    is_repeat: bool,
+    /// The id under which a client was given it.
+    delivery: Option<BundleId>,
     conditions: Fingerprint,
     /// The outgoing Prepare, to send again.
     frame: Vec<u8>,
@@ -121,6 +126,8 @@ struct Flight {
 #[derive(Debug)]
 pub(crate) struct Switch {
     flights: Flights,
+    /// The flight of each packet that a client has. A peer can use an id again, so each delivery has a fresh one.
+    deliveries: FxHashMap<BundleId, BundleId>,
     conditions: Conditions,
     shares: Shares,
     deferred: Deferred,
@@ -141,6 +148,7 @@ impl Switch {
     pub fn new(key: &SecretKey) -> Self {
         Self {
             flights: Flights::default(),
+            deliveries: FxHashMap::default(),
             conditions: Conditions::new(key),
             shares: Shares::default(),
             deferred: Deferred::default(),

@@ -12,7 +12,7 @@ use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
-use tallow_wire::{Conn, decode, encode};
+use tallow_wire::{Conn, NetEvent, decode, encode};
 
 use crate::support::*;
 
@@ -369,4 +369,67 @@ fn a_peer_that_sends_far_more_than_its_hold_covers_is_not_heard_for_a_while() {
 
     rig.run(SECOND * 6);
     assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete);
+}
+
+/// Gives every bundle the same id. The node's own packets then get no answers.
+fn one_id(frame: &mut Frame<'_>) -> bool {
+    if let Frame::Prepare(bundle) = frame {
+        bundle.id = BundleId(1);
+    }
+    true
+}
+
+fn send_briefly(rig: &mut Rig, to: usize) {
+    send_with(rig, 0, to, |prepare| prepare.expires_at_ms -= 27_000);
+}
+
+#[test]
+fn a_clients_late_reject_does_not_end_a_later_packet_with_the_same_id() {
+    let mut rig = Rig::line(2).layer(0, || Tamper(one_id)).start(19);
+    send_briefly(&mut rig, 1);
+    let (stale, _) = delivery(&mut rig);
+    rig.run(SECOND * 3);
+    send(&mut rig, 0, 1, units(10));
+    let (id, _) = delivery(&mut rig);
+    let late = Err(Reject::new(Code::R00_TRANSFER_TIMED_OUT, "", ""));
+    rig.send(1, Request::Answer { id: stale, answer: late });
+    fulfill(&mut rig, 1, id, PREIMAGE);
+    assert_eq!(gain(&mut rig, 1), i128::from(units(10).0));
+}
+
+/// Stands for a queue on the line: a Reject leaves only when the next Prepare has come.
+#[derive(Default)]
+struct SlowRejects(Option<Vec<u8>>);
+
+impl Layer for SlowRejects {
+    fn outbound(&mut self, _: &mut Wire<'_>, _: Conn, bytes: &[u8]) -> Verdict {
+        let Ok(Frame::Reject(..)) = decode(bytes) else { return Verdict::Pass };
+        self.0 = Some(bytes.into());
+        Verdict::Drop
+    }
+
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        if let NetEvent::Frame(conn, bytes) = event
+            && let Ok(Frame::Prepare(_)) = decode(bytes)
+        {
+            self.0.take().inspect(|reject| wire.net.send(conn, reject));
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn a_next_hops_late_reject_does_not_end_a_later_bundle_with_the_same_id() {
+    let mut rig = Rig::line(3).layer(0, || Tamper(one_id)).layer(2, SlowRejects::default).start(20);
+    send_briefly(&mut rig, 2);
+    delivery(&mut rig);
+    rig.run(SECOND * 3);
+    send(&mut rig, 0, 2, units(10));
+    rig.run(SECOND);
+    if has_delivery(&rig) {
+        let (id, _) = delivery(&mut rig);
+        fulfill(&mut rig, 2, id, PREIMAGE);
+    }
+    rig.run(SECOND);
+    assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
 }
