@@ -42,7 +42,7 @@ impl Node {
                 self.account_view(cx, account)?;
                 self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);
                 if frozen {
-                    self.payments.wake_all(cx.now.time, account);
+                    self.payments.stop_all(cx, account, "the account is frozen");
                 }
                 Ok(Reply::Done)
             }

@@ -244,6 +244,7 @@ impl Engine for Node {
     }
 
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, request: Request) {
+        self.with_payments(|payments, host| payments.absorb_waiting(cx, host));
         // `None`: the part that took the request will answer it.
         let later = |()| None;
         let reply = match request {
@@ -278,7 +279,9 @@ impl Engine for Node {
                 Ok(None)
             }
             Request::Payment { account, key } => self.payments.find(cx, account, &key).map(Some),
-            Request::Pending { account, after, limit } => Ok(Some(self.payments.list(account, after, limit))),
+            Request::Pending { account, after, limit } => {
+                Ok(Some(self.payments.list(cx, account, after, limit)))
+            }
             Request::Abandon { account, key, doubt } => self
                 .with_payments(|payments, host| payments.abandon(cx, host, account, &key, doubt))
                 .map(Some),

@@ -108,7 +108,10 @@ impl Node {
             Change::Hub(name, hub) => self.funding.set_hub(cx, *name, hub.as_ref()),
             Change::Peer(_, Some(peer)) => dial(cx, peer),
             Change::Peer(name, None) => removed = self.settings.peers.get(name).map(|peer| peer.key),
-            Change::Account(name, None) => self.accounts.close(*name),
+            Change::Account(name, None) => {
+                self.accounts.close(*name);
+                self.payments.stop_all(cx, *name, "the account was closed");
+            }
             _ => {}
         }
         let peers = self.peers_affected_by(&change);

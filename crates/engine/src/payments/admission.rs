@@ -62,6 +62,10 @@ impl Payments {
         let (id, is_closing) = (sending.progress.corridor(), sending.is_closing(now));
         if is_closing {
             self.give_up_place(sending);
+            // To close is no retry, so it does not wait behind its account's.
+            if !std::mem::replace(&mut sending.has_begun_closing, true) {
+                sending.retry_cost = 0;
+            }
         }
         let corridor = self.corridors.entry(id).or_default();
         // What is in doubt already may as well look for another route.
@@ -135,8 +139,12 @@ impl Payments {
                 .lines
                 .entry(bottleneck)
                 .or_insert_with(|| Line::new(now, matches!(bottleneck, Bottleneck::Lane(_))));
-            let cost = sending.next_value(now).min(sending.progress.remaining());
-            sending.place = Some((bottleneck, line.join(now, key, account, cost, sending.began_at)));
+            let (cost, began_at) = match bottleneck {
+                // Accounts share the budget itself, whatever their retries are worth and however young they are.
+                Bottleneck::Retries => (Total(sending.retry_cost.into()), None),
+                _ => (sending.next_value(now).min(sending.progress.remaining()), sending.began_at),
+            };
+            sending.place = Some((bottleneck, line.join(now, key, account, cost, began_at)));
         }
         let wake_at =
             if now < sending.give_up_at { sending.give_up_at } else { now + sending.spread(SWEEP / 4, &key) };
@@ -185,6 +193,17 @@ impl Payments {
     pub(super) fn note_movement(&mut self, now: Time, bottleneck: Bottleneck) {
         if let Some(line) = self.lines.get_mut(&bottleneck) {
             line.note_movement(now);
+        }
+    }
+
+    /// A payment has left the line for a lane. If it took another, the next in line may well find room there too.
+    pub(super) fn note_departure(&mut self, now: Time, lane: LaneId, sending: &Sending, host: &Host<'_>) {
+        let Some(line) = self.lines.get_mut(&Bottleneck::Lane(lane)) else { return };
+        line.note_movement(now);
+        let (lane, plan) = (&host.parts.books[lane], sending.flights.first().and_then(|it| it.plan.as_ref()));
+        let first = plan.and_then(|plan| plan.path.steps.first());
+        if first.is_some_and(|step| (step.node, step.method) != (lane.peer.node_id(), lane.method)) {
+            line.wake_at = Some(now);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Stops payments before their time: one at its owner's word, or all of a frozen account's.
+//! Stops payments before their time: one at its owner's word, or all of a frozen or closed account's.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use super::Payments;
 use super::host::Host;
 use super::sending::Phase;
 use crate::failure::{CANCELLED, Failure};
+use crate::frame::Rejection;
 use crate::request::{PendingCursor, Refusal, Reply, Ticket};
 
 impl Payments {
@@ -42,12 +43,20 @@ impl Payments {
         self.pay(cx, host, ticket, payment.order.into(), None, wait)
     }
 
-    /// Each then finds that it may not go on, and gives back what it has reserved.
-    pub(crate) fn wake_all(&mut self, now: Time, account: Name) {
+    /// They send nothing further, even if the account may pay again before they have ended.
+    pub(crate) fn stop_all(&mut self, cx: &mut Context<'_>, account: Name, cause: &str) {
         self.listed.sort(|_| true);
         let places = self.listed.sorted().range(PendingCursor(account, WallTime(0), EntryKey::default())..);
         let keys: Vec<_> = places.take_while(|place| place.0 == account).map(|place| place.2).collect();
-        keys.into_iter().for_each(|key| self.wake(now, key));
+        for key in keys {
+            let sending = self.sending.get_mut(&key).expect("it is listed");
+            if !sending.is_closing(cx.now.time) {
+                sending.set_back(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
+                sending.progress.is_stopped = true;
+                sending.record(cx);
+            }
+            self.wake(cx.now.time, key);
+        }
     }
 
     /// One that waits for an answer, a price or a probe will have its turn when that comes.

@@ -1,6 +1,6 @@
 //! A congestion window for each corridor, which at its floor is a circuit breaker.
 //!
-//! The window counts payments that have begun, so one that has a place keeps it to its end. It is AIMD (Chiu and
+//! The window counts payments that have begun, until they end or have to back off for long. It is AIMD (Chiu and
 //! Jain, 1989), with slow start. It engages only when refusals last: always on, it would lengthen the tail.
 //!
 //! When the receiver seems silent, the window is shut and only worthless probes go. A payment of which nothing was

@@ -77,6 +77,8 @@ pub(super) enum Verdict {
     /// The receiver has closed the bundle's date. The payment may go on under this one.
     Outdated(WallTime),
     Unpayable(Unpayable),
+    /// The account has no room just now. The Reject's own code and message say why.
+    Full,
 }
 
 /// The keys of one payment.

@@ -1,19 +1,31 @@
 //! Finds the smallest bundle that delivers an exact amount.
 
-use tallow_ilp::Code;
 use tallow_journal::Context;
 use tallow_money::{Amount, Round, Total};
 
 use super::host::Host;
 use super::plan::{Plan, Shipment, Stuck};
-use crate::frame::Rejection;
+use crate::prices;
 
-/// A route's rate hardly changes with the amount, so each step gains about three digits.
-const MAX_STEPS: usize = 8;
-/// A step up goes this part of its length further, so that it lands on an amount that is enough.
-const OVERSHOOT: u128 = 16;
 const MAX_SAMPLES: usize = 3;
 const SAMPLE_STEP: u128 = 64;
+
+/// One bundle is to deliver `wanted`, for no more than `most`.
+#[derive(Clone, Copy)]
+pub(super) struct Exact {
+    pub wanted: Total,
+    pub most: Total,
+}
+
+/// The least amount that is enough, given that `most` is, and that no more can be too little.
+pub(super) fn least_enough(most: Amount, mut is_enough: impl FnMut(Amount) -> bool) -> Amount {
+    let (mut short, mut enough) = (0, most.0);
+    while enough - short > 1 {
+        let middle = short.midpoint(enough);
+        *(if is_enough(Amount(middle)) { &mut enough } else { &mut short }) = middle;
+    }
+    Amount(enough)
+}
 
 impl Host<'_> {
     /// One bundle that delivers `wanted`, or if the shipment may be divided, a piece of no more than `window`.
@@ -51,10 +63,12 @@ impl Host<'_> {
         shipment: &Shipment<'_>,
         wanted: Total,
     ) -> Result<Total, Stuck> {
-        let any = Shipment { value: Amount::MAX.total(), ..*shipment };
+        let any = Shipment { value: Total::MAX, ..*shipment };
         match self.plan_exact(cx, &Shipment { divisible: false, ..any }, wanted) {
             Err(Stuck::ForNow(_) | Stuck::ForGood(_)) if shipment.divisible => {
-                self.estimate(cx, &any, wanted)
+                Some(self.estimate(cx, &any, wanted)?)
+                    .filter(|needed| *needed < Total::MAX)
+                    .ok_or(Stuck::ForGood(prices::Refusal::Overflow.into()))
             }
             whole => whole.map(|plan| plan.value.total()),
         }
@@ -62,39 +76,25 @@ impl Host<'_> {
 
     /// About what it takes to deliver `wanted`, at the rate of a piece that can go.
     fn estimate(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>, wanted: Total) -> Result<Total, Stuck> {
-        let sample =
-            self.plan_sample(cx, &Shipment { minimum: Some((Total::ZERO, shipment.value)), ..*shipment })?;
-        Ok(sample.needed_for(wanted).min(shipment.value))
+        let (most, any_rate) = (shipment.value, Some((Total::ZERO, shipment.value)));
+        let sample = self.plan_sample(cx, &Shipment { minimum: any_rate, ..*shipment })?;
+        let value = sample.needed_for(wanted).min(most);
+        // The most may reach deeper into a ladder than the payment does, or need a wider and dearer route.
+        let smaller = (value < sample.value.total())
+            .then(|| self.plan_sample(cx, &Shipment { value, minimum: any_rate, ..*shipment }).ok());
+        Ok(smaller.flatten().map_or(value, |sample| sample.needed_for(wanted).min(most)))
     }
 
+    /// The estimate only ranks the routes. Each is then asked what it takes.
     fn plan_exact(
         &mut self,
         cx: &Context<'_>,
         shipment: &Shipment<'_>,
         wanted: Total,
     ) -> Result<Plan, Stuck> {
-        let most = shipment.value;
-        let shipment = Shipment { minimum: Some((Total::ZERO, most)), ..*shipment };
-        let mut value = self.estimate(cx, &shipment, wanted)?;
-        let (mut enough, mut reached) = (None, Total::ZERO);
-        for _ in 0..MAX_STEPS {
-            let plan = self.plan(cx, &Shipment { value, ..shipment })?;
-            let (tried, estimate) = (value, plan.needed_for(wanted).min(most));
-            reached = plan.delivered.total();
-            if reached >= wanted {
-                (enough, value) = (Some(plan), estimate);
-            } else if enough.is_none() {
-                value = most.min(estimate + Total((estimate - tried).0 / OVERSHOOT));
-            }
-            if value == tried {
-                break;
-            }
-        }
-        enough.ok_or_else(|| {
-            let message =
-                format!("the best route delivers only {reached} for {value}: allow a larger amount");
-            Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message))
-        })
+        let (value, most) = (self.estimate(cx, shipment, wanted)?, shipment.value);
+        let (exact, minimum) = (Some(Exact { wanted, most }), Some((Total::ZERO, most)));
+        self.plan(cx, &Shipment { value, exact, minimum, ..*shipment })
     }
 
     /// Any part of the shipment that has a price. The most may be far more than any route or maker takes.

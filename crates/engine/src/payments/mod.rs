@@ -37,6 +37,7 @@ mod seals;
 mod secrets;
 mod sender;
 mod sending;
+mod totals;
 mod volley;
 
 use std::collections::BTreeMap;

@@ -136,6 +136,12 @@ impl Payments {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
         let mut sending = self.sending.remove(&entry).expect("just found");
+        if !sending.is_closing(cx.now.time) {
+            sending.progress.payment.failure.get_or_insert_with(|| Failure {
+                code: Code::F00_BAD_REQUEST.to_string(),
+                message: "the operator abandoned the payment".into(),
+            });
+        }
         self.reserve_only_doubt(host, &mut sending.progress);
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
@@ -276,8 +282,13 @@ impl Payments {
 }
 
 impl Payments {
-    /// It promises nothing: a payment of which nothing was sent may yet be refused as busy.
-    pub fn list(&mut self, account: Option<Name>, after: Option<PendingCursor>, limit: usize) -> Reply {
+    pub fn list(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Option<Name>,
+        after: Option<PendingCursor>,
+        limit: usize,
+    ) -> Reply {
         let first = account.map(|account| PendingCursor(account, WallTime(0), EntryKey::default()));
         let start = after.max(first).map_or(Bound::Unbounded, Bound::Excluded);
         self.listed.sort(|_| true);
@@ -285,7 +296,7 @@ impl Payments {
             .take_while(|place| account.is_none_or(|account| place.0 == account));
         let page: Vec<_> = places.by_ref().take(limit).collect();
         let next = places.next().and(page.last()).map(|last| **last);
-        let report = |place: &PendingCursor| self.sending[&place.2].progress.payment.clone();
+        let report = |place: &PendingCursor| self.sending.get_mut(&place.2).expect("it is listed").report(cx);
         Reply::Pending(page.into_iter().map(report).collect(), next)
     }
 }

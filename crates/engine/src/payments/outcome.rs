@@ -7,7 +7,7 @@ use tallow_money::{Amount, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::admission::RETRY_COST;
-use super::envelope::{Tally, Verdict};
+use super::envelope::Verdict;
 use super::plan::{Flight, Plan};
 use super::progress::{Attempt, Progress};
 use super::sending::Sending;
@@ -42,13 +42,18 @@ impl Payments {
         let reply = match &outcome {
             Outcome::Fulfilled(data) => {
                 // The switch has charged the account, in the record that counted the Fulfill.
+                sending.progress.count_fulfilled(&attempt);
                 self.spend(host, sending, sent + attempt.value);
                 open(Kind::Fulfill, data)
             }
             Outcome::Rejected(rejection) => open(Kind::Reject, &rejection.reject.data),
         };
         sending.envelope = Some(keys);
-        reply.iter().for_each(|(tally, _)| sending.believe(tally));
+        let reply = reply.filter(|(tally, _)| sending.progress.could_have_taken(tally.taken));
+        if let Some((tally, _)) = &reply {
+            sending.progress.believe(tally);
+            sending.closed |= tally.closed;
+        }
         self.charge_told(cx, host, sending);
 
         let moved = sending.progress.payment.sent > sent;
@@ -69,6 +74,17 @@ impl Payments {
                 );
                 sending.retry_cost = RETRY_COST;
                 routes::Outcome::Short
+            }
+            // The route is sound, and the receiver's other accounts may have room.
+            (Outcome::Rejected(rejection), Some(Verdict::Full)) => {
+                sending.log_attempt(now, plan.as_ref().map(|plan| &plan.path), Some(rejection));
+                sending.set_back_unlogged(now, None, rejection);
+                if sending.flights.is_empty() {
+                    sending.halve(attempt.value);
+                    sending.retry_cost = RETRY_COST;
+                    self.give_up_place(sending);
+                }
+                routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) }
             }
             (_, verdict) => {
                 let was_behind = verdict == Some(Verdict::Spent) && sending.progress.told > attempt.offset;
@@ -158,15 +174,6 @@ impl Payments {
 }
 
 impl Sending {
-    fn believe(&mut self, tally: &Tally) {
-        let Progress { told, reached, payment, .. } = &mut self.progress;
-        let taken = tally.taken.min(*reached);
-        if taken >= *told {
-            (*told, payment.delivered, payment.packets) = (taken, tally.delivered, tally.packets);
-        }
-        self.closed |= tally.closed;
-    }
-
     /// Any hop may be lying, so no Reject is final: each only steers the next attempt.
     fn refused(&mut self, now: Time, attempt: &Attempt, path: Option<Path>, rejection: &Rejection) {
         self.set_back(now, path, rejection);
@@ -193,13 +200,12 @@ impl Sending {
             Some(Verdict::Outdated(date)) => return self.redate(now, date),
             Some(Verdict::NoAccount) => "the receiver has no such account",
             Some(Verdict::Unpayable(why)) => why.cause(),
+            // That the receiver has closed the payment is no news to a sender that asked it to.
+            _ if self.is_closing(now) => return self.setbacks += 1,
             _ => "the payment was closed before all of it arrived",
         };
         let rejection = Rejection::new(Code::F07_CANNOT_RECEIVE, cause).on_behalf_of(self.progress.exit().0);
-        // That the receiver has closed the payment is no news to a sender that asked it to.
-        if !self.is_closing(now) {
-            self.log_attempt(now, path, Some(&rejection));
-        }
+        self.log_attempt(now, path, Some(&rejection));
         self.set_back_unlogged(now, None, &rejection);
         self.give_up(now);
     }

@@ -5,6 +5,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::{NodeId, Time};
 
+use super::exact::{Exact, least_enough};
 use super::fees::fee_of;
 use super::host::Host;
 use crate::books::{Books, Full, Lane, LaneId, Load};
@@ -46,6 +47,8 @@ pub(super) struct Shipment<'a> {
     pub divisible: bool,
     /// The whole payment, if none of it has left yet. It begins only if the makers have room for it all.
     pub unbegun: Option<Total>,
+    /// With this, `value` is only an estimate.
+    pub exact: Option<Exact>,
     pub packet: Amount,
     /// Lanes of this node for which other payments have waited longer. They count as full.
     pub taken_lanes: &'a [LaneId],
@@ -87,6 +90,8 @@ enum Unfit {
     Size(u64, Stuck),
     /// The makers would run out before the payment's end.
     NoRoom,
+    /// It is so small that nothing would arrive.
+    Nothing(Stuck),
     Other(Stuck),
 }
 
@@ -166,7 +171,11 @@ impl Surveyor<'_, '_> {
         if !shipment.divisible && shipment.value > Amount::MAX.total() {
             return Err(too_large());
         }
-        let (mut value, mut too_large) = (shipment.value.saturating_amount(), None);
+        let mut value = match shipment.exact {
+            Some(exact) => self.cost(path, shipment, exact)?,
+            None => shipment.value.saturating_amount(),
+        };
+        let mut too_large = None;
         let mut shortages = 0;
         let plan = loop {
             match self.size(path, shipment, value) {
@@ -179,7 +188,9 @@ impl Surveyor<'_, '_> {
                     (value.0, too_large) = (value.0.div_ceil(pieces), Some(stuck));
                 }
                 // If it was cut to dust, then what made it too large is the real reason.
-                Err(Unfit::Size(_, stuck) | Unfit::Other(stuck)) => return Err(too_large.unwrap_or(stuck)),
+                Err(Unfit::Size(_, stuck) | Unfit::Nothing(stuck) | Unfit::Other(stuck)) => {
+                    return Err(too_large.unwrap_or(stuck));
+                }
                 Err(Unfit::NoRoom) => {
                     let message = "the makers have too little room under their limits for the whole payment";
                     return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
@@ -227,6 +238,24 @@ impl Surveyor<'_, '_> {
             })?;
         }
         Ok(plan)
+    }
+
+    /// The least that delivers an exact amount on this path, or else an amount that shows why none can.
+    fn cost(&mut self, path: &Path, shipment: &Shipment<'_>, exact: Exact) -> Result<Amount, Stuck> {
+        let (Exact { wanted, most }, largest) = (exact, exact.most.saturating_amount());
+        if let Ok((_, delivered)) = self.price(path, shipment, largest)
+            && delivered.total() < wanted
+        {
+            let message =
+                format!("the best route delivers only {delivered} for {most}: allow a larger amount");
+            let short = Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message));
+            return Err(if largest.total() < most { too_large() } else { short });
+        }
+        Ok(least_enough(largest, |value| match self.price(path, shipment, value) {
+            Ok((_, delivered)) => delivered.total() >= wanted,
+            // Whatever else stops this amount stops all larger ones.
+            Err(unfit) => !matches!(unfit, Unfit::Nothing(_)),
+        }))
     }
 
     /// When no route takes a bundle of `value`, the best one may take a part of it now.
@@ -319,7 +348,7 @@ impl Surveyor<'_, '_> {
             amounts.push(amount);
         }
         if amount == Amount::ZERO && value > Amount::ZERO {
-            return Err(Unfit::Other(Stuck::ForGood(prices::Refusal::Nothing.into())));
+            return Err(Unfit::Nothing(Stuck::ForGood(prices::Refusal::Nothing.into())));
         }
         amounts.pop();
         Ok((amounts, amount))
@@ -406,7 +435,7 @@ fn unfit(maker: NodeId, error: QuoteError) -> Unfit {
         QuoteError::Refused(refusal @ (Overflow | OverDepth)) => {
             Unfit::Size(2, Stuck::ForGood(by_maker(refusal)))
         }
-        QuoteError::Refused(refusal @ Nothing) => Unfit::Other(Stuck::ForGood(by_maker(refusal))),
+        QuoteError::Refused(refusal @ Nothing) => Unfit::Nothing(Stuck::ForGood(by_maker(refusal))),
         QuoteError::Refused(refusal) => Unfit::Other(Stuck::ForNow(by_maker(refusal))),
     }
 }

@@ -52,7 +52,22 @@ impl Progress {
             cancelled: false,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);
-        Self { payment, receiver: None, attempts: Vec::new(), reached, told, date, charge: None, outside }
+        let (receiver, attempts, charge, volley_end, worst_rate, is_stopped, is_disputed) =
+            Default::default();
+        Self {
+            payment,
+            receiver,
+            attempts,
+            reached,
+            told,
+            date,
+            charge,
+            outside,
+            volley_end,
+            worst_rate,
+            is_stopped,
+            is_disputed,
+        }
     }
 
     /// The last node on the payment's routes, and the method in which that node passes it on.
@@ -152,7 +167,8 @@ impl Progress {
         }
         let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.principal()));
         let exact = self.lacking().filter(|lacking| plan.delivered.total() >= *lacking);
-        let share = |round| exact.unwrap_or_else(|| floor.share(plan.value.total(), of, round));
+        let at_rate = self.hold_to_rate(plan);
+        let share = |round| exact.unwrap_or_else(|| floor.share(plan.value.total(), of, round).max(at_rate));
         let (offset, index) = self.next_stripe().unwrap_or((self.payment.sent, 0));
         let stripe =
             is_stripe.then(|| Stripe { index: index as u8, least: share(Round::Up), date: self.date });
@@ -196,7 +212,7 @@ impl Progress {
             order
                 .exact()
                 .filter(|_| attempt.completes)
-                .unwrap_or_else(|| self.least(attempt.end(), Round::Up))
+                .unwrap_or_else(|| self.least_after(attempt.value.total(), attempt.end(), Round::Up))
         };
         let terms = Terms {
             offset: attempt.offset,
@@ -238,11 +254,14 @@ impl Progress {
             self.outside.is_some() || at_stake <= self.principal(),
             "a payment has no more in flight than is reserved"
         );
-        // A stripe that was refused may arrive all the same, beside the one that replaces it.
-        if attempt.stripe.is_some_and(|stripe| usize::from(stripe.index) > self.attempts.len()) {
-            self.reached = self.principal().min(self.reached + attempt.value);
-        }
-        self.reached = self.reached.max(at_stake);
+        // A stripe that was refused may arrive all the same, beside the one that replaces it. But of all the volleys
+        // from one offset, the receiver takes only one.
+        self.volley_end = attempt.stripe.map(|stripe| {
+            let start =
+                if stripe.index == 0 { attempt.offset } else { self.volley_end.unwrap_or(self.reached) };
+            self.principal().min(start + attempt.value)
+        });
+        self.reached = self.reached.max(at_stake).max(self.volley_end.unwrap_or_default());
         self.payment.attempts = attempt.number + 1;
         if attempt.value > Amount::ZERO {
             self.payment.hops = attempt.route.len() as u8;

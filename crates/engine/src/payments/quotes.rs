@@ -136,6 +136,7 @@ impl Payments {
             value: amount,
             divisible,
             unbegun: Some(amount),
+            exact: None,
             packet: Amount::MAX,
             taken_lanes: &[],
             flights: &[],

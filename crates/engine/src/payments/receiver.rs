@@ -66,21 +66,17 @@ impl Payments {
         }
         let (tally, credit) = self.account_for(cx, host, &passage, &to, bundle.destination, &opened)?;
         let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
-        Ok(if tally.verdict == Verdict::Taken {
-            Reception::Taken {
+        Ok(match credit {
+            Ok(credit) => Reception::Taken {
                 data: reply(Kind::Fulfill),
                 surplus: passage.given.saturating_sub(credit),
                 preimages: opened.preimages,
-            }
-        } else {
-            Reception::Declined(Reject {
-                data: reply(Kind::Reject),
-                ..Reject::new(Code::F99_APPLICATION_ERROR, "", "")
-            })
+            },
+            Err(reject) => Reception::Declined(Reject { data: reply(Kind::Reject), ..reject }),
         })
     }
 
-    /// Brings the payment's receipt up to date. Also gives what the account gets, if the bundle is taken.
+    /// Brings the payment's receipt up to date. Also gives what the account gets, or why it gets nothing.
     fn account_for(
         &mut self,
         cx: &mut Context<'_>,
@@ -89,7 +85,7 @@ impl Payments {
         to: &Address,
         destination: &str,
         opened: &Opened,
-    ) -> Result<(Tally, Amount), Rejection> {
+    ) -> Result<(Tally, Result<Amount, Reject>), Rejection> {
         let (key, mut receipt) = Receipt::open(cx, to, destination);
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
@@ -99,15 +95,18 @@ impl Payments {
         let invoice = particulars.and_then(|it| {
             Some(Invoice::payable(cx, to, it.invoice?, it.exact.filter(|exact| *exact == opened.terms.least)))
         });
+        let full = tally_of(&receipt, Verdict::Full);
         let verdict = match (self.dust.later_date(opened.terms.date), &invoice) {
             (Some(date), _) if would_begin => Verdict::Outdated(date),
             (_, Some(Err(why))) => Verdict::Unpayable(*why),
             _ => take(&mut receipt, opened, credit, has_account),
         };
-        let Receipt { taken, delivered, packets, closed, .. } = receipt;
+        let tally = tally_of(&receipt, verdict);
         let is_withheld = host.withholds(&receipt, passage.upstream);
         let is_news = if verdict == Verdict::Taken {
-            self.check_ceiling(host, to, credit)?;
+            if let Err(rejection) = self.check_ceiling(host, to, credit) {
+                return Ok((full, Err(rejection.reject)));
+            }
             self.afford_receipt(cx, host, passage, to.method)?;
             if let Some(particulars) = particulars {
                 receipt.invoice = particulars.invoice;
@@ -119,7 +118,7 @@ impl Payments {
             }
             true
         } else {
-            closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
+            tally.closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
         };
         if is_news {
             host.book_receipt(
@@ -129,7 +128,8 @@ impl Payments {
                 is_withheld,
             );
         }
-        Ok((Tally { verdict, taken, delivered, packets, closed }, credit))
+        let declined = || Reject::new(Code::F99_APPLICATION_ERROR, "", "");
+        Ok((tally, (verdict == Verdict::Taken).then_some(credit).ok_or_else(declined)))
     }
 
     pub(super) fn check_ceiling(
@@ -186,6 +186,10 @@ impl Terms {
     fn credit(&self, arrived: Amount, so_far: Total) -> Amount {
         self.exact().map_or(arrived, |exact| arrived.min(exact.saturating_sub(so_far).saturating_amount()))
     }
+}
+
+fn tally_of(&Receipt { taken, delivered, packets, closed, .. }: &Receipt, verdict: Verdict) -> Tally {
+    Tally { verdict, taken, delivered, packets, closed }
 }
 
 fn unexpected() -> Rejection {

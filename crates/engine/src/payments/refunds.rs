@@ -31,13 +31,14 @@ impl Payments {
         if !receipt.closed {
             return Err(invalid("the payment is still arriving"));
         }
-        let (key, _) = self.latest_try(cx, account, &format!("refund:{id}"))?;
-        let order = Order::new(account, key, receipt.method, *to, receipt.delivered - receipt.withheld);
-        self.pay(cx, host, ticket, Order { memo: format!("refund of {id}"), ..order }.into(), None, wait)
+        let amount = receipt.delivered - receipt.withheld;
+        let series = Order::new(account, format!("refund:{id}"), receipt.method, *to, amount);
+        let order = self.next_try(cx, Order { memo: format!("refund of {id}"), ..series })?;
+        self.pay(cx, host, ticket, order.into(), None, wait)
     }
 
     /// Pays what a review is returning, from the node's own account. It goes in pieces if it must, since it may
-    /// have come so. A later try pays what the earlier ones left.
+    /// have come so.
     pub(crate) fn send_back(
         &mut self,
         cx: &mut Context<'_>,
@@ -47,37 +48,25 @@ impl Payments {
         to: Address,
         wait: Duration,
     ) -> Result<(), Refusal> {
-        let (key, last) = self.latest_try(cx, own_account(), &format!("return:{account}:{id}"))?;
-        let left = last.as_ref().map_or(amount, |last| last.order.amount - last.sent);
-        let order = match last {
-            Some(last) if last.order.key == key => last.order,
-            _ => Order {
-                memo: format!("return of {id}"),
-                mode: Mode::Auto,
-                ..Order::new(own_account(), key, method, to, left)
-            },
-        };
+        let series = Order::new(own_account(), format!("return:{account}:{id}"), method, to, amount);
+        let order =
+            self.next_try(cx, Order { memo: format!("return of {id}"), mode: Mode::Auto, ..series })?;
         self.pay(cx, host, ticket, order.into(), None, wait)
     }
 
-    /// The key to use of a series, and the last payment that the series has had. The next key is used only when the
-    /// last has ended short, which is final, so nothing is sent twice.
-    fn latest_try(
-        &mut self,
-        cx: &mut Context<'_>,
-        account: Name,
-        series: &str,
-    ) -> Result<(String, Option<Box<Payment>>), Refusal> {
-        let mut last = None;
-        for key in (1..=MAX_TRIES).map(|number| format!("{series}:{number}")) {
-            match self.find(cx, account, &key) {
+    /// The order to pay or repeat, of those whose keys begin with that of `series`. The next key is used only when the
+    /// last has ended short, which is final, and only for what that left. So nothing is sent twice.
+    fn next_try(&mut self, cx: &mut Context<'_>, series: Order) -> Result<Order, Refusal> {
+        let mut amount = series.amount;
+        for key in (1..=MAX_TRIES).map(|number| format!("{}:{number}", series.key)) {
+            match self.find(cx, series.account, &key) {
                 Ok(Reply::Payment(it))
                     if matches!(it.state, PaymentState::Failed | PaymentState::Partial) =>
                 {
-                    last = Some(it)
+                    amount = amount.saturating_sub(it.sent)
                 }
-                Ok(Reply::Payment(it)) => return Ok((key, Some(it))),
-                _ => return Ok((key, last)),
+                Ok(Reply::Payment(it)) => return Ok(it.order),
+                _ => return Ok(Order { key, amount, ..series }),
             }
         }
         Err(Refusal::Invalid("it has failed too often: pay the return address yourself".into()))

@@ -10,6 +10,7 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{NodeId, Time};
 
+use super::corridor::LASTING;
 use super::line::MAX_DELAY;
 use super::plan::Stuck;
 use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
@@ -62,7 +63,8 @@ impl Payments {
         self.absorb_waiting(cx, host);
     }
 
-    fn absorb_waiting(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+    /// Also runs before each request: a Fulfill has debited its account, but until now its amount is reserved too.
+    pub(crate) fn absorb_waiting(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         while let Some((key, number, outcome)) = host.switch.next_outcome() {
             self.prefetch_outcomes(host.switch);
             // A payment that is written off may leave a bundle of nothing behind.
@@ -127,9 +129,14 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
-        sending: Box<Sending>,
+        mut sending: Box<Sending>,
     ) {
-        match sending.pause(cx.now.time, &key) {
+        let pause = sending.pause(cx.now.time, &key);
+        // Its trouble may be its own, and must not keep others out for as long as it lasts.
+        if pause >= LASTING && !sending.met_busy {
+            self.give_up_place(&mut sending);
+        }
+        match pause {
             Duration::ZERO => self.advance(cx, host, key, sending),
             pause => self.park(key, sending, Some(cx.now.time + pause)),
         }
@@ -208,8 +215,8 @@ impl Payments {
         sending.tried_at = now;
         match self.send_volley(cx, host, key, &mut sending) {
             Ok(()) => {
-                if let Some((lane @ Bottleneck::Lane(_), _)) = sending.place {
-                    self.note_movement(now, lane);
+                if let Some((Bottleneck::Lane(lane), _)) = sending.place {
+                    self.note_departure(now, lane, &sending, host);
                 }
                 match sending.phase {
                     // The probe has a timer of its own.

@@ -72,6 +72,7 @@ pub(super) struct Sending {
     pub retry_paid: u32,
     /// Its next try goes although the receiver seems silent.
     pub is_probing: bool,
+    pub has_begun_closing: bool,
     /// In its corridor's window.
     pub has_place: bool,
     pub place: Option<(Bottleneck, Place)>,
@@ -142,6 +143,7 @@ impl Sending {
             met_busy: false,
             retry_paid: 0,
             is_probing: false,
+            has_begun_closing: false,
             place: None,
             load: Load::default(),
             was_crowded_out: false,
@@ -258,6 +260,7 @@ impl Sending {
     pub fn is_closing(&self, now: Time) -> bool {
         now >= self.give_up_at
             || self.progress.payment.cancelled
+            || self.progress.is_stopped
             || self.progress.is_abandoned()
             || self.progress.remaining() == Total::ZERO
     }
@@ -270,7 +273,8 @@ impl Sending {
         }
         let needs_closing =
             payment.attempts > 0 && outside.is_none() && !(self.progress.is_abandoned() && told == reached);
-        let is_short = outside.is_some() && Some(payment.delivered) < payment.minimum;
+        let is_short =
+            self.progress.is_disputed || (outside.is_some() && Some(payment.delivered) < payment.minimum);
         if self.progress.remaining() == Total::ZERO && (*told == payment.sent || self.closed) && !is_short {
             Some(PaymentState::Complete)
         } else if self.closed || (!needs_closing && self.is_closing(now)) {
@@ -305,7 +309,7 @@ impl Sending {
     /// What the payment's slippage is measured from, until its minimum is set.
     pub fn lowest_fee(&self, now: Time, fees: &LowestFees) -> Option<Ppm> {
         let Payment { order, minimum, .. } = &self.progress.payment;
-        let bundle = if order.mode == Mode::Whole { order.amount } else { Total::ZERO };
+        let bundle = if order.mode == Mode::Whole { self.progress.principal() } else { Total::ZERO };
         minimum.is_none().then(|| fees.lowest(now, &self.want(), bundle))?
     }
 
@@ -339,8 +343,9 @@ impl Sending {
             value,
             divisible: order.mode != Mode::Whole,
             // The amount of an exact payment is only the most that it may cost.
-            unbegun: Some(order.amount)
+            unbegun: Some(self.progress.principal())
                 .filter(|amount| self.progress.unsent() == *amount && order.exact().is_none()),
+            exact: None,
             packet: self.packet,
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
             flights: &self.flights,

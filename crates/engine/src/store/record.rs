@@ -157,6 +157,14 @@ pub(crate) struct Progress {
     pub outside: Option<Box<Outside>>,
     /// The operator's fee as it was when the payment was accepted, and the account that gets it.
     pub charge: Option<Box<(Tariff, Name)>>,
+    /// Where the latest volley would end if all its stripes were taken, the refused ones too.
+    pub volley_end: Option<Total>,
+    /// Of an exact amount: the least that any bundle since `told` last moved had to deliver, and for how much.
+    pub worst_rate: Option<(Total, Total)>,
+    /// It was stopped before its time, and only tries to close.
+    pub is_stopped: bool,
+    /// An outside receiver accepted a packet's minimum and then reported less, so the payment cannot be complete.
+    pub is_disputed: bool,
 }
 
 #[derive(Clone, Debug)]

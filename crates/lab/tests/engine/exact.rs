@@ -1,11 +1,13 @@
 //! Exact amounts that go in pieces, and quotes for them.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tallow_engine::business;
 use tallow_engine::frame::Frame;
-use tallow_engine::{Address, Minimum, Mode, Order, PaymentState, Reply};
+use tallow_engine::{Address, Minimum, Mode, Order, PaymentState, Reply, Request};
 use tallow_lab::plan::customer;
 use tallow_lab::sim::Rig;
-use tallow_money::Total;
+use tallow_money::{Ppm, Total};
 
 use crate::selling::{ask, assert_failed, charge, crash, held, total};
 use crate::support::*;
@@ -87,5 +89,71 @@ fn a_quote_for_what_is_to_arrive_says_what_its_payment_costs() {
             assert_eq!((payment.sent, payment.fee), (quote.amount, quote.terms.fee));
         }
         assert!(quote.amount < amount && payment.sent <= amount);
+    }
+}
+
+/// What an ordinary payment of `amount` would deliver in euros.
+fn worth(rig: &mut Rig, amount: Total) -> Total {
+    let (from, to) = (Rig::method(), Address { method: euros(), ..Rig::address(2) });
+    let answer = rig.ask(0, Request::Quote { from, to, amount, mode: Mode::Whole });
+    let Ok(Reply::Quote(quote)) = answer else { panic!("{answer:?}") };
+    quote.delivered
+}
+
+#[test]
+fn an_exact_amount_costs_the_least_that_delivers_it_on_any_ladder_with_any_fee_and_limit() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for seed in 0..20 {
+        let mut layout = market_layout();
+        layout.settings[1].fee_ppm = Ppm(rng.random_range(0..30_000));
+        let terms = layout.settings[1].maker.as_mut().unwrap();
+        (terms.spread_ppm, terms.step_ppm) =
+            (Ppm(rng.random_range(0..9_000)), Ppm(rng.random_range(0..40_000)));
+        terms.depth = units(rng.random_range(300..1_000));
+        let (mut rig, price) =
+            (layout.start(seed), format!("1.{}", rng.random_range(0..400_000) + 1_000_000));
+        for _ in 0..12 {
+            (0..2).for_each(|_| price_the_euro(&mut rig, &price));
+            let deliver = Total(rng.random_range(1..15_000) * total("0.01").0);
+            let (account, from, to) =
+                (customer(), Rig::method(), Address { method: euros(), ..Rig::address(2) });
+            let mode = [Mode::Whole, Mode::Auto][rng.random_range(0..2)];
+            let answer = ask(&mut rig, 0, business::Request::QuoteExact { account, from, to, deliver, mode });
+            let Ok(Reply::Quote(quote)) = answer else { panic!("{answer:?}") };
+            assert!(worth(&mut rig, quote.amount - Total(1)) < deliver, "{quote:?}");
+
+            let amount = quote.amount + Total(10u128.pow(rng.random_range(0..15)));
+            let order =
+                Order { amount, minimum: Minimum::Exact(deliver), mode, ..in_euros(&mut rig, 2, units(1)) };
+            let payment = pay(&mut rig, 0, order);
+            assert_eq!(
+                (payment.state, payment.sent, payment.delivered),
+                (PaymentState::Complete, quote.amount, deliver)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_quote_for_more_than_one_bundle_can_count_gives_the_whole_cost() {
+    let mut rig = Rig::line(2).start(1);
+    let (account, from, to, deliver) = (customer(), Rig::method(), Rig::address(1), total("50000000000"));
+    let answer =
+        ask(&mut rig, 0, business::Request::QuoteExact { account, from, to, deliver, mode: Mode::Auto });
+    let Ok(Reply::Quote(quote)) = answer else { panic!("{answer:?}") };
+    assert_eq!(quote.amount, deliver);
+}
+
+#[test]
+fn exact_amounts_wait_for_a_full_route_if_the_other_is_too_dear() {
+    let mut layout = Rig::diamond();
+    layout.settings[2].fee_ppm = Ppm(20_000);
+    let mut rig = layout.start(1);
+    let begin = |_| {
+        let order = Order { minimum: Minimum::Exact(total("100")), ..rig.order(3, units(101)) };
+        rig.begin(0, order)
+    };
+    for ticket in Vec::from_iter((0..12).map(begin)) {
+        assert_eq!(rig.payment(ticket).failure, None);
     }
 }

@@ -1,11 +1,12 @@
 //! Whose money a maker trades, and whose money moves its positions. Node 1 is the maker.
 
-use tallow_engine::{PaymentState, Reply, Request};
+use tallow_engine::{Mode, Order, PaymentState, Reply, Request};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::sim::Rig;
 use tallow_ledger::Movement;
 use tallow_money::Total;
 
+use crate::selling::{assert_failed, charge};
 use crate::support::*;
 use crate::swaps::*;
 
@@ -65,4 +66,13 @@ fn only_a_makers_own_money_moves_a_position() {
     rig.operate(Movement::Deposit { account: maker, asset, amount });
     price_the_euro(&mut rig, "1");
     assert_eq!(short_of_euros(&mut rig), sold - amount - amount);
+}
+
+#[test]
+fn a_payment_with_a_fee_begins_only_if_the_makers_have_room_for_it() {
+    let mut rig = market_layout().start(1);
+    charge(&mut rig, 1);
+    price_the_euro(&mut rig, "1");
+    let order = Order { mode: Mode::Auto, timeout_s: 1, ..in_euros(&mut rig, 2, units(15_000)) };
+    assert_failed(&pay(&mut rig, 0, order), "too little room");
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tallow_engine::{Order, Payment, PaymentState, Request};
-use tallow_lab::plan::Process;
+use tallow_engine::{Account, Address, Change, Order, Payment, PaymentState, Reply, Request};
+use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
-use tallow_money::Amount;
+use tallow_money::{Amount, Total};
 
+use crate::selling::till;
 use crate::support::*;
 
 #[test]
@@ -100,4 +101,63 @@ fn when_the_near_mirror_dies_payments_wait_for_the_far_one_and_none_is_refused()
         assert!(tickets.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Complete));
         assert_eq!(status(&mut rig, 1).traffic.rejected, [].into());
     }
+}
+
+/// Node 0's second account keeps paying cents to an account at node 1 that has no room.
+fn with_stuck_payments(count: usize) -> Rig {
+    let mut layout = Rig::line(2);
+    layout.settings[0].accounts.insert(till(), Account::new(Rig::method(), "till"));
+    layout.settings[1]
+        .accounts
+        .insert(till(), Account { ceiling: Some(Total::ZERO), ..Account::new(Rig::method(), "till") });
+    let mut rig = layout.start(1);
+    let (key, amount) = ("opening".into(), Total::whole(100));
+    rig.ask(0, Request::Credit { account: till(), key, method: Rig::method(), amount }).unwrap();
+    for _ in 0..count {
+        let to = Address { account: till(), ..Rig::address(1) }.into();
+        let order = Order { account: till(), to, timeout_s: 3_600, ..rig.order(1, Amount(10_000_000)) };
+        rig.send(0, Request::Pay { order, wait: Duration::ZERO });
+    }
+    rig.run(SECOND * 20);
+    rig
+}
+
+#[test]
+fn payments_to_a_full_account_keep_nobody_from_its_node() {
+    for count in [4, 1_000] {
+        let mut rig = with_stuck_payments(count);
+        let began = rig.mesh.now();
+        assert_eq!(rig.pay(0, 1, units(10)).state, PaymentState::Complete);
+        assert!(rig.mesh.now().since(began) < SECOND / 10);
+    }
+}
+
+/// A payment that waits for a dead receiver, and has sent nothing.
+fn waiting() -> (Rig, Order) {
+    let mut rig = Rig::line(2).start(1);
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.run(SECOND * 6);
+    let order = Order { timeout_s: 600, ..rig.order(1, units(50)) };
+    rig.begin(0, order.clone());
+    rig.run(SECOND);
+    (rig, order)
+}
+
+#[test]
+fn a_payment_that_was_listed_as_pending_outlives_a_crash() {
+    let (mut rig, _) = waiting();
+    let listed = rig.ask(0, Request::Pending { account: None, after: None, limit: 10 });
+    assert!(matches!(listed, Ok(Reply::Pending(page, _)) if page.len() == 1));
+    rig.kill(Process::Node(0), Disk::UnsyncedLost);
+    [0, 1].into_iter().for_each(|node| rig.heal(Process::Node(node)));
+    rig.run_until(|rig| gain(rig, 1) > 0);
+}
+
+#[test]
+fn a_closed_accounts_payment_does_not_go_on_when_it_is_reopened() {
+    let (mut rig, order) = waiting();
+    rig.ask(0, Request::Change(Change::Account(customer(), None))).unwrap();
+    rig.ask(0, Request::Reopen(customer(), Account::new(Rig::method(), "token"))).unwrap();
+    rig.heal(Process::Node(1));
+    assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Failed);
 }

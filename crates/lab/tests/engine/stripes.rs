@@ -1,10 +1,10 @@
 //! The pieces of a payment go side by side, and the receiver takes each once.
 
 use tallow_engine::frame::{Bundle, BundleId, Frame, Rejection};
-use tallow_engine::{Doubt, Mode, Order, Payment, PaymentState, Reply, Request};
+use tallow_engine::{Doubt, Limits, Mode, Order, Payment, PaymentState, Reply, Request};
 use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
-use tallow_lab::plan::Process;
+use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Ppm, Total};
@@ -152,4 +152,44 @@ fn a_piece_that_fills_a_lane_leaves_no_crumb() {
     rig.run(SECOND);
     rig.heal(Process::Hub(0));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+}
+
+#[test]
+fn no_more_than_one_volley_is_in_doubt_however_many_were_refused() {
+    let mut layout = fan();
+    layout.settings[4].accounts.insert(customer(), full_account());
+    let mut rig = layout.start(1);
+    let order = Order { timeout_s: 600, ..auto(&mut rig, 100_000) };
+    rig.begin(0, order.clone());
+    rig.run(SECOND * 50);
+    pause(&mut rig, 4);
+    let abandon = Request::Abandon { account: order.account, key: order.key, doubt: Doubt::Reserve };
+    let Ok(Reply::Payment(payment)) = rig.ask(0, abandon) else { panic!("no payment") };
+    assert!(
+        Total::ZERO < payment.in_doubt && payment.in_doubt <= Total::whole(7_000),
+        "{}",
+        payment.in_doubt
+    );
+}
+
+#[test]
+fn a_payment_that_only_runs_out_of_time_says_so() {
+    let mut layout = Rig::line(2);
+    *limits(&mut layout, 0, 1) = Limits::for_hold(Total::whole(2));
+    let mut rig = layout.start(1);
+    let order = Order { mode: Mode::Auto, timeout_s: 1, ..rig.order(1, units(900)) };
+    let payment = pay(&mut rig, 0, order);
+    assert_eq!((payment.state, code(&payment)), (PaymentState::Partial, "R00"));
+}
+
+#[test]
+fn a_batch_may_spend_the_last_cent_of_a_balance() {
+    let mut rig = Rig::line(2).start(1);
+    let begin = |_| {
+        let order = rig.order(0, units(10_000));
+        rig.begin(0, order)
+    };
+    // Each pays the account itself, so the balance covers them all.
+    let tickets = Vec::from_iter((0..300).map(begin));
+    assert!(tickets.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Complete));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallow_engine::frame::Frame;
-use tallow_engine::{Limits, Order, Payment, Reply, Request, Status};
+use tallow_engine::{Account, Limits, Order, Payment, Reply, Request, Status};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::sim::{Layout, Rig};
@@ -39,6 +39,11 @@ pub fn gain(rig: &mut Rig, node: usize) -> i128 {
 pub fn drift(rig: &mut Rig, payer: usize, payee: usize) -> Total {
     let earned = rig.lane(payee, payer).counters.earned;
     Total(earned.0.abs_diff(rig.lane(payer, payee).counters.owed.0))
+}
+
+/// A customer's account with no room beyond its opening balance.
+pub fn full_account() -> Account {
+    Account { ceiling: Some(Rig::FUNDS), ..Account::new(Rig::method(), "token") }
 }
 
 pub fn pause(rig: &mut Rig, node: usize) {

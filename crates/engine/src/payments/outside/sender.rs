@@ -164,19 +164,19 @@ impl Sending {
         // A total that has once not added up cannot settle a doubt.
         let expected = outside.total.zip(amount).and_then(|(known, amount)| known.checked_add(amount));
         (outside.stage, outside.total) = (Stage::Paying, total.filter(|_| total == expected));
-        // A hop can strip the reply, but the receiver has still accepted the minimum.
+        // Whatever the reply says, and even if a hop has stripped it, the receiver has accepted the minimum.
         let arrived = amount.map_or(least, |amount| outside.in_billionths(amount));
         let Progress { payment, told, .. } = &mut self.progress;
-        payment.delivered = (payment.delivered + arrived).min(Total::MAX);
+        payment.delivered = (payment.delivered + arrived.max(least)).min(Total::MAX);
         payment.packets += 1;
         *told = payment.sent;
         (self.setbacks, self.window) = (0, Amount(self.window.0.saturating_mul(2)));
         if arrived < least {
-            self.stop(
-                now,
-                Code::F04_INSUFFICIENT_DESTINATION_AMOUNT,
-                "the receiver took less than the minimum",
+            let cause = format!(
+                "the receiver accepted a packet with a minimum of {least}, and then reported {arrived}"
             );
+            self.stop(now, Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause);
+            (self.progress.is_disputed, self.progress.is_stopped) = (true, true);
         }
     }
 

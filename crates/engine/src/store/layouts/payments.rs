@@ -106,6 +106,14 @@ layout!(
         outside: Option<Box<Outside>>,
         #[since(2, None)]
         charge: Option<Box<(Tariff, Name)>>,
+        #[since(3, None)]
+        volley_end: Option<Total>,
+        #[since(3, None)]
+        worst_rate: Option<(Total, Total)>,
+        #[since(3, false)]
+        is_stopped: bool,
+        #[since(3, false)]
+        is_disputed: bool,
     }
 );
 layout!(
