@@ -137,8 +137,9 @@ fn a_receiver_that_takes_less_than_the_minimum_does_not_make_a_payment_complete(
     let payment = rig.payment(ticket);
     assert_eq!(
         (payment.state, payment.delivered, code(&payment)),
-        (PaymentState::Partial, units(5).total(), "F04")
+        (PaymentState::Partial, units(10).total(), "F04")
     );
+    assert!(payment.failure.unwrap().message.ends_with("and then reported 5.00"));
 }
 
 fn next_delivery(rig: &mut Rig) -> (BundleId, Prepare) {
