@@ -175,7 +175,7 @@ fn no_more_than_one_volley_is_in_doubt_however_many_were_refused() {
 #[test]
 fn a_payment_that_only_runs_out_of_time_says_so() {
     let mut layout = Rig::line(2);
-    *limits(&mut layout, 0, 1) = Limits::for_hold(Total::whole(2));
+    *limits(&mut layout, 0, 1) = Limits { hold: Rig::HOLD, ..Limits::for_hold(Total::whole(2)) };
     let mut rig = layout.start(1);
     let order = Order { mode: Mode::Auto, timeout_s: 1, ..rig.order(1, units(900)) };
     let payment = pay(&mut rig, 0, order);
