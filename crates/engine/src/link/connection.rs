@@ -1,12 +1,13 @@
 //! One connection to a peer: whether it is alive, and what time it is at the other end.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::Context;
-use tallow_wire::{Conn, Time};
+use tallow_wire::{Conn, Time, encode};
 
-use crate::frame::BundleId;
+use super::window::Window;
+use crate::frame::{BundleId, Frame};
 
 /// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
 /// unanswered before the link takes no new ones. Two round trips are added to each.
@@ -18,6 +19,8 @@ const HUNG: Duration = Duration::from_secs(1);
 pub(super) const DEAD: Duration = Duration::from_secs(5);
 /// Two monotonic clocks drift apart by no more than one part in this many.
 const CLOCK_TOLERANCE: u64 = 2_000;
+/// With more of worthless answers waiting, the connection is closed.
+const MAX_WAITING_BYTES: usize = 8 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Connection {
@@ -44,6 +47,10 @@ pub(crate) struct Connection {
     pub is_behind: bool,
     /// Bundles that have ended here, and that the peer may yet answer on this connection.
     pub barred: HashSet<BundleId>,
+    pub(super) window: Window,
+    /// Answers that move no money, while the window is full.
+    waiting: VecDeque<Vec<u8>>,
+    waiting_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,12 +77,47 @@ impl Connection {
             held_up: false,
             is_behind: false,
             barred: HashSet::new(),
+            window: Window::default(),
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
         }
     }
 
     /// Deadlines can be put on the peer's clock once it has shown it.
     pub fn is_open(&self) -> bool {
         self.reading.is_some()
+    }
+
+    pub fn send(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
+        cx.net.send(self.conn, frame);
+        self.window.count(frame);
+        self.mark(cx);
+    }
+
+    fn mark(&mut self, cx: &mut Context<'_>) {
+        if self.window.wants_marker() {
+            self.window.pinged(cx.now.time, true);
+            cx.net.send(self.conn, &encode(&Frame::Ping(cx.now.time)));
+        }
+    }
+
+    pub fn send_when_free(&mut self, cx: &mut Context<'_>, frame: Vec<u8>) {
+        self.waiting_bytes += frame.len();
+        self.waiting.push_back(frame);
+        self.send_waiting(cx);
+        if self.waiting_bytes > MAX_WAITING_BYTES {
+            cx.net.close(self.conn);
+        }
+    }
+
+    pub fn send_waiting(&mut self, cx: &mut Context<'_>) {
+        self.mark(cx);
+        while !self.window.is_full()
+            && let Some(frame) = self.waiting.pop_front()
+        {
+            self.waiting_bytes -= frame.len();
+            self.send(cx, &frame);
+        }
     }
 
     /// Returns whether that changes the next duty.

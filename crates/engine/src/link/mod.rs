@@ -3,6 +3,7 @@
 mod connection;
 mod flood;
 mod reply_cache;
+mod window;
 
 use std::ops::{Index, IndexMut};
 
@@ -67,6 +68,8 @@ pub(crate) struct Links {
     duties: Timers<LinkId>,
     /// Those that have fallen silent or spoken again, until the node has told its other parts.
     pub turned: Vec<LinkId>,
+    /// Those whose windows have gained room in this round.
+    freed: Vec<LinkId>,
     sweep_at: Option<Time>,
 }
 
@@ -106,18 +109,27 @@ impl Link {
         self.conn().is_some_and(|conn| cx.net.unsent(conn) > MAX_UNSENT)
     }
 
+    /// The line has all that it can carry soon, so only what moves money may join it.
+    pub fn is_crowded(&self, cx: &Context<'_>) -> bool {
+        self.is_backed_up(cx) || self.is_window_full()
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.open_connection().is_some_and(|connection| connection.window.is_full())
+    }
+
     /// Whether an answer may carry this many bytes of data. No cap on packets in flight bounds those: the next
     /// hop can answer thousands of tiny packets at once with 32 KiB each.
     pub fn affords_answer(&mut self, cx: &Context<'_>, bytes: usize) -> bool {
         bytes <= ORDINARY_ANSWER
-            || (!self.is_backed_up(cx)
+            || (!self.is_crowded(cx)
                 && !self.replies.is_full()
                 && self.bulky_bytes.take(cx.now.time, bytes.try_into().unwrap_or(u32::MAX)))
     }
 
     /// Whether the link takes new bundles.
     pub fn check(&self, cx: &Context<'_>) -> Result<(), Rejection> {
-        if self.is_behind() || (self.is_alive() && self.is_backed_up(cx)) {
+        if self.is_behind() || (self.is_alive() && self.is_crowded(cx)) {
             return Err(Rejection::new(Code::T02_PEER_BUSY, "the next hop is not keeping up"));
         }
         if !self.is_alive() {
@@ -151,14 +163,22 @@ impl Link {
     /// A frame for a link that is down is dropped: resumption sends again what matters.
     pub fn send(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
         self.send_forget(cx);
-        if let Some(conn) = self.conn() {
-            cx.net.send(conn, frame);
+        self.send_fulfill(cx, frame);
+    }
+
+    /// For an answer that moves no money, and so must not hold up one that does.
+    pub fn send_when_free(&mut self, cx: &mut Context<'_>, frame: Vec<u8>) {
+        self.send_forget(cx);
+        if let Some(connection) = &mut self.connection {
+            connection.send_when_free(cx, frame);
         }
     }
 
     /// No `Forget` rides with it. A commit lets out both kinds in turn, so each would name only one bundle.
-    pub fn send_fulfill(&self, cx: &mut Context<'_>, frame: &[u8]) {
-        self.conn().inspect(|conn| cx.net.send(*conn, frame));
+    pub fn send_fulfill(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
+        if let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_open()) {
+            connection.send(cx, frame);
+        }
     }
 
     /// The peer's Fulfill is on our disk, so the peer need not keep it.
@@ -172,7 +192,7 @@ impl Link {
     fn send_forget(&mut self, cx: &mut Context<'_>) {
         if !self.to_forget.is_empty() {
             let frame = encode(&Frame::Forget(std::mem::take(&mut self.to_forget)));
-            self.conn().inspect(|conn| cx.net.send(*conn, &frame));
+            self.send_fulfill(cx, &frame);
         }
     }
 
@@ -184,6 +204,7 @@ impl Link {
         self.send_forget(cx);
         if let Some(connection) = &mut self.connection {
             connection.pinged(cx.now.time);
+            connection.window.pinged(cx.now.time, false);
             cx.net.send(connection.conn, &encode(&Frame::Ping(cx.now.time)));
         }
     }
@@ -300,7 +321,11 @@ impl Links {
     }
 
     pub fn ponged(&mut self, id: LinkId, now: Time) {
-        self[id].connection.iter_mut().for_each(|connection| connection.ponged(now));
+        let Some(connection) = &mut self[id].connection else { return };
+        if !connection.window.ponged(now) {
+            connection.ponged(now);
+        }
+        self.freed.push(id);
         self.schedule(id);
     }
 
@@ -346,6 +371,9 @@ impl Links {
 
     pub fn fire_timers(&mut self, cx: &mut Context<'_>) {
         let now = cx.now.time;
+        while let Some(id) = self.freed.pop() {
+            self[id].connection.iter_mut().for_each(|connection| connection.send_waiting(cx));
+        }
         while let Some(id) = self.duties.pop_due(now) {
             match self[id].next_duty() {
                 Some((at, Duty::Close)) if at <= now => {

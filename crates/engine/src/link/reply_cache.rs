@@ -66,8 +66,8 @@ impl ReplyCache {
     }
 
     /// The frame, and the position that must be durable before it leaves.
-    pub fn get(&self, id: BundleId) -> Option<(&[u8], Position)> {
-        self.fulfills.get(&id).map(|entry| (&*entry.frame, entry.durable_at))
+    pub fn get(&self, id: BundleId) -> Option<(Rc<[u8]>, Position)> {
+        self.fulfills.get(&id).map(|entry| (entry.frame.clone(), entry.durable_at))
     }
 
     pub fn forget(&mut self, id: BundleId) {

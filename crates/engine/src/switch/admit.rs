@@ -73,7 +73,7 @@ impl Switch {
             if !parts.gate.has_passed(durable_at) {
                 // The gate still has the Fulfill, and will send it.
             } else if bundle.resent {
-                parts.links[link].send_fulfill(cx, fulfill);
+                parts.links[link].send_fulfill(cx, &fulfill);
             } else {
                 // The peer is passing on another's replay, and would count the same Fulfill a second time.
                 let rejection =

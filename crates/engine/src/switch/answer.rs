@@ -31,9 +31,7 @@ impl Switch {
         id: BundleId,
         answer: Answer<'_>,
     ) {
-        let awaited = |flight: &Flight| {
-            !flight.held && matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link)
-        };
+        let awaited = |flight: &Flight| flight.awaits(link);
         if answer.is_err() {
             parts.links[link].hear_reject(id);
         }
@@ -71,7 +69,8 @@ impl Switch {
                 {
                     // It is not kept, so on another connection it could be taken for a new bundle's answer.
                     if parts.links[from].conn() == Some(conn) {
-                        parts.links[from].send(cx, &encode(&Frame::Fulfill(theirs, Amount::ZERO, proofs)));
+                        parts.links[from]
+                            .send_when_free(cx, encode(&Frame::Fulfill(theirs, Amount::ZERO, proofs)));
                     }
                     return parts.links[to].let_forget(cx, id);
                 }
@@ -115,6 +114,7 @@ impl Switch {
         self.abort(cx, parts, flight, rejection);
     }
 
+    /// Ends the flights that are due. Of the others, it sends again those that were waiting for room.
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
         self.forget_late(cx);
         while let Some((id, flight)) = self.flights.pop_expired(cx.now.time) {
@@ -126,6 +126,9 @@ impl Switch {
             self.land(parts, cx.now.time, &flight);
             let rejection = self.counted(expired());
             self.abort(cx, parts, flight, rejection);
+        }
+        for link in Vec::from_iter(self.backlogs.keys().copied()) {
+            self.send_backlog(cx, parts, link);
         }
     }
 
@@ -309,7 +312,7 @@ impl Switch {
                 rejection.reject = Reject::new(*code, "", "");
             }
             let frame = encode(&Frame::Reject(id, self.signed(parts, rejection)));
-            parts.links[link].send(cx, &frame);
+            parts.links[link].send_when_free(cx, frame);
         }
     }
 

@@ -275,14 +275,28 @@ impl Switch {
 
     /// Sends again, oldest first, all that the peer has not answered.
     pub(crate) fn resume(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
-        let on_link =
-            |flight: &Flight| matches!(flight.downstream, Downstream::Peer { link: to, .. } if to == link);
         let mut unanswered: Vec<_> = (self.flights.iter())
-            .filter(|(_, flight)| !flight.held && on_link(flight))
+            .filter(|(_, flight)| flight.awaits(link))
             .map(|(id, flight)| (flight.since, id))
             .collect();
         unanswered.sort_unstable();
-        unanswered.into_iter().for_each(|(_, id)| self.send_prepare(cx, parts, id, true));
+        self.backlogs.insert(link, unanswered.into_iter().map(|(_, id)| id).collect());
+        self.send_backlog(cx, parts, link);
+    }
+
+    /// As much of it as the line has room for. Each Pong makes more.
+    pub(super) fn send_backlog(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
+        let mut backlog = self.backlogs.remove(&link).unwrap_or_default();
+        while let Some(&id) = backlog.front() {
+            if self.flights.get(id).is_some_and(|it| it.awaits(link) && it.conn != parts.links[link].conn()) {
+                if parts.links[link].is_window_full() {
+                    self.backlogs.insert(link, backlog);
+                    return;
+                }
+                self.send_prepare(cx, parts, id, true);
+            }
+            backlog.pop_front();
+        }
     }
 
     fn send_prepare(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId, again: bool) {
@@ -293,7 +307,8 @@ impl Switch {
         } else if let Downstream::Peer { link, .. } = flight.downstream
             && let Some(deadline) = parts.links[link].on_peer_clock(flight.deadline)
         {
-            if !again && flight.conn == parts.links[link].conn() {
+            let conn = parts.links[link].conn();
+            if std::mem::replace(&mut flight.conn, conn) == conn {
                 return parts.links[link].send(cx, &flight.frame);
             }
             let bundle = flight.bundle();
@@ -348,6 +363,11 @@ impl Switch {
 }
 
 impl Flight {
+    /// Whether it has left for this peer.
+    pub(super) fn awaits(&self, link: LinkId) -> bool {
+        !self.held && matches!(self.downstream, Downstream::Peer { link: to, .. } if to == link)
+    }
+
     pub(super) fn bundle(&self) -> Bundle<'_> {
         match decode(&self.frame) {
             Ok(Frame::Prepare(bundle)) => bundle,

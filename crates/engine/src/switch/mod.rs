@@ -18,7 +18,7 @@ mod outcome;
 mod parts;
 mod shares;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -117,7 +117,7 @@ struct Flight {
     conditions: Fingerprint,
     /// The outgoing Prepare, to send again.
     frame: Vec<u8>,
-    /// The connection by whose clock the frame's deadline is set.
+    /// The connection on which it last left, or by whose clock the frame's deadline is set.
     conn: Option<Conn>,
     /// The route that this node picked for a client's packet, to learn from its answer.
     path: Option<Path>,
@@ -131,6 +131,8 @@ pub(crate) struct Switch {
     conditions: Conditions,
     shares: Shares,
     deferred: Deferred,
+    /// What each link has yet to send again on its new connection, oldest first.
+    backlogs: BTreeMap<LinkId, VecDeque<BundleId>>,
     late: Late,
     pub carried: Carried,
     outcomes: VecDeque<(EntryKey, u32, Outcome)>,
@@ -152,6 +154,7 @@ impl Switch {
             conditions: Conditions::new(key),
             shares: Shares::default(),
             deferred: Deferred::default(),
+            backlogs: BTreeMap::new(),
             late: Late::default(),
             carried: Carried::default(),
             outcomes: VecDeque::new(),

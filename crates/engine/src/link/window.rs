@@ -1,0 +1,120 @@
+//! Keeps the queue on a line short, so that a Fulfill does not miss its deadline behind other frames.
+//!
+//! Most of that queue is out of sight, in sockets and routers. But a Pong shows that all before its Ping has arrived,
+//! and how long that took.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tallow_wire::Time;
+
+/// How long a frame may wait behind others: a quarter of a hop's margin.
+const LONGEST_WAIT: Duration = Duration::from_millis(125);
+const FIRST_BYTES: usize = 256 << 10;
+const MIN_BYTES: usize = 16 << 10;
+/// Half of what a connection may have waiting.
+const MAX_BYTES: usize = 4 << 20;
+const MARKERS_PER_WINDOW: usize = 4;
+
+#[derive(Debug)]
+pub(super) struct Window {
+    /// What may be on its way before the link takes no new bundles.
+    bytes: usize,
+    sent: usize,
+    arrived: usize,
+    /// One for each Pong that is owed.
+    marks: VecDeque<Mark>,
+    quickest: Duration,
+}
+
+#[derive(Debug)]
+struct Mark {
+    at: Time,
+    sent: usize,
+    /// What was on its way when the Ping left.
+    ahead: usize,
+    /// The Ping was sent only for the window's sake.
+    is_marker: bool,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { bytes: FIRST_BYTES, sent: 0, arrived: 0, marks: VecDeque::new(), quickest: Duration::MAX }
+    }
+}
+
+impl Window {
+    pub fn is_full(&self) -> bool {
+        self.sent - self.arrived >= self.bytes
+    }
+
+    pub fn count(&mut self, frame: &[u8]) {
+        self.sent += frame.len();
+    }
+
+    /// A full window always has a Pong to come.
+    pub fn wants_marker(&self) -> bool {
+        let marked = self.marks.back().map_or(self.arrived, |mark| mark.sent);
+        self.marks.len() < 2 * MARKERS_PER_WINDOW && self.sent - marked >= self.bytes / MARKERS_PER_WINDOW
+    }
+
+    pub fn pinged(&mut self, at: Time, is_marker: bool) {
+        self.marks.push_back(Mark { at, sent: self.sent, ahead: self.sent - self.arrived, is_marker });
+    }
+
+    /// Returns whether the Pong answers a marker.
+    pub fn ponged(&mut self, now: Time) -> bool {
+        let Some(mark) = self.marks.pop_front() else { return false };
+        let took = now.since(mark.at);
+        (self.arrived, self.quickest) = (mark.sent, self.quickest.min(took));
+        let allowed = self.quickest + LONGEST_WAIT;
+        let carried = mark.ahead as u128 * allowed.as_micros() / took.as_micros().max(1);
+        // One late Pong may only mean that the peer was busy.
+        let least = if took > allowed { self.bytes / 2 } else { self.bytes };
+        self.bytes = (carried.min(MAX_BYTES as u128) as usize).max(least).max(MIN_BYTES);
+        mark.is_marker
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills a line with a round trip of 40 ms for 10 s. Gives the longest queue in ms, and the bytes of the last second.
+    fn flood(bytes_per_ms: u64, from_ms: u64) -> (u64, u64) {
+        let (mut window, mut pongs) = (Window::default(), VecDeque::from([40]));
+        window.pinged(Time(0), false);
+        let (mut free_at, mut longest, mut carried) = (0, 0, 0);
+        for ms in 0..10_000 {
+            while pongs.pop_front_if(|at| *at <= ms).is_some() {
+                window.ponged(Time(ms * 1_000));
+            }
+            free_at = u64::max(free_at, ms * bytes_per_ms);
+            loop {
+                if window.wants_marker() {
+                    window.pinged(Time(ms * 1_000), true);
+                    pongs.push_back(free_at / bytes_per_ms + 40);
+                }
+                if window.is_full() {
+                    break;
+                }
+                window.count(&[0; 1_000]);
+                free_at += 1_000;
+                carried += 1_000 * u64::from(ms >= 9_000);
+            }
+            longest = longest.max((free_at / bytes_per_ms - ms) * u64::from(ms >= from_ms));
+        }
+        (longest, carried)
+    }
+
+    #[test]
+    fn a_flooded_line_is_kept_busy_and_its_queue_well_within_the_margin() {
+        for (bytes_per_ms, from_ms) in [(125, 5_000), (1_000, 0), (20_000, 0)] {
+            let (longest_ms, carried) = flood(bytes_per_ms, from_ms);
+            assert!(
+                longest_ms < 300 && carried > bytes_per_ms * 900,
+                "{bytes_per_ms}: {longest_ms}, {carried}"
+            );
+        }
+    }
+}
