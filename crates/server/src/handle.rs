@@ -138,6 +138,16 @@ impl<Q: FromParty, R> Handle<Q, R> {
         .ok();
     }
 
+    /// The same for one request, whose reply is wanted.
+    pub async fn insist_on(&self, request: Q) -> Result<R, Unavailable> {
+        let (sender, receiver) = oneshot::channel();
+        self.post(|queue| {
+            queue.push_urgent([(request, Some(sender))].into_iter());
+            true
+        })?;
+        Pending(receiver).await
+    }
+
     /// Ends the start, and with it the refusals.
     pub(crate) fn open(&self) {
         self.0.queue().closed.take_if(|why| *why == Unavailable::Starting);

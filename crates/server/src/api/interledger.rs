@@ -95,7 +95,8 @@ async fn ilp_over_http(
     if let Some(request_id) = request_id
         && let Ok(answer) = decode_answer(&packet)
     {
-        let taken = http::take_answer(&api.links, name, request_id, answer).await.then(|| ().into_response());
+        let taken =
+            http::take_answer(&api.links, name, request_id, answer).await?.then(|| ().into_response());
         return taken
             .ok_or_else(|| ApiError::invalid("no Prepare with this Request-Id is waiting for an answer"));
     }
@@ -105,7 +106,7 @@ async fn ilp_over_http(
         let full = || ApiError::new(Cause::Busy, "too many answers are waiting to be posted back");
         return accepted.then(|| StatusCode::ACCEPTED.into_response()).ok_or_else(full);
     }
-    let answer = http::answer(&api.links, name, &account, &packet).await;
+    let answer = http::answer(&api.links, name, &account, &packet).await?;
     Ok(([(header::CONTENT_TYPE, OCTET_STREAM)], encode_answer(&answer)).into_response())
 }
 

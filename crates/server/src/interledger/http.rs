@@ -20,6 +20,7 @@ use uuid::Uuid;
 use super::links::Unsent;
 use super::open_requests::OpenRequests;
 use super::{Intake, Links};
+use crate::Unavailable;
 use crate::clock::wall_time;
 use crate::config::random_bytes;
 use crate::fetch::{client_builder, read_up_to};
@@ -49,29 +50,35 @@ impl Default for Link {
 }
 
 /// Forwards a client's Prepare, and gives its answer.
-pub async fn answer(links: &Links, name: Name, account: &Account, packet: &[u8]) -> Answer {
+pub async fn answer(
+    links: &Links,
+    name: Name,
+    account: &Account,
+    packet: &[u8],
+) -> Result<Answer, Unavailable> {
     match links.take_in(name, account, packet) {
-        Intake::Answered(answer) => answer,
+        Intake::Answered(answer) => Ok(answer),
         Intake::Forward(prepare) => {
             links.answer_of(links.node.ask(Request::Send { account: name, prepare }).await)
         }
     }
 }
 
-/// Takes an answer that a client has posted back, and says whether its Prepare was open, or may be from before a restart.
-pub async fn take_answer(links: &Links, name: Name, request_id: &HeaderValue, answer: Answer) -> bool {
+/// Takes an answer that a client has posted back, and says whether it met its Prepare. A Fulfill is then paid for good.
+pub async fn take_answer(
+    links: &Links,
+    name: Name,
+    request_id: &HeaderValue,
+    answer: Answer,
+) -> Result<bool, Unavailable> {
     let id = Uuid::try_parse_ascii(request_id.as_bytes()).ok();
     let bundle = id.and_then(|id| links.with(name, |link| link.http.open.remove(&id)));
-    match (bundle, answer) {
-        (Some(id), answer) => {
-            links.conclude([(id, answer)]);
-            true
-        }
-        (None, Ok(fulfill)) => {
-            matches!(links.node.ask(Request::LateFulfill { account: name, fulfill }).await, Ok(Ok(_)))
-        }
-        (None, Err(_)) => false,
-    }
+    let reply = match (bundle, answer) {
+        (Some(id), answer) => links.node.insist_on(Request::Answer { id, answer }).await?,
+        (None, Ok(fulfill)) => links.node.ask(Request::LateFulfill { account: name, fulfill }).await?,
+        (None, Err(_)) => return Ok(false),
+    };
+    Ok(reply.is_ok())
 }
 
 /// Where a client wants the answer to one Prepare.
@@ -104,8 +111,10 @@ impl Callback {
             return false;
         };
         tokio::spawn(async move {
-            let answer = encode_answer(&answer(&links, name, &account, &packet).await);
-            if timeout(CALLBACK_PATIENCE, self.post(&links, &account, answer)).await != Ok(true) {
+            let Ok(answer) = answer(&links, name, &account, &packet).await else { return };
+            if timeout(CALLBACK_PATIENCE, self.post(&links, &account, encode_answer(&answer))).await
+                != Ok(true)
+            {
                 tracing::debug!(account = %name, "an ILP client did not take its answer");
             }
             drop(slot);

@@ -46,7 +46,7 @@ impl Links {
     pub fn follow_account(self: &Arc<Self>, name: Name, account: Option<&Account>) {
         let token = account.map(|account| account.token_sha256);
         if self.directory.get(name).is_some_and(|known| Some(known.token_sha256) != token) {
-            self.accounts().entry(name).and_modify(|link| link.btp.stop_delivering());
+            self.accounts().entry(name).and_modify(|link| link.btp.close_all());
         }
         if account.is_some_and(|account| broadcast::is_wanted(&account.interledger)) {
             broadcast::start(self, name);

@@ -57,15 +57,17 @@ impl Links {
         }
     }
 
-    /// The engine's reply to a Prepare, as the client gets it.
-    fn answer_of(&self, reply: Result<Result<Reply, Refusal>, Unavailable>) -> Answer {
-        match reply {
+    /// The engine's reply to a Prepare, as the client gets it. A Reject says that the client is not charged, which
+    /// a node that has stopped cannot know.
+    fn answer_of(&self, reply: Result<Result<Reply, Refusal>, Unavailable>) -> Result<Answer, Unavailable> {
+        Ok(match reply {
             Ok(Ok(Reply::Packet(answer))) => answer,
             Ok(Ok(other)) => unreachable!("expected Reply::Packet, got {other:?}"),
             Ok(Err(refusal @ Refusal::Busy(_))) => Err(self.reject(Code::T03_CONNECTOR_BUSY, refusal)),
             Ok(Err(refusal)) => Err(self.reject(Code::F00_BAD_REQUEST, refusal)),
+            Err(Unavailable::Stopping) => return Err(Unavailable::Stopping),
             Err(unavailable) => Err(self.reject(Code::T03_CONNECTOR_BUSY, unavailable)),
-        }
+        })
     }
 
     fn own_address(&self) -> String {

@@ -17,13 +17,14 @@ use crate::interledger::links::Unsent;
 use crate::interledger::open_requests::OpenRequests;
 
 /// Deployed clients wait this long for a response.
-const MAX_RESPONSE_AGE: Duration = Duration::from_secs(35);
+pub(super) const MAX_RESPONSE_AGE: Duration = Duration::from_secs(35);
 
 /// One authenticated connection, as those who send on it see it.
 pub(super) struct Connection {
     pub outbox: mpsc::Sender<Message>,
     pub opened_at: Instant,
     pub has_late_responses: Notify,
+    pub is_dismissed: Notify,
 }
 
 /// A response whose request came on a connection that has ended.
@@ -65,9 +66,13 @@ impl Link {
         Some(Ok(()))
     }
 
-    /// For connections whose token is no longer good. Each is closed when it next says anything.
-    pub fn stop_delivering(&mut self) {
-        self.connections.clear();
+    /// For connections whose token is no longer good.
+    pub fn close_all(&mut self) {
+        self.connections.drain(..).for_each(|connection| connection.is_dismissed.notify_one());
+    }
+
+    pub(super) fn has_newer(&self, connection: &Connection) -> bool {
+        self.connections.last().is_some_and(|newest| newest.opened_at > connection.opened_at)
     }
 
     pub(super) fn connect(&mut self, connection: Arc<Connection>) {

@@ -4,12 +4,12 @@
 
 mod link;
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
@@ -24,7 +24,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, interval_at, timeout};
 
 pub(super) use self::link::Link;
-use self::link::{Connection, LateResponse};
+use self::link::{Connection, LateResponse, MAX_RESPONSE_AGE};
 use super::{Intake, Links, broadcast};
 use crate::clock::wall_time;
 use crate::{Labelled, Unavailable};
@@ -38,6 +38,10 @@ const AUTH_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that says nothing between one ping and the next is gone.
 const PING_EVERY: Duration = Duration::from_secs(20);
+/// Once the account has a newer connection, one that takes longer to answer a ping may be dead.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// What such a ping carries.
+const CHECK: &[u8] = b"check";
 
 /// A BTP error's code and name.
 type ErrorKind = ([u8; 3], &'static [u8]);
@@ -73,17 +77,30 @@ async fn run(
     let (outbox, mut unwritten) = mpsc::channel(MAX_UNWRITTEN);
     // It is written only once packets can reach the client.
     outbox.try_send(message(&Packet { request, call: Call::Response, entries: Vec::new() }))?;
-    let connection =
-        Arc::new(Connection { outbox, opened_at: Instant::now(), has_late_responses: Notify::new() });
+    let connection = Arc::new(Connection {
+        outbox,
+        opened_at: Instant::now(),
+        has_late_responses: Notify::new(),
+        is_dismissed: Notify::new(),
+    });
     links.with(name, |link| link.btp.connect(connection.clone()));
     broadcast::greet(links, name);
 
     let (sink, source) = socket.split();
-    let mut reader = Reader { links, name, token, connection: &connection, open: FuturesUnordered::new() };
+    let mut reader = Reader {
+        links,
+        name,
+        token,
+        connection: &connection,
+        open: FuturesUnordered::new(),
+        unconfirmed: VecDeque::new(),
+        checking: None,
+    };
     let ended = tokio::select! {
         ended = reader.run(source) => ended,
         ended = write(sink, &mut unwritten) => ended,
         evicted = slot.evicted() => Err(evicted),
+        () = connection.is_dismissed.notified() => Err(anyhow!("the token was replaced")),
     };
     // The listener may be waiting for it, and the packets below can take until they expire.
     drop(slot);
@@ -92,8 +109,11 @@ async fn run(
     while let Ok(message) = unwritten.try_recv() {
         reader.take_back(message);
     }
+    reader.hand_on_unconfirmed();
     while let Some((request, reply)) = reader.open.next().await {
-        reader.respond_later(request, response(request, &links.answer_of(reply)));
+        if let Ok(answer) = links.answer_of(reply) {
+            reader.respond_later(request, response(request, &answer));
+        }
     }
     ended
 }
@@ -157,6 +177,10 @@ struct Reader<'a> {
     connection: &'a Connection,
     /// The client's packets that the engine has, by request. The account's count bounds them.
     open: FuturesUnordered<Labelled<u32, Result<Reply, Refusal>>>,
+    /// Fulfills that were written, oldest first. A connection can die unnoticed, and the client has paid for them.
+    unconfirmed: VecDeque<LateResponse>,
+    /// When the ping left whose pong confirms those before it.
+    checking: Option<Instant>,
 }
 
 impl Reader<'_> {
@@ -164,21 +188,59 @@ impl Reader<'_> {
         let mut source = source.ready_chunks(MESSAGES_AT_ONCE);
         let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
         pings.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut checks = interval_at(Instant::now() + CHECK_EVERY, CHECK_EVERY);
+        checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut heard = true;
         loop {
             tokio::select! {
                 burst = source.next() => {
                     heard = true;
-                    self.read(burst.context("the client left")?).await?;
+                    let burst = burst.unwrap_or_else(|| vec![Err(axum::Error::new("the client left"))]);
+                    burst.iter().for_each(|message| self.confirm(message));
+                    self.read(burst).await?;
                 }
                 Some(first) = self.open.next() => self.pass_replies(first).await?,
                 () = self.connection.has_late_responses.notified() => self.pass_late_responses().await?,
+                _ = checks.tick(), if !self.unconfirmed.is_empty() => self.check().await?,
                 _ = pings.tick() => {
                     anyhow::ensure!(std::mem::take(&mut heard), "the client fell silent");
                     self.write(Message::Ping(Default::default())).await?;
                 }
             }
         }
+    }
+
+    /// A client that has opened another connection, and does not answer on this one, gets its Fulfills there too.
+    async fn check(&mut self) -> anyhow::Result<()> {
+        self.unconfirmed.retain(|written| written.ready_at.elapsed() < MAX_RESPONSE_AGE);
+        if !self.links.with(self.name, |link| link.btp.has_newer(self.connection)) {
+            return Ok(());
+        }
+        if self.checking.is_some() {
+            self.hand_on_unconfirmed();
+            return Ok(());
+        }
+        self.checking = Some(Instant::now());
+        self.write(Message::Ping(CHECK.into())).await
+    }
+
+    fn confirm(&mut self, message: &Result<Message, axum::Error>) {
+        let is_broken =
+            |error: &axum::Error| anyhow::Chain::new(error).any(|cause| cause.is::<std::io::Error>());
+        match message {
+            Ok(Message::Pong(data)) if data == CHECK => {
+                let pinged_at = self.checking.take();
+                self.unconfirmed.retain(|written| Some(written.ready_at) > pinged_at);
+            }
+            // A client that leaves of its own accord may begin its ids afresh, and take old answers for new ones.
+            Ok(Message::Close(_)) => self.unconfirmed.clear(),
+            Err(error) if !is_broken(error) => self.unconfirmed.clear(),
+            _ => {}
+        }
+    }
+
+    fn hand_on_unconfirmed(&mut self) {
+        self.links.with(self.name, |link| self.unconfirmed.drain(..).for_each(|late| link.btp.keep(late)));
     }
 
     fn account(&self) -> anyhow::Result<Arc<Account>> {
@@ -244,7 +306,8 @@ impl Reader<'_> {
             }
             Err(why) => {
                 for request in numbers {
-                    self.write(response(request, &self.links.answer_of(Err(why)))).await?;
+                    let untaken = Err(self.links.reject(Code::T03_CONNECTOR_BUSY, why));
+                    self.write(response(request, &untaken)).await?;
                 }
             }
         }
@@ -257,8 +320,16 @@ impl Reader<'_> {
     ) -> anyhow::Result<()> {
         let mut ready = Some(first);
         while let Some((request, reply)) = ready {
-            self.write(response(request, &self.links.answer_of(reply))).await?;
             ready = self.open.next().now_or_never().flatten();
+            let Ok(answer) = self.links.answer_of(reply) else { continue };
+            let message = response(request, &answer);
+            if answer.is_ok() {
+                if self.unconfirmed.len() == MAX_UNWRITTEN {
+                    self.unconfirmed.pop_front();
+                }
+                self.unconfirmed.push_back(self.late(request, message.clone()));
+            }
+            self.write(message).await?;
         }
         Ok(())
     }
@@ -267,8 +338,8 @@ impl Reader<'_> {
         self.account()?;
         let responses = self.links.with(self.name, |link| link.btp.take_late_responses(self.connection));
         // A client that uses an id again has forgotten its first request.
-        let reused: HashSet<_> = self.open.iter().map(Labelled::label).collect();
-        for late in responses.into_iter().filter(|late| !reused.contains(&late.request)) {
+        let mut done: HashSet<_> = self.open.iter().map(Labelled::label).collect();
+        for late in responses.into_iter().filter(|late| done.insert(late.request)) {
             self.write(late.message).await?;
         }
         Ok(())
@@ -292,8 +363,10 @@ impl Reader<'_> {
     }
 
     fn respond_later(&self, request: u32, message: Message) {
-        let late =
-            LateResponse { request, message, after: self.connection.opened_at, ready_at: Instant::now() };
-        self.links.with(self.name, |link| link.btp.keep(late));
+        self.links.with(self.name, |link| link.btp.keep(self.late(request, message)));
+    }
+
+    fn late(&self, request: u32, message: Message) -> LateResponse {
+        LateResponse { request, message, after: self.connection.opened_at, ready_at: Instant::now() }
     }
 }
