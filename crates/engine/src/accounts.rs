@@ -135,8 +135,7 @@ impl Accounts {
     }
 
     fn has_books_in_memory(&self, account: Name) -> bool {
-        self.balances_of(account).any(|(_, balance)| balance.credited + balance.debited > Total::ZERO)
-            || self.busy_methods(account).next().is_some()
+        self.balances_of(account).next().is_some() || self.busy_methods(account).next().is_some()
     }
 
     /// The accounts with books whose names differ from this one only in case.
@@ -206,6 +205,10 @@ impl Accounts {
     }
 
     pub fn replay(&mut self, account: Name, method: Method, credited: Total, debited: Total) {
+        // A probe costs its sender nothing, and may name any method.
+        if credited + debited == Total::ZERO {
+            return;
+        }
         let (new, owed) = (Balance { credited, debited }, self.owed.entry(method).or_default());
         *owed += new.held();
         *owed -= self.balances.insert((account, method), new).unwrap_or_default().held();
@@ -286,9 +289,7 @@ impl Accounts {
             if self.busy_methods(account).next().is_some() {
                 self.closing.insert(account);
             } else if self.is_settled(account) && self.balances_of(account).next().is_some() {
-                if self.has_books_in_memory(account) {
-                    ClosedAccounts::add(cx, account, self.balances_of(account).map(|(method, _)| method));
-                }
+                ClosedAccounts::add(cx, account, self.balances_of(account).map(|(method, _)| method));
                 Record::AccountArchived(account).append(cx, Urgency::Now);
                 self.forget(account);
                 archived += 1;
@@ -316,4 +317,18 @@ fn entries_of<'a, V: 'a>(
 
 fn record(account: Name, method: Method, balance: Balance) -> Record<'static> {
     Record::Balance { account, method, credited: balance.credited.0, debited: balance.debited.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transfer_of_nothing_leaves_nothing() {
+        let (mut accounts, shop) = (Accounts::default(), "shop".parse().unwrap());
+        let [probed, stored] = ["X1@york", "X2@york"].map(|method| method.parse().unwrap());
+        accounts.count_credit(shop, probed, Total::ZERO);
+        accounts.replay_all(stored, vec![(shop, (0, 0))]);
+        assert_eq!((accounts.methods().count(), accounts.checkpoint().count()), (0, 0));
+    }
 }
