@@ -1,4 +1,5 @@
 use serde_json::Value;
+use tallow_engine::business::Request::Record;
 
 use super::*;
 
@@ -48,7 +49,18 @@ async fn no_route_works_without_the_right_token() {
         wrong.extend((!is_aminas).then_some((AMINA, 401)));
         wrong.extend((verb != Verb::GET).then_some((READER, 403)));
         for (token, status) in wrong {
-            let (got, ..) = refusal(rig.request(verb.clone(), &path, token).body("{}")).await;
+            let asked = refusal(rig.request(verb.clone(), &path, token).body("{}"));
+            let is_recorded = token == READER
+                && !["/feed", "/ilp", "/spsp", "/pointers"].iter().any(|end| path.ends_with(end));
+            let engine = async {
+                if is_recorded {
+                    rig.bell.0.notified().await;
+                    let (request, caller) = rig.requests.take().remove(0);
+                    assert!(matches!(request, Request::Business(Record { error: Some(403), .. })), "{route}");
+                    caller.unwrap().send(Ok(Reply::Done)).unwrap();
+                }
+            };
+            let ((got, ..), ()) = tokio::join!(asked, engine);
             assert_eq!(got.as_u16(), status, "{route} with {token:?}");
         }
     }
