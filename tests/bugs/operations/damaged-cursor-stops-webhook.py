@@ -3,9 +3,7 @@
 With --control no bit is flipped.
 """
 
-import time
-
-from operators import need, network, within
+from operators import network, within
 from pairs import run
 
 
@@ -15,14 +13,11 @@ def main(control):
         kinds = []
         url = net.serve(lambda body: kinds.extend(event["data"]["key"] for event in body["events"]) or 204)
         a.add_config(f'[webhooks.shop]\nurl = "{url}"\nsecret = "0123456789abcdef"\naccount = "main"')
-        a.restart()
-        file = a.folder / "data/webhooks/shop.cursor"
-        need("the cursor", file.exists)
-        time.sleep(0.5)
         a.stop()
-        text = bytearray(file.read_bytes())
-        text[12] ^= not control
-        file.write_bytes(text)
+        # Only a folder of format 2 has such a file. This one names a place that the history does not have.
+        file = a.folder / "data/webhooks/shop.cursor"
+        file.parent.mkdir(exist_ok=True)
+        file.write_text('{"1":"start"}' if control else '{"1":"1-2745091862230415306-0"}')
         a.start()
         a.must("deposit", "1", "USD", "--key", "later")
         a.restart()

@@ -271,12 +271,12 @@ fn a_webhook_is_signed_and_retried_across_restarts_until_it_is_taken() {
     let of_money = |events: &[Value]| events.iter().filter(|event| event["subject"].is_string()).count();
     assert_eq!(of_money(&taken), 4, "a deposit, the guide's two payments, and this one");
 
-    eventually("the cursor is kept", || world.path("bob/data/webhooks/shop.cursor").exists());
+    // A batch leaves only once the cursor after the one before is durable.
+    world.start("alice", "tallow node");
+    while take_delivery(&shop, 200).iter().all(|event| event["type"] != "peer_up") {}
     world.stop_node("bob", Signal::KILL);
     while shop.accept().is_ok() {}
-    for operator in ["alice", "bob"] {
-        world.start(operator, "tallow node");
-    }
+    world.start("bob", "tallow node");
     pay_bob(&world, "later");
     assert_eq!(of_money(&take_until(&shop, "later")), 1);
 }

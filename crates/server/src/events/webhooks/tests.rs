@@ -8,13 +8,14 @@ use axum::Router;
 use axum::http::{HeaderMap, StatusCode};
 use data_encoding::BASE64;
 use serde_json::Value;
-use tallow_engine::Event as Notice;
+use tallow_engine::{Event as Notice, Refusal, Reply, Request};
 use tallow_wire::{SecretKey, hmac};
 use tokio::time::{sleep, timeout};
 
 use super::Webhooks;
 use crate::config::WebhookConfig;
-use crate::events::Events;
+use crate::events::{Cursor, Events};
+use crate::handle::Inbox;
 use crate::storage::HistoryIndex;
 
 const KEY: [u8; 24] = [0xfb; 24];
@@ -31,7 +32,28 @@ struct Rig {
     config: WebhookConfig,
     events: Events,
     webhooks: Webhooks,
+    marks: Arc<Mutex<BTreeMap<String, String>>>,
     folder: tempfile::TempDir,
+}
+
+/// Stands for a node, which only keeps bookmarks.
+async fn keep_marks(
+    requests: Inbox<Request, Result<Reply, Refusal>>,
+    kept: Arc<Mutex<BTreeMap<String, String>>>,
+) {
+    loop {
+        for (request, caller) in requests.take() {
+            let mut kept = kept.lock().unwrap();
+            if let Request::Mark(marks) = request {
+                for (name, value) in marks {
+                    kept.remove(&name);
+                    kept.extend(value.map(|value| (name, value)));
+                }
+            }
+            caller.unwrap().send(Ok(Reply::Bookmarks(kept.clone()))).ok();
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
 }
 
 /// Such as `hub_up york`.
@@ -73,9 +95,13 @@ impl Rig {
         let folder = tempfile::tempdir().unwrap();
         let history = HistoryIndex::open(&folder.path().join("history")).unwrap().reader();
         let events = Events::new(history, &SecretKey::from_seed([1; 32]));
-        let webhooks = Webhooks::open(BTreeMap::new(), folder.path().into(), events.clone(), None).unwrap();
+        let (requests, marks) = (Inbox::new(std::task::Waker::noop().clone()), Arc::default());
+        let node = requests.handle();
+        node.open();
+        tokio::spawn(keep_marks(requests, Arc::clone(&marks)));
+        let webhooks = Webhooks::open(BTreeMap::new(), folder.path().into(), events.clone(), node).unwrap();
         webhooks.start();
-        let rig = Self { shop, config, events, webhooks, folder };
+        let rig = Self { shop, config, events, webhooks, marks, folder };
         rig.reload();
         rig
     }
@@ -138,9 +164,12 @@ async fn a_refused_event_holds_up_only_its_subject_and_is_tried_again_after_a_re
     let rig = refuse_one(Some(StatusCode::NOT_FOUND)).await;
     rig.until(|rig| rig.refused()[0]["tries"].as_u64() > Some(1)).await;
     assert_eq!(rig.refused()[0]["error"], "the server answered 404 Not Found");
-    let last = format!("-{}\"", rig.events.notices.last());
-    let file = |name| std::fs::read_to_string(rig.folder.path().join(name)).unwrap_or_default();
-    rig.until(|_| file("shop.cursor").contains(&last) && !file("shop.refused").contains("oslo")).await;
+    let last = format!("-{}", rig.events.notices.last());
+    rig.until(|rig| {
+        let marks = rig.marks.lock().unwrap();
+        marks["webhook shop cursor"].ends_with(&last) && marks.values().all(|mark| !mark.contains("oslo"))
+    })
+    .await;
 
     rig.webhooks.reload(BTreeMap::new()).unwrap();
     *rig.shop.lock().unwrap() = Shop::default();
@@ -177,4 +206,28 @@ async fn a_standard_secret_signs_with_its_decoded_key_and_can_be_replaced() {
     rig.config.secret = right;
     rig.reload();
     rig.until_taken(&["hub_up york"]).await;
+}
+
+#[tokio::test]
+async fn a_webhook_that_is_given_another_account_keeps_nothing_of_the_last() {
+    let mut rig = refuse_one(Some(StatusCode::GONE)).await;
+    rig.until(|rig| rig.marks.lock().unwrap().values().any(|mark| mark.contains("york"))).await;
+    rig.config.account = "bruno".parse().ok();
+    rig.reload();
+    rig.until(|rig| rig.marks.lock().unwrap()["webhook shop account"] == "bruno").await;
+    assert!(rig.refused().is_empty() && rig.marks.lock().unwrap().len() == 2);
+}
+
+#[tokio::test]
+async fn the_files_of_format_2_are_read_once_and_a_damaged_one_is_missing() {
+    for (is_damaged, expected) in [(false, &["hub_up oslo"][..]), (true, &["hub_up york", "hub_up oslo"])] {
+        let rig = Rig::start(None).await;
+        rig.give(&["hub_up york"]);
+        let Cursor { place, .. } = Cursor::default();
+        let place = if is_damaged { place ^ 1 << 40 } else { place };
+        let cursor = Cursor { place, notice: rig.events.notices.last() };
+        std::fs::write(rig.folder.path().join("shop.cursor"), format!(r#"{{"1":"{cursor}"}}"#)).unwrap();
+        rig.give(&["hub_up oslo"]);
+        rig.until_taken(expected).await;
+    }
 }
