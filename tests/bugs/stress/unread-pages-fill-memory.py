@@ -7,6 +7,7 @@ import http.client
 import socket
 import sys
 import time
+from contextlib import suppress
 
 from customer import Customer
 from operators import HOST, SetupError, network
@@ -39,7 +40,8 @@ def main():
         for _ in range(1 if CONTROL else 13):  # Past the 30 s after which a connection that reads nothing is closed.
             time.sleep(3)
             for line in lines:
-                line.recv(8192)
+                with suppress(BlockingIOError):  # Its page may be waiting for a turn.
+                    line.recv(8192, socket.MSG_DONTWAIT)
             peak = max(peak, resident_mib(node.process))
         after = resident_mib(node.process)
         print(
