@@ -58,8 +58,7 @@ fn serve_node<E: Engine>(
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
     let history = data.history()?;
     let (mut dispatcher, access) = Dispatcher::new(&driver, inline, history.reader(), &key);
-    let journal = config.instance.map(|_| access.node.clone());
-    let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone(), journal)?;
+    let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone(), access.node.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
     let first_answer = dispatcher.started();
     let (offered, offers) = mpsc::unbounded_channel();

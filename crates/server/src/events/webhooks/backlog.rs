@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
-use tallow_engine::Event as Notice;
+use tallow_engine::{Address, Event as Notice};
+use tallow_money::Name;
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
@@ -22,6 +24,16 @@ pub struct Parcel {
     /// Events that share it stay in order.
     pub subject: String,
     pub event: Box<RawValue>,
+}
+
+impl Parcel {
+    pub fn is_foreign_to(&self, account: Name) -> bool {
+        let event: Value = serde_json::from_str(self.event.get()).unwrap_or_default();
+        let text = |pointer| event["data"].pointer(pointer)?.as_str();
+        let addressed = || text("/address")?.parse().ok().map(|address: Address| address.account);
+        let named = text("/account").or(text("/order/account")).and_then(|name| name.parse().ok());
+        named.or_else(addressed).is_some_and(|named| named != account)
+    }
 }
 
 impl From<&Event> for Parcel {

@@ -1,9 +1,8 @@
-//! The small files in which webhooks keep their place.
+//! The small files in the folder `webhooks`.
 
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,14 +14,14 @@ enum Stored<T> {
     Version1(T),
 }
 
-pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let Stored::Version1(value) = serde_json::from_slice(&bytes)
-        .with_context(|| format!("{} is damaged: delete it to go on without it", path.display()))?;
-    Ok(Some(value))
+/// A file that is damaged counts as missing: events then come again, or notices are lost.
+pub fn load<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+        Ok(Stored::Version1(value)) => return Some(value),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Err(error) => tracing::warn!(%error, "going on without {}", path.display()),
+    }
+    None
 }
 
 /// Says whether it worked. Deliveries go on if not.

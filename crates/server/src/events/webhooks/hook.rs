@@ -1,9 +1,9 @@
 //! One webhook. New events go in batches. Those of a batch that is refused go one by one from the backlog, where
 //! only what the server will not take stays, with the later events of its subject.
 
-use std::slice;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
+use std::{io, slice};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -16,7 +16,6 @@ use utoipa::ToSchema;
 use super::backlog::{Backlog, MAX_RETRY_PAUSE, Parcel, RefusedEvent, pause_after};
 use super::endpoint::{Blame, Endpoint};
 use super::place::Place;
-use crate::config::WebhookConfig;
 use crate::events::{Cursor, Events, Follower};
 
 /// Keeps a request near 100 KB, which is as much as common servers take unless they are told otherwise.
@@ -65,18 +64,11 @@ struct State {
 }
 
 impl Hook {
-    pub(super) fn open(
-        name: Name,
-        config: &WebhookConfig,
-        endpoint: Endpoint,
-        place: Place,
-    ) -> anyhow::Result<(Arc<Self>, Cursor)> {
-        let (cursor, parcels) = place.read_files()?;
-        let (cursor, backlog) = (cursor.unwrap_or(config.after), Backlog::from_iter(parcels));
+    pub(super) fn new(name: Name, account: Option<Name>, endpoint: Endpoint, place: Place) -> Arc<Self> {
+        let backlog = Backlog::from_iter([]);
         let saved = Saved { place, version: backlog.version }.into();
         let state = Mutex::new(State { endpoint: endpoint.into(), backlog, error: None });
-        let hook = Self { name, account: config.account, state, changed: Notify::new(), saved };
-        Ok((Arc::new(hook), cursor))
+        Arc::new(Self { name, account, state, changed: Notify::new(), saved })
     }
 
     pub fn view(&self) -> WebhookView {
@@ -100,16 +92,20 @@ impl Hook {
         self.change(|state| state.endpoint = endpoint.into());
     }
 
-    pub(super) async fn run(self: Arc<Self>, events: Events, cursor: Cursor) {
-        let follower = events.follow(self.account, Some(self.resume(cursor).await));
+    pub(super) async fn run(self: Arc<Self>, events: Events, after: Cursor) {
+        let mut cursor = self.resume(after).await;
+        // It came from a damaged file, or from an `after` that has since been put right.
+        let tried = events.follow(self.account, Some(cursor)).read().await;
+        if tried.is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput) {
+            cursor = after;
+        }
+        let follower = events.follow(self.account, Some(cursor));
         tokio::join!(self.follow(follower), self.drain_backlog(), self.keep_backlog());
     }
 
-    /// Goes on from where another instance was, if one has been the primary.
-    async fn resume(&self, cursor: Cursor) -> Cursor {
+    async fn resume(&self, after: Cursor) -> Cursor {
         let mut saved = self.saved.lock().await;
-        let parcels = self.state().backlog.parcels();
-        let Some((cursor, parcels)) = saved.place.resume(cursor, &parcels).await else { return cursor };
+        let (cursor, parcels) = saved.place.resume(after).await;
         let backlog = Backlog::from_iter(parcels);
         saved.version = backlog.version;
         self.change(|state| state.backlog = backlog);
@@ -126,7 +122,7 @@ impl Hook {
                     }
                     // The cursor on disk never passes an event that is only in memory.
                     if self.save_backlog().await {
-                        self.saved.lock().await.place.save_cursor(follower.position()).await;
+                        self.saved.lock().await.place.write(Some(follower.position()), None).await;
                     }
                 }
                 Err(error) => {
@@ -233,7 +229,7 @@ impl Hook {
             (backlog.version, (backlog.version != saved.version).then(|| backlog.parcels()))
         };
         if let Some(parcels) = parcels
-            && saved.place.save_backlog(parcels).await
+            && saved.place.write(None, Some(&parcels)).await
         {
             saved.version = version;
         }

@@ -1,7 +1,6 @@
 //! Posts events to the operator's servers: at least once, and those of one subject in order.
 //!
-//! A webhook keeps its cursor, and the events before it that its server has not taken. Losing the folder
-//! repeats events, and skips none.
+//! A webhook keeps its cursor, and the events before it that its server has not taken, in the node's journal.
 
 mod backlog;
 mod endpoint;
@@ -51,8 +50,7 @@ pub struct Webhooks(Arc<Mutex<Supervisor>>);
 struct Supervisor {
     folder: PathBuf,
     events: Events,
-    /// Set if it has standbys.
-    node: Option<NodeHandle>,
+    node: NodeHandle,
     /// Known once the node has its whole history.
     runtime: Option<Handle>,
     tasks: BTreeMap<Name, Task>,
@@ -65,15 +63,15 @@ enum Task {
 }
 
 impl Webhooks {
-    /// Comes before the node gives its first notice. Given the `node`, webhooks keep their place in its journal.
+    /// Comes before the node gives its first notice.
     pub fn open(
         configs: BTreeMap<Name, WebhookConfig>,
         folder: PathBuf,
         events: Events,
-        node: Option<NodeHandle>,
+        node: NodeHandle,
     ) -> anyhow::Result<Self> {
         if !configs.is_empty() {
-            events.notices.restore(load(&folder.join(NOTICES))?.unwrap_or_default());
+            events.notices.restore(load(&folder.join(NOTICES)).unwrap_or_default());
         }
         let supervisor =
             Supervisor { folder, events, node, runtime: None, tasks: BTreeMap::new(), notice_keeper: None };
@@ -99,9 +97,9 @@ impl Webhooks {
                 kept.insert(name, endpoint);
                 hooks.insert(name, hook.clone());
             } else {
-                let place = Place::new(name, &supervisor.folder, supervisor.node.clone());
-                let (hook, cursor) = Hook::open(name, &config, endpoint, place)?;
-                added.push((name, Task::Waiting(hook.clone(), cursor)));
+                let place = Place::new(name, config.account, &supervisor.folder, supervisor.node.clone());
+                let hook = Hook::new(name, config.account, endpoint, place);
+                added.push((name, Task::Waiting(hook.clone(), config.after)));
                 hooks.insert(name, hook);
             }
         }

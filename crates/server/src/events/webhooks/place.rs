@@ -1,4 +1,4 @@
-//! Where a webhook keeps its cursor and its refused events: in files, or with standbys in the node's journal.
+//! Where a webhook keeps its cursor and its refused events: in the node's journal, so that a standby has them.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -9,68 +9,54 @@ use tallow_money::Name;
 use tokio::time::sleep;
 
 use super::backlog::Parcel;
-use super::files::{load, save};
+use super::files::load;
 use crate::events::Cursor;
 use crate::runtime::NodeHandle;
 
 const RETRY: Duration = Duration::from_millis(100);
 
+/// One bookmark says whose events they are, and one is the cursor. Each refused event has its own, so that a long
+/// backlog is not written again for every change.
 pub struct Place {
-    cursor_file: PathBuf,
-    backlog_file: PathBuf,
-    journal: Option<Bookmarks>,
-}
-
-/// One is the cursor. Each refused event has its own, so that a long backlog is not written again for every change.
-struct Bookmarks {
     node: NodeHandle,
     prefix: String,
+    account: Option<Name>,
+    /// In which format version 2 kept the cursor and the refused events of a node without standbys.
+    files: [PathBuf; 2],
     /// By id: the number in its bookmark's name, which gives their order.
     numbers: HashMap<String, u64>,
 }
 
 impl Place {
-    pub fn new(name: Name, folder: &Path, node: Option<NodeHandle>) -> Self {
-        let [cursor_file, backlog_file] =
-            ["cursor", "refused"].map(|kind| folder.join(format!("{name}.{kind}")));
-        let journal =
-            node.map(|node| Bookmarks { node, prefix: format!("webhook {name} "), numbers: HashMap::new() });
-        Self { cursor_file, backlog_file, journal }
+    pub fn new(name: Name, account: Option<Name>, folder: &Path, node: NodeHandle) -> Self {
+        let files = ["cursor", "refused"].map(|kind| folder.join(format!("{name}.{kind}")));
+        Self { node, prefix: format!("webhook {name} "), account, files, numbers: HashMap::new() }
     }
 
-    pub fn read_files(&self) -> anyhow::Result<(Option<Cursor>, Vec<Parcel>)> {
-        Ok((load(&self.cursor_file)?, load(&self.backlog_file)?.unwrap_or_default()))
-    }
-
-    /// The journal's place, if it has one. Otherwise it is given this one, from the files or the config.
-    pub async fn resume(&mut self, cursor: Cursor, parcels: &[Parcel]) -> Option<(Cursor, Vec<Parcel>)> {
-        let journal = self.journal.as_mut()?;
-        let found = journal.read().await;
-        while found.is_none() && !journal.write(Some(cursor), Some(parcels)).await {
+    /// Where the webhook was. One that is new, or has been given another account, begins `after`.
+    pub async fn resume(&mut self, after: Cursor) -> (Cursor, Vec<Parcel>) {
+        let mut marks = self.fetch().await;
+        let account = marks.remove(&self.account_name());
+        let found = self.read(marks);
+        let (cursor, mut parcels) = match (account, found) {
+            (Some(account), Some(found)) if account == self.account_text() => return found,
+            (Some(_), _) => (after, Vec::new()),
+            (None, found) => found.or_else(|| self.read_files()).unwrap_or((after, Vec::new())),
+        };
+        parcels.retain(|parcel| self.account.is_none_or(|account| !parcel.is_foreign_to(account)));
+        while !self.write(Some(cursor), Some(&parcels)).await {
             sleep(RETRY).await;
         }
-        found
+        (cursor, parcels)
     }
 
-    pub async fn save_cursor(&mut self, cursor: Cursor) {
-        match &mut self.journal {
-            Some(journal) => journal.write(Some(cursor), None).await,
-            None => save(&self.cursor_file, cursor).await,
-        };
+    fn read_files(&self) -> Option<(Cursor, Vec<Parcel>)> {
+        let [cursor, refused] = &self.files;
+        // Without its refused events, the cursor would skip them.
+        Some((load(cursor)?, if refused.exists() { load(refused)? } else { Vec::new() }))
     }
 
-    /// Says whether it worked.
-    pub async fn save_backlog(&mut self, parcels: Vec<Parcel>) -> bool {
-        match &mut self.journal {
-            Some(journal) => journal.write(None, Some(&parcels)).await,
-            None => save(&self.backlog_file, parcels).await,
-        }
-    }
-}
-
-impl Bookmarks {
-    async fn read(&mut self) -> Option<(Cursor, Vec<Parcel>)> {
-        let mut marks = self.fetch().await;
+    fn read(&mut self, mut marks: BTreeMap<String, String>) -> Option<(Cursor, Vec<Parcel>)> {
         let cursor = marks.remove(&self.cursor_name())?.parse().expect("the journal holds what we wrote");
         let read = |(name, value): (String, String)| {
             let parcel: Parcel = serde_json::from_str(&value).ok()?;
@@ -93,8 +79,11 @@ impl Bookmarks {
     }
 
     /// Says whether it is durable.
-    async fn write(&mut self, cursor: Option<Cursor>, parcels: Option<&[Parcel]>) -> bool {
+    pub async fn write(&mut self, cursor: Option<Cursor>, parcels: Option<&[Parcel]>) -> bool {
         let mut marks = Vec::from_iter(cursor.map(|cursor| (self.cursor_name(), Some(cursor.to_string()))));
+        if cursor.is_some() && parcels.is_some() {
+            marks.push((self.account_name(), Some(self.account_text())));
+        }
         let numbers = parcels.map(|parcels| self.compare(parcels, &mut marks));
         let is_durable = matches!(self.node.ask(Request::Mark(marks)).await, Ok(Ok(_)));
         if let Some(numbers) = numbers.filter(|_| is_durable) {
@@ -118,6 +107,14 @@ impl Bookmarks {
             marks.push((self.name_of(number), Some(serde_json::to_string(parcel).expect("it has no maps"))));
         }
         numbers
+    }
+
+    fn account_name(&self) -> String {
+        format!("{}account", self.prefix)
+    }
+
+    fn account_text(&self) -> String {
+        self.account.map(|account| account.to_string()).unwrap_or_default()
     }
 
     fn cursor_name(&self) -> String {
