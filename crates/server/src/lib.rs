@@ -20,7 +20,9 @@ pub mod web;
 pub use clock::wall_time;
 pub(crate) use handle::{Handle, Labelled, Unavailable};
 pub use hub_client::{HubClient, HubError};
-pub use logs::start_logs;
-pub use runtime::{Direct, Harness, pacing, raise_open_file_limit, run_hub, run_mirror, run_node};
+pub use logs::{end_logs, queued_stderr, start_logs};
+pub use runtime::{
+    Direct, Harness, defer_reloads, pacing, raise_open_file_limit, run_hub, run_mirror, run_node,
+};
 pub(crate) use runtime::{NodeAccess, NodeHandle, Round};
 pub use tallow_journal::is_fenced;

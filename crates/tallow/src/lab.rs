@@ -169,7 +169,7 @@ impl LabCommand {
                 publish(&drill::merge(records)?, "Drill on several machines", &files)
             }
             Self::Drilled { folder, log } => {
-                tallow_server::start_logs(log, false);
+                tallow_server::start_logs(log, false, tallow_server::queued_stderr);
                 drill::run_drilled(&folder)
             }
         }

@@ -74,6 +74,9 @@ enum Command {
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
+        if matches!(self, Self::Node(_) | Self::Hub(_) | Self::Mirror(_)) {
+            tallow_server::defer_reloads()?;
+        }
         #[cfg(feature = "lab")]
         tallow_lab::mesh::tether()?;
         #[cfg(all(target_os = "linux", target_env = "gnu", target_arch = "x86_64"))]
@@ -115,13 +118,12 @@ fn local_address(listen: SocketAddr) -> SocketAddr {
 }
 
 fn main() -> ExitCode {
-    match Cli::parse().command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {}", format!("{error:#}").trim_end());
-            Exit::code(&error).into()
-        }
-    }
+    let (last, code) = match Cli::parse().command.run() {
+        Ok(()) => (String::new(), ExitCode::SUCCESS),
+        Err(error) => (format!("error: {}\n", format!("{error:#}").trim_end()), Exit::code(&error).into()),
+    };
+    tallow_server::end_logs(&last);
+    code
 }
 
 #[cfg(test)]

@@ -35,6 +35,11 @@ pub fn print(text: impl Display) -> anyhow::Result<()> {
     writeln!(io::stdout(), "{text}").or_else(unwritten)
 }
 
+/// On standard error, whose failure changes nothing about the outcome.
+pub fn remark(text: impl Display) {
+    writeln!(io::stderr(), "{text}").ok();
+}
+
 /// Money may have moved by now, so a failure must not give the exit code that says that nothing was sent.
 fn unwritten(error: io::Error) -> anyhow::Result<()> {
     unless_reader_left(error.into())

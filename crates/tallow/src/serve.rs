@@ -23,7 +23,7 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self, process: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        tallow_server::start_logs(self.log, self.log_json);
+        tallow_server::start_logs(self.log, self.log_json, tallow_server::queued_stderr);
         process(&self.file.config)
             .map_err(|error| if is_fenced(&error.to_string()) { Exit::Fenced.because(error) } else { error })
     }

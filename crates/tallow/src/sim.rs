@@ -48,7 +48,7 @@ impl Sim {
             return sweep(self.seed.unwrap_or(1), count);
         }
         if let Some(level) = self.log {
-            tallow_server::start_logs(level, false);
+            tallow_server::start_logs(level, false, std::io::stderr);
         }
         let Outcome { report, fingerprint, rounds, cores_busy, in_flight_at_kills_usd: in_flight, .. } =
             match &self.file {

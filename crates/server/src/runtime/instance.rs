@@ -31,6 +31,8 @@ pub fn run_instance(has_standbys: bool, run: impl FnOnce() -> anyhow::Result<End
         ended => return ended.map(drop),
     };
     tracing::warn!("{why}: starting again as a standby");
+    crate::end_logs("");
+    super::defer_reloads()?;
     let error = program
         .map(|program| Command::new(program).args(env::args_os().skip(1)).env(STEPPED_DOWN, why).exec());
     Err(error.unwrap_or_else(|error| error)).context("cannot start again as a standby")

@@ -30,6 +30,7 @@ pub use driver::raise_open_file_limit;
 use instance::{Ending, accepts_loss, run_instance, standby_settings};
 pub use node::run_node;
 use pacing::MIRROR_ROUND;
+pub use side::defer_reloads;
 use side::{Side, Signal};
 
 /// Stands between a process and the world, so that a test can disturb either.

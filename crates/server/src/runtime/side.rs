@@ -7,10 +7,16 @@ use std::thread;
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
+use nix::sys::signal::{SIGHUP, SigSet};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
 use crate::config::{Config, Fixed};
+
+/// Keeps a SIGHUP waiting until there is a [`Side`] to take it. Threads that start later and `exec` inherit that.
+pub fn defer_reloads() -> anyhow::Result<()> {
+    Ok(SigSet::from(SIGHUP).thread_block()?)
+}
 
 pub enum Signal<C> {
     Stop,
@@ -32,6 +38,7 @@ impl<C: Config + Send + 'static> Side<C> {
         let mut terminate = listen(SignalKind::terminate())?;
         let mut interrupt = listen(SignalKind::interrupt())?;
         let hang_up = listen(SignalKind::hangup())?;
+        SigSet::from(SIGHUP).thread_unblock()?;
         let (path, (sender, receiver)) = (path.to_owned(), mpsc::channel());
         let tell = move |signal| sender.send(signal).map(|()| waker.wake_by_ref()).is_ok();
 

@@ -175,7 +175,7 @@ impl Single {
         drop(waiting);
         let sent = sent.map_err(|error| explain_with_key(error, &key))?;
         if sent.is_earlier {
-            eprintln!("It was {EARLIER}.");
+            crate::output::remark(format!("It was {EARLIER}."));
         }
         report(node, &sent.payment)
     }
