@@ -43,8 +43,8 @@ pub struct Transaction {
 pub struct Bookmark {
     pub opening: Signed,
     pub closing: Signed,
-    /// The place in the history at which the period begins.
-    pub start: u64,
+    /// The account's last row before the period. Any other place would tell its owner of others' business.
+    pub earlier: Option<u64>,
     /// The row to go on with. The balance and the time are those at which the lines so far begin.
     pub row: Option<u64>,
     pub balance: Signed,
@@ -88,16 +88,17 @@ impl Ledger<'_> {
         let owner = self.account.as_str();
         let start = self.history.place_of(since)?;
         let row = self.history.last_before(owner, self.history.place_of(until)?.max(start))?;
-        let opening = self.balance_after(self.history.last_before(owner, start)?)?;
+        let earlier = self.history.last_before(owner, start)?;
+        let opening = self.balance_after(earlier)?;
         let closing = self.balance_after(row)?;
-        Ok(Bookmark { opening, closing, start, row, balance: closing, at: until, is_summed: false })
+        Ok(Bookmark { opening, closing, earlier, row, balance: closing, at: until, is_summed: false })
     }
 
     /// About `limit` lines, newest first, and where the next page begins.
     pub fn page(&self, mut mark: Bookmark, limit: usize) -> io::Result<(Vec<Transaction>, Option<Bookmark>)> {
         let (mut lines, mut chain) = (Vec::<Transaction>::new(), self.history.chain(mark.row));
         let (mut last_key, mut rows) = (None, 0);
-        while chain.next.is_some_and(|offset| offset >= mark.start) {
+        while chain.next > mark.earlier {
             if lines.len() >= limit || rows == MAX_ROWS {
                 return Ok((lines, Some(Bookmark { row: chain.next, ..mark })));
             }

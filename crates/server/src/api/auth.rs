@@ -62,6 +62,11 @@ impl Operator {
         Ok(Self { name: Self::identify(api, token, only_reads)?, token: token.into(), only_reads })
     }
 
+    /// The name of the request's token, if that is one of the operator's, whatever it may do.
+    pub fn recognise(api: &Api, request: &Parts) -> Option<Option<Name>> {
+        Self::identify(api, bearer(&request.headers), true).ok()
+    }
+
     /// For a connection that lasts: it ends when its token is replaced.
     pub fn renew(&self, api: &Api) -> Result<(), ApiError> {
         Self::identify(api, &self.token, self.only_reads).map(drop)

@@ -36,7 +36,10 @@ pub fn routes() -> Routes {
         .routes(routes!(account_events))
         .routes(routes!(notices))
         .routes(routes!(webhooks))
-        .routes(routes!(discard))
+}
+
+pub fn recorded_routes() -> Routes {
+    Routes::new().routes(routes!(discard))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -125,7 +128,7 @@ async fn discard(
     let hook = api.events.webhooks.all().get(&name).cloned();
     let hook =
         hook.ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no webhook named {name}")))?;
-    let unsaved = || ApiError::new(Cause::Unavailable, "the webhook's file cannot be written: see the log");
+    let unsaved = || ApiError::new(Cause::Unavailable, "the node cannot record it now: try again shortly");
     hook.discard(&id).await.then_some(StatusCode::NO_CONTENT).ok_or_else(unsaved)
 }
 

@@ -7,11 +7,11 @@ use axum::body::Body;
 use axum::extract::{RawQuery, State};
 use axum::http::header;
 use axum::response::{AppendHeaders, IntoResponse};
-use futures_util::stream;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tallow_engine::Activity;
 use tallow_engine::business::Action;
 use tallow_engine::statement::{self, Kind};
-use tallow_engine::{Activity, own_account};
 use tallow_journal::Entry;
 use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
@@ -20,6 +20,7 @@ use utoipa_axum::routes;
 
 use super::auth::Viewer;
 use super::extract::{Query, page_size};
+use super::pieces::pieces;
 use super::search::Search;
 use super::{Api, ApiError, Cause, Routes, Shared};
 use crate::clock::wall_time;
@@ -99,19 +100,17 @@ pub async fn page(
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;
-    let share = api.shares.of(account.unwrap_or_else(own_account));
     let owner = account.map_or_else(|| Action::OWNER.into(), |name| name.to_string());
-    let turn = share.disk_reads.clone().acquire_owned().await;
+    let turn = api.shares.turn(viewer.as_ref()).await?;
     let history = api.history.clone();
     // The turn is held even if the caller leaves.
     let walking = spawn_blocking(move || {
         let is_wanted = |entry: &Entry| {
             search.is_empty() || Activity::read(&entry.value).ok().is_none_or(|it| search.may_match(&it))
         };
-        Ok((api.history.walk_page(&owner, before, limit, (since, until), is_wanted)?, search, share, turn))
+        Ok((api.history.walk_page(&owner, before, limit, (since, until), is_wanted)?, search, turn))
     });
-    let (walk, search, share, turn) =
-        walking.await.map_err(io::Error::other).flatten().map_err(unreadable)?;
+    let (walk, search, turn) = walking.await.map_err(io::Error::other).flatten().map_err(unreadable)?;
     let next = walk.next.map(|next| format!("{}-{}", veil.hide(next.row), veil.hide(next.newest)));
     let is_filter =
         |pair: &&str| !pair.is_empty() && !pair.starts_with("limit=") && !pair.starts_with("before=");
@@ -125,11 +124,11 @@ pub async fn page(
         .as_ref()
         .map(|next| (header::LINK, format!("<?limit={limit}{filters}&before={next}>; rel=\"next\"")));
     let writing = spawn_blocking(move || {
-        let _held = (share, turn);
         let page = history.entries_of(walk).and_then(|entries| write_page(&entries, &search, next));
-        page.inspect_err(|error| tracing::error!(%error, "the history cannot be read"))
+        let page = page.inspect_err(|error| tracing::error!(%error, "the history cannot be read"))?;
+        io::Result::Ok(pieces(page.into(), turn).map(io::Result::Ok))
     });
-    let body = Body::from_stream(stream::once(async { writing.await? }));
+    let body = Body::from_stream(stream::once(async { writing.await? }).try_flatten());
     Ok(([(header::CONTENT_TYPE, "application/json")], AppendHeaders(link), body))
 }
 

@@ -32,7 +32,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that sends no whole request head for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const UNREAD_TIMEOUT_MS: u32 = 30_000;
-const MAX_BUFFER: usize = 128 * 1024;
+/// Each way, and so of a request's head. Strangers may fill it on every connection.
+const MAX_BUFFER: usize = 32 * 1024;
 /// An accept fails when the process is out of files, and would fail again at once.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 

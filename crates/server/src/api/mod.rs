@@ -23,6 +23,7 @@ mod openapi;
 mod operator;
 mod paging;
 mod payments;
+mod pieces;
 mod places;
 mod reviews;
 mod search;
@@ -162,6 +163,7 @@ fn recorded_routes() -> Routes {
         .merge(batch::routes())
         .merge(invoices::routes())
         .merge(hub_statement::routes())
+        .merge(events::recorded_routes())
 }
 
 fn unrecorded_routes() -> Routes {

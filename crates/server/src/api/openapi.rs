@@ -1,6 +1,9 @@
 //! The OpenAPI document. It comes from the same declarations as the router, so the two cannot differ.
 
+use std::sync::LazyLock;
+
 use axum::http::StatusCode;
+use axum::response::Response;
 use tallow_engine::Doubt;
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
@@ -8,7 +11,7 @@ use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, Required, ResponseBuil
 use utoipa::{PartialSchema, ToSchema};
 use utoipa_axum::routes;
 
-use super::extract::Json;
+use super::pieces::{in_pieces, to_json};
 use super::{ApiError, Routes};
 
 const SCHEME: &str = "token";
@@ -19,11 +22,12 @@ pub fn routes() -> Routes {
 
 /// This document. It is the same on every node
 #[utoipa::path(get, path = "/v1/openapi.json", security(()), responses((status = OK, body = Object)))]
-async fn openapi() -> Json<OpenApi> {
-    Json(document())
+async fn openapi() -> Response {
+    // Building it takes milliseconds, which no stranger may have for the asking.
+    static TEXT: LazyLock<Vec<u8>> = LazyLock::new(|| to_json(&document()));
+    in_pieces(TEXT.as_slice().into(), ())
 }
 
-/// Built for each request, since few nodes are ever asked and an idle one should hold little.
 fn document() -> OpenApi {
     let mut document = super::routes().into_openapi();
     document.info = Info::new("Tallow node", env!("CARGO_PKG_VERSION"));

@@ -1,5 +1,6 @@
 //! Named tokens for the operator's staff and programs, and the record of who changed what.
 
+use axum::body::Body;
 use axum::extract::{self, RawQuery, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
@@ -98,23 +99,25 @@ async fn actions(
 pub async fn record(State(api): Shared, request: extract::Request, next: Next) -> Result<Response, ApiError> {
     let (parts, body) = request.into_parts();
     let is_recorded = !parts.method.is_safe() && parts.uri.path() != FEED;
-    let Some(operator) = is_recorded.then(|| Operator::admit(&api, &parts).ok()).flatten() else {
+    let Some(by) = is_recorded.then(|| Operator::recognise(&api, &parts)).flatten() else {
         return Ok(next.run(extract::Request::from_parts(parts, body)).await);
     };
-    let (id, by, request) = (random_bytes(), operator.name, cut(format!("{} {}", parts.method, parts.uri)));
+    let (id, request) = (random_bytes(), cut(format!("{} {}", parts.method, parts.uri)));
     let path = parts.uri.path().to_owned();
-    // A batch may never end. Its payments are in the account's history.
-    let (shown, body) = if path.ends_with("/batches") {
-        (String::new(), body)
-    } else {
-        let body = read_body(body).await?;
-        (
-            parse_json(&body).map(|json| cut(without_secrets(json).to_string())).unwrap_or_default(),
-            body.into(),
-        )
+    let note = |body, error| Request::Record { id, by, request: request.clone(), body, error }.into();
+    let opened = match Operator::admit(&api, &parts) {
+        Ok(_) => show(&path, body).await,
+        Err(forbidden) => Err(forbidden),
     };
-    let note =
-        |error| Request::Record { id, by, request: request.clone(), body: shown.clone(), error }.into();
+    let (shown, body) = match opened {
+        Ok(opened) => opened,
+        Err(refusal) => {
+            let response = refusal.into_response();
+            api.ask(note(String::new(), Some(response.status().as_u16()))).await.ok();
+            return Ok(response);
+        }
+    };
+    let note = |error| note(shown.clone(), error);
     let change = async { Ok(next.run(extract::Request::from_parts(parts, body)).await) };
     let response = if EMERGENCIES.contains(&path.as_str()) {
         api.node.insist([note(None)]);
@@ -129,6 +132,17 @@ pub async fn record(State(api): Shared, request: extract::Request, next: Next) -
         api.ask(note(Some(response.status().as_u16()))).await.ok();
     }
     Ok(response)
+}
+
+/// What is recorded of a body, and the body again.
+async fn show(path: &str, body: Body) -> Result<(String, Body), ApiError> {
+    // A batch may never end. Its payments are in the account's history.
+    if path.ends_with("/batches") {
+        return Ok((String::new(), body));
+    }
+    let body = read_body(body).await?;
+    let shown = parse_json(&body).map(|json| cut(without_secrets(json).to_string()));
+    Ok((shown.unwrap_or_default(), body.into()))
 }
 
 /// The queue in which the change will wait, if that is sure. A record that goes just ahead of it shares its commit.

@@ -3,8 +3,9 @@
 use std::io;
 
 use axum::extract::State;
+use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Request, business, own_account};
+use tallow_engine::{Request, business};
 use tallow_money::{Method, Name, Signed, Total};
 use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
@@ -12,9 +13,10 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::{Operator, Viewer};
-use super::extract::{Json, Query};
+use super::extract::Query;
 use super::history::{page_size_for, period, unreadable};
 use super::paging::{cursor_text, read_cursor};
+use super::shares::Turn;
 use super::{Api, ApiError, Routes, Shared, ask};
 use crate::clock::wall_time;
 use crate::events::Veil;
@@ -85,7 +87,7 @@ async fn statement(
     viewer: Viewer,
     State(api): Shared,
     Query(query): Query<OfAccount>,
-) -> Result<Json<Statement>, ApiError> {
+) -> Result<Response, ApiError> {
     let (account, veil, limit) = (viewer.name, api.events.veil, page_size_for(query.limit, Some(&viewer))?);
     let ((since, until), now) = (period(query.since, query.until)?, wall_time());
     let view = ask!(api, Request::Account(account) => Account);
@@ -96,7 +98,7 @@ async fn statement(
     let mark = query.before.map(|text| read_bookmark(&text, &veil)).transpose()?;
     let mut latest = None;
     if mark.is_none() && since <= now && now < until {
-        let newest = read(&api, account, move |history| history.newest(account.as_str())).await?;
+        let (newest, _) = read(&api, Some(&viewer), move |history| history.newest(account.as_str())).await?;
         let request = business::Request::BookedBalance { account, method };
         latest = Some((newest, ask!(api, request.into() => Balance)));
     }
@@ -117,7 +119,7 @@ async fn statement(
         let next = next.map(|next| write_bookmark(next, &veil));
         Ok(Statement { account, method, opening: mark.opening, closing: mark.closing, lines, next })
     };
-    read(&api, account, page).await.map(Json)
+    read(&api, Some(&viewer), page).await.map(|(page, turn)| turn.send(&page))
 }
 
 /// A page of what changed any account's balance in a period, closed accounts included
@@ -126,7 +128,7 @@ async fn transactions(
     _: Operator,
     State(api): Shared,
     Query(query): Query<OfAll>,
-) -> Result<Json<TransactionPage>, ApiError> {
+) -> Result<Response, ApiError> {
     let (veil, limit) = (api.events.veil, page_size_for(query.limit, None)?);
     let (since, until) = period(query.since, query.until)?;
     let after =
@@ -142,48 +144,40 @@ async fn transactions(
         let (lines, next) = statements::of_all_accounts(history, (start, end), limit)?;
         Ok(TransactionPage { lines, next: next.map(|place| veil.hide(place).to_string()) })
     };
-    read(&api, own_account(), page).await.map(Json)
+    read(&api, None, page).await.map(|(page, turn)| turn.send(&page))
 }
 
 /// Reads the disk in the account's turn, which is held even if the caller leaves.
 async fn read<T: Send + 'static>(
     api: &Api,
-    account: Name,
+    viewer: Option<&Viewer>,
     look: impl FnOnce(&HistoryReader) -> io::Result<T> + Send + 'static,
-) -> Result<T, ApiError> {
-    let (share, history) = (api.shares.of(account), api.history.clone());
-    let turn = share.disk_reads.clone().acquire_owned().await;
-    let reading = spawn_blocking(move || {
-        let _held = (share, turn);
-        look(&history)
-    });
+) -> Result<(T, Turn), ApiError> {
+    let (turn, history) = (api.shares.turn(viewer).await?, api.history.clone());
+    let reading = spawn_blocking(move || Ok((look(&history)?, turn)));
     reading.await.map_err(io::Error::other).flatten().map_err(unreadable)
 }
 
 const NOT_A_CURSOR: &str = "this is not a page's cursor";
 
 fn write_bookmark(mark: Bookmark, veil: &Veil) -> String {
-    let Bookmark { opening, closing, start, row, balance, at, is_summed } = mark;
-    let fields =
-        ([opening.0, closing.0, balance.0], veil.hide(start), row.map(|row| veil.hide(row)), (at, is_summed));
+    let Bookmark { opening, closing, earlier, row, balance, at, is_summed } = mark;
+    let fields = (
+        [opening.0, closing.0, balance.0],
+        [earlier, row].map(|row| row.map(|row| veil.hide(row))),
+        (at, is_summed),
+    );
     cursor_text(&fields)
 }
 
 /// A caller who alters its amounts misleads only itself.
 fn read_bookmark(text: &str, veil: &Veil) -> Result<Bookmark, ApiError> {
-    let (amounts, start, row, (at, is_summed)): ([i128; 3], u64, Option<u64>, _) = read_cursor(text)
-        .filter(|(amounts, ..): &([i128; 3], _, _, _)| {
+    let (amounts, rows, (at, is_summed)): ([i128; 3], [Option<u64>; 2], _) = read_cursor(text)
+        .filter(|(amounts, ..): &([i128; 3], _, _)| {
             amounts.iter().all(|it| it.unsigned_abs() <= Total::MAX.0)
         })
         .ok_or_else(|| ApiError::invalid(NOT_A_CURSOR))?;
     let [opening, closing, balance] = amounts.map(Signed);
-    Ok(Bookmark {
-        opening,
-        closing,
-        start: veil.reveal(start),
-        row: row.map(|row| veil.reveal(row)),
-        balance,
-        at,
-        is_summed,
-    })
+    let [earlier, row] = rows.map(|row| row.map(|row| veil.reveal(row)));
+    Ok(Bookmark { opening, closing, earlier, row, balance, at, is_summed })
 }

@@ -1,14 +1,14 @@
 //! The payments that have not ended, which no history lists yet.
 
 use axum::extract::State;
+use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Payment, Reply, Request};
-use tallow_money::Name;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use crate::api::auth::{Operator, Viewer};
-use crate::api::extract::{Json, Query};
+use crate::api::extract::Query;
 use crate::api::paging::{Paging, cursor_text};
 use crate::api::{Api, ApiError, Routes, Shared};
 
@@ -35,8 +35,8 @@ async fn pending_of_account(
     viewer: Viewer,
     State(api): Shared,
     Query(paging): Query<Paging>,
-) -> Result<Json<PendingPage>, ApiError> {
-    page(&api, Some(viewer.name), paging).await
+) -> Result<Response, ApiError> {
+    page(&api, Some(&viewer), paging).await
 }
 
 /// The same for all accounts
@@ -45,15 +45,16 @@ async fn pending_of_node(
     _: Operator,
     State(api): Shared,
     Query(paging): Query<Paging>,
-) -> Result<Json<PendingPage>, ApiError> {
+) -> Result<Response, ApiError> {
     page(&api, None, paging).await
 }
 
-async fn page(api: &Api, account: Option<Name>, paging: Paging) -> Result<Json<PendingPage>, ApiError> {
+async fn page(api: &Api, viewer: Option<&Viewer>, paging: Paging) -> Result<Response, ApiError> {
     let limit = paging.limit()?;
     let after = paging.after()?;
+    let (account, turn) = (viewer.map(|viewer| viewer.name), api.shares.turn(viewer).await?);
     let Reply::Pending(payments, next) = api.ask(Request::Pending { account, after, limit }).await? else {
         unreachable!("a list is answered with a list");
     };
-    Ok(Json(PendingPage { payments, next: next.map(|next| cursor_text(&next)) }))
+    Ok(turn.send(&PendingPage { payments, next: next.map(|next| cursor_text(&next)) }))
 }
