@@ -24,7 +24,7 @@ use crate::fetch::{client_builder, read_up_to};
 
 const MAX_FEED_BYTES: usize = 256 * 1024;
 const TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_PERIOD_MS: u64 = 10;
+pub const MIN_PERIOD_MS: u64 = 10;
 
 /// `{"read_at": 1799148000000, "prices": {"KES": "0.00775", "EUR": 1.08}}`. Other keys are ignored.
 #[derive(Deserialize)]
@@ -49,7 +49,6 @@ enum Source {
 /// Polls until the process ends. It returns only if the feed's settings cannot work.
 pub async fn poll(config: Option<FeedConfig>, node: NodeHandle) -> anyhow::Result<()> {
     let Some(FeedConfig { source, every_ms }) = config else { return std::future::pending().await };
-    ensure!(every_ms >= MIN_PERIOD_MS, "feed.every_ms must be at least {MIN_PERIOD_MS}");
     let source = Source::new(source)?;
     // Or a maker that restarts would have no price until its second poll.
     while node.ready().is_err() {
@@ -88,9 +87,7 @@ impl Source {
         if !source.contains("://") {
             return Ok(Self::File(source));
         }
-        let url = reqwest::Url::parse(&source).context("feed.source is not a URL")?;
-        ensure!(matches!(url.scheme(), "http" | "https"), "feed.source must be a path, or an http(s) URL");
-        Ok(Self::Url(client_builder().timeout(TIMEOUT).build()?, url))
+        Ok(Self::Url(client_builder().timeout(TIMEOUT).build()?, source.parse()?))
     }
 
     async fn read(&self) -> anyhow::Result<(Reading, Skipped)> {

@@ -69,6 +69,21 @@ mod tests {
     }
 
     #[test]
+    fn a_feed_that_cannot_work_is_a_fault_of_its_line() {
+        for feed in [r#"source = "prices.json", every_ms = 5"#, r#"source = "ftp://host", every_ms = 500"#] {
+            let text = format!(
+                r#"process = {{ key_file = "key", data = "data", listen = "127.0.0.1:1", mirrors = [] }}
+                api = {{ listen = "127.0.0.1:2", admin_token = "0123456789abcdef" }}
+                feed = {{ {feed} }}"#
+            );
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, text).unwrap();
+            let error = format!("{:#}", NodeConfig::read(file.path()).unwrap_err());
+            assert!(error.contains("line 3: it is"), "{error}");
+        }
+    }
+
+    #[test]
     fn a_lane_on_an_unknown_hub_is_reported_with_its_line() {
         let text = format!(
             r#"process = {{ key_file = "key", data = "data", listen = "127.0.0.1:1", mirrors = [] }}

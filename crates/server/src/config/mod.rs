@@ -21,6 +21,7 @@ use tallow_journal::{Eager, GatewaySettings};
 use tallow_money::Name;
 use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey, TokenHash};
 
+use crate::feed::MIN_PERIOD_MS;
 pub use fault::Fault;
 pub use fixed::Fixed;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
@@ -237,10 +238,8 @@ pub struct WebhookConfig {
     pub after: Cursor,
 }
 
-impl WebhookConfig {
-    fn has_http_url(&self) -> bool {
-        reqwest::Url::parse(&self.url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
-    }
+fn is_http_url(text: &str) -> bool {
+    reqwest::Url::parse(text).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
 }
 
 pub trait Config: Serialize + DeserializeOwned {
@@ -294,9 +293,17 @@ impl Config for NodeConfig {
     }
 
     fn fault(&self) -> Option<Fault> {
-        if let Some((name, _)) = self.webhooks.iter().find(|(_, webhook)| !webhook.has_http_url()) {
+        if let Some((name, _)) = self.webhooks.iter().find(|(_, webhook)| !is_http_url(&webhook.url)) {
             let place = ["webhooks", name.as_str(), "url"];
             return Some(Fault::new(&place, "a webhook's url starts with http:// or https://"));
+        }
+        if let Some(FeedConfig { source, every_ms }) = &self.feed {
+            if *every_ms < MIN_PERIOD_MS {
+                return Some(Fault::new(&["feed", "every_ms"], format!("it is at least {MIN_PERIOD_MS}")));
+            }
+            if source.contains("://") && !is_http_url(source) {
+                return Some(Fault::new(&["feed", "source"], "it is a path, or an http(s) URL"));
+            }
         }
         let is_plain = |text: &String| {
             let is_as_given =

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use clap::Args;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Args, Command, FromArgMatches};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -31,6 +32,9 @@ const SLOWEST_ANSWER: Duration = Duration::from_secs(60);
 #[derive(Args)]
 #[command(next_help_heading = "Node")]
 pub struct Remote {
+    // It comes first, since reading an option removes it.
+    #[command(flatten)]
+    inherited: Inherited,
     #[command(flatten)]
     file: ConfigFile,
     /// The node's API, in place of a config. With standbys, give each one's, with commas between them
@@ -49,6 +53,36 @@ pub struct Remote {
     format: Format,
 }
 
+/// Which options only the environment gave, though the command line names a config.
+struct Inherited {
+    api: bool,
+    token: bool,
+    ca: bool,
+}
+
+impl FromArgMatches for Inherited {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let names_config = matches.value_source("config") == Some(ValueSource::CommandLine);
+        let [api, token, ca] = ["api", "token", "ca"]
+            .map(|option| names_config && matches.value_source(option) == Some(ValueSource::EnvVariable));
+        Ok(Self { api, token, ca })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|new| *self = new)
+    }
+}
+
+impl Args for Inherited {
+    fn augment_args(command: Command) -> Command {
+        command
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        command
+    }
+}
+
 pub struct Node {
     pub client: Client,
     pub account: Name,
@@ -57,7 +91,7 @@ pub struct Node {
 
 impl Remote {
     pub fn status(self, show: impl AsyncFnOnce(&Node) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        if self.api.is_none() && describes_hub(&self.file.config) {
+        if self.is_hub() {
             return Ledger::status(self.file, self.format).run();
         }
         super::block_on(async {
@@ -74,7 +108,7 @@ impl Remote {
     }
 
     pub fn handover(self) -> anyhow::Result<()> {
-        if self.api.is_none() && describes_hub(&self.file.config) {
+        if self.is_hub() {
             return Ledger::handover(self.file, self.format).run();
         }
         self.run(Node::hand_over)
@@ -85,7 +119,17 @@ impl Remote {
         node.wait_for(&url).await.map(|()| node)
     }
 
-    fn open(self) -> anyhow::Result<(Node, String)> {
+    fn is_hub(&self) -> bool {
+        (self.api.is_none() || self.inherited.api) && describes_hub(&self.file.config)
+    }
+
+    fn open(mut self) -> anyhow::Result<(Node, String)> {
+        // The variables describe some other node.
+        if self.inherited.api {
+            self.api = None;
+            self.token.take_if(|_| self.inherited.token);
+            self.ca.take_if(|_| self.inherited.ca);
+        }
         let (url, token, authority) = match (self.api, self.token) {
             (Some(url), Some(token)) => (url, token, self.ca),
             (_, token) => {

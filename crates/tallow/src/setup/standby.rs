@@ -15,7 +15,7 @@ use super::{
     CONFIG_FILE, ConfigFile, DATA_FOLDER, KEY_FILE, OPERATOR_KEY_FILE, describes_hub, invite_in,
     listen_address,
 };
-use crate::output::{columns, print, row};
+use crate::output::{columns, print, remark, row};
 
 #[derive(Args)]
 pub struct InitStandby {
@@ -99,7 +99,14 @@ impl InitStandby {
         [primary, standby]: [&mut DocumentMut; 2],
     ) -> anyhow::Result<()> {
         let (api, port) = (&node.api, self.address.port.checked_add(1).context("choose a port below 65535")?);
-        let is_private = api.listen.ip().is_loopback();
+        // Which interface of the other machine is as private as this one's, only the operator knows.
+        let is_private = !api.listen.ip().is_unspecified();
+        if is_private && !api.listen.ip().is_loopback() {
+            remark(
+                "The standby's API is on loopback. To reach it from elsewhere, set `api.listen` in its config, \
+                 and `api.other_urls` in both.",
+            );
+        }
         let listen = match is_private {
             true => SocketAddr::from((Ipv4Addr::LOCALHOST, port)),
             false => listen_address(&HostPort { port, ..self.address.clone() }),
