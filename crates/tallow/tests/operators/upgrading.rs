@@ -1,9 +1,8 @@
-//! Data folders that the released version wrote, opened by this one. `tests/fixtures/record.py` tells their story.
+//! Data folders that each released version wrote, opened by this one. `tests/fixtures/record.py` tells their story.
 
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
@@ -11,31 +10,35 @@ use tallow_money::{Signed, Total};
 
 use crate::world::{World, eventually, four_free_ports};
 
-const OPERATORS: [(&str, u16); 4] = [("hub", 19700), ("alice", 19710), ("bob", 19720), ("carol", 19730)];
+const OPERATORS: [&str; 5] = ["hub", "alice", "bob", "carol", "dora"];
+/// Each process, or a process and its mirrors, was recorded on the ports from one of these.
+const FIRST_PORTS: [u16; 8] = [19700, 19710, 19720, 19730, 19740, 19750, 19760, 19770];
 
 /// The folders, moved to free ports, and what the released version showed before it was killed.
-fn unpack() -> (World, Value) {
+fn unpack(version: u8) -> (World, Value) {
     let world = World::empty();
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/version-1.tar.xz");
+    let archive = format!("{}/../../tests/fixtures/version-{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let unpacked = Command::new("tar").arg("-xof").arg(archive).current_dir(world.path(".")).status();
     assert!(unpacked.unwrap().success());
-    let ports = OPERATORS.map(|(_, old)| (old, four_free_ports()));
+    let ports = FIRST_PORTS.map(|old| (old, four_free_ports()));
     let relocate = |config: String| {
         let moves = ports.iter().flat_map(|(old, new)| (0..4).map(move |next| (old + next, new + next)));
         moves.fold(config.replace("$ROOT", world.path(".").to_str().unwrap()), |config, (old, new)| {
             config.replace(&format!("127.0.0.1:{old}"), &format!("127.0.0.1:{new}"))
         })
     };
-    for (operator, _) in OPERATORS {
-        let configs = ["", "mirror-1/", "mirror-2/"].map(|folder| format!("{operator}/{folder}tallow.toml"));
+    for operator in OPERATORS {
+        let configs = ["", "mirror-1/", "mirror-2/", "spare/", "standby/"]
+            .map(|folder| format!("{operator}/{folder}tallow.toml"));
         configs.iter().filter(|file| world.path(file).exists()).for_each(|file| world.edit(file, relocate));
     }
     let shown = serde_json::from_slice(&fs::read(world.path("shown.json")).unwrap()).unwrap();
     (world, shown)
 }
 
+/// With its mirrors, and without its standby.
 fn start(world: &mut World, operator: &str) {
-    for mirror in ["mirror-1", "mirror-2"] {
+    for mirror in ["mirror-1", "mirror-2", "spare"] {
         if world.path(operator).join(mirror).exists() {
             world.start(operator, &format!("tallow mirror -c {mirror}/tallow.toml"));
         }
@@ -123,6 +126,14 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
         assert_eq!(entries.len(), old.len(), "{operator}'s {account}");
         entries.iter().zip(old).for_each(|(new, old)| assert!(covers(new, old), "{new} was {old}"));
     }
+    for (path, old) in shown["paths"].as_object().into_iter().flatten() {
+        let mut new = get(world, operator, path);
+        // The calendar goes on, and the recording does not.
+        if new.get("state").is_some_and(|state| state == "expired") {
+            new["state"] = "open".into();
+        }
+        assert!(covers(&new, old), "{operator}'s {path}: {new} was {old}");
+    }
     let settings = get(world, operator, "/settings");
     for key in ["fee_ppm", "quote_band_ppm", "routes", "maker", "subscribe", "trusted_makers", "dust"] {
         assert!(covers(&settings[key], &shown["settings"][key]), "{operator}'s {key} is {}", settings[key]);
@@ -134,8 +145,17 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
 
 #[test]
 fn what_version_1_stored_opens_with_the_same_balances_history_and_settings() {
-    let (mut world, shown) = unpack();
-    for operator in ["alice", "bob", "carol"] {
+    opens_the_same(1);
+}
+
+#[test]
+fn what_version_2_stored_opens_with_the_same_balances_history_and_settings() {
+    opens_the_same(2);
+}
+
+fn opens_the_same(version: u8) {
+    let (mut world, shown) = unpack(version);
+    for operator in shown["nodes"].as_object().unwrap().keys() {
         // The second start reads what the first one added to the old records.
         for _ in 0..2 {
             start(&mut world, operator);
@@ -150,17 +170,30 @@ fn what_version_1_stored_opens_with_the_same_balances_history_and_settings() {
 }
 
 #[test]
-fn a_lost_folder_comes_back_from_mirrors_that_version_1_wrote() {
-    let (mut world, shown) = unpack();
-    fs::remove_dir_all(world.path("alice/data")).unwrap();
-    start(&mut world, "alice");
-    assert_shows_the_same(&world, "alice", &shown);
+fn a_lost_folder_comes_back_from_mirrors_that_a_released_version_wrote() {
+    for (version, operator) in [(1, "alice"), (2, "alice"), (2, "dora")] {
+        let (mut world, shown) = unpack(version);
+        fs::remove_dir_all(world.path(operator).join("data")).unwrap();
+        start(&mut world, operator);
+        assert_shows_the_same(&world, operator, &shown);
+    }
 }
 
 #[test]
-fn after_an_upgrade_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
-    let (mut world, shown) = unpack();
-    OPERATORS.iter().for_each(|(operator, _)| start(&mut world, operator));
+fn after_an_upgrade_from_version_1_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
+    goes_on(1, [18_010, 50]);
+}
+
+#[test]
+fn after_an_upgrade_from_version_2_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
+    goes_on(2, [22_921, 159]);
+}
+
+/// `at_hub` is all the dollars that are deposited there and withdrawn, in the end.
+fn goes_on(version: u8, at_hub: [u64; 2]) {
+    let (mut world, shown) = unpack(version);
+    // Dora's payment in doubt would reach Carol, whose balance is to show only Alice's.
+    OPERATORS.iter().filter(|it| **it != "dora").for_each(|operator| start(&mut world, operator));
     let name = |operator: &str, label: &str| shown["names"][operator][label].as_str().unwrap().to_owned();
     let before = |operator: &str| dollars(&shown["nodes"][operator]["accounts"]["main"]["balances"]);
     let balance = |operator| dollars(&get(&world, operator, "/accounts/main")["balances"]);
@@ -195,5 +228,5 @@ fn after_an_upgrade_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() 
         let usd = books.as_array().unwrap().iter().filter(|row| row[0][1] == "USD");
         usd.map(|row| row[1][field].as_str().unwrap().parse::<Total>().unwrap()).sum()
     };
-    assert_eq!([total("deposited"), total("withdrawn")], [18_010, 50].map(Total::whole), "{books}");
+    assert_eq!([total("deposited"), total("withdrawn")], at_hub.map(Total::whole), "{books}");
 }
