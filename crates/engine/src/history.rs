@@ -1,5 +1,7 @@
 //! What an account's history lists.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
@@ -93,6 +95,9 @@ pub enum PaymentState {
     /// Stopped by the operator. More than `delivered` may have arrived: see `in_doubt` and `written_off`.
     Abandoned,
 }
+
+/// A payment that is still arriving after this long can be decided on or refunded, so that no payer can put that off.
+pub(crate) const MAX_ARRIVING: Duration = Duration::from_secs(60);
 
 /// A payment as its receiver sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

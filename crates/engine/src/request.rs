@@ -130,6 +130,8 @@ pub enum Request {
     },
 
     Business(business::Request),
+    /// A payment, credit, payout or invoice whose method is only the default. A repeat has that of its first use.
+    Defaulted(Box<Request>),
 
     Change(Change),
     /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.
@@ -183,6 +185,7 @@ pub enum Reply {
     Books(Vec<BalanceSheet>),
     Income(business::IncomeStatement),
     Balance(Signed),
+    Fingerprint(Option<business::Id>),
     Invoice(Box<Invoice>),
     Receipt(Box<Receipt>),
     Review(Box<business::Review>),

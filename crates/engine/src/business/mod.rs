@@ -190,6 +190,12 @@ pub enum Request {
         body: String,
         error: Option<u16>,
     },
+    /// Answers [`crate::Reply::Fingerprint`] with the first that was offered for the file which is paid under `key`.
+    Fingerprint {
+        account: Name,
+        key: String,
+        offered: Option<Id>,
+    },
     /// Stops a payment of which nothing has arrived, and answers as [`crate::Request::Pay`] does.
     Cancel {
         account: Name,
@@ -200,6 +206,7 @@ pub enum Request {
     Refund {
         account: Name,
         id: Id,
+        to: Option<Address>,
         wait: Duration,
     },
 }
@@ -216,6 +223,7 @@ impl Request {
             | Self::Receipt { account, .. }
             | Self::Review { account, .. }
             | Self::VoidInvoice { account, .. }
+            | Self::Fingerprint { account, .. }
             | Self::Cancel { account, .. }
             | Self::Refund { account, .. } => Some(account),
             _ => None,
@@ -235,6 +243,7 @@ impl Request {
                 | Self::QuoteExact { .. }
                 | Self::Invoice { .. }
                 | Self::Receipt { .. }
+                | Self::Fingerprint { offered: None, .. }
         )
     }
 }

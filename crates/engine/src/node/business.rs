@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
-use super::Node;
+use super::{Node, repeats};
 use crate::address::Address;
 use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
@@ -78,8 +78,10 @@ impl Node {
                 Ok(Reply::Done)
             }
             Request::OpenInvoice { account, key, method, amount, reference, expires_in_s } => {
-                self.check_holdable(account, method)?;
                 let (id, at) = (self.payments.seals.invoice_id(account, &key), cx.now.wall);
+                if Invoice::find(cx, account, id).is_none() {
+                    self.check_holdable(account, method)?;
+                }
                 let address = Address { node: self.id, method, account };
                 let (expires_at, state) = (at + Duration::from_secs(expires_in_s.into()), InvoiceState::Open);
                 let (amount, received, payment, opened_by) = (Some(amount), Total::ZERO, None, None);
@@ -103,6 +105,9 @@ impl Node {
             Request::Incoming(request) => self.payments.on_incoming(cx, self.id, request).map(Reply::Invoice),
             Request::Receipt { account, id } => {
                 Receipt::find(cx, account, id).map(|it| Reply::Receipt(it.into()))
+            }
+            Request::Fingerprint { account, key, offered } => {
+                repeats::fingerprint(cx, account, &key, offered).map(Reply::Fingerprint)
             }
             Request::SetToken { name, token } => {
                 if token.is_some() {
@@ -135,8 +140,10 @@ impl Node {
                 })?;
                 return Ok(None);
             }
-            Request::Refund { account, id, wait } => {
-                self.with_payments(|payments, host| payments.refund(cx, host, ticket, (account, id), wait))?;
+            Request::Refund { account, id, to, wait } => {
+                self.with_payments(|payments, host| {
+                    payments.refund(cx, host, ticket, (account, id), to, wait)
+                })?;
                 return Ok(None);
             }
         };

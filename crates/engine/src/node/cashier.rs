@@ -61,10 +61,12 @@ impl Node {
         (to, memo): (Option<PublicKey>, Option<Name>),
     ) -> Result<Reply, Refusal> {
         check_key(&key)?;
-        self.account(account)?;
         let memo = memo.filter(|_| to.is_some());
         let payout =
             Payout { account, key, method, amount, to, memo, at: cx.now.wall, state: PayoutState::Pending };
+        if self.funding.known_payout(cx, &payout)?.is_none() {
+            self.account(account)?;
+        }
         let payout = self.with_funding(cx, |funding, cx, parts| funding.payout(cx, parts, payout))?;
         Ok(Reply::Payout(Box::new(PayoutView { waits_for: self.funding.wait_of(&payout), payout })))
     }

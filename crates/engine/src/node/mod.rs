@@ -8,6 +8,7 @@ mod cashier;
 mod operator;
 mod ports;
 mod recovery;
+mod repeats;
 mod screening;
 mod switching;
 mod views;
@@ -292,6 +293,10 @@ impl Engine for Node {
                 self.payout(cx, account, key, method, amount, (to, memo)).map(Some)
             }
             Request::Business(request) => self.on_business(cx, ticket, request),
+            Request::Defaulted(mut request) => {
+                self.recall_method(cx, &mut request);
+                return self.request(cx, ticket, *request);
+            }
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
             Request::Reload(settings) => return self.begin_reload(cx, ticket, settings),

@@ -9,11 +9,8 @@ use super::Node;
 use crate::address::Address;
 use crate::business::{Id, Invoice, Review, ReviewState};
 use crate::funding::key_of_line;
-use crate::history::{Activity, Credit, Receipt, own_account};
+use crate::history::{Activity, Credit, MAX_ARRIVING, Receipt, own_account};
 use crate::request::{Refusal, Reply, Ticket};
-
-/// A payment that is still arriving after this long is closed by the decision, so that no payer can put that off.
-const MAX_ARRIVING: Duration = Duration::from_secs(60);
 
 impl Node {
     pub(super) fn release_review(
@@ -76,19 +73,18 @@ impl Node {
             }
             return Ok(Some(Reply::Review(review.into())));
         }
-        let Some(to) = to.or(review.return_address.as_deref().copied()) else {
-            return invalid("the payer gave no return address: say where the money is to go");
-        };
+        let order = self.with_payments(|payments, host| payments.return_of(cx, host, &review, to))?;
         if state == ReviewState::Held {
             close(cx, &mut review)?;
             Activity::Received(closed_receipt(cx, id)).archive(cx, id.bytes);
             self.accounts.debit(cx, account, method, amount);
             self.accounts.credit(cx, own_account(), method, amount);
-            (review.state, review.return_address) = (ReviewState::Returning, Some(to.into()));
+            (review.state, review.return_address) =
+                (ReviewState::Returning, order.to.address().copied().map(Box::new));
             self.accounts.reviews.write(cx, &review);
             Invoice::end_review(cx, &review);
         }
-        self.with_payments(|payments, host| payments.send_back(cx, host, ticket, &review, to, wait))?;
+        self.with_payments(|payments, host| payments.pay(cx, host, ticket, order.into(), None, wait))?;
         Ok(None)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_money::{Amount, Name, Total};
+use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::WallTime;
 
 use super::Payments;
@@ -53,7 +53,12 @@ impl Payments {
         let outside = self.outside_of(host, &order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress)?;
-        self.check_load(cx, &sending)?;
+        if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
+            // It follows from a decision that has been written, so nothing may turn it away.
+            sending.record(cx);
+        } else {
+            self.check_load(cx, &sending)?;
+        }
         self.join_connection(cx, &mut sending.progress)?;
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
@@ -72,7 +77,11 @@ impl Payments {
         if available < needed {
             return Err(Refusal::Insufficient { method: order.from, available, needed });
         }
-        if !has_slot(self.pending_by_account.get(&order.account).copied().unwrap_or(0), self.pending()) {
+        self.check_capacity(host, order.account)
+    }
+
+    pub(super) fn check_capacity(&self, host: &Host<'_>, account: Name) -> Result<(), Refusal> {
+        if !has_slot(self.pending_by_account.get(&account).copied().unwrap_or(0), self.pending()) {
             return Err(Refusal::Busy("too many payments are pending"));
         }
         if host.parts.is_draining {
@@ -115,6 +124,13 @@ impl Payments {
             Some(Activity::Sent(payment)) => Ok(Reply::Payment(payment)),
             _ => Err(Refusal::NotFound(format!("account {account} has no payment with the key {key:?}"))),
         }
+    }
+
+    /// The method that the order's key was first used with.
+    pub(crate) fn method_of(&self, cx: &mut Context<'_>, order: &Order) -> Option<Method> {
+        let entry = order.entry_key();
+        let pending = self.sending.get(&entry).map(|sending| sending.progress.payment.order.from);
+        pending.or_else(|| Some(Activity::find(cx, &entry)?.balance()?.1))
     }
 
     /// Nothing more is sent, and the account gets back all that cannot have arrived. The rest stays reserved until
@@ -245,7 +261,6 @@ impl Payments {
         if state == PaymentState::Complete {
             payment.failure = None;
             self.complete += 1;
-            host.note_return(cx, &payment);
         } else {
             self.incomplete += 1;
             if state != PaymentState::Abandoned {
@@ -256,6 +271,7 @@ impl Payments {
             }
             payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));
         }
+        host.note_return(cx, &payment);
         Record::PaymentEnded(key).append(cx, Urgency::Now);
         self.publish(cx, host, key, (payment, true), sending.waiters);
     }

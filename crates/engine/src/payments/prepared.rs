@@ -9,7 +9,7 @@ use data_encoding::BASE64URL_NOPAD;
 use foldhash::HashMap;
 use siphasher::sip128::SipHasher24;
 use tallow_journal::EntryKey;
-use tallow_money::Amount;
+use tallow_money::{Amount, Method};
 use tallow_wire::{ExchangeKey, NodeId, SecretKey};
 
 use super::envelope::{Envelope, SealedPart};
@@ -121,6 +121,11 @@ impl Debug for Preparer {
 impl PreparedOrder {
     pub fn order(&self) -> &Order {
         &self.order
+    }
+
+    /// Nothing that was prepared depends on it.
+    pub(crate) fn method_mut(&mut self) -> &mut Method {
+        &mut self.order.from
     }
 }
 

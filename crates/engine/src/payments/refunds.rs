@@ -3,80 +3,99 @@
 use std::time::Duration;
 
 use tallow_journal::Context;
-use tallow_money::Name;
+use tallow_money::{Method, Name, Total};
 
 use super::Payments;
 use super::host::Host;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState};
-use crate::history::{OWN_ACCOUNT, Payment, PaymentState, Receipt, own_account};
+use crate::history::{MAX_ARRIVING, OWN_ACCOUNT, Payment, Receipt, own_account};
 use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
-
-const MAX_TRIES: u32 = 100;
+use crate::store::{Memo, entry_key};
 
 impl Payments {
-    /// A refund is a whole payment whose key follows from the receipt.
+    /// Pays back all that has arrived, and that earlier tries have left. A refund's keys follow from the receipt.
     pub(crate) fn refund(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
         (account, id): (Name, Id),
+        to: Option<Address>,
         wait: Duration,
     ) -> Result<(), Refusal> {
-        let invalid = |cause: &str| Refusal::Invalid(cause.into());
         let receipt = Receipt::find(cx, account, id)?;
-        let to = receipt.return_address.ok_or_else(|| invalid("the payer gave no return address"))?;
-        if !receipt.closed {
-            return Err(invalid("the payment is still arriving"));
+        if !receipt.closed && cx.now.wall < receipt.at + MAX_ARRIVING {
+            return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
-        let amount = receipt.delivered - receipt.withheld;
-        let series = Order::new(account, format!("refund:{id}"), receipt.method, *to, amount);
-        let order = self.next_try(cx, Order { memo: format!("refund of {id}"), ..series })?;
+        let (to, amount) =
+            (to.or(receipt.return_address.map(|it| *it)), receipt.delivered - receipt.withheld);
+        let series = Series { account, key: format!("refund:{id}"), method: receipt.method, amount };
+        let order = self.next_try(cx, host, series, to, format!("refund of {id}"))?;
         self.pay(cx, host, ticket, order.into(), None, wait)
     }
 
-    /// Pays what a review is returning, from the node's own account. It goes in pieces if it must, since it may
-    /// have come so.
-    pub(crate) fn send_back(
+    /// The payment that returns a review, from the node's own account. Once that has the money, nothing refuses it.
+    pub(crate) fn return_of(
         &mut self,
         cx: &mut Context<'_>,
-        host: &mut Host<'_>,
-        ticket: Ticket,
-        &Review { id, account, method, amount, .. }: &Review,
-        to: Address,
-        wait: Duration,
-    ) -> Result<(), Refusal> {
-        let series = Order::new(own_account(), format!("return:{account}:{id}"), method, to, amount);
-        let order =
-            self.next_try(cx, Order { memo: format!("return of {id}"), mode: Mode::Auto, ..series })?;
-        self.pay(cx, host, ticket, order.into(), None, wait)
+        host: &Host<'_>,
+        review: &Review,
+        to: Option<Address>,
+    ) -> Result<Order, Refusal> {
+        let Review { id, account, method, amount, .. } = *review;
+        let series = Series { account: own_account(), key: format!("return:{account}:{id}"), method, amount };
+        let to = to.or(review.return_address.as_deref().copied());
+        self.next_try(cx, host, series, to, format!("return of {id}"))
     }
 
-    /// The order to pay or repeat, of those whose keys begin with that of `series`. The next key is used only when the
-    /// last has ended short, which is final, and only for what that left. So nothing is sent twice.
-    fn next_try(&mut self, cx: &mut Context<'_>, series: Order) -> Result<Order, Refusal> {
-        let mut amount = series.amount;
-        for key in (1..=MAX_TRIES).map(|number| format!("{}:{number}", series.key)) {
-            match self.find(cx, series.account, &key) {
-                Ok(Reply::Payment(it))
-                    if matches!(it.state, PaymentState::Failed | PaymentState::Partial) =>
-                {
-                    amount = amount.saturating_sub(it.sent)
-                }
-                Ok(Reply::Payment(it)) => return Ok(it.order),
-                _ => return Ok(Order { key, amount, ..series }),
+    /// The order to pay or repeat. The next key is used only when the last has ended, which is final, and only for
+    /// what is left. So nothing is sent twice. It goes in pieces if it must, since it may have come so.
+    fn next_try(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &Host<'_>,
+        Series { account, key, method, amount }: Series,
+        to: Option<Address>,
+        memo: String,
+    ) -> Result<Order, Refusal> {
+        // The number of a try, and what those before it sent. It spares each request a walk through them all.
+        let shortcut = Memo::<(u64, Total)>::new(entry_key("tries", account, &key));
+        let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
+        let (first, mut latest) = (number, None);
+        while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
+            if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
+                return Ok(it.order);
             }
+            latest = Some((number, sent));
+            (number, sent) = (number + 1, sent + it.sent);
         }
-        Err(Refusal::Invalid("it has failed too often: pay the return address yourself".into()))
+        let no_address = "the payer gave no return address: say where the money is to go";
+        let to = to.ok_or_else(|| Refusal::Invalid(no_address.into()))?;
+        let order = Order::new(account, format!("{key}:{number}"), method, to, amount - sent);
+        let order = Order { memo, mode: Mode::Auto, ..order };
+        order.check()?;
+        self.check_capacity(host, account)?;
+        if let Some(latest) = latest.filter(|(number, _)| *number > first) {
+            shortcut.write(cx, &latest);
+        }
+        Ok(order)
     }
 }
 
+/// The payments that together send one amount back. Their keys begin with `key`.
+struct Series {
+    account: Name,
+    key: String,
+    method: Method,
+    amount: Total,
+}
+
 impl Host<'_> {
-    /// Closes the review, if this payment has completed its return.
-    pub(super) fn note_return(&mut self, cx: &mut Context<'_>, Payment { order, .. }: &Payment) {
-        if order.account.as_str() != OWN_ACCOUNT {
+    /// Closes the review, if this payment has ended with nothing left to return.
+    pub(super) fn note_return(&mut self, cx: &mut Context<'_>, Payment { order, sent, .. }: &Payment) {
+        if order.account.as_str() != OWN_ACCOUNT || *sent < order.amount {
             return;
         }
         let mut parts = order.key.split(':').skip(1);

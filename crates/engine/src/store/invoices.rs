@@ -87,17 +87,23 @@ impl Invoice {
             invoice.payment.take_if(|payment| *payment == review.id);
         }
         if invoice.state == InvoiceState::Processing {
-            invoice.state = if is_returned { InvoiceState::Open } else { invoice.state_when_whole() };
+            // One without an amount is processing because its client has ended it.
+            invoice.state = match invoice.due() {
+                Some(due) if due > Total::ZERO => InvoiceState::Open,
+                None if invoice.received == Total::ZERO => InvoiceState::Closed,
+                _ => invoice.state_when_whole(),
+            };
         }
         invoice.archive(cx);
     }
 
     pub(crate) fn void(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Box<Self>, Refusal> {
         let mut invoice = Self::get(cx, account, id)?;
-        if invoice.received > Total::ZERO {
-            return Err(Refusal::Invalid("money has arrived for the invoice: refund that instead".into()));
+        if matches!(invoice.state, InvoiceState::Paid | InvoiceState::Processing) {
+            return Err(Refusal::Invalid("the invoice has been paid: refund that instead".into()));
         }
-        if std::mem::replace(&mut invoice.state, InvoiceState::Void) != InvoiceState::Void {
+        let state = if invoice.received > Total::ZERO { InvoiceState::Closed } else { InvoiceState::Void };
+        if std::mem::replace(&mut invoice.state, state) != state {
             invoice.archive(cx);
         }
         Ok(invoice)

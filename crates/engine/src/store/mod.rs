@@ -8,6 +8,7 @@ mod codec;
 mod closed;
 mod invoices;
 mod layouts;
+mod memo;
 mod outside;
 mod packed;
 mod periods;
@@ -18,6 +19,7 @@ mod spill;
 mod tests;
 
 pub(crate) use self::closed::ClosedAccounts;
+pub(crate) use self::memo::Memo;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
 pub(crate) use self::record::{

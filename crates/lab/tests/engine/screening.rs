@@ -1,12 +1,14 @@
 //! What arrives for a screened account is its own only once it is released, and goes back at most once.
 
 use tallow_engine::business::{self, Id, InvoiceState, Review, ReviewState};
-use tallow_engine::{Account, Address, Change, Mode, Order, PaymentState, Refusal, Reply, Request};
+use tallow_engine::{Account, Address, Change, Doubt, Mode, Order, PaymentState, Refusal, Reply, Request};
 use tallow_lab::plan::customer;
 use tallow_lab::sim::Rig;
 use tallow_money::Total;
 
-use crate::selling::{ask, assert_failed, charge, crash, look_up, open_invoice, order_for, refund, till};
+use crate::selling::{
+    ask, assert_failed, charge, crash, held, look_up, open_invoice, order_for, refund, till,
+};
 use crate::support::*;
 
 pub fn screen(rig: &mut Rig, node: usize) {
@@ -140,4 +142,53 @@ fn a_void_invoice_takes_nothing_and_a_paid_one_cannot_be_voided() {
     let order = order_for(&mut rig, &paid, 50);
     pay(&mut rig, 0, order);
     assert!(matches!(try_to_void(&mut rig, customer(), paid.id), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn a_return_can_be_tried_any_number_of_times() {
+    let mut rig = Rig::line(2).start(1);
+    screen(&mut rig, 1);
+    let id = rig.pay(0, 1, units(20)).id.unwrap();
+    for _ in 0..120 {
+        let ticket = rig.send(1, send_back(id, Some(Address { account: till(), ..Rig::address(0) })));
+        assert_failed(&rig.payment(ticket), "no such account");
+    }
+    for _ in 0..2 {
+        let ticket = rig.send(1, send_back(id, Some(Rig::address(0))));
+        assert_eq!(rig.payment(ticket).delivered, Total::whole(20));
+    }
+    assert_eq!((gain(&mut rig, 0), open_reviews(&mut rig, 1)), (0, Vec::new()));
+}
+
+#[test]
+fn a_return_that_is_refused_has_decided_nothing() {
+    let mut rig = Rig::line(2).start(1);
+    screen(&mut rig, 1);
+    let id = rig.pay(0, 1, units(20)).id.unwrap();
+    rig.ask(1, Request::Drain).unwrap();
+    assert!(matches!(rig.ask(1, send_back(id, Some(Rig::address(0)))), Err(Refusal::Busy(_))));
+    assert_eq!(open_reviews(&mut rig, 1)[0].state, ReviewState::Held);
+}
+
+#[test]
+fn an_abandoned_return_is_over_if_it_is_charged_and_can_be_made_again_if_it_is_written_off() {
+    for doubt in [Doubt::Charge, Doubt::WriteOff] {
+        let mut rig = Rig::line(2).start(1);
+        screen(&mut rig, 1);
+        let id = rig.pay(0, 1, units(20)).id.unwrap();
+        pause(&mut rig, 0);
+        let ticket = rig.send(1, send_back(id, Some(Rig::address(0))));
+        let Order { account, key, .. } = rig.payment(ticket).order;
+        rig.ask(1, Request::Abandon { account, key, doubt }).unwrap();
+        assert_eq!(open_reviews(&mut rig, 1).len(), usize::from(doubt == Doubt::WriteOff));
+
+        rig.ask(1, Request::Change(Change::Account(till(), Some(Account::new(Rig::method(), "till")))))
+            .unwrap();
+        rig.ask(1, send_back(id, Some(Address { account: till(), ..Rig::address(1) }))).unwrap();
+        let expected = Total::whole(if doubt == Doubt::WriteOff { 20 } else { 0 });
+        assert_eq!(
+            (held(&mut rig, 1, till(), Rig::method()), open_reviews(&mut rig, 1)),
+            (expected, Vec::new())
+        );
+    }
 }

@@ -66,7 +66,7 @@ pub fn order_for(rig: &mut Rig, invoice: &Invoice, most: u32) -> Order {
 }
 
 pub fn refund(id: Id) -> Request {
-    business::Request::Refund { account: customer(), id, wait: SECOND * 60 }.into()
+    business::Request::Refund { account: customer(), id, to: None, wait: SECOND * 60 }.into()
 }
 
 #[track_caller]
@@ -269,7 +269,7 @@ fn a_customer_can_neither_read_nor_refund_what_is_anothers() {
     for request in [
         business::Request::Invoice { account, id: invoice.id },
         business::Request::Receipt { account, id },
-        business::Request::Refund { account, id, wait: SECOND },
+        business::Request::Refund { account, id, to: None, wait: SECOND },
     ] {
         assert!(matches!(ask(&mut rig, 0, request), Err(Refusal::NotFound(_))));
     }

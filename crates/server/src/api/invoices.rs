@@ -13,6 +13,7 @@ use super::auth::{Customer, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::open_payments::Origin;
 use super::payments::{Wait, answer};
+use super::reviews::Returning;
 use super::{Api, ApiError, Routes, Shared, ask};
 
 const DEFAULT_LIFETIME_S: u32 = 30 * 86_400;
@@ -96,7 +97,7 @@ async fn invoice(
     Ok(view(&api, &headers, *ask!(api, Request::Invoice { account, id }.into() => Invoice)))
 }
 
-/// Stop an invoice that has received nothing from being paid. It may be repeated
+/// Stop an invoice from being paid. One that has received a part keeps it, and is `closed`. It may be repeated
 #[utoipa::path(post, path = "/v1/accounts/{account}/invoices/{id}/void", responses((status = OK, body = Invoice)))]
 async fn void_invoice(
     _: Customer,
@@ -118,11 +119,11 @@ async fn receipt(
 
 /// Pay a receipt back to its return address
 ///
-/// It arrives at most once. The same request again gives its state, or tries again if it has failed.
+/// It arrives at most once. The same request again gives its state, or pays what is left if it has fallen short.
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/receipts/{id}/refund",
-    params(Wait),
+    params(Returning),
     responses(
         (status = OK, body = Payment, description = "The refund has ended. Its state says how."),
         (status = ACCEPTED, body = Payment, description = "The refund is durable, and still pending."),
@@ -132,7 +133,8 @@ async fn refund(
     _: Customer,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
-    Query(wait): Query<Wait>,
+    Query(Returning { to, wait_s }): Query<Returning>,
 ) -> Result<(StatusCode, Json<Payment>), ApiError> {
-    Ok(answer(*ask!(api, Request::Refund { account, id, wait: wait.duration()? }.into() => Payment)))
+    let request = Request::Refund { account, id, to, wait: Wait { wait_s }.duration()? };
+    Ok(answer(*ask!(api, request.into() => Payment)))
 }

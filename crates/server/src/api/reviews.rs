@@ -13,7 +13,7 @@ use super::auth::{Operator, Viewer};
 use super::extract::{Json, Path, Query};
 use super::paging::{Paging, cursor_text};
 use super::payments::Wait;
-use super::{ApiError, Routes, Shared, ask};
+use super::{ApiError, Cause, Routes, Shared, ask};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -49,11 +49,11 @@ pub struct Return {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Returning {
+pub struct Returning {
     /// In place of the return address.
-    to: Option<Address>,
+    pub to: Option<Address>,
     /// How long to wait for the payment's end. Defaults to 40.
-    wait_s: Option<u32>,
+    pub wait_s: Option<u32>,
 }
 
 /// Hold what arrives for an account until it is released or returned, or stop doing so
@@ -123,6 +123,8 @@ async fn send_back(
     let payment =
         if let Reply::Payment(payment) = api.ask(request.into()).await? { Some(payment) } else { None };
     let is_pending = payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);
-    let review = *ask!(api, Request::Review { account, id }.into() => Review);
+    // The return has been made, so no answer from here on may say that nothing changed.
+    let review = async { Ok(*ask!(api, Request::Review { account, id }.into() => Review)) };
+    let review = review.await.map_err(|it: ApiError| ApiError::new(Cause::Unavailable, it.error))?;
     Ok((if is_pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(Return { review, payment })))
 }

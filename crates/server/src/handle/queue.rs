@@ -46,6 +46,7 @@ impl FromParty for Request {
             | Self::Send { account, .. }
             | Self::LateFulfill { account, .. }
             | Self::Account(account) => Party::Account(account),
+            Self::Defaulted(ref request) => request.party(),
             Self::Business(business::Request::Incoming(_)) => Party::Strangers,
             Self::Business(ref request) => request.customer().map_or(Party::Operator, Party::Account),
             Self::Change(Change::Route(..)) => Party::Routes,

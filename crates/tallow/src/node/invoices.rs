@@ -1,8 +1,8 @@
 //! Being paid: invoices, and refunds of receipts.
 
 use clap::{Args, Subcommand};
-use tallow_engine::Receipt;
 use tallow_engine::business::Id;
+use tallow_engine::{Address, Receipt};
 use tallow_server::api::{InvoiceView, NewInvoice};
 
 use super::remote::{Node, explain};
@@ -28,7 +28,7 @@ pub enum InvoiceAction {
     },
     /// Show whether an invoice has been paid
     Show { id: Id },
-    /// Stop an invoice that has received nothing from being paid
+    /// Stop an invoice from being paid. It keeps any part that it has received
     Void { id: Id },
 }
 
@@ -36,6 +36,9 @@ pub enum InvoiceAction {
 pub struct Refund {
     /// The payment's id, which `tallow payments` shows in the key's column
     id: Id,
+    /// In place of the payer's return address
+    #[arg(long, value_name = "ADDRESS")]
+    to: Option<Address>,
 }
 
 #[derive(Args)]
@@ -103,8 +106,9 @@ impl InvoiceAction {
 impl Refund {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let waiting = spinner("Refunding");
-        let payment =
-            node.client.post(&node.account_path(&format!("/receipts/{}/refund", self.id)), &()).await;
+        let query = self.to.map(|to| format!("?to={to}")).unwrap_or_default();
+        let path = node.account_path(&format!("/receipts/{}/refund{query}", self.id));
+        let payment = node.client.post(&path, &()).await;
         drop(waiting);
         sent::report(node, &payment.map_err(explain)?)
     }

@@ -1,0 +1,47 @@
+//! What a request that is made again has in common with its first use, whatever has changed since.
+
+use tallow_journal::Context;
+use tallow_money::{Method, Name};
+
+use super::Node;
+use crate::business::{self, Id, Invoice};
+use crate::history::Activity;
+use crate::request::{Refusal, Request, check_key};
+use crate::store::{Memo, entry_key};
+
+impl Node {
+    /// For a request whose caller named no method. If its key has been used, it gets the method of that use.
+    pub(super) fn recall_method(&mut self, cx: &mut Context<'_>, request: &mut Request) {
+        let of_row = |cx: &mut Context<'_>, kind, account, key: &str| -> Option<Method> {
+            Some(Activity::find(cx, &entry_key(kind, account, key))?.balance()?.1)
+        };
+        let (first, method) = match request {
+            Request::Pay { order, .. } | Request::PayOutside { order, .. } => {
+                (self.payments.method_of(cx, order), &mut order.from)
+            }
+            Request::PayPrepared { order, .. } => {
+                (self.payments.method_of(cx, order.order()), order.method_mut())
+            }
+            Request::Credit { account, key, method, .. } => (of_row(cx, "credit", *account, key), method),
+            Request::Payout { account, key, method, .. } => (of_row(cx, "payout", *account, key), method),
+            Request::Business(business::Request::OpenInvoice { account, key, method, .. }) => {
+                let id = self.payments.seals.invoice_id(*account, key);
+                (Invoice::find(cx, *account, id).map(|first| first.address.method), method)
+            }
+            _ => return,
+        };
+        *method = first.unwrap_or(*method);
+    }
+}
+
+/// The first that was offered for the account's file with this key.
+pub(super) fn fingerprint(
+    cx: &mut Context<'_>,
+    account: Name,
+    key: &str,
+    offered: Option<Id>,
+) -> Result<Option<Id>, Refusal> {
+    check_key(key)?;
+    let memo = Memo::new(entry_key("file", account, key));
+    Ok(memo.find(cx).or_else(|| offered.inspect(|id| memo.write(cx, id))))
+}
