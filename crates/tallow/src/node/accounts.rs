@@ -191,14 +191,13 @@ impl Payout {
 pub async fn pay_out(node: &Node, path: &str, key: &str, new: &impl Serialize) -> anyhow::Result<()> {
     let waiting = spinner_with_key("Paying out", key);
     let give_up = Instant::now() + PAYOUT_TIMEOUT;
-    let view = loop {
-        let asked = node.client.post(path, new).await;
-        let view: PayoutView = asked.map_err(|error| explain_with_key(error, key))?;
-        if view.payout.state != PayoutState::Pending || Instant::now() >= give_up {
-            break view;
-        }
+    let mut view: PayoutView =
+        node.client.post(path, new).await.map_err(|error| explain_with_key(error, key))?;
+    while view.payout.state == PayoutState::Pending && Instant::now() < give_up {
         tokio::time::sleep(Duration::from_millis(100)).await;
-    };
+        // The node has taken it on, so no later refusal means that no money moved.
+        view = node.client.post(path, new).await.map_err(|error| Exit::unknown(explain(error), key))?;
+    }
     drop(waiting);
     node.format.show(&view, |PayoutView { payout, .. }| {
         let to = payout.to.map_or_else(|| "out of the hub".into(), |to| format!("to {to}"));

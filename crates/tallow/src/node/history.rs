@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::ensure;
 use clap::Args;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tallow_engine::statement::Kind;
+use tallow_engine::statement::{Kind, State};
 use tallow_engine::{Activity, Payment, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::HistoryPage;
@@ -187,7 +187,8 @@ pub fn cells(activity: &Activity) -> [String; 11] {
         }
         Activity::Payout(payout) => {
             to = payout.to.map_or_else(|| "outside the hub".into(), |to| to.to_string());
-            (payout.amount, payout.method)
+            tried = payout.amount.to_string();
+            (if activity.state() == State::Returned { Total::ZERO } else { payout.amount }, payout.method)
         }
         Activity::Action(_) | Activity::Packets(..) => return Default::default(),
     };
