@@ -66,14 +66,19 @@ fn p7_a_killed_gateway_costs_no_wait() {
 
 #[test]
 fn p7_a_gateway_cannot_answer_for_mirrors_that_have_not_synced() {
-    let (mut world, _) = through_a_gateway();
-    world.trunks.as_mut().unwrap().mischief = 0.5;
-    world.mirrors[..2].iter_mut().for_each(|mirror| mirror.disk_stuck_until = FOR_EVER);
-    world.run(SECOND / 20);
-    let (confirmed, carried) = (world.confirmed(), world.trunks.as_ref().unwrap().carried);
-    world.run(20 * SECOND);
-    assert!(world.trunks.as_ref().unwrap().carried > carried);
-    assert_eq!(world.confirmed(), confirmed);
+    let mut carried_meanwhile = 0;
+    for moment in 0..10 {
+        let (mut world, _) = through_a_gateway();
+        world.run(moment * SECOND / 10);
+        world.trunks.as_mut().unwrap().mischief = 0.5;
+        world.mirrors[..2].iter_mut().for_each(|mirror| mirror.disk_stuck_until = FOR_EVER);
+        world.run(SECOND / 20);
+        let (confirmed, carried) = (world.confirmed(), world.trunks.as_ref().unwrap().carried);
+        world.run(20 * SECOND);
+        carried_meanwhile += world.trunks.as_ref().unwrap().carried - carried;
+        assert_eq!(world.confirmed(), confirmed);
+    }
+    assert!(carried_meanwhile > 0);
 }
 
 #[test]
