@@ -7,12 +7,18 @@ use tallow_wire::{Malformed, PublicKey};
 use crate::FileId;
 
 const FENCED: &str = "fenced";
+const OUTGROWN: &str = "outgrown";
 /// EIO from a bad sector, and EBADMSG and EUCLEAN from a file system's own checks.
 const DAMAGE_ERRNOS: [i32; 3] = [5, 74, 117];
 
 /// Whether a process halted because a newer copy of it runs.
 pub fn is_fenced(cause: &str) -> bool {
     cause.starts_with(FENCED)
+}
+
+/// Whether a standby halted because the journal has come to need a newer config or program than it started with.
+pub fn is_outgrown(cause: &str) -> bool {
+    cause.starts_with(OUTGROWN)
 }
 
 /// Whether a read failed because of the bytes themselves, so that writing them again is the cure. A missing
@@ -42,6 +48,8 @@ pub enum Failure {
     WrongKey,
     #[error("the journal cannot be replayed by this version of the program, with these settings: {}", .0.0)]
     Replay(Malformed),
+    #[error("{OUTGROWN}: the journal no longer fits this standby's program or settings: {}", .0.0)]
+    Outgrown(Malformed),
     #[error("{FENCED}: mirror {0} serves a newer copy of this process; do not restart this one")]
     Fenced(PublicKey),
     #[error(
@@ -49,9 +57,17 @@ pub enum Failure {
          records; restore one, or set accept_loss for one start"
     )]
     TwoCopiesLost,
+    #[error(
+        "no copy has the journal, and nothing says that this is its first start; list the mirrors that hold it, \
+         or set accept_loss for one start to begin with empty books"
+    )]
+    NoJournal,
     #[error("no copy of the archive is sound at byte {0}; restore one")]
     ArchiveLost(u64),
-    #[error("the history is newer than the journal, so confirmed records are missing; restore the journal")]
+    #[error(
+        "the history is newer than the journal, so confirmed records are missing; restore the journal, or set \
+         accept_loss for one start"
+    )]
     HistoryAhead,
     #[error("cannot use the history: {0}")]
     History(io::Error),

@@ -11,6 +11,19 @@ pub trait History {
     /// Takes committed entries, oldest first, which reach to byte `end` of the archive. An error stops the process.
     fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()>;
 
+    /// Forgets all that was added.
+    fn clear(&mut self) -> io::Result<()>;
+
+    /// Whether so much waits for its disk that commits must wait too.
+    fn is_backlogged(&self) -> bool {
+        false
+    }
+
+    /// About how much disk it takes to index this much of an archive.
+    fn disk_bytes(&self, _archive_bytes: u64) -> u64 {
+        0
+    }
+
     /// The value last added under `key`. An error stops the process.
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>>;
 }

@@ -19,7 +19,7 @@ mod settings;
 mod store;
 
 pub use disk::{Completion, Disk, FileId, Write};
-pub use failure::{is_damage, is_fenced};
+pub use failure::{is_damage, is_fenced, is_outgrown};
 pub use gate::Gate;
 pub use history::History;
 pub use machine::{

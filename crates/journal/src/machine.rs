@@ -102,6 +102,11 @@ pub trait Machine {
         Ok(())
     }
 
+    /// The same for what has been replayed, as far as that is quick to tell. A standby asks it as it follows a log.
+    fn check_replayed(&self) -> Result<(), Malformed> {
+        Ok(())
+    }
+
     /// Drops all that was replayed, and says whether it could. A standby replays a long log ahead of its start only
     /// for a machine that can.
     fn forget(&mut self) -> bool {

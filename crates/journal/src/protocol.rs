@@ -31,7 +31,13 @@ pub const STANDBY_POLL: Duration = Duration::from_secs(1);
 pub struct Features(u64);
 
 impl Features {
-    pub const OWN: Self = Self(0);
+    /// [`Reply::Checkup`], [`Request::TryDisk`] and [`Request::CutArchive`].
+    const CHECKUPS: u64 = 1;
+    pub const OWN: Self = Self(Self::CHECKUPS);
+
+    pub fn has_checkups(self) -> bool {
+        self.0 & Self::CHECKUPS != 0
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,6 +70,14 @@ pub enum Request<'a> {
     },
     /// While this connection lasts, [parcels](crate::parcel) with this secret count as sent on it.
     AcceptParcels(Secret),
+    /// Asks for a write that changes nothing. Once it is durable, the [`Condition`] carries this token.
+    TryDisk {
+        token: u64,
+    },
+    /// Gives up what the archive has beyond this length.
+    CutArchive {
+        end: u64,
+    },
     #[serde(other)]
     Unknown,
 }
@@ -109,6 +123,8 @@ pub enum Reply<'a> {
     Refused {
         cause: String,
     },
+    /// In place of [`Reply::Report`], for a process that understands it.
+    Checkup(Report, Condition),
     #[serde(other)]
     Unknown,
 }
@@ -126,6 +142,18 @@ pub struct Presence {
     pub is_long: bool,
 }
 
+/// How far a mirror's word and its disk can be relied on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Condition {
+    /// A primary has brought its log up to date since it started. A log is read from disk only at a start, so until
+    /// then it may be damaged or old without anyone's knowing.
+    pub is_witness: bool,
+    /// From the last [`Request::TryDisk`] that has ended.
+    pub tried: u64,
+    /// It refuses the primary's writes.
+    pub is_full: bool,
+}
+
 /// Sent when asked, when the [`Presence`] changes, and to a writer whenever more is durable.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -136,4 +164,7 @@ pub struct Report {
     pub durable: Summary,
     pub features: Features,
     pub presence: Presence,
+    /// None from a mirror of an earlier release.
+    #[serde(skip)]
+    pub condition: Option<Condition>,
 }

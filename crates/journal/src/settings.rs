@@ -45,6 +45,8 @@ pub struct JournalSettings {
     pub sizes: Sizes,
     /// Starts from the one copy that is left when two are lost or old, though it may lack the last commits.
     pub accept_loss: bool,
+    /// Whether a new journal is begun if no copy has one. Otherwise the copies count as lost.
+    pub may_begin: bool,
     /// Set if other processes run this journal too, as its standbys or its primary.
     pub standby: Option<StandbySettings>,
 }
@@ -59,10 +61,9 @@ pub struct StandbySettings {
 }
 
 impl JournalSettings {
-    /// Whether the log must say who its mirrors are. A config cannot, if they change by themselves, or if another
-    /// instance has a config of its own.
-    pub(crate) fn records_members(&self) -> bool {
-        self.standby.is_some() || !self.spares.is_empty()
+    /// A process without standbys becomes instance 1 when it is given one.
+    pub(crate) fn instance(&self) -> u8 {
+        self.standby.as_ref().map_or(1, |standby| standby.instance)
     }
 
     pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, entropy: u64) -> Self {
@@ -73,6 +74,7 @@ impl JournalSettings {
             eager: Eager::default(),
             sizes: Sizes::REAL,
             accept_loss: false,
+            may_begin: true,
             standby: None,
             spares: Vec::new(),
             gateway: None,

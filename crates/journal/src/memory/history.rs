@@ -21,6 +21,11 @@ impl History for MemoryHistory {
         Ok(())
     }
 
+    fn clear(&mut self) -> io::Result<()> {
+        *self = Self::default();
+        Ok(())
+    }
+
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
         Ok(self.values.get(key).cloned())
     }

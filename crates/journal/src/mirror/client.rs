@@ -16,7 +16,7 @@ use crate::failure::Failure;
 use crate::log::{Mark, Tail, total_bytes};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
-    Check, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request, Source,
+    Check, Condition, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request, Source,
 };
 use crate::store::{Replica, Store, Summary, read_archive};
 
@@ -25,6 +25,7 @@ const MAX_WAITING_READS: usize = 8192;
 const MAX_PENDING_ARCHIVE_BYTES: u64 = 4 * MAX_WINDOW_BYTES;
 /// How often a refused journal is considered again.
 const RETRY: Duration = Duration::from_secs(2);
+const TOO_FAR_BEHIND: &str = "the mirror's disk is too far behind";
 
 pub struct Client {
     /// The journal's.
@@ -38,6 +39,10 @@ pub struct Client {
     via: Option<(Conn, PublicKey)>,
     /// As of the last look.
     pub presence: Presence,
+    pub condition: Condition,
+    features: Features,
+    /// The token of a test write, and its block.
+    trial: Option<(u64, u64)>,
     role: Role,
     channel: Channel,
     epoch: Option<Epoch>,
@@ -79,7 +84,7 @@ impl Client {
     pub fn new(key: PublicKey, conn: Conn) -> Self {
         let (report_due, epoch, token, ping, reads, refusal) = Default::default();
         let (presence, role, channel) = (Presence::default(), Role::default(), Channel::new(conn));
-        let (has_advanced, reported, secret, via) = Default::default();
+        let (has_advanced, reported, secret, via, condition, features, trial) = Default::default();
         Self {
             key,
             report_due,
@@ -88,6 +93,9 @@ impl Client {
             secret,
             via,
             presence,
+            condition,
+            features,
+            trial,
             role,
             channel,
             epoch,
@@ -139,7 +147,10 @@ impl Client {
         let Some(request) = self.receive(io, store, space, frame)? else { return Ok(()) };
         let promised = self.promised(store);
         match request {
-            Request::Ask { token, features: _ } => (self.token, self.report_due) = (token, true),
+            Request::Ask { token, features } => {
+                (self.token, self.features, self.report_due) = (token, features, true)
+            }
+            Request::TryDisk { token } => self.trial = Some((token, store.try_disk(self.key))),
             Request::Claim(epoch) => {
                 (self.epoch, self.role) = (Some(epoch), Role::Writer);
                 if epoch > promised {
@@ -169,6 +180,11 @@ impl Client {
             Request::WriteArchive { offset, source } => {
                 self.write_archive(io, store, space, offset, source)?
             }
+            // A write in flight would make it long again.
+            Request::CutArchive { .. } if store.archive_writes.end(self.key).is_some() => {
+                self.refuse(io.now.time, Growth::default(), TOO_FAR_BEHIND)
+            }
+            Request::CutArchive { end } => store.change(self.key).cut_archive(end),
         }
         Ok(())
     }
@@ -216,6 +232,15 @@ impl Client {
         let is_only_longer = but_for_tip(durable) == but_for_tip(self.reported) && self.holds_journal(store);
         let via = self.via.filter(|_| is_only_longer && !self.report_due);
         self.report_due |= !via.is_some_and(|via| self.acknowledge(io, via, durable));
+    }
+
+    /// Returns whether its test write has just ended.
+    pub fn end_trial(&mut self, store: &Store) -> bool {
+        let Some((token, _)) = self.trial.take_if(|(_, block)| store.has_written(*block)) else {
+            return false;
+        };
+        (self.condition.tried, self.report_due) = (token, true);
+        true
     }
 
     /// A message is held only if a log of its length could be.
@@ -267,7 +292,9 @@ impl Client {
         };
         let log_bytes = total_bytes(&tail.batches).saturating_sub(dropped_bytes) as u64;
         if self.has_room(io, store, space, Growth { log_bytes, archive_bytes: 0 }) {
-            store.change(self.key).extend(tail);
+            let replica = store.change(self.key);
+            replica.extend(tail);
+            replica.is_witness = true;
         }
         Ok(())
     }
@@ -294,7 +321,7 @@ impl Client {
         let growth =
             Growth { log_bytes: 0, archive_bytes: (offset + bytes.len() as u64).saturating_sub(end) };
         if store.archive_writes.pending_bytes(self.key) > MAX_PENDING_ARCHIVE_BYTES {
-            self.refuse(io.now.time, growth, "the mirror's disk is too far behind");
+            self.refuse(io.now.time, growth, TOO_FAR_BEHIND);
         } else if self.has_room(io, store, space, growth) {
             store.archive_writes.write(io.disk, self.key, offset, bytes);
         }
@@ -345,9 +372,14 @@ impl Client {
             if std::mem::take(&mut self.report_due) {
                 let (claimed, durable) = (self.promised(store), store.durable(self.key));
                 let (token, presence) = (self.token, self.presence);
-                let report = Report { token, claimed, durable, features: Features::OWN, presence };
+                let report =
+                    Report { token, claimed, durable, features: Features::OWN, presence, condition: None };
                 self.reported = durable;
-                self.channel.queue(&Reply::Report(report));
+                self.condition.is_witness = store.replica(self.key).is_some_and(|it| it.is_witness);
+                self.channel.queue(&match self.features.has_checkups() {
+                    true => Reply::Checkup(report, self.condition),
+                    false => Reply::Report(report),
+                });
             }
             if let Some(read) = self.reads.pop_front() {
                 self.serve(io, store, read);

@@ -167,8 +167,10 @@ impl Mirror {
             self.store.as_ref().and_then(|store| store.replica(key)).map_or(0, Replica::log_bytes);
         let is_long = log_bytes >= FOLLOWED_LOG * self.sizes.log_bytes;
         let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
+        let is_full = self.clients.range(key.instances()).any(|(_, client)| client.is_refused());
         for (name, client) in self.clients.range_mut(key.instances()) {
-            if std::mem::replace(&mut client.presence, presence) != presence {
+            if (client.presence, client.condition.is_full) != (presence, is_full) {
+                (client.presence, client.condition.is_full) = (presence, is_full);
                 client.report_due = true;
                 self.owed.insert(*name);
             }
@@ -211,9 +213,11 @@ impl Mirror {
         let Some(store) = &mut self.store else { return Ok(()) };
         let completed = store.complete(io.disk)?;
         for key in completed.advanced {
-            for (name, client) in writers(&mut self.clients, key) {
-                client.has_advanced = true;
-                self.owed.insert(*name);
+            for (name, client) in self.clients.range_mut(key.instances()) {
+                client.has_advanced = !client.is_standby();
+                if client.end_trial(store) || client.has_advanced {
+                    self.owed.insert(*name);
+                }
             }
         }
         for (key, failure) in completed.failed {

@@ -25,6 +25,8 @@ fn senseless_frame(random: &mut ChaCha8Rng) -> Vec<u8> {
             source: Source::Groups { skip: a as usize, length: b as usize },
         },
         5 => Request::CheckArchive(Check { offset: a, length: b, checksum: 0, group: a }),
+        6 if a == b => Request::CutArchive { end: a },
+        7 if a == b => Request::TryDisk { token: a },
         _ => Request::Extend(Tail {
             epoch,
             mirrored: true,
@@ -73,11 +75,14 @@ fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
     mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 0, 7, 0x7f, 1, 2, 3]));
     mirror.end_round(io);
     assert!(net.closed.is_empty());
-    assert_eq!(
-        net.sent,
-        [(conn, vec![2, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0])],
-        "an empty report with that token"
-    );
+    let checkup = vec![2, 0, 6, 7, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0];
+    assert_eq!(std::mem::take(&mut net.sent), [(conn, checkup)], "an empty report with that token");
+
+    // A client with no features gets the report that it knows.
+    let io = &mut Io { now, net: &mut net, disk: &mut disk };
+    mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 0, 8, 0]));
+    mirror.end_round(io);
+    assert_eq!(net.sent, [(conn, vec![2, 0, 0, 8, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0])]);
 }
 
 #[test]

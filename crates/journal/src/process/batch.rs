@@ -7,10 +7,10 @@ use std::iter::Peekable;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallow_wire::{Malformed, decode, encode, encode_into, take};
+use tallow_wire::{Malformed, decode, encode, take};
 
 use super::archive::Archive;
-use super::members::Members;
+use super::roster::Roster;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::seal::{Place, Sealer};
@@ -20,7 +20,7 @@ use crate::{LaterRecords, Machine};
 #[derive(Default)]
 pub struct Records(Vec<u8>);
 
-/// A batch's last record, which is the journal's own. The [`Members`] may follow it in the same record.
+/// A batch's last record, which is the journal's own. The [`Roster`] may follow it in the same record.
 #[derive(Serialize, Deserialize)]
 pub struct Trailer<'a> {
     /// The last batch that every copy is known to have synced.
@@ -34,8 +34,8 @@ pub struct Replayed {
     pub archive: Archive,
     pub checkpoint_bytes: usize,
     pub everywhere: u64,
-    /// The mirrors that it last named.
-    pub members: Option<Members>,
+    /// The last. An earlier release wrote none without standbys or spares.
+    pub roster: Roster,
     base: u64,
     /// How many batches were read, and the last of them.
     batches: usize,
@@ -87,11 +87,11 @@ impl Records {
         self,
         sealer: &mut Sealer,
         number: u64,
-        (trailer, members): (&Trailer<'_>, Option<Members>),
+        (trailer, roster): (&Trailer<'_>, Option<&Roster>),
         group: &[u8],
     ) -> Bytes {
         let mut trailer = encode(trailer);
-        members.iter().for_each(|members| encode_into(members, &mut trailer));
+        roster.iter().for_each(|roster| roster.write(&mut trailer));
         let mut bytes = Vec::with_capacity(self.0.len() + trailer.len() + group.len() + 64);
         sealer.seal(Place::Batch { number }, &[&self.0, &length_of(&trailer), &trailer], &mut bytes);
         bytes.extend_from_slice(group);
@@ -169,7 +169,7 @@ fn read_batches(
         archive: Archive::new(0, Vec::new()),
         checkpoint_bytes: 0,
         everywhere: 0,
-        members: None,
+        roster: Roster::default(),
         base,
         batches: 0,
         last: None,
@@ -179,7 +179,7 @@ fn read_batches(
         let mut last = later.pop().unwrap_or_default();
         let trailer: Trailer<'_> = take(&mut last)?;
         if !last.is_empty() {
-            read.members = Some(decode(last)?);
+            read.roster = Roster::read(last)?;
         }
         read.everywhere = trailer.everywhere;
         // A piece of any other checkpoint is of one that was never finished.

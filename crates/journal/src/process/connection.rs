@@ -6,6 +6,7 @@ use tallow_wire::{Conn, Malformed, Network, PublicKey, Time};
 
 use super::detour::{self, Detour};
 use super::pace::{Backlog, Pace};
+use super::roster::{Cut, cut_for};
 use crate::channel::Channel;
 use crate::epoch::Epoch;
 use crate::log::{Log, Mark, Tail};
@@ -22,6 +23,12 @@ pub struct Connection {
     pub report: Option<Report>,
     /// How far the log will reach once all that was sent is durable.
     pub log_sent: Option<Mark>,
+    /// The mirror is no witness, so it is sent the end of the log even if it lacks nothing.
+    needs_tail: bool,
+    /// Where its archive is to be cut off before it is given the log.
+    cut: Option<u64>,
+    /// The token of the last test write.
+    trial: u64,
     pub detour: Option<Detour>,
     pub pace: Pace,
     pub backlog: Backlog,
@@ -34,6 +41,7 @@ pub struct Connection {
     /// By offset, each with its answer once that has come.
     archive_reads: BTreeMap<u64, Option<Vec<u8>>>,
     pub standing: Standing,
+    pub heard_at: Time,
     pub quiet_since: Time,
     pub prodded: bool,
     /// When something last went out. None until the first heartbeat, which tells the mirror to expect more.
@@ -45,8 +53,8 @@ pub enum Standing {
     Unclaimed,
     /// A standby's, which only reads.
     Following,
-    /// The mirror is new, or has forgotten this epoch, and so may have forgotten a later one. It is not used until
-    /// every other mirror has answered this token. Otherwise a fenced twin could refill it, and commit again.
+    /// The mirror is new or has restarted, and so may have forgotten a later epoch. It is not used until the other
+    /// mirrors have answered this token. Otherwise a fenced run could refill it, and commit again.
     Doubted(u64),
     Claimed,
     Granted,
@@ -59,6 +67,9 @@ impl Connection {
             channel: Channel::new(conn),
             report: None,
             log_sent: None,
+            needs_tail: false,
+            cut: None,
+            trial: 0,
             detour: None,
             pace: Pace::default(),
             backlog: Backlog::default(),
@@ -67,6 +78,7 @@ impl Connection {
             log_pieces: VecDeque::new(),
             archive_reads: BTreeMap::new(),
             standing: Standing::Unclaimed,
+            heard_at: now,
             quiet_since: now,
             prodded: false,
             beat_at: None,
@@ -82,6 +94,23 @@ impl Connection {
 
     pub fn ask(&mut self, token: u64) {
         self.channel.queue(&Request::Ask { token, features: Features::OWN });
+    }
+
+    pub fn try_disk(&mut self, token: u64) {
+        if std::mem::replace(&mut self.trial, token) != token {
+            self.channel.queue(&Request::TryDisk { token });
+        }
+    }
+
+    /// Keeps abandoned history from being read, or counted as held.
+    pub fn discount_abandoned(&mut self, cuts: &[Cut]) {
+        let Some(report) = &mut self.report else { return };
+        let Some(end) = cut_for(cuts, report.durable) else { return };
+        (report.durable.archived, self.cut) = (end, Some(end));
+        if !report.features.has_checkups() {
+            self.refusal =
+                Some("it holds history that accept_loss abandoned: upgrade it, or empty it".into());
+        }
     }
 
     /// What is durable at a mirror that has granted this run's epoch.
@@ -109,10 +138,11 @@ impl Connection {
 
     /// Sends new batches through the gateway if it can take them, and otherwise on the connection.
     pub fn send_batches(&mut self, now: Time, net: &mut dyn Network, gateway: Option<Conn>, log: &Log) {
-        if self.log_sent == Some(log.mark()) {
+        if self.has_been_sent(log) {
             return self.pace.caught_up();
         }
         if let (Some(gateway), Some(marks)) = (gateway, self.durable_log().zip(self.log_sent))
+            && !self.needs_tail
             && let Some(detour) = &mut self.detour
             && detour.carry(now, net, (gateway, self.mirror), log, marks)
         {
@@ -129,11 +159,19 @@ impl Connection {
         if let Some(tip) = self.detour.as_mut().and_then(|detour| detour.hand_back(durable_tip)) {
             self.log_sent = self.log_sent.map(|sent| Mark { tip, ..sent });
         }
-        if self.log_sent == Some(log.mark()) {
+        if self.has_been_sent(log) {
             return self.pace.caught_up();
         }
+        if let Some(end) = self.cut.filter(|_| self.log_sent.is_none_or(|sent| sent.epoch != log.epoch)) {
+            self.channel.queue(&Request::CutArchive { end });
+        }
         self.channel.queue(&Request::Extend(log.tail(self.log_sent)));
+        self.needs_tail = false;
         self.note_sent(now, log);
+    }
+
+    fn has_been_sent(&self, log: &Log) -> bool {
+        self.log_sent == Some(log.mark()) && !self.needs_tail
     }
 
     fn note_sent(&mut self, now: Time, log: &Log) {
@@ -193,10 +231,13 @@ impl Connection {
     }
 
     pub fn on_frame(&mut self, now: Time, epoch: Option<Epoch>, frame: &[u8]) -> Result<(), Malformed> {
-        (self.quiet_since, self.prodded) = (now, false);
+        (self.heard_at, self.quiet_since, self.prodded) = (now, now, false);
         match self.channel.receive(frame, |length| length <= MAX_REPLY_BYTES)? {
             None | Some(Reply::Unknown) => {}
             Some(Reply::Report(report)) => self.on_report(report, epoch),
+            Some(Reply::Checkup(report, condition)) => {
+                self.on_report(Report { condition: Some(condition), ..report }, epoch)
+            }
             Some(Reply::Log { tail, is_last }) => self.log_pieces.push_back((tail, is_last)),
             Some(Reply::Archive { offset, bytes }) => {
                 self.archive_reads.entry(offset).and_modify(|read| *read = Some(bytes.into_vec()));
@@ -222,6 +263,7 @@ impl Connection {
         self.count_acknowledged(epoch);
         if self.standing == Standing::Claimed && Some(report.durable.promised) == epoch {
             (self.standing, self.log_sent) = (Standing::Granted, report.durable.log);
+            self.needs_tail = report.condition.is_some_and(|condition| !condition.is_witness);
             // It may lack batches from before this connection.
             self.pace.fall_behind(Time(0), 0);
         }

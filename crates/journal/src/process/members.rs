@@ -6,18 +6,15 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tallow_wire::{Endpoint, Network, Time};
+use tallow_wire::{Network, Time, earliest};
 
-use super::mirrors::{Link, Mirrors, Seat};
+use super::connection::Connection;
+use super::mirrors::{Link, Listing, Mirrors, Seat};
+use crate::protocol::Report;
 use crate::store::Summary;
 
-/// A mirror that has had no working connection for this long is replaced, if there is a spare.
+/// A mirror that has been down, or behind and getting no further, for this long is replaced, if there is a spare.
 const LOST: Duration = Duration::from_secs(5);
-
-/// As the log records it. Its layout is a stored format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members(pub Vec<(Endpoint, Seat)>);
 
 /// One step after another, a running process's swaps.
 #[derive(Default)]
@@ -43,9 +40,6 @@ impl Swaps {
         mirrors: &mut Mirrors,
         progress: Progress<impl Fn(Summary) -> bool>,
     ) {
-        if !mirrors.are_recorded {
-            return;
-        }
         mirrors.links.iter_mut().for_each(|link| link.note_health(now));
         self.is_unrecorded |= self.recorded_in.is_none();
         if self.is_unrecorded || progress.safe_tip < self.recorded_in {
@@ -58,44 +52,70 @@ impl Swaps {
             self.is_unrecorded = true;
             return tracing::info!("the spare has replaced the mirror");
         }
+        let (members, wanted) = (mirrors.voters().count(), mirrors.configured().count());
+        let awaits_new = mirrors.configured().any(|link| !link.seat.votes());
         let links = &mut mirrors.links;
-        let unwanted = links.iter().position(|link| link.seat == Seat::Member && link.is_unwanted(now));
-        let filling = links.iter().position(|link| link.seat == Seat::Filling);
-        match (unwanted, filling) {
-            (Some(old), Some(new)) if links[new].is_listed && links[new].failing_since.is_none() => {
+        let seated = || links.iter().enumerate().filter(|(_, link)| link.seat == Seat::Member);
+        let lost = seated().filter(|(_, link)| link.is_lost(now)).min_by_key(|(_, link)| link.failing_since);
+        let dropped = seated().find(|(_, link)| {
+            link.listing.is_none() || members > wanted && link.listing != Some(Listing::Mirror)
+        });
+        let (is_urgent, unwanted) = (lost.is_some(), lost.or(dropped).map(|(index, _)| index));
+        if let Some((old, _)) = dropped.filter(|_| members > wanted) {
+            links[old].seat = Seat::Leaving;
+            self.is_unrecorded = true;
+            return;
+        }
+        let has_room = unwanted.is_some() || members < wanted;
+        match links.iter().position(|link| link.seat == Seat::Filling) {
+            Some(new) if has_room && links[new].is_worth_filling(now) => {
                 let is_caught_up = links[new].connection.as_ref().is_some_and(|to| to.is_caught_up(now));
                 if is_caught_up && links[new].granted().is_some_and(progress.is_filled) {
-                    (links[old].seat, links[new].seat) = (Seat::Leaving, Seat::Joining);
+                    unwanted.into_iter().for_each(|old| links[old].seat = Seat::Leaving);
+                    links[new].seat = Seat::Joining;
                     self.is_unrecorded = true;
                 }
             }
-            (_, Some(new)) => {
+            Some(new) => {
                 links[new].seat = Seat::Spare;
                 // The next spare gets its turn.
                 links[new..].rotate_left(1);
                 mirrors.release_spares(net);
             }
-            (Some(old), None) => {
-                let old = links[old].endpoint.key;
-                let is_ready = |link: &&mut Link| link.seat == Seat::Spare && link.report().is_some();
+            None if has_room => {
+                // A place that is not lost is kept for the mirror that the config names.
+                let is_ready = |link: &&mut Link| {
+                    let is_meant = is_urgent || !awaits_new || link.listing == Some(Listing::Mirror);
+                    link.seat == Seat::Spare && link.report().is_some() && is_meant
+                };
                 if let Some(new) = links.iter_mut().find(is_ready) {
-                    tracing::warn!(%old, new = %new.endpoint.key, "replacing a mirror with a spare");
+                    tracing::warn!(new = %new.endpoint.key, "replacing a mirror with a spare");
                     new.seat = Seat::Filling;
                 }
             }
-            (None, None) => {}
+            None => {}
         }
     }
 }
 
 impl Link {
+    /// A mirror may answer while its disk hangs or fails, so only what it makes durable counts.
     fn note_health(&mut self, now: Time) {
-        let works = self.connection.as_ref().is_some_and(|to| to.report.is_some() && to.refusal.is_none());
-        self.failing_since = (!works).then(|| self.failing_since.unwrap_or(now));
+        let archived = self.granted().map_or(self.archived, |copy| copy.archived);
+        let has_grown = archived > std::mem::replace(&mut self.archived, archived);
+        // A long log is not durable until all of it has been sent.
+        let gets_on = |to: &Connection| to.backlog.is_short(now) || has_grown || to.channel.is_blocked();
+        let works = self.connection.as_ref().is_some_and(|to| to.takes_writes() && gets_on(to));
+        self.failing_since = (!works && self.seat != Seat::Spare).then(|| self.failing_since.unwrap_or(now));
     }
 
-    fn is_unwanted(&self, now: Time) -> bool {
-        !self.is_listed || self.failing_since.is_some_and(|since| now >= since + LOST)
+    fn is_lost(&self, now: Time) -> bool {
+        self.failing_since.is_some_and(|since| now >= since + LOST)
+    }
+
+    fn is_worth_filling(&self, now: Time) -> bool {
+        let is_willing = self.connection.as_ref().is_some_and(|to| to.refusal.is_none());
+        self.listing.is_some() && is_willing && !self.is_lost(now)
     }
 }
 
@@ -105,7 +125,7 @@ impl Mirrors {
     }
 
     pub fn is_swapping(&self) -> bool {
-        self.links.iter().any(|link| link.seat == Seat::Joining)
+        self.links.iter().any(|link| matches!(link.seat, Seat::Joining | Seat::Leaving))
     }
 
     /// The one list of mirrors, or during a swap the old and the new.
@@ -115,26 +135,29 @@ impl Mirrors {
             .map(|own| self.links.iter().filter(move |link| link.seat == Seat::Member || link.seat == own))
     }
 
-    pub fn members(&self) -> Members {
-        Members(self.voters().map(|link| (link.endpoint.clone(), link.seat)).collect())
+    /// Those that the config names as mirrors, and not as spares.
+    pub fn configured(&self) -> impl Iterator<Item = &Link> {
+        self.links.iter().filter(|link| link.listing == Some(Listing::Mirror))
     }
 
-    /// Takes the list of a log, and returns whether that changes who votes. The config's addresses stay.
-    pub fn set_members(&mut self, net: &mut dyn Network, Members(members): &Members) -> bool {
-        let mut has_changed = false;
-        for (endpoint, _) in members {
-            if self.links.iter().all(|link| link.endpoint.key != endpoint.key) {
-                net.keep(endpoint);
-                self.links.push(Link::new(endpoint.clone(), Seat::Spare, false));
-            }
-        }
-        for link in &mut self.links {
-            let member = members.iter().find(|(endpoint, _)| endpoint.key == link.endpoint.key);
-            let seat = member.map_or(Seat::Spare, |(_, seat)| *seat);
-            has_changed |= std::mem::replace(&mut link.seat, seat) != seat;
-        }
-        self.are_recorded = true;
-        has_changed
+    /// Whether all of each list have been heard, or two that have not lost their disks.
+    pub fn have_quorum(&self, heard: impl Fn(&Link) -> Option<Report>) -> bool {
+        self.lists().all(|mut list| {
+            let with_logs = list.clone().filter_map(&heard).filter(|it| it.durable.log.is_some()).count();
+            with_logs >= 2 || list.all(|link| heard(link).is_some() || self.is_given_up(link))
+        })
+    }
+
+    /// Whether two mirrors say that a standby could take over.
+    pub fn hear_warm_standby(&self) -> bool {
+        self.voters().filter_map(Link::report).filter(|it| it.presence.warm_standbys > 0).count() >= 2
+    }
+
+    /// Those that the config names and that have yet to take their places.
+    pub fn awaited(&self) -> impl Iterator<Item = &Link> {
+        let stay = self.voters().filter(|link| link.listing.is_some()).count();
+        let has_room = stay < self.configured().count();
+        self.configured().filter(move |link| has_room && !link.seat.votes())
     }
 
     fn reseat(&mut self, from: Seat, to: Seat) {
@@ -144,7 +167,9 @@ impl Mirrors {
     /// When a failing mirror is given up, if a spare waits for its place.
     pub fn swap_deadline(&self) -> Option<Time> {
         let has = |seat| self.links.iter().any(|link| link.seat == seat && link.report().is_some());
-        let since = self.voters().filter_map(|link| link.failing_since).min()?;
-        (has(Seat::Spare) && !has(Seat::Filling) && !self.is_swapping()).then_some(since + LOST)
+        let awaits_spare = has(Seat::Spare) && !has(Seat::Filling);
+        let may_go = |link: &&Link| link.seat == Seat::Filling || awaits_spare;
+        let since = earliest(self.links.iter().filter(may_go).map(|link| link.failing_since))?;
+        (!self.is_swapping()).then_some(since + LOST)
     }
 }

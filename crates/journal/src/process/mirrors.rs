@@ -7,6 +7,7 @@ use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest, 
 
 use super::connection::{Connection, Standing};
 use super::detour::Detour;
+use super::roster::Roster;
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::parcel::{Parcel, Secret};
@@ -20,14 +21,18 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Mirrors {
     /// Spares too.
     pub links: Vec<Link>,
-    /// The log says who votes, and the config only who may.
-    pub are_recorded: bool,
+    /// A log has said who votes, so the config says only who may.
+    pub has_list: bool,
+    /// As the log last recorded it.
+    pub roster: Roster,
+    pub has_standbys: bool,
     /// None until enough mirrors have said which epochs are taken.
     pub epoch: Option<Epoch>,
     /// Set once this run has chosen its log. See [`Standing::Doubted`].
     pub committed_to_log: bool,
-    /// Set once this run serves, if it has standbys.
-    pub sends_heartbeats: bool,
+    pub serves: bool,
+    /// This run cannot commit, and a standby could. So it falls silent, to be replaced.
+    pub gives_way: bool,
     gateway: Option<GatewayLink>,
     token: u64,
     /// Until their `Down`, those that this end has closed too.
@@ -49,7 +54,7 @@ pub enum Seat {
     Leaving,
     /// Only in the new.
     Joining,
-    /// In no list, and never recorded.
+    /// In no list.
     Spare,
     /// A spare that is being given the journal.
     Filling,
@@ -61,18 +66,41 @@ impl Seat {
     }
 }
 
+/// What the config names a mirror as.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Listing {
+    Mirror,
+    Spare,
+}
+
 pub struct Link {
     pub endpoint: Endpoint,
     pub connection: Option<Connection>,
     pub seat: Seat,
-    /// The config names it, as a mirror or as a spare.
-    pub is_listed: bool,
+    pub listing: Option<Listing>,
+    /// It has granted this run's epoch, on any connection.
+    has_granted: bool,
+    /// Like the next, it outlasts a connection.
     pub failing_since: Option<Time>,
+    /// The length of its archive, at the last look.
+    pub archived: u64,
 }
 
 impl Link {
-    pub fn new(endpoint: Endpoint, seat: Seat, is_listed: bool) -> Self {
-        Self { endpoint, connection: None, seat, is_listed, failing_since: None }
+    pub fn new(endpoint: Endpoint, seat: Seat, listing: Option<Listing>) -> Self {
+        Self {
+            endpoint,
+            connection: None,
+            seat,
+            listing,
+            has_granted: false,
+            failing_since: None,
+            archived: 0,
+        }
+    }
+
+    pub fn is_dropped_and_silent(&self) -> bool {
+        self.listing.is_none() && self.report().is_none()
     }
 
     pub fn granted(&self) -> Option<Summary> {
@@ -87,7 +115,7 @@ impl Link {
         self.connection.as_ref()?.report
     }
 
-    fn close(&mut self, net: &mut dyn Network) {
+    pub fn close(&mut self, net: &mut dyn Network) {
         if let Some(connection) = self.connection.take() {
             net.close(connection.conn());
         }
@@ -115,19 +143,16 @@ impl Mirrors {
         let mut old = std::mem::take(&mut self.links);
         for (index, endpoint) in listed.into_iter().enumerate() {
             net.keep(&endpoint);
-            let seat = if index < mirrors.len() && !self.are_recorded { Seat::Member } else { Seat::Spare };
+            let listing = Some(if index < mirrors.len() { Listing::Mirror } else { Listing::Spare });
             let kept = old.extract_if(.., |link| link.endpoint.key == endpoint.key).next();
             self.links.push(match kept {
-                Some(link) if self.are_recorded => Link { endpoint, is_listed: true, ..link },
-                kept => Link {
-                    connection: kept.and_then(|link| link.connection),
-                    ..Link::new(endpoint, seat, true)
-                },
+                Some(link) => Link { endpoint, listing, ..link },
+                None => Link::new(endpoint, Seat::Spare, listing),
             });
         }
-        for link in old {
-            let seat = if self.are_recorded { link.seat } else { Seat::Spare };
-            self.links.push(Link { seat, is_listed: false, ..link });
+        self.links.extend(old.into_iter().map(|link| Link { listing: None, ..link }));
+        for link in self.links.iter_mut().filter(|_| !self.has_list) {
+            link.seat = if link.listing == Some(Listing::Mirror) { Seat::Member } else { Seat::Spare };
         }
         self.release_spares(net);
         Ok(())
@@ -156,14 +181,14 @@ impl Mirrors {
         for link in self.links.iter_mut().filter(|link| link.seat == Seat::Spare) {
             let is_claimed =
                 |to: &Connection| !matches!(to.standing, Standing::Unclaimed | Standing::Following);
-            if !link.is_listed {
+            if link.listing.is_none() {
                 net.forget(link.endpoint.key);
             }
-            if !link.is_listed || link.connection.as_ref().is_some_and(is_claimed) {
+            if link.listing.is_none() || link.connection.as_ref().is_some_and(is_claimed) {
                 link.close(net);
             }
         }
-        self.links.retain(|link| link.is_listed || link.seat != Seat::Spare);
+        self.links.retain(|link| link.listing.is_some() || link.seat != Seat::Spare);
     }
 
     /// Returns false if the event is not about a mirror.
@@ -193,6 +218,7 @@ impl Mirrors {
                     tracing::warn!(mirror = %link.endpoint.key, %error, "closed the connection to a mirror");
                     link.close(net);
                 }
+                self.apply_cuts();
             }
         }
         true
@@ -207,7 +233,7 @@ impl Mirrors {
         }
     }
 
-    fn link_on(&mut self, conn: Conn) -> Option<&mut Link> {
+    pub fn link_on(&mut self, conn: Conn) -> Option<&mut Link> {
         self.links.iter_mut().find(|link| link.connection.as_ref().is_some_and(|on| on.conn() == conn))
     }
 
@@ -246,18 +272,21 @@ impl Mirrors {
     pub fn claim(&mut self) -> Result<(), Failure> {
         let Some(epoch) = self.epoch else { return Ok(()) };
         for index in 0..self.links.len() {
+            let link = &mut self.links[index];
+            link.has_granted |= link.granted().is_some();
             let link = &self.links[index];
             let (Some(connection), Some(report)) = (&link.connection, link.report()) else { continue };
-            if report.claimed > epoch {
-                return Err(Failure::Fenced(link.endpoint.key));
-            }
             let standing = match connection.standing {
-                _ if link.seat == Seat::Spare => continue,
-                Standing::Unclaimed if self.committed_to_log && report.claimed < epoch => {
+                // A later run has the promises of voters. A spare's may be to a stranger that has the same key.
+                _ if report.claimed > epoch && link.seat.votes() => {
+                    return Err(Failure::Fenced(link.endpoint.key));
+                }
+                _ if report.claimed > epoch || link.seat == Seat::Spare => continue,
+                Standing::Unclaimed if self.committed_to_log && self.may_have_forgotten(link, report) => {
                     Standing::Doubted(self.ask_again())
                 }
                 Standing::Unclaimed => Standing::Claimed,
-                Standing::Doubted(token) if self.confirm_epoch(token, link.seat) => Standing::Claimed,
+                Standing::Doubted(token) if self.confirm_epoch(token, link, report) => Standing::Claimed,
                 _ => continue,
             };
             if let Some(connection) = &mut self.links[index].connection {
@@ -284,13 +313,41 @@ impl Mirrors {
         token
     }
 
-    /// Whether enough mirrors have shown that this epoch is still the latest, for a mirror that has not promised it
-    /// to be given the log. Any later run has the promises of two. A forgetful member may be one of those, so it
-    /// takes all the others. A spare is none of them, so one may be missing.
-    fn confirm_epoch(&self, token: u64, seat: Seat) -> bool {
+    /// Whether a mirror may have promised a later epoch, and lost that with its disk.
+    fn may_have_forgotten(&self, link: &Link, report: Report) -> bool {
+        match report.condition {
+            Some(condition) if condition.is_witness && link.seat.votes() => false,
+            Some(_) if self.has_standbys => true,
+            // Without standbys only a twin could have a later epoch, which is not worth stopping commits for.
+            _ => Some(report.claimed) < self.epoch,
+        }
+    }
+
+    /// Whether enough mirrors have shown that this epoch is still the latest, for a doubted one to be given the log.
+    /// Any later run has the promises of two. A forgetful member may be one of those, so it takes all the others.
+    ///
+    /// One may be missing for a spare, which is none of them. So it may for a third mirror that missed this run's
+    /// start: with a log of another epoch, it and the missing one could not have vouched for a later start.
+    fn confirm_epoch(&self, token: u64, link: &Link, report: Report) -> bool {
         let current = |report: Report| report.token >= token && Some(report.claimed) <= self.epoch;
         let missing = self.voters().filter(|link| !link.report().is_some_and(current)).count();
-        missing <= usize::from(seat == Seat::Filling)
+        let is_third = self.serves && !self.is_swapping() && self.voters().count() == 3;
+        let missed_start = !link.has_granted && (self.has_standbys || report.durable.log.is_some());
+        missing <= usize::from(link.seat == Seat::Filling || is_third && missed_start)
+    }
+
+    /// Gives up this run's claims, so that the mirrors soon call the journal vacant again.
+    pub fn withdraw(&mut self, net: &mut dyn Network) {
+        if self.epoch.take().is_some() {
+            for link in &mut self.links {
+                link.close(net);
+                link.has_granted = false;
+            }
+        }
+    }
+
+    fn sends_heartbeats(&self) -> bool {
+        self.has_standbys && self.serves && !self.gives_way
     }
 
     /// Sends what is queued, and deals with silence.
@@ -313,7 +370,7 @@ impl Mirrors {
 
     /// Sends a heartbeat to each mirror that has had nothing else lately.
     pub fn beat(&mut self, now: Time, net: &mut dyn Network) {
-        if !self.sends_heartbeats {
+        if !self.sends_heartbeats() {
             return;
         }
         for connection in self.connections().filter(|to| heartbeat_due(to).is_some_and(|due| now >= due)) {
@@ -340,7 +397,7 @@ impl Mirrors {
     pub fn deadline(&self) -> Option<Time> {
         let connections = self.links.iter().filter_map(|link| link.connection.as_ref());
         earliest(connections.flat_map(|connection| {
-            let heartbeat = heartbeat_due(connection).filter(|_| self.sends_heartbeats);
+            let heartbeat = heartbeat_due(connection).filter(|_| self.sends_heartbeats());
             [Some(connection.quiet_since + PATIENCE), connection.channel.deadline(), heartbeat]
         }))
     }

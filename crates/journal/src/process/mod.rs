@@ -14,11 +14,14 @@ mod members;
 mod mirrors;
 mod pace;
 mod recovery;
+mod rehearsal;
 mod replayer;
+mod roster;
 mod running;
 mod standby;
 mod startup;
 mod status;
+mod verdict;
 mod writer;
 
 use tallow_wire::{Endpoint, Instance, NetEvent, Network, Time, earliest};
@@ -27,10 +30,10 @@ use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::seal::Sealer;
 use crate::store::Store;
-use crate::{Context, History, Io, Journal, JournalSettings, Machine, Service};
+use crate::{Context, History, Io, JournalSettings, Machine, Service};
 use copies::Copies;
 use lobby::Lobby;
-use mirrors::{Link, Mirrors};
+use mirrors::Mirrors;
 use replayer::Reading;
 use standby::Standby;
 use startup::{Stage, Startup};
@@ -90,7 +93,6 @@ impl<M: Machine> Process<M> {
         }
         if let Some(Live { copies, .. }) = &mut self.live {
             copies.mirrors.set(io.net, &mirrors, &spares).map_err(|failure| failure.to_string())?;
-            copies.mirrors.are_recorded |= !spares.is_empty();
         }
         (self.settings.mirrors, self.settings.spares) = (mirrors, spares);
         Ok(())
@@ -98,36 +100,14 @@ impl<M: Machine> Process<M> {
 
     pub fn status(&self, now: Time) -> JournalStatus {
         let Some(Live { copies, stage }) = &self.live else { return JournalStatus::default() };
-        let status = |link: &Link| MirrorStatus {
-            key: link.endpoint.key,
-            connected: link.connection.is_some(),
-            caught_up: link.connection.as_ref().is_some_and(|connection| connection.is_caught_up(now)),
-            refusal: link.connection.as_ref().and_then(|connection| connection.refusal.clone()),
-        };
-        JournalStatus {
-            waiting_for: stage.waiting_for().map(String::from),
-            epoch: copies.mirrors.epoch.map_or(0, |epoch| epoch.number),
-            commits: self.writer.commits as u64,
-            lag: self.writer.waited(now),
-            stalled: self.writer.is_stalled(now),
-            mirrors: copies.mirrors.voters().map(status).collect(),
-            spares: copies.mirrors.links.iter().filter(|link| !link.seat.votes()).map(status).collect(),
-            standby: self.settings.standby.as_ref().map(|standby| {
-                StandbyStatus::of(
-                    standby.instance,
-                    matches!(stage, Stage::StandingBy(_)),
-                    &copies.mirrors,
-                    now,
-                )
-            }),
-        }
+        JournalStatus::of(now, &self.settings, &copies.mirrors, stage, &self.writer)
     }
 
     fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
         let (key, mut mirrors) = (self.settings.key.public(), Mirrors::default());
         self.announce(io.net, None);
         mirrors.set(io.net, &self.settings.mirrors, &self.settings.spares)?;
-        mirrors.are_recorded = self.settings.records_members();
+        mirrors.has_standbys = self.settings.standby.is_some();
         if let Some(endpoint) = &self.settings.gateway {
             mirrors.use_gateway(io.net, endpoint, self.settings.key.derive("gateway"))?;
         }
@@ -136,9 +116,9 @@ impl<M: Machine> Process<M> {
             // An operator who accepts a loss has chosen this instance.
             Some(standby) if !self.settings.accept_loss => {
                 let sealer = Sealer::new(&self.settings.key, Epoch::default());
-                Stage::StandingBy(Box::new(Standby::new(io.now.time, sealer, standby)))
+                Stage::StandingBy(Box::default(), Box::new(Standby::new(io.now.time, sealer, standby)))
             }
-            _ => Stage::Choosing(Box::default()),
+            _ => Stage::Choosing(Box::default(), None),
         };
         let mut store = Store::open(io.disk, self.settings.sizes)?;
         if store.holds_other_than(key) {
@@ -186,7 +166,7 @@ impl<M: Machine> Process<M> {
         let reading = Reading { settings, history, machine: &mut self.machine };
         let stage = Startup { copies, reading }.advance(io, stage)?;
         if matches!(stage, Stage::Ready(_)) {
-            copies.mirrors.sends_heartbeats = self.settings.standby.is_some();
+            copies.mirrors.serves = true;
             self.announce(io.net, copies.mirrors.epoch);
             let cx = &mut context(io, &mut self.writer);
             self.machine.start(cx);

@@ -56,7 +56,7 @@ pub struct Pace {
     pinged_at: Time,
 }
 
-/// Whether a mirror gets, in good time, all that it is meant to hold: the log's last batch and the archive's length.
+/// Whether a copy gets, in good time, all that it is meant to hold: the log's last batch and the archive's length.
 #[derive(Default)]
 pub struct Backlog {
     /// What it lacked at some time.
@@ -65,6 +65,10 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    pub fn caught_up() -> Self {
+        Self { goal: None, met_last_goal: true }
+    }
+
     pub fn observe(&mut self, now: Time, held: Option<[u64; 2]>, wanted: [u64; 2]) {
         let holds = |goal: [u64; 2]| held.is_some_and(|held| held[0] >= goal[0] && held[1] >= goal[1]);
         if holds(wanted) {

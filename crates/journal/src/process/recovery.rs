@@ -6,79 +6,139 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use tallow_wire::{Conn, Network, Time, WallTime};
+use tallow_wire::{Conn, Network, Time, WallTime, earliest};
 
+use super::batch::{Replayed, read_log};
 use super::copies::Copies;
 use super::download::Download;
 use super::mirrors::{Link, Mirrors};
+use super::rehearsal::Rehearsal;
 use super::replayer::{Reading, Replayer};
+use super::verdict::{Lack, judge};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Log, Mark};
-use crate::store::Summary;
-use crate::{Disk, FileId, Io, Machine};
-
-pub enum Choice {
-    /// No copy has a log: this is the first start.
-    Blank,
-    Adopt(Log),
-}
+use crate::protocol::Report;
+use crate::seal::Sealer;
+use crate::{Disk, FileId, History, Io, JournalSettings, Machine};
 
 /// How long a start that has heard from two of three mirrors waits for the last, which outlasts a second bad copy.
 const GRACE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Hearing {
-    /// Set while the grace runs.
-    pub deadline: Option<Time>,
-    grace_is_over: bool,
+    attempt: Attempt,
     download: Download,
     pub replayer: Replayer,
-    is_checked: bool,
-    has_tried_disk: bool,
-    /// How far the last log that was checked reached.
+    /// How far the last log reached whose list of mirrors was taken, and the last that was checked in full.
+    read: Option<(Epoch, u64)>,
     checked: Option<(Epoch, u64)>,
-    /// The last batch that, by that log, every copy has synced.
+    /// The last batch that, by the log that was read, every copy has synced.
     pub everywhere: u64,
     /// Enough mirrors had answered when the download began, so it brings a log that is recent.
     had_quorum: bool,
-    /// The latest epoch that a mirror had promised before this run's.
-    pub previous: Epoch,
+    /// What keeps it from starting, as last judged.
+    pub lack: Option<Lack>,
+}
+
+/// What a standby forgets when it stands by again.
+#[derive(Default)]
+struct Attempt {
+    is_checked: bool,
+    rehearsal: Option<Rehearsal>,
+    grace_ends: Option<Time>,
+    grace_is_over: bool,
     /// The connections that had granted the epoch when they were asked again, and the token of that question.
     rechecked: Option<(Vec<Conn>, u64)>,
 }
 
 impl Hearing {
-    /// Claims an epoch, and returns what the mirrors hold once enough have promised it.
-    pub fn hear(
+    /// Does all that can fail before a claim. Once a claim would succeed, it returns the token of the reports that
+    /// show that.
+    pub fn rehearse(
         &mut self,
+        io: &mut Io<'_>,
         copies: &mut Copies,
         reading: &mut Reading<'_, impl Machine>,
+    ) -> Result<Option<u64>, Failure> {
+        // Until there is a log, any mirror that answers may bring one.
+        self.attempt.is_checked =
+            self.attempt.is_checked && self.read.is_some() || self.check(io, copies, reading)?;
+        if !copies.mirrors.exist() {
+            return Ok(Some(0));
+        }
+        if !self.attempt.is_checked {
+            self.note(Err(Lack::silence_in(copies.mirrors.voters(), Link::report).unwrap_or(Lack::Answers)));
+            return Ok(None);
+        }
+        if self.attempt.rehearsal.is_none() {
+            check_room(copies, io.disk, reading.history)?;
+        }
+        let rehearsal =
+            *self.attempt.rehearsal.get_or_insert_with(|| Rehearsal::begin(copies, self.everywhere));
+        let outcome = rehearsal.outcome(io.disk, copies, reading.settings);
+        Ok(outcome.is_some_and(|outcome| self.note(outcome)).then_some(rehearsal.token))
+    }
+
+    /// Returns whether nothing is lacking.
+    pub fn note(&mut self, verdict: Result<(), Lack>) -> bool {
+        if let Some(lack) = verdict.err().filter(|lack| Some(*lack) != self.lack && *lack != Lack::Answers) {
+            tracing::warn!("waiting for {lack}");
+        }
+        self.lack = verdict.err();
+        verdict.is_ok()
+    }
+
+    pub fn withdraw(&mut self, net: &mut dyn Network, mirrors: &mut Mirrors) {
+        self.attempt = Attempt::default();
+        mirrors.withdraw(net);
+    }
+
+    /// The furthest log, under the new epoch and replayed, once enough mirrors have promised that epoch.
+    pub fn adopt(
+        &mut self,
         io: &mut Io<'_>,
-    ) -> Result<Option<Vec<Summary>>, Failure> {
-        let now = io.now;
-        self.is_checked = self.is_checked || self.check(io.net, copies, reading)?;
-        // A start that claims an epoch and then fails has stopped the running copy, and its own disk vouches for nothing.
-        let tries_disk = copies.mirrors.exist();
-        if tries_disk && self.is_checked && !std::mem::replace(&mut self.has_tried_disk, true) {
-            check_room(copies, io.disk)?;
-            copies.store.change(copies.key);
-            copies.store.flush(io.disk);
+        copies: &mut Copies,
+        reading: &mut Reading<'_, impl Machine>,
+    ) -> Result<Option<(Log, Replayed)>, Failure> {
+        let (epoch, settings) =
+            (copies.mirrors.epoch.expect("a log is adopted under an epoch"), reading.settings);
+        loop {
+            copies.mirrors.claim()?;
+            if !self.has_promises(io.now.time, &mut copies.mirrors)
+                || !self.note(judge(copies, settings, self.everywhere, promised))
+            {
+                return Ok(None);
+            }
+            let mirrored = copies.mirrors.exist();
+            let log = match self.choose_log(io, copies) {
+                None => return Ok(None),
+                Some(None) => Log { epoch, mirrored, base: 0, batches: Vec::new(), adopted: None },
+                Some(Some(log)) => Log { epoch, mirrored, adopted: Some(log.mark()), ..log },
+            };
+            // The log may name other mirrors, whose promises are needed too, or show that a copy is old.
+            let replayed = self.replayer.adopt(&log, reading, |read| {
+                self.everywhere = read.everywhere;
+                !copies.mirrors.follow(io.net, &read.roster, settings)
+                    && judge(copies, settings, read.everywhere, promised).is_ok()
+            })?;
+            if let Some(replayed) = replayed {
+                return Ok(Some((log, replayed)));
+            }
         }
-        if self.is_checked && copies.mirrors.epoch.is_none() && !(tries_disk && copies.store.is_writing()) {
-            copies.mirrors.epoch = choose_epoch(copies, reading.settings.entropy, now.wall);
+    }
+
+    fn has_promises(&mut self, now: Time, mirrors: &mut Mirrors) -> bool {
+        let attempt = &mut self.attempt;
+        attempt.grace_is_over |= attempt.grace_ends.take_if(|end| now >= *end).is_some();
+        if !mirrors.have_quorum(promised) {
+            return false;
         }
-        let claims = copies.mirrors.links.iter().filter_map(|link| Some(link.report()?.claimed));
-        self.previous =
-            claims.filter(|claim| Some(*claim) != copies.mirrors.epoch).fold(self.previous, Epoch::max);
-        copies.mirrors.claim()?;
-        self.grace_is_over |= self.deadline.take_if(|deadline| now.time >= *deadline).is_some();
-        let Some(heard) = quorum(&copies.mirrors, Link::granted) else { return Ok(None) };
-        if copies.mirrors.voters().all(|link| link.granted().is_some()) || self.grace_is_over {
-            return Ok(self.recheck(&mut copies.mirrors).then_some(heard));
+        if mirrors.voters().all(|link| link.granted().is_some()) || attempt.grace_is_over {
+            return self.recheck(mirrors);
         }
-        self.deadline.get_or_insert(now.time + GRACE);
-        Ok(None)
+        attempt.grace_ends.get_or_insert(now + GRACE);
+        false
     }
 
     /// Asks again once the last promise has come. A mirror may have lost its disk since its own, and been refilled by
@@ -87,10 +147,10 @@ impl Hearing {
         let granted = mirrors.connections().filter(|to| to.granted().is_some());
         let (conns, tokens): (Vec<_>, Vec<_>) =
             granted.filter_map(|to| Some((to.conn(), to.report?.token))).unzip();
-        match &self.rechecked {
+        match &self.attempt.rechecked {
             Some((asked, token)) if *asked == conns => tokens.iter().all(|answered| answered >= token),
             _ => {
-                self.rechecked = Some((conns, mirrors.ask_again()));
+                self.attempt.rechecked = Some((conns, mirrors.ask_again()));
                 !mirrors.exist()
             }
         }
@@ -100,37 +160,41 @@ impl Hearing {
     /// the wrong settings, would fence a run that works and then stop. Returns whether that is done.
     pub fn check(
         &mut self,
-        net: &mut dyn Network,
+        io: &mut Io<'_>,
         copies: &mut Copies,
         reading: &mut Reading<'_, impl Machine>,
     ) -> Result<bool, Failure> {
-        let has_quorum = |copies: &Copies| quorum(&copies.mirrors, reported).is_some();
-        if self.download.receive(&mut copies.mirrors) {
-            let log = self.download.log().expect("a download ends with a log");
-            self.checked = self.checked.max(Some(log.mark().end()));
-            self.everywhere = self.replayer.check(net, &mut copies.mirrors, log, reading)?;
-            if self.had_quorum && has_quorum(copies) {
-                return Ok(true);
-            }
+        let is_recent = self.receive(io, &mut copies.mirrors) && self.had_quorum;
+        if self.download.is_running() || !copies.mirrors.exist() {
+            return Ok(!copies.mirrors.exist());
         }
-        if self.download.is_running() {
+        let has_quorum = copies.mirrors.have_quorum(Link::report);
+        let own = copies.store.replica(copies.key).and_then(|own| own.log());
+        let held = own.into_iter().chain(self.download.log()).max_by_key(|log| log.mark());
+        let end = held.map(|log| log.mark().end());
+        let reported = copies.mirrors.links.iter().filter_map(|link| link.report()?.durable.log).max();
+        if let Some(mark) = reported.filter(|mark| !is_recent && Some(mark.end()) > end.max(self.checked)) {
+            self.had_quorum = has_quorum;
+            self.download.begin(io.now.time, &mut copies.mirrors, mark, own);
             return Ok(false);
         }
-        // The mirrors that the config names may have been replaced, and only a log can say so.
-        if has_quorum(copies) || reading.settings.records_members() {
-            let heard: Vec<_> = copies.mirrors.links.iter().filter_map(reported).collect();
-            if let Some(mark) = further_than_own(copies, &heard).filter(|mark| self.is_news(*mark)) {
-                self.had_quorum = has_quorum(copies);
-                self.fetch(copies, mark);
-                return Ok(false);
-            }
-            let own = copies.store.replica(copies.key).and_then(|own| own.log());
-            if let Some(log) = own.filter(|own| copies.mirrors.exist() && self.is_news(own.mark())) {
-                self.checked = Some(log.mark().end());
-                self.everywhere = self.replayer.check(net, &mut copies.mirrors, log, reading)?;
-            }
+        let Some(log) = held.filter(|_| end > if has_quorum { self.checked } else { self.read }) else {
+            return Ok(has_quorum);
+        };
+        self.read = end;
+        if has_quorum {
+            self.checked = end;
+            self.everywhere = self.replayer.check(io.net, &mut copies.mirrors, log, reading)?;
+        } else {
+            // The mirrors that the config names may have been replaced, and only a log can say so.
+            let read = read_log(&Sealer::new(&reading.settings.key, log.epoch), log, None, |_, _| Ok(()))?;
+            self.everywhere = read.everywhere;
+            copies.mirrors.follow(io.net, &read.roster, reading.settings);
         }
-        Ok(has_quorum(copies))
+        match copies.mirrors.have_quorum(Link::report) {
+            true if !has_quorum => self.check(io, copies, reading),
+            has_quorum => Ok(has_quorum),
+        }
     }
 
     /// Whether a log that reaches so far holds anything that has not been checked.
@@ -142,87 +206,58 @@ impl Hearing {
         self.download.is_running()
     }
 
-    /// Frees the log that was checked, unless it is followed.
-    pub fn discard(&mut self) {
-        if !self.replayer.follows {
-            self.download.take_log();
-        }
+    fn receive(&mut self, io: &mut Io<'_>, mirrors: &mut Mirrors) -> bool {
+        self.download.leave_silent_source(io.now.time, io.net, mirrors);
+        self.download.receive(mirrors)
     }
 
-    /// None while the log is being fetched.
-    pub fn choose_log(&mut self, copies: &mut Copies, heard: &[Summary]) -> Option<Choice> {
-        let Some(furthest) = further_than_own(copies, heard) else {
-            return Some(copies.own().log().cloned().map_or(Choice::Blank, Choice::Adopt));
+    /// None while the log is being fetched, and `Some(None)` if no copy has one.
+    fn choose_log(&mut self, io: &mut Io<'_>, copies: &mut Copies) -> Option<Option<Log>> {
+        let own = copies.store.replica(copies.key).and_then(|own| own.log());
+        let furthest = copies.mirrors.links.iter().filter_map(|link| link.granted()?.log).max();
+        let Some(furthest) = furthest.filter(|mark| Some(mark.end()) > own.map(|own| own.mark().end()))
+        else {
+            return Some(own.cloned());
         };
-        self.download.receive(&mut copies.mirrors);
+        self.receive(io, &mut copies.mirrors);
         if self.download.log().is_some_and(|log| log.mark().end() == furthest.end()) {
-            return self.download.take_log().map(Choice::Adopt);
+            return Some(self.download.take_log());
         }
-        self.fetch(copies, furthest);
+        if !self.download.is_running() {
+            self.download.begin(io.now.time, &mut copies.mirrors, furthest, own);
+        }
         None
     }
 
-    fn fetch(&mut self, copies: &mut Copies, mark: Mark) {
-        if !self.download.is_running() {
-            let own = copies.store.replica(copies.key).and_then(|own| own.log());
-            self.download.begin(&mut copies.mirrors, mark, own);
-        }
+    pub fn deadline(&self, mirrors: &Mirrors) -> Option<Time> {
+        earliest([self.attempt.grace_ends, self.download.deadline(mirrors)])
     }
 }
 
-/// The part of the archive that the own disk lacks must fit there.
-fn check_room(copies: &Copies, disk: &mut dyn Disk) -> Result<(), Failure> {
-    let archived = copies.mirrors.links.iter().filter_map(reported).map(|copy| copy.archived).max();
-    if archived.unwrap_or(0).saturating_sub(copies.store.archive_end(copies.key)) > disk.free_bytes() {
+/// What the own disk lacks of the archive and of its index must fit there.
+fn check_room(copies: &Copies, disk: &mut dyn Disk, history: &dyn History) -> Result<(), Failure> {
+    let reports = copies.mirrors.links.iter().filter_map(Link::report);
+    let archived = reports.map(|report| report.durable.archived).max().unwrap_or(0);
+    let index_bytes = history.disk_bytes(archived.saturating_sub(history.indexed()));
+    if archived.saturating_sub(copies.store.archive_end(copies.key)) + index_bytes > disk.free_bytes() {
         return Err(Failure::Write(FileId::Archive(copies.key), ErrorKind::StorageFull.into()));
     }
     Ok(())
 }
 
-/// The furthest of the mirrors' logs, if it has what the own log lacks.
-fn further_than_own(copies: &Copies, heard: &[Summary]) -> Option<Mark> {
-    let own = copies.own().summary().log;
-    heard
-        .iter()
-        .filter_map(|copy| copy.log)
-        .max()
-        .filter(|furthest| Some(furthest.end()) > own.map(Mark::end))
+/// The report of a mirror that has granted this run's epoch.
+fn promised(link: &Link) -> Option<Report> {
+    link.granted().and(link.report())
 }
 
-/// Whether the adopted log is the only copy heard that is not known to be lost or old. Any one copy may have missed
-/// a commit, so it takes two to vouch for them all.
-///
-/// A copy that lacks batch `everywhere` once had it, and so is old. A first start waits for every copy, so once a
-/// batch exists, a copy without a log has lost it.
-///
-/// The own disk vouches for nothing if its epoch is before `since`: other instances have committed without it.
-pub fn is_last_copy(copies: &Copies, adopted: &Log, everywhere: u64, since: Epoch) -> bool {
-    let own = copies.own().summary().log.filter(|own| own.epoch >= since);
-    let is_alone = copies.mirrors.lists().any(|list| {
-        let marks = list.filter_map(Link::granted).map(|copy| copy.log).chain([own]);
-        marks.flatten().filter(|mark| mark.tip >= everywhere).count() < 2
-    });
-    let had_others = copies.own().log().is_none_or(|log| log.mirrored);
-    had_others && is_alone && adopted.mark().tip > 0
+/// The latest epoch that any mirror is known to have been asked for.
+pub fn latest_claim(mirrors: &Mirrors) -> Epoch {
+    mirrors.links.iter().filter_map(Link::report).map(|report| report.claimed).max().unwrap_or_default()
 }
 
-fn choose_epoch(copies: &Copies, entropy: u64, wall: WallTime) -> Option<Epoch> {
+pub fn choose_epoch(copies: &Copies, settings: &JournalSettings, wall: WallTime) -> Epoch {
     let own = copies.own().summary().log.map(|log| log.epoch).unwrap_or_default();
-    let latest = quorum(&copies.mirrors, reported)?.iter().map(|copy| copy.promised).fold(own, Epoch::max);
     // The clock only helps to outbid a failed start that reached nothing but an absent third mirror.
-    Some(Epoch { number: latest.number.saturating_add(1).max(wall.0), entropy })
-}
-
-/// What a mirror holds and has been asked to promise, whether or not this run has claimed anything there.
-pub fn reported(link: &Link) -> Option<Summary> {
-    link.report().map(|report| Summary { promised: report.claimed, ..report.durable })
-}
-
-/// What the mirrors say, once all of each list have, or two that have not lost their disks.
-pub fn quorum(mirrors: &Mirrors, summary: impl Fn(&Link) -> Option<Summary>) -> Option<Vec<Summary>> {
-    let is_enough = mirrors.lists().all(|mut list| {
-        let with_logs = list.clone().filter_map(&summary).filter(|copy| copy.log.is_some()).count();
-        with_logs >= 2 || list.all(|link| summary(link).is_some())
-    });
-    is_enough.then(|| mirrors.links.iter().filter_map(summary).collect())
+    let number = own.max(latest_claim(&copies.mirrors)).number.saturating_add(1).max(wall.0);
+    Epoch::new(number, settings.instance(), settings.entropy)
 }

@@ -9,9 +9,7 @@ use tallow_wire::Network;
 
 use super::archive::index_groups;
 use super::batch::{Replayed, read_log};
-use super::members::Members;
 use super::mirrors::Mirrors;
-use super::mirrors::Seat;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::memory::MemoryHistory;
@@ -48,7 +46,7 @@ impl Replayer {
         let follows = self.follows && (earlier.is_some() || machine.forget());
         let tries = !std::mem::replace(&mut self.has_tried, true) || !follows;
         let read = read_log(&sealer, log, earlier, |records, read| {
-            take_members(net, mirrors, read.members.as_ref(), settings);
+            mirrors.follow(net, &read.roster, settings);
             if tries {
                 let mut recent = LazyCell::new(|| index_tail(&sealer, read));
                 let mut find = |key: &_| {
@@ -57,31 +55,31 @@ impl Replayer {
                 };
                 machine.check(records, &mut find)?;
             }
-            records.iter().filter(|_| follows).try_for_each(|record| machine.replay(record))
+            if follows {
+                records.iter().try_for_each(|record| machine.replay(record))?;
+                machine.check_replayed()?;
+            }
+            Ok(())
         })?;
         let everywhere = read.everywhere;
         self.ahead = follows.then_some(read);
         Ok(everywhere)
     }
 
-    /// None, with nothing replayed, if the log names other mirrors than those in use.
+    /// Replays the log for good if `accepts` what it says of the copies. Otherwise it returns None.
     pub fn adopt(
         &mut self,
-        net: &mut dyn Network,
-        mirrors: &mut Mirrors,
         log: &Log,
         Reading { settings, machine, .. }: &mut Reading<'_, impl Machine>,
+        accepts: impl FnOnce(&Replayed) -> bool,
     ) -> Result<Option<Replayed>, Failure> {
-        let (earlier, mut has_other_mirrors) = (self.resume(Some(log), *machine), false);
+        let (earlier, mut is_accepted) = (self.resume(Some(log), *machine), false);
         let is_ahead = earlier.is_some();
         let read = read_log(&Sealer::new(&settings.key, log.epoch), log, earlier, |records, read| {
-            has_other_mirrors = take_members(net, mirrors, read.members.as_ref(), settings);
-            records
-                .iter()
-                .filter(|_| is_ahead || !has_other_mirrors)
-                .try_for_each(|record| machine.replay(record))
+            is_accepted = accepts(read);
+            records.iter().filter(|_| is_ahead || is_accepted).try_for_each(|record| machine.replay(record))
         })?;
-        if has_other_mirrors {
+        if !is_accepted {
             self.ahead = is_ahead.then_some(read);
             return Ok(None);
         }
@@ -105,20 +103,4 @@ fn index_tail(sealer: &Sealer, read: &Replayed) -> MemoryHistory {
     recent.add(Vec::new(), read.archive.settled).ok();
     index_groups(&mut recent, sealer, &read.archive.tail).ok();
     recent
-}
-
-/// Returns whether the log's list is another than the one in use. An operator who accepts a loss names the mirrors anew.
-fn take_members(
-    net: &mut dyn Network,
-    mirrors: &mut Mirrors,
-    members: Option<&Members>,
-    settings: &JournalSettings,
-) -> bool {
-    let configured =
-        || Members(settings.mirrors.iter().map(|mirror| (mirror.clone(), Seat::Member)).collect());
-    match members {
-        Some(members) if !settings.accept_loss => mirrors.set_members(net, members),
-        None if !mirrors.are_recorded => false,
-        _ => mirrors.set_members(net, &configured()),
-    }
 }

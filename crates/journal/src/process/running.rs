@@ -8,8 +8,10 @@ use super::archive::{Archive, Upkeep};
 use super::batch::{Draft, Replayed, Trailer};
 use super::copies::Copies;
 use super::members::{Progress, Swaps};
+use super::pace::Backlog;
 use super::writer::Writer;
 use crate::failure::Failure;
+use crate::protocol::HEARTBEAT;
 use crate::seal::Sealer;
 use crate::store::Summary;
 use crate::{Io, Machine, Sizes};
@@ -24,6 +26,10 @@ const LOG_OVER_CHECKPOINT: usize = 2;
 const MAX_LOG: usize = 256;
 /// A batch takes this share of [`Sizes::log_bytes`] from a checkpoint, or its own size if that is more.
 const PIECES_PER_LOG: usize = 16;
+/// A primary that has a commit waiting for this long leaves the journal to a standby that could commit.
+const STUCK: Duration = Duration::from_secs(10);
+/// The index does not say when it has room again.
+const INDEX_POLL: Duration = Duration::from_millis(100);
 
 pub struct Running {
     pub sealer: Sealer,
@@ -35,6 +41,7 @@ pub struct Running {
     checkpointed_at: Time,
     checkpoint_bytes: usize,
     everywhere: u64,
+    pub own_backlog: Backlog,
 }
 
 enum Checkpointing {
@@ -58,6 +65,7 @@ impl Running {
             checkpointed_at: now,
             checkpoint_bytes,
             everywhere,
+            own_backlog: Backlog::caught_up(),
         }
     }
 
@@ -99,23 +107,30 @@ impl Running {
     ) -> Result<(), Failure> {
         let now = io.now.time;
         writer.awaits_round_end = false;
+        self.observe(now, copies);
         self.swap_mirrors(io, copies, writer);
         self.commit_if_due(now, copies, writer);
         self.plan_checkpoint(now, copies, writer, machine);
-        self.upkeep.step(io, copies, &self.archive, &self.sealer)?;
-        copies.write_log(io, writer.is_committing());
-        let wanted = [tip(copies), self.archive.wanted];
-        for connection in copies.mirrors.connections().filter(|to| to.granted().is_some()) {
-            let held = connection.granted().and_then(|copy| Some([self.tip_of(copy)?, copy.archived]));
-            connection.backlog.observe(now, held, wanted);
+        copies.mirrors.gives_way = writer.waited(now) >= STUCK && copies.mirrors.hear_warm_standby();
+        if !copies.mirrors.gives_way {
+            self.upkeep.step(io, copies, &self.archive, &self.sealer)?;
         }
+        copies.write_log(io, writer.is_committing());
         Ok(())
     }
 
-    fn swap_mirrors(&mut self, io: &mut Io<'_>, copies: &mut Copies, writer: &mut Writer) {
-        if !copies.mirrors.are_recorded {
-            return;
+    fn observe(&mut self, now: Time, copies: &mut Copies) {
+        let wanted = [tip(copies), self.archive.wanted];
+        let held = |copy: Summary| Some([self.tip_of(copy)?, copy.archived]);
+        for connection in copies.mirrors.connections() {
+            if let Some(copy) = connection.granted() {
+                connection.backlog.observe(now, held(copy), wanted);
+            }
         }
+        self.own_backlog.observe(now, held(copies.own().durable), wanted);
+    }
+
+    fn swap_mirrors(&mut self, io: &mut Io<'_>, copies: &mut Copies, writer: &mut Writer) {
         let (epoch, everywhere, settled) = (self.sealer.epoch(), self.everywhere, self.archive.settled);
         let is_filled = |copy: Summary| {
             copy.log.is_some_and(|log| log.epoch == epoch && log.tip >= everywhere)
@@ -179,12 +194,11 @@ impl Running {
         }
         // A checkpoint carries them too, since the batches before it are dropped.
         let names_members = std::mem::take(&mut self.swaps.is_unrecorded) || piece.is_some();
-        let members = (names_members && copies.mirrors.are_recorded).then(|| copies.mirrors.members());
+        let roster = names_members.then(|| copies.mirrors.record());
         let trailer = Trailer { everywhere: self.everywhere, piece };
-        copies.append(
-            now,
-            records.seal(&mut self.sealer, number, (&trailer, members), &self.archive.tail[group_start..]),
-        );
+        let batch =
+            records.seal(&mut self.sealer, number, (&trailer, roster), &self.archive.tail[group_start..]);
+        copies.append(now, batch);
         if let Checkpointing::Writing(draft) = &mut self.checkpointing
             && draft.is_all_taken()
         {
@@ -198,8 +212,9 @@ impl Running {
         let max_bytes = (1 + LOG_OVER_CHECKPOINT) * self.checkpoint_bytes + MAX_LOG * self.sizes.log_bytes;
         let too_long = copies.own().log_bytes() >= max_bytes;
         let for_piece = matches!(self.checkpointing, Checkpointing::Writing(_)) && !writer.is_committing();
-        earliest([for_piece.then_some(Time(0)), writer.due_at()])
-            .filter(|_| !too_long || self.archive.is_settled())
+        let due = earliest([for_piece.then_some(Time(0)), writer.due_at()]);
+        let due = due.filter(|_| !too_long || self.archive.is_settled())?;
+        Some(if writer.history.is_backlogged() { writer.now + INDEX_POLL } else { due })
     }
 
     fn wants_checkpoint(&self, now: Time, copies: &Copies) -> bool {
@@ -211,7 +226,11 @@ impl Running {
 
     pub fn deadline(&self, copies: &Copies, writer: &Writer) -> Option<Time> {
         let swap = copies.mirrors.swap_deadline().filter(|_| self.safe_tip(copies) >= self.swaps.recorded_in);
-        let upkeep = self.upkeep.deadline(copies, &self.archive);
+        let upkeep = match copies.mirrors.gives_way {
+            // The driver speaks for a primary whose rounds are further apart, since it takes that one for busy.
+            true => Some(writer.now + HEARTBEAT),
+            false => self.upkeep.deadline(copies, &self.archive),
+        };
         earliest([self.commit_at(copies, writer), copies.deadline(writer.is_committing()), upkeep, swap])
     }
 }

@@ -1,6 +1,6 @@
 //! A standby: it keeps the archive, the history and any long log warm from the mirrors, and says when to start.
 //!
-//! It claims nothing and writes to no mirror. What follows is an ordinary start, so a wrong decision here costs time,
+//! It claims nothing and changes nothing at a mirror. What follows is an ordinary start, so a wrong decision here costs time,
 //! and never a record.
 
 use std::time::Duration;
@@ -11,28 +11,35 @@ use super::archive::Restore;
 use super::connection::Standing;
 use super::copies::Copies;
 use super::mirrors::Link;
-use super::recovery::{Hearing, quorum, reported};
+use super::recovery::{Hearing, latest_claim};
+use super::rehearsal::Rehearsal;
 use super::replayer::Reading;
-use crate::epoch::Epoch;
+use super::verdict::{Lack, judge};
 use crate::failure::Failure;
 use crate::protocol::{MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
 use crate::seal::Sealer;
-use crate::{History, Io, Machine, StandbySettings};
+use crate::{History, Io, JournalSettings, Machine, StandbySettings};
 
 /// How long an instance that has stepped down leaves the journal to the others.
 const YIELD: Duration = Duration::from_secs(3);
 
-/// How long one that has just started leaves it to the last primary, which may be starting too. If both claimed, the
-/// loser's disk would no longer vouch for the journal, while the winner's does not yet.
+/// How long one that has just started leaves it to the last primary, which may be starting too.
 const HEAD_START: Duration = Duration::from_secs(1);
+
+/// How often a log that is not followed is checked again, since the primary may have outgrown this standby.
+const RECHECK: Duration = Duration::from_secs(3);
+/// A rehearsal counts for this long, and is given as long.
+const REHEARSAL: Duration = Duration::from_secs(3);
 
 pub struct Standby {
     /// It only opens groups.
     sealer: Sealer,
-    /// It checks the log at once, so that a program or a config that could not take over stops. It does so again
-    /// before it starts, since the log says whose word counts.
-    pub hearing: Hearing,
     has_checked: bool,
+    check_at: Time,
+    /// With when it began.
+    rehearsal: Option<(Rehearsal, Time)>,
+    /// When the last one showed that this standby could start.
+    rehearsed_at: Option<Time>,
     /// The way to that length of the archive.
     catching_up: Option<(Restore, u64)>,
     /// The last attempt failed where the own file ends.
@@ -42,17 +49,16 @@ pub struct Standby {
     retry_at: Time,
     yields_until: Option<Time>,
     defers_until: Option<Time>,
-    is_first_instance: bool,
-    /// The token with which the mirrors were asked whether the journal is really vacant.
-    asked: Option<u64>,
 }
 
 impl Standby {
     pub fn new(now: Time, sealer: Sealer, settings: &StandbySettings) -> Self {
         Self {
             sealer,
-            hearing: Hearing::default(),
             has_checked: false,
+            check_at: now,
+            rehearsal: None,
+            rehearsed_at: None,
             catching_up: None,
             is_misaligned: false,
             is_warm: false,
@@ -60,8 +66,6 @@ impl Standby {
             retry_at: now,
             yields_until: settings.yields.then_some(now + YIELD),
             defers_until: Some(now + HEAD_START),
-            is_first_instance: settings.instance == 1,
-            asked: None,
         }
     }
 
@@ -70,39 +74,85 @@ impl Standby {
         &mut self,
         io: &mut Io<'_>,
         copies: &mut Copies,
+        hearing: &mut Hearing,
         reading: &mut Reading<'_, impl Machine>,
     ) -> Result<bool, Failure> {
         let now = io.now.time;
         self.yields_until.take_if(|until| now >= *until);
         self.defers_until.take_if(|until| now >= *until);
-        let mut reports = copies.mirrors.links.iter().filter_map(Link::report);
-        let follows = reports.clone().any(|report| report.presence.is_long);
-        self.hearing.replayer.follows = follows;
-        let has_news = |report: Report| {
-            (follows || report.presence.is_vacant)
-                && report.durable.log.is_some_and(|mark| self.hearing.is_news(mark))
-        };
-        let has_news = reports.any(has_news);
-        if !self.has_checked || has_news || self.hearing.is_downloading() {
-            self.has_checked |= self.hearing.check(io.net, copies, reading)?;
-        } else if now >= self.poll_at && self.asked.is_none() {
-            self.hearing.discard();
-        }
-        if self.has_checked && !self.hearing.is_downloading() && self.should_start(copies) {
-            for connection in copies.mirrors.connections() {
-                connection.standing = Standing::Unclaimed;
-                connection.cancel_archive_reads();
+        self.check_log(io, copies, hearing, reading)?;
+        let is_free = self.is_free(copies, reading.settings, 0);
+        if !is_free {
+            hearing.lack = None;
+        } else if self.has_checked && !hearing.is_downloading() {
+            let verdict = judge(copies, reading.settings, hearing.everywhere, Link::report);
+            // No other instance has a better copy than the last primary, so it stops as a lone process does.
+            if verdict == Err(Lack::SecondCopy) && was_last_primary(copies, reading.settings) {
+                return Err(Failure::TwoCopiesLost);
             }
-            return Ok(true);
+            if hearing.note(verdict) {
+                for connection in copies.mirrors.connections() {
+                    connection.standing = Standing::Unclaimed;
+                    connection.cancel_archive_reads();
+                }
+                (self.catching_up, self.rehearsal) = (None, None);
+                return Ok(true);
+            }
         }
         self.catch_up(io, copies, reading.history)?;
+        self.rehearse(io, copies, reading.settings, hearing.everywhere);
         self.poll(now, copies);
         Ok(false)
     }
 
+    /// The log is checked at once and then as it grows, so that a program or a config that could not take over stops
+    /// while the primary still runs.
+    fn check_log(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        hearing: &mut Hearing,
+        reading: &mut Reading<'_, impl Machine>,
+    ) -> Result<(), Failure> {
+        let mut reports = copies.mirrors.links.iter().filter_map(Link::report);
+        hearing.replayer.follows = reports.clone().any(|report| report.presence.is_long);
+        let is_due = hearing.replayer.follows || io.now.time >= self.check_at;
+        let has_news = reports.any(|report| {
+            (is_due || report.presence.is_vacant)
+                && report.durable.log.is_some_and(|mark| hearing.is_news(mark))
+        });
+        if !self.has_checked || has_news || hearing.is_downloading() {
+            self.check_at = io.now.time + RECHECK;
+            self.has_checked |= hearing.check(io, copies, reading).map_err(|failure| match failure {
+                Failure::Replay(cause) if self.has_checked => Failure::Outgrown(cause),
+                failure => failure,
+            })?;
+        }
+        Ok(())
+    }
+
+    fn rehearse(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        settings: &JournalSettings,
+        everywhere: u64,
+    ) {
+        let now = io.now.time;
+        self.rehearsed_at.take_if(|at| now >= *at + REHEARSAL);
+        self.rehearsal.take_if(|(_, began)| now >= *began + REHEARSAL);
+        let is_due = self.rehearsed_at.is_none() || now >= self.poll_at;
+        if self.has_checked && self.rehearsal.is_none() && is_due {
+            self.rehearsal = Some((Rehearsal::begin(copies, everywhere), now));
+        }
+        if self.rehearsal.is_some_and(|(it, _)| it.outcome(io.disk, copies, settings) == Some(Ok(()))) {
+            (self.rehearsal, self.rehearsed_at) = (None, Some(now));
+        }
+    }
+
     fn poll(&mut self, now: Time, copies: &mut Copies) {
         let archived = furthest_archive(copies);
-        let is_warm = self.has_checked && copies.own().archived + MAX_WINDOW_BYTES >= archived;
+        let is_warm = self.rehearsed_at.is_some() && copies.own().archived + MAX_WINDOW_BYTES >= archived;
         let is_due = now >= self.poll_at || is_warm != self.is_warm;
         if is_due {
             (self.poll_at, self.is_warm) = (now + STANDBY_POLL, is_warm);
@@ -148,43 +198,30 @@ impl Standby {
         Ok(())
     }
 
-    fn should_start(&mut self, copies: &mut Copies) -> bool {
-        if self.yields_until.is_some() {
-            return false;
-        }
-        let Some(heard) = quorum(&copies.mirrors, reported) else { return false };
-        let latest = heard.iter().map(|copy| copy.promised).fold(Epoch::default(), Epoch::max);
-        if copies.own().log().is_some_and(|own| own.epoch >= latest) {
-            // It was the last primary, so no other can be running.
-            return true;
-        }
-        let is_new = self.is_first_instance && heard.iter().flat_map(|copy| copy.log).all(|log| log.tip == 0);
-        if !is_new && self.defers_until.is_some() {
-            return false;
-        }
-        // With a mirror that is empty or old, the start would fail, and would first fence the only other good copy.
-        let is_sound =
-            |report: &Report| report.durable.log.is_some_and(|log| log.tip >= self.hearing.everywhere);
-        let is_vacant = |since: u64| {
-            let agrees = |report: &Report| {
-                report.token >= since && report.presence.is_vacant && (is_new || is_sound(report))
-            };
-            // Without any two of its mirrors a primary cannot commit, even if it runs.
-            copies.mirrors.lists().all(|list| list.filter_map(Link::report).filter(agrees).count() >= 2)
-        };
-        match self.asked {
-            _ if !is_vacant(0) => self.asked = None,
-            Some(token) => return is_vacant(token),
-            // A mirror that has hung since it said so would leave the start waiting, with the primary fenced.
-            None => self.asked = Some(copies.mirrors.ask_again()),
-        }
-        false
+    /// Whether no other instance has the journal, by reports that carry this token or a later one.
+    pub fn is_free(&self, copies: &Copies, settings: &JournalSettings, token: u64) -> bool {
+        let reports = copies.mirrors.links.iter().filter_map(Link::report);
+        let is_new =
+            settings.instance() == 1 && reports.flat_map(|it| it.durable.log).all(|log| log.tip == 0);
+        let agrees = |report: &Report| report.token >= token && report.presence.is_vacant;
+        // Without any two of its mirrors a primary cannot commit, even if it runs.
+        let is_vacant =
+            copies.mirrors.lists().all(|list| list.filter_map(Link::report).filter(agrees).count() >= 2);
+        self.yields_until.is_none()
+            && (was_last_primary(copies, settings) || is_vacant && (is_new || self.defers_until.is_none()))
     }
 
     pub fn deadline(&self) -> Option<Time> {
         let is_busy = self.catching_up.as_ref().is_some_and(|(restore, _)| restore.is_busy);
         earliest([is_busy.then_some(Time(0)), Some(self.poll_at), self.yields_until, self.defers_until])
     }
+}
+
+/// If so, no other instance can be running.
+fn was_last_primary(copies: &Copies, settings: &JournalSettings) -> bool {
+    let own = copies.own().log().map(|own| own.epoch);
+    let own = own.filter(|own| own.writer().is_none_or(|writer| writer == settings.instance()));
+    own >= Some(latest_claim(&copies.mirrors))
 }
 
 fn furthest_archive(copies: &Copies) -> u64 {

@@ -1,24 +1,27 @@
 //! The order of a start. Nothing is answered until the last stage is over.
 
-use tallow_wire::Time;
+use tallow_wire::{Time, earliest};
 
 use super::archive::{Restore, index_groups};
+use super::batch::Replayed;
 use super::copies::Copies;
-use super::recovery::{Choice, Hearing, is_last_copy};
+use super::mirrors::Link;
+use super::recovery::{Hearing, choose_epoch};
 use super::replayer::Reading;
+use super::roster::{Cut, cut_for};
 use super::running::Running;
 use super::standby::Standby;
-use crate::epoch::Epoch;
+use super::verdict::Lack;
 use crate::failure::Failure;
-use crate::log::Log;
+use crate::log::{Log, Mark};
 use crate::seal::Sealer;
 use crate::store::Summary;
 use crate::{Io, Machine};
 
 pub enum Stage {
-    StandingBy(Box<Standby>),
-    /// Hearing from the mirrors, and fetching the furthest log.
-    Choosing(Box<Hearing>),
+    StandingBy(Box<Hearing>, Box<Standby>),
+    /// Hearing from the mirrors, and fetching the furthest log. A standby may yet go back to standing by.
+    Choosing(Box<Hearing>, Option<Box<Standby>>),
     /// The machine has replayed this log; the archive and the history catch up with it.
     Restoring(Running, Log, Restore),
     /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
@@ -32,47 +35,49 @@ pub struct Startup<'a, M> {
 }
 
 impl Stage {
-    pub fn waiting_for(&self) -> Option<&'static str> {
-        match self {
-            Self::StandingBy(_) => Some("its primary to fail: it is a standby"),
-            Self::Choosing(_) => Some("the mirrors to answer"),
-            Self::Restoring(..) => Some("the history to be restored"),
-            Self::Installing(_) => Some("the journal to reach enough copies"),
-            Self::Ready(_) => None,
-        }
+    pub fn waiting_for(&self) -> Option<String> {
+        Some(match self {
+            Self::StandingBy(hearing, _) => {
+                hearing.lack.map_or("its primary to fail: it is a standby".into(), |lack| lack.to_string())
+            }
+            Self::Choosing(hearing, _) => hearing.lack.unwrap_or(Lack::Answers).to_string(),
+            Self::Restoring(..) => "the history to be restored".into(),
+            Self::Installing(_) => "the journal to reach enough copies".into(),
+            Self::Ready(_) => return None,
+        })
     }
 
     pub fn startup_deadline(&self, copies: &Copies) -> Option<Time> {
         match self {
-            Self::StandingBy(standby) => standby.deadline(),
-            Self::Choosing(hearing) => hearing.deadline,
+            Self::StandingBy(hearing, standby) => {
+                earliest([hearing.deadline(&copies.mirrors), standby.deadline()])
+            }
+            Self::Choosing(hearing, _) => hearing.deadline(&copies.mirrors),
             Self::Restoring(.., restore) if restore.is_busy => Some(Time(0)),
-            Self::Installing(_) => copies.deadline(true),
+            Self::Installing(_) if !awaits_own_disk(copies) => copies.deadline(true),
             _ => None,
         }
     }
+}
+
+/// With standbys the own disk gets the log first. So whichever instance a mirror's log names as its writer has that log
+/// too, and can start even if the other mirror is emptied.
+fn awaits_own_disk(copies: &Copies) -> bool {
+    copies.mirrors.has_standbys && copies.own().durable.log != copies.own().summary().log
 }
 
 impl<M: Machine> Startup<'_, M> {
     /// Goes as far as it can in this round.
     pub fn advance(&mut self, io: &mut Io<'_>, stage: Stage) -> Result<Stage, Failure> {
         match stage {
-            Stage::StandingBy(mut standby) => {
-                if !standby.step(io, self.copies, &mut self.reading)? {
-                    return Ok(Stage::StandingBy(standby));
+            Stage::StandingBy(mut hearing, mut standby) => {
+                if !standby.step(io, self.copies, &mut hearing, &mut self.reading)? {
+                    return Ok(Stage::StandingBy(hearing, standby));
                 }
                 tracing::info!("no other instance has the journal: starting as the primary");
-                self.advance(io, Stage::Choosing(Box::new(standby.hearing)))
+                self.choose(io, hearing, Some(standby))
             }
-            Stage::Choosing(mut hearing) => {
-                if let Some(heard) = hearing.hear(self.copies, &mut self.reading, io)?
-                    && let Some(choice) = hearing.choose_log(self.copies, &heard)
-                {
-                    let next = self.adopt(io, choice, &heard, &mut hearing)?;
-                    return self.advance(io, next.unwrap_or(Stage::Choosing(hearing)));
-                }
-                Ok(Stage::Choosing(hearing))
-            }
+            Stage::Choosing(hearing, standby) => self.choose(io, hearing, standby),
             Stage::Restoring(running, log, mut restore) => {
                 if !restore.step(
                     io.disk,
@@ -89,60 +94,88 @@ impl<M: Machine> Startup<'_, M> {
                 self.index_tail(running).map(Stage::Ready)
             }
             Stage::Installing(running) => {
-                self.copies.write_log(io, true);
+                if awaits_own_disk(self.copies) {
+                    self.copies.store.flush(io.disk);
+                } else {
+                    self.copies.write_log(io, true);
+                }
                 Ok(Stage::Installing(running))
             }
             Stage::Ready(running) => Ok(Stage::Ready(running)),
         }
     }
 
-    /// None if the log names other mirrors, whose promises are needed too.
-    fn adopt(
+    fn choose(
         &mut self,
         io: &mut Io<'_>,
-        choice: Choice,
-        heard: &[Summary],
-        hearing: &mut Hearing,
-    ) -> Result<Option<Stage>, Failure> {
-        let epoch = self.copies.mirrors.epoch.expect("a log is chosen under an epoch");
-        let (sealer, mirrored) =
-            (Sealer::new(&self.reading.settings.key, epoch), self.copies.mirrors.exist());
-        let log = match choice {
-            Choice::Blank => Log { epoch, mirrored, base: 0, batches: Vec::new(), adopted: None },
-            Choice::Adopt(log) => Log { epoch, mirrored, adopted: Some(log.mark()), ..log },
-        };
-        let Some(replayed) =
-            hearing.replayer.adopt(io.net, &mut self.copies.mirrors, &log, &mut self.reading)?
-        else {
-            return Ok(None);
-        };
-        // With one instance, a later promise than the own log's is only that of a start which failed.
-        let since = if self.reading.settings.standby.is_some() { hearing.previous } else { Epoch::default() };
-        if is_last_copy(self.copies, &log, replayed.everywhere, since) && !self.reading.settings.accept_loss {
-            return Err(Failure::TwoCopiesLost);
+        mut hearing: Box<Hearing>,
+        standby: Option<Box<Standby>>,
+    ) -> Result<Stage, Failure> {
+        let settings = self.reading.settings;
+        let is_free =
+            |copies: &Copies, token| standby.as_ref().is_none_or(|it| it.is_free(copies, settings, token));
+        if self.copies.mirrors.epoch.is_none()
+            && let Some(token) = hearing.rehearse(io, self.copies, &mut self.reading)?
+            && is_free(self.copies, token)
+        {
+            self.copies.mirrors.epoch = Some(choose_epoch(self.copies, settings, io.now.wall));
         }
-        let archived = heard.iter().map(|copy| copy.archived).fold(self.copies.own().archived, u64::max);
-        if archived.max(self.reading.history.indexed()) > replayed.archive.end() {
-            return Err(Failure::HistoryAhead);
+        let has_claimed = self.copies.mirrors.epoch.is_some();
+        if has_claimed && let Some((log, replayed)) = hearing.adopt(io, self.copies, &mut self.reading)? {
+            let stage = self.restore(io, log, replayed)?;
+            return self.advance(io, stage);
         }
-        self.copies.mirrors.committed_to_log = true;
-        self.copies.mirrors.release_spares(io.net);
-        let archived = self.copies.store.archive_end(self.copies.key);
-        let restore = Restore::new(self.reading.history.indexed(), archived, replayed.archive.settled);
-        Ok(Some(Stage::Restoring(
-            Running::new(sealer, replayed, self.reading.settings.sizes, io.now.time),
-            log,
-            restore,
-        )))
+        let is_taken = !has_claimed && !is_free(self.copies, 0);
+        let is_final = !matches!(hearing.lack, None | Some(Lack::Answers | Lack::Dropped(_)));
+        match (standby, hearing.lack) {
+            (Some(standby), _) if is_taken || is_final => {
+                tracing::info!("standing by again");
+                hearing.withdraw(io.net, &mut self.copies.mirrors);
+                Ok(Stage::StandingBy(hearing, standby))
+            }
+            (None, Some(Lack::SecondCopy)) => Err(Failure::TwoCopiesLost),
+            (None, Some(Lack::Journal)) => Err(Failure::NoJournal),
+            (standby, _) => Ok(Stage::Choosing(hearing, standby)),
+        }
     }
 
-    /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it.
+    fn restore(&mut self, io: &mut Io<'_>, log: Log, replayed: Replayed) -> Result<Stage, Failure> {
+        let (copies, Reading { settings, history, .. }) = (&mut *self.copies, &mut self.reading);
+        let end = replayed.archive.end();
+        if settings.accept_loss {
+            copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
+        }
+        // A standby has an archive and no log, and has read only what was not abandoned.
+        let own = Some(copies.own().summary()).filter(|own| own.log.is_some() || settings.accept_loss);
+        let reach = own.map(|own| Summary { archived: own.archived.max(history.indexed()), ..own });
+        if let Some(end) = reach.and_then(|own| cut_for(copies.mirrors.cuts(), own)) {
+            tracing::warn!(offset = end, "dropping the history that accept_loss has abandoned");
+            copies.store.change(copies.key).cut_archive(end);
+            history.clear().map_err(Failure::History)?;
+        }
+        let archives = copies.mirrors.voters().filter_map(Link::granted).map(|copy| copy.archived);
+        if archives.chain([copies.own().archived, history.indexed()]).any(|length| length > end) {
+            return Err(Failure::HistoryAhead);
+        }
+        (copies.mirrors.committed_to_log, copies.mirrors.has_list) = (true, true);
+        copies.mirrors.release_spares(io.net);
+        let restore =
+            Restore::new(history.indexed(), copies.store.archive_end(copies.key), replayed.archive.settled);
+        let sealer = Sealer::new(&settings.key, log.epoch);
+        Ok(Stage::Restoring(Running::new(sealer, replayed, settings.sizes, io.now.time), log, restore))
+    }
+
+    /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it. With
+    /// standbys any start waits for two mirrors, so that an epoch which one mirror alone shows has confirmed nothing.
     fn is_installed(&self, running: &Running) -> bool {
-        let mark = self.copies.own().summary().log;
-        let mut mirrors = self.copies.mirrors.voters().map(|link| link.granted().and_then(|copy| copy.log));
-        let everywhere = self.copies.own().durable.log == mark && mirrors.all(|log| log.is_some());
+        let (mark, mirrors) = (self.copies.own().summary().log, &self.copies.mirrors);
+        let log_at = |link: &Link| link.granted()?.log;
+        let everywhere =
+            self.copies.own().durable.log == mark && mirrors.voters().all(|it| log_at(it).is_some());
+        let has_it = |link: &&Link| log_at(link).map(Mark::end) == mark.map(Mark::end);
+        let is_shown = !mirrors.has_standbys || mirrors.lists().all(|list| list.filter(has_it).count() >= 2);
         let tip = mark.map_or(0, |mark| mark.tip);
-        running.safe_tip(self.copies) == Some(tip) && (everywhere || tip > 0)
+        running.safe_tip(self.copies) == Some(tip) && is_shown && (everywhere || tip > 0)
     }
 
     /// The end of the archive came with the log, and only now is it known to be committed.

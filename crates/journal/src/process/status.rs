@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use tallow_wire::{PublicKey, Time};
 
 use super::connection::Connection;
-use super::mirrors::Mirrors;
+use super::mirrors::{Link, Mirrors, Seat};
+use super::startup::Stage;
+use super::writer::Writer;
+use crate::{Journal, JournalSettings};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JournalStatus {
@@ -18,6 +21,10 @@ pub struct JournalStatus {
     pub lag: Duration,
     /// Commits have stopped, so the process refuses new work.
     pub stalled: bool,
+    /// The own disk lacks what is over a few seconds old.
+    #[serde(default)]
+    pub disk_is_behind: bool,
+    /// Those that commits count on, and then any that the config names and that have yet to replace one.
     pub mirrors: Vec<MirrorStatus>,
     /// The listed mirrors that commits do not count on. One that is being filled becomes `caught_up`.
     #[serde(default)]
@@ -27,6 +34,55 @@ pub struct JournalStatus {
     pub standby: Option<StandbyStatus>,
 }
 
+impl JournalStatus {
+    pub(super) fn of(
+        now: Time,
+        settings: &JournalSettings,
+        mirrors: &Mirrors,
+        stage: &Stage,
+        writer: &Writer,
+    ) -> Self {
+        let is_standby = matches!(stage, Stage::StandingBy(..));
+        let is_sound = |link: &Link| link.connection.as_ref().is_some_and(|to| is_sound(to, is_standby, now));
+        let status = |link: &Link| MirrorStatus {
+            key: link.endpoint.key,
+            connected: link.connection.is_some(),
+            caught_up: is_sound(link),
+            refusal: link.connection.as_ref().and_then(|connection| connection.refusal.clone()),
+            is_awaited: false,
+        };
+        // Until its swap is over, the mirror that it replaces cannot be given up.
+        let member = |link: &Link| {
+            let is_awaited = !matches!(link.seat, Seat::Member | Seat::Leaving);
+            MirrorStatus { is_awaited, caught_up: !is_awaited && is_sound(link), ..status(link) }
+        };
+        let members = Vec::from_iter(mirrors.voters().chain(mirrors.awaited()).map(member));
+        let spares = mirrors.links.iter().filter(|link| members.iter().all(|it| it.key != link.endpoint.key));
+        Self {
+            waiting_for: stage.waiting_for(),
+            epoch: mirrors.epoch.map_or(0, |epoch| epoch.number),
+            commits: writer.commits as u64,
+            lag: writer.waited(now),
+            stalled: writer.is_stalled(now),
+            disk_is_behind: matches!(stage, Stage::Ready(running) if !running.own_backlog.is_short(now)),
+            spares: spares.filter(|link| link.listing.is_some()).map(status).collect(),
+            mirrors: members,
+            standby: settings
+                .standby
+                .as_ref()
+                .map(|it| StandbyStatus::of(it.instance, is_standby, mirrors, now)),
+        }
+    }
+}
+
+/// A standby writes to no mirror, and goes by what the mirror says of the primary.
+fn is_sound(to: &Connection, is_standby: bool, now: Time) -> bool {
+    match is_standby {
+        true => to.report.is_some_and(|it| it.presence.is_served && it.durable.log.is_some()),
+        false => to.is_caught_up(now),
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StandbyStatus {
     pub instance: u8,
@@ -34,24 +90,17 @@ pub struct StandbyStatus {
     pub is_standby: bool,
     /// Whether a mirror hears an instance that has the journal.
     pub has_primary: bool,
-    /// Those that two mirrors hear, and that hold nearly all of the history.
+    /// Those that two mirrors hear, that hold nearly all of the history, and that have just rehearsed a start.
     pub warm_standbys: u8,
     /// Whether a standby would take over if the primary's machine were lost now.
     pub can_take_over: bool,
 }
 
 impl StandbyStatus {
-    pub(super) fn of(instance: u8, is_standby: bool, mirrors: &Mirrors, now: Time) -> Self {
-        // A standby does not follow changes of mirrors, but only those in use hear the primary.
-        let is_sound = |to: &&Connection| {
-            if is_standby {
-                to.report.is_some_and(|it| it.presence.is_served && it.durable.log.is_some())
-            } else {
-                to.is_caught_up(now)
-            }
-        };
+    fn of(instance: u8, is_standby: bool, mirrors: &Mirrors, now: Time) -> Self {
+        // A standby may not have read of a change of mirrors yet, but only those in use hear the primary.
         let sound = mirrors.links.iter().filter(|link| is_standby || link.seat.votes());
-        let sound = sound.flat_map(|link| &link.connection).filter(is_sound);
+        let sound = sound.flat_map(|link| &link.connection).filter(|to| is_sound(to, is_standby, now));
         let mut counts: Vec<_> = sound.filter_map(|to| Some(to.report?.presence.warm_standbys)).collect();
         counts.sort_unstable();
         let warm_standbys = counts.iter().nth_back(1).copied().unwrap_or(0);
@@ -69,4 +118,7 @@ pub struct MirrorStatus {
     pub caught_up: bool,
     /// Why it takes no writes from this journal, if it has said so.
     pub refusal: Option<String>,
+    /// It has yet to take the place of another, which is still needed. Until then it is not `caught_up`.
+    #[serde(default)]
+    pub is_awaited: bool,
 }

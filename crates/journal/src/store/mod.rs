@@ -35,6 +35,9 @@ pub struct Store {
     changed: BTreeSet<PublicKey>,
     /// What the block in flight makes durable.
     writing: Option<Vec<(PublicKey, Summary)>>,
+    /// Since the store was opened.
+    blocks_begun: u64,
+    blocks_written: u64,
     pub archive_writes: ArchiveWrites,
     /// Why the store started empty, if its ring was unreadable, or damaged before its tail.
     pub damage: Option<Failure>,
@@ -74,8 +77,18 @@ impl Store {
             replica.archived = replica.archived.min(size);
             replica.durable = replica.summary();
         }
-        let (changed, writing, archive_writes) = Default::default();
-        Ok(Self { sizes, ring, replicas, changed, writing, archive_writes, damage })
+        let (changed, writing, blocks_begun, blocks_written, archive_writes) = Default::default();
+        Ok(Self {
+            sizes,
+            ring,
+            replicas,
+            changed,
+            writing,
+            blocks_begun,
+            blocks_written,
+            archive_writes,
+            damage,
+        })
     }
 
     /// Of all the journals together.
@@ -114,6 +127,16 @@ impl Store {
         archived.max(self.archive_writes.end(key).unwrap_or(0))
     }
 
+    /// Has the next [`Store::flush`] write even if nothing has changed, and returns that block's number.
+    pub fn try_disk(&mut self, key: PublicKey) -> u64 {
+        self.change(key);
+        self.blocks_begun + 1
+    }
+
+    pub fn has_written(&self, block: u64) -> bool {
+        self.blocks_written >= block
+    }
+
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
     }
@@ -127,6 +150,7 @@ impl Store {
             self.writing = Some(Vec::new());
             return disk.write(erasure);
         }
+        self.blocks_begun += 1;
         let carried = self.recycle();
         self.changed.extend(&carried);
         let turn = self.ring.turn();
@@ -180,6 +204,7 @@ impl Store {
                     completed.failed.push((key, failure));
                 }
                 (FileId::Log(_), Ok(())) => {
+                    self.blocks_written = self.blocks_begun;
                     for (key, summary) in self.writing.take().into_iter().flatten() {
                         self.replicas.entry(key).or_default().durable = summary;
                         completed.advanced.push(key);

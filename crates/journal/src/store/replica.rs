@@ -30,6 +30,8 @@ pub struct Replica {
     pub archived: u64,
     /// What would be found after a crash.
     pub durable: Summary,
+    /// See [`Condition::is_witness`](crate::protocol::Condition::is_witness). It is never stored.
+    pub is_witness: bool,
     log: Option<Log>,
     log_bytes: usize,
     /// Of those, the archive's.
@@ -90,6 +92,11 @@ impl Replica {
         self.group_bytes = group_bytes(&log.batches);
         self.log_bytes = total_bytes(&log.batches);
         self.log = Some(log);
+    }
+
+    /// The file stays as long, and is written over.
+    pub fn cut_archive(&mut self, end: u64) {
+        (self.archived, self.durable.archived) = (self.archived.min(end), self.durable.archived.min(end));
     }
 
     pub fn append(&mut self, batch: Bytes) {

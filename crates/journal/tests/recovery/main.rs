@@ -6,11 +6,14 @@ mod distance;
 mod gateways;
 mod host;
 mod limits;
+mod losses;
+mod members;
 mod random;
 mod spares;
 mod standbys;
 mod trunks;
 mod upgrades;
+mod witnesses;
 mod world;
 
 use std::collections::BTreeMap;

@@ -1,20 +1,20 @@
 //! Mirrors that are replaced while their journal runs, with and without a standby.
 
-use tallow_journal::Eager;
+use tallow_journal::{Eager, FileId};
 use tallow_wire::{PublicKey, Time};
 
 use crate::standbys::{can_take_over, pair, pair_with_spares, time_until_ready};
 use crate::world::World;
 use crate::{FOR_EVER, SECOND, busy, restart_empty};
 
-fn members(world: &World, host: usize) -> Vec<usize> {
+pub fn members(world: &World, host: usize) -> Vec<usize> {
     let place = |key: PublicKey| world.mirrors.iter().position(|mirror| mirror.key == key).unwrap();
     let mut places: Vec<_> = world.status(host).mirrors.iter().map(|mirror| place(mirror.key)).collect();
     places.sort_unstable();
     places
 }
 
-fn configure(world: &mut World, host: usize) {
+pub fn configure(world: &mut World, host: usize) {
     let settings = world.journals[0].settings.clone();
     world.hosts[host]
         .with(world.now, |process, io| process.set_mirrors(io, settings.mirrors, settings.spares).unwrap());
@@ -99,4 +99,35 @@ fn a_mirror_that_only_the_primarys_config_replaces_does_not_split_the_journal() 
     world.hosts[0].paused_until = Time(0);
     world.run(3 * SECOND);
     assert!(!world.is_ready(0));
+}
+
+#[test]
+fn a_spare_replaces_a_mirror_that_answers_but_cannot_write() {
+    let faults: [fn(&mut World); 3] = [
+        |world| world.mirrors[1].disk_stuck_until = FOR_EVER,
+        |world| world.mirrors[1].archives_stuck = true,
+        |world| world.mirrors[1].unwritable = Some(FileId::Archive(world.hosts[0].key)),
+    ];
+    for fault in faults {
+        let mut world = pair_with_spares(5, 2, 2);
+        world.expects_closing = true;
+        fault(&mut world);
+        world.mirrors[2].disk_stuck_until = FOR_EVER;
+        world.run(20 * SECOND);
+        assert_eq!(members(&world, 0), [0, 3], "the first spare hangs too");
+    }
+}
+
+#[test]
+fn a_new_mirror_that_has_nothing_yet_is_shown_as_behind() {
+    let mut world = pair_with_spares(6, 2, 1);
+    world.journals[0].settings.mirrors[1] = world.add_mirror();
+    world.kill_mirror(3);
+    configure(&mut world, 0);
+    world.run(8 * SECOND);
+    let caught_up = |world: &World| Vec::from_iter(world.status(0).mirrors.iter().map(|it| it.caught_up));
+    assert_eq!(caught_up(&world), [true, true, false]);
+    world.boot_mirror(3);
+    world.run(3 * SECOND);
+    assert!(members(&world, 0) == [0, 3] && caught_up(&world) == [true, true]);
 }

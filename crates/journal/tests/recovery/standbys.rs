@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tallow_journal::{Eager, FileId, is_fenced};
+use tallow_journal::{Eager, FileId, is_fenced, is_outgrown};
 use tallow_wire::Time;
 
 use crate::random::{seeds, spoil};
@@ -251,6 +251,60 @@ fn run(seed: u64) {
     }
 }
 
+#[test]
+fn nor_is_it_when_a_mirror_is_spoilt_in_their_midst_and_disks_hang() {
+    for seed in seeds() {
+        assert!(std::panic::catch_unwind(|| run_with_a_bad_mirror(seed)).is_ok(), "seed {seed}");
+    }
+}
+
+fn run_with_a_bad_mirror(seed: u64) {
+    let mut world = pair_with_spares(seed, [2, 2, 3][seed as usize % 3], seed as usize % 4 / 2);
+    let mirrors = world.mirrors.len();
+    world.expects_closing = true;
+    if seed % 5 < 2 {
+        world.add_gateway();
+        world.kill(1);
+        world.boot(1);
+        heal(&mut world);
+    }
+    for _ in 0..5 {
+        let (victim, strikes) = (world.random.random_range(0..mirrors), world.random.random_range(2..10));
+        let (mut backup, spoils_at) = (Default::default(), world.random.random_range(1..strikes));
+        // The worst case: only the primary and the victim have the last commits, and both fail together.
+        let is_worst = world.random.random();
+        if is_worst {
+            (0..2).for_each(|host| world.cut(host, (victim + 1) % mirrors));
+        }
+        for count in 0..strikes {
+            let until = world.now.time + Duration::from_millis(world.random.random_range(0..4_000));
+            match world.random.random_range(0..8) {
+                0 => world.mirrors[world.random.random_range(0..mirrors)].disk_stuck_until = until,
+                1 => world.hosts[world.random.random_range(0..2)].disk_stuck_until = until,
+                _ => strike(&mut world),
+            }
+            if count == spoils_at {
+                world.kill_mirror(victim);
+                spoil(&mut world.mirrors[victim].disk.files, &backup, &mut world.random);
+                world.boot_mirror(victim);
+                if let Some(primary) = (0..2).find(|host| is_worst && world.is_ready(*host)) {
+                    world.hosts[primary].paused_until = until + 3 * SECOND;
+                    world.cuts.clear();
+                }
+            } else if count == 0 || world.random.random() {
+                backup = world.mirrors[victim].disk.files.clone();
+            }
+            let longest = [30, 300, 2_000, 6_000][world.random.random_range(0..4)];
+            let span = world.random.random_range(0..longest);
+            world.run(Duration::from_millis(span));
+            restart_fenced(&mut world);
+        }
+        heal(&mut world);
+        // So that the scrub has mended the archive before the next is harmed.
+        world.run(8 * SECOND);
+    }
+}
+
 fn strike(world: &mut World) {
     let (host, mirror) = (world.random.random_range(0..2), world.random.random_range(0..world.mirrors.len()));
     let until = world.now.time + Duration::from_millis(world.random.random_range(0..2_500));
@@ -289,4 +343,73 @@ fn heal(world: &mut World) -> usize {
         }
     }
     panic!("no progress: {:?}", [world.status(0), world.status(1)]);
+}
+
+#[test]
+fn a_mirror_whose_disk_hangs_lets_no_standby_fence_the_primary() {
+    let mut world = pair(14, 2);
+    let epoch = world.status(0).epoch;
+    world.mirrors[1].disk_stuck_until = FOR_EVER;
+    world.hosts[0].paused_until = world.now.time + 2 * SECOND;
+    world.run(6 * SECOND);
+    assert!(world.is_ready(0) && world.status(0).epoch == epoch && !can_take_over(&world, 0));
+}
+
+#[test]
+fn a_standby_is_not_shown_as_ready_while_its_disk_or_an_idle_mirrors_hangs() {
+    let disks: [fn(&mut World) -> &mut Time; 2] =
+        [|world| &mut world.hosts[1].disk_stuck_until, |world| &mut world.mirrors[0].disk_stuck_until];
+    for disk in disks {
+        let mut world = pair(15, 2);
+        world.load = 0.0;
+        world.run(3 * SECOND);
+        *disk(&mut world) = FOR_EVER;
+        world.run(5 * SECOND);
+        assert!(!can_take_over(&world, 0));
+        *disk(&mut world) = Time(0);
+        world.run(2 * SECOND);
+        assert!(can_take_over(&world, 0));
+    }
+}
+
+#[test]
+fn a_primary_that_cannot_commit_leaves_the_journal_to_a_standby_that_can() {
+    let mut world = pair(16, 3);
+    world.hosts[0].disk_stuck_until = FOR_EVER;
+    world.mirrors[0].disk_stuck_until = FOR_EVER;
+    assert!(time_until_ready(&mut world, 1) < 14 * SECOND);
+}
+
+#[test]
+fn a_slow_standby_leaves_the_journal_to_the_one_that_has_taken_over() {
+    let mut world = pair(17, 2);
+    let slow = world.add_host(0);
+    world.instances.insert(slow, 3);
+    world.boot(slow);
+    world.run(3 * SECOND);
+    world.hosts[slow].disk_stuck_until = world.now.time + 5 * SECOND;
+    world.kill(0);
+    world.run(10 * SECOND);
+    assert!(world.is_ready(1) && can_take_over(&world, slow));
+}
+
+#[test]
+fn a_takeover_does_not_wait_for_whichever_of_three_mirrors_is_lost_with_the_primary() {
+    for mirror in 0..3 {
+        let mut world = pair(18, 3);
+        world.run(SECOND / 2);
+        world.load = 0.0;
+        world.run(2 * SECOND);
+        world.mirrors[mirror].paused_until = FOR_EVER;
+        world.hosts[0].paused_until = FOR_EVER;
+        assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
+    }
+}
+
+#[test]
+fn a_standby_that_the_journal_outgrows_says_so_while_the_primary_runs() {
+    let mut world = pair(19, 2);
+    world.hosts[1].service.as_mut().unwrap().machine_mut().is_older = true;
+    world.run(5 * SECOND);
+    assert!(world.hosts[1].halted.as_deref().is_some_and(is_outgrown) && world.is_ready(0));
 }

@@ -40,6 +40,10 @@ impl History for Index {
         self.0.lock().unwrap().add(entries, end)
     }
 
+    fn clear(&mut self) -> io::Result<()> {
+        self.0.lock().unwrap().clear()
+    }
+
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
         self.0.lock().unwrap().find(key)
     }
@@ -137,7 +141,7 @@ impl World {
         let key = SecretKey::from_seed([100 + self.mirrors.len() as u8; 32]).public();
         self.mirrors.push(Host::new(key));
         self.boot_mirror(self.mirrors.len() - 1);
-        Endpoint { key, address: String::new() }
+        Endpoint { key, address: format!("mirror-{}", self.mirrors.len()) }
     }
 
     /// Restarts everything with it, and returns its index among the mirrors.

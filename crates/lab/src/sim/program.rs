@@ -9,7 +9,7 @@ use tallow_journal::{GatewaySettings, JournalSettings, Machine, Mirror, Process,
 use tallow_ledger::Hub;
 use tallow_server::config::ProcessConfig;
 use tallow_server::pacing::MIRROR_ROUND;
-use tallow_wire::{Endpoint, PublicKey, SecretKey, Time};
+use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
 use super::hardware::Hardware;
 use super::operator::Operator;
@@ -27,8 +27,6 @@ pub struct Program {
     pub gateway: Option<Endpoint>,
     /// Its number, if it has standbys or is one.
     pub instance: Option<u8>,
-    /// For its next start only.
-    pub accepts_loss: bool,
     pub role: Role,
 }
 
@@ -48,7 +46,7 @@ pub enum Running {
 
 impl Program {
     pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, role: Role) -> Self {
-        Self { key, mirrors, spares: Vec::new(), gateway: None, instance: None, accepts_loss: false, role }
+        Self { key, mirrors, spares: Vec::new(), gateway: None, instance: None, role }
     }
 
     pub fn longest_round(&self) -> Duration {
@@ -65,7 +63,6 @@ impl Program {
         let journal = || JournalSettings {
             sizes,
             eager,
-            accept_loss: self.accepts_loss,
             spares: self.spares.clone(),
             gateway: self.gateway.clone(),
             standby: self.instance.map(|instance| StandbySettings {
@@ -107,14 +104,6 @@ impl Running {
             Self::Hub(process) => &mut **process,
             Self::Mirror(mirror) => &mut **mirror,
             Self::Operator(operator) => operator,
-        }
-    }
-
-    pub fn has_claimed_an_epoch(&self) -> bool {
-        match self {
-            Self::Node(process) => process.status(Time(0)).epoch > 0,
-            Self::Hub(process) => process.status(Time(0)).epoch > 0,
-            Self::Mirror(_) | Self::Operator(_) => false,
         }
     }
 

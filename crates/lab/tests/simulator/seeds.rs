@@ -24,3 +24,9 @@ fn no_random_scenario_breaks_a_promise() {
     let busy = outcomes.iter().filter(|(_, report)| report.fulfilled > 0).count();
     assert!(busy > 250, "idle runs prove nothing, and only {busy} carried a packet");
 }
+
+/// A mirror is spoilt during a takeover whose new instance dies in its start.
+#[test]
+fn seed_1082_needs_no_operator() {
+    assert_eq!(Draw::new(1082).run().report.audit.violations, [""; 0]);
+}

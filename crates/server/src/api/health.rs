@@ -7,16 +7,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Refusal, Reply, Request, Status};
 use tallow_journal::JournalStatus;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
 use super::{Api, ApiError, Cause, ask};
-use crate::handle::{FromParty, Party};
+use crate::handle::{FromParty, Party, Unavailable};
 
 /// A journal that has committed nothing for this long has stalled.
 const STALL: Duration = Duration::from_secs(2);
 /// A request that changes something rides out a shorter stall, since giving up leaves its outcome unknown.
 const LONG_STALL: Duration = Duration::from_secs(30);
+/// How soon a question about the journal is put again, if earlier ones are still waiting.
+const ASK_AGAIN: Duration = Duration::from_millis(50);
 
 /// What `/v1/status` answers.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -65,11 +67,30 @@ impl Api {
         }
     }
 
+    /// A logic that does not answer says nothing good about its journal.
+    async fn journal_within(&self, patience: Duration) -> Result<JournalStatus, ApiError> {
+        let answer = async {
+            loop {
+                match self.journal.ask(()).await {
+                    Err(Unavailable::Busy) => sleep(ASK_AGAIN).await,
+                    answer => return answer,
+                }
+            }
+        };
+        Ok(timeout(patience, answer).await.map_err(|_| frozen())??)
+    }
+
     /// Whether the node has caught up with its mirrors, and can commit.
     pub(super) async fn check_ready(&self) -> Result<(), ApiError> {
-        let journal = self.journal.ask(()).await.unwrap_or_default();
+        let journal = match timeout(STALL, self.journal.ask(())).await {
+            Ok(Err(Unavailable::Busy)) | Err(_) => return Err(frozen()),
+            Ok(journal) => journal?,
+        };
         let cause = match (self.node.ready(), &journal.waiting_for) {
             (Ok(()), _) if self.is_handing_over.load(Relaxed) => return Err(handing_over()),
+            (Err(_), Some(what)) if journal.standby.is_some_and(|it| it.is_standby && !it.has_primary) => {
+                Some(format!("this instance is a standby, and none serves: it is waiting for {what}"))
+            }
             (Err(_), _) if journal.standby.is_some_and(|it| it.is_standby) => {
                 Some("this instance is a standby".into())
             }
@@ -81,7 +102,7 @@ impl Api {
 
     /// For an answer that does not come from the engine. It fails at a primary that has been replaced unawares.
     pub(super) async fn check_current(&self) -> Result<(), ApiError> {
-        if self.journal.ask(()).await.is_ok_and(|journal| journal.standby.is_some()) {
+        if self.journal_within(2 * STALL).await?.standby.is_some() {
             self.ask(Request::Routes).await?;
         }
         Ok(())
@@ -113,8 +134,11 @@ impl Api {
         let journal = self.journal.ask(()).await?;
         let mirrors = journal.mirrors.iter().filter(|mirror| !mirror.connected || !mirror.caught_up);
         let mirrors = mirrors.map(|mirror| {
-            format!("mirror {} is {}", mirror.key, if mirror.connected { "behind" } else { "down" })
+            let state = if mirror.connected { "behind" } else { "down" };
+            let note = if mirror.is_awaited { ", and the journal cannot count on it yet" } else { "" };
+            format!("mirror {} is {state}{note}", mirror.key)
         });
+        let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
         let hubs =
             status.hub_accounts.iter().filter(|account| !account.hub_up).map(|account| account.method.hub());
         let hubs = BTreeSet::from_iter(hubs).into_iter().map(|hub| format!("hub {hub} is down"));
@@ -125,17 +149,21 @@ impl Api {
         );
         let feed =
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
-        let problems = obstacle(&journal).into_iter().chain(mirrors).chain(standby).chain(hubs);
+        let problems = obstacle(&journal).into_iter().chain(disk).chain(mirrors).chain(standby).chain(hubs);
         let problems = problems.chain(hung).chain(feed).collect();
         Ok(Health { status, journal, problems })
     }
 
     async fn check_commits(&self, patience: Duration) -> Result<(), ApiError> {
-        let Ok(journal) = self.journal.ask(()).await else { return Ok(()) };
+        let journal = self.journal_within(LONG_STALL).await?;
         self.was_stalled.store(journal.lag >= STALL, Relaxed);
         let cause = obstacle(&journal).filter(|_| journal.lag >= patience);
         cause.map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
     }
+}
+
+fn frozen() -> ApiError {
+    ApiError::new(Cause::Unavailable, "the node's logic is not answering")
 }
 
 fn handing_over() -> ApiError {
@@ -157,8 +185,8 @@ fn only_reads(request: &Request) -> bool {
 
 /// Why the journal cannot commit, if it cannot. It can do without one copy.
 fn obstacle(journal: &JournalStatus) -> Option<String> {
-    let (down, all) =
-        (journal.mirrors.iter().filter(|mirror| !mirror.connected).count(), journal.mirrors.len());
+    let in_use = journal.mirrors.iter().filter(|mirror| !mirror.is_awaited);
+    let (down, all) = (in_use.clone().filter(|mirror| !mirror.connected).count(), in_use.count());
     let refusal = journal.mirrors.iter().find_map(|mirror| mirror.refusal.as_ref());
     if down > 1 {
         Some(format!(
@@ -166,6 +194,8 @@ fn obstacle(journal: &JournalStatus) -> Option<String> {
         ))
     } else if let Some(cause) = refusal.filter(|_| journal.stalled) {
         Some(format!("a mirror refuses the node's writes, so it takes no new work: {cause}"))
+    } else if journal.stalled && down == 1 && all == 2 && journal.mirrors.iter().all(|it| !it.caught_up) {
+        Some("one of the node's 2 mirrors is down, and the other has restarted or is behind, so it takes no new work".into())
     } else if journal.lag >= STALL {
         let copies = if all == 0 { "its disk is" } else { "its mirrors or its disk are" };
         Some(format!(

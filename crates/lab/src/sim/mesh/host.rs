@@ -56,7 +56,6 @@ impl Mesh {
         match task {
             Task::Start => {
                 let loaded = host.program.load(self.hardware, self.rng.random());
-                host.program.accepts_loss = false;
                 let mut earlier = std::mem::replace(&mut host.running, loaded.expect("it loaded before"));
                 host.running.succeed(&mut earlier);
                 self.start(id);
@@ -154,7 +153,6 @@ impl Mesh {
         }
         if !life.ready && running.service().is_ready() {
             life.ready = true;
-            self.died_starting.remove(&process);
             self.notices.push_back((process, Notice::Ready));
             let earlier = self.ids.insert(process, id).unwrap_or(id);
             if let Ok([new, old]) = self.hosts.get_disjoint_mut([id, earlier]) {

@@ -3,7 +3,7 @@
 mod host;
 mod round;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -21,7 +21,6 @@ use super::operator::Operator;
 use super::program::{Program, Role, Running};
 use crate::layer::Layered;
 use crate::plan::{Condition, Instance, Process};
-use crate::scenario::Disk;
 use crate::witness::Witness;
 
 /// The start of 2027.
@@ -52,8 +51,6 @@ pub struct Mesh {
     ids: BTreeMap<Process, HostId>,
     /// When each instance first committed as a primary.
     pub starts: Vec<(Time, Instance)>,
-    /// An instance was killed between its claim and the end of its start, and none has been ready since.
-    died_starting: BTreeSet<Process>,
     agenda: Agenda<(HostId, u32, Task)>,
     hardware: Hardware,
     cores: Cores,
@@ -91,7 +88,6 @@ impl Mesh {
             cores: Cores::new(hardware.cores_for(processes.chunk_by(PartialEq::eq).count())),
             ids: (0..processes.len()).filter(is_first).map(|id| (processes[id], id)).collect(),
             starts: Vec::new(),
-            died_starting: BTreeSet::new(),
             processes,
             agenda: Agenda::default(),
             hardware,
@@ -193,31 +189,11 @@ impl Mesh {
         let dead = condition.dead;
         self.hosts[id].condition = condition;
         match dead {
-            Some(damage) if !was_dead => {
-                let Host { life, running, .. } = &self.hosts[id];
-                if life.as_ref().is_some_and(|life| !life.ready) && running.has_claimed_an_epoch() {
-                    self.died_starting.insert(self.processes[id]);
-                }
-                self.kill(id, damage, Notice::Killed);
-            }
+            Some(damage) if !was_dead => self.kill(id, damage, Notice::Killed),
             None if was_dead => self.perform(id, Task::Start),
             _ => self.wake(id),
         }
         self.update_reach(id);
-    }
-
-    pub fn died_starting(&self, process: Process) -> bool {
-        self.died_starting.contains(&process)
-    }
-
-    /// As the manual says: stops and empties the other instances, and starts the last that served with `accept_loss`.
-    pub fn accept_loss(&mut self, process: Process) {
-        let chosen = self.ids[&process];
-        self.hosts[chosen].program.accepts_loss = true;
-        for id in Vec::from_iter((0..self.processes.len()).filter(|&id| self.processes[id] == process)) {
-            self.kill(id, if id == chosen { Disk::Kept } else { Disk::Empty }, Notice::Killed);
-            self.perform(id, Task::Start);
-        }
     }
 
     /// Takes the copy that a later kill with an old disk brings back.

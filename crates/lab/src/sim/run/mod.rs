@@ -18,9 +18,8 @@ use super::hardware::Hardware;
 use super::mesh::{FIRST_WALL, Mesh};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
-use crate::plan::{Episode, HEALING, Plan, Process, Target, WARM_UP};
+use crate::plan::{HEALING, Plan, Process, WARM_UP};
 use crate::report::{Report, judge_takeovers};
-use crate::scenario::{Disk, Fault};
 use crate::traffic::Traffic;
 use crate::treasury::Treasury;
 
@@ -136,30 +135,10 @@ impl Run<'_> {
             run.clients.is_idle() && !run.plan.processes().any(|process| is_down(&run.mesh, process))
         };
         self.wait(LONGEST_PHASE, is_calm);
-        for process in Vec::from_iter(self.plan.processes().filter(|process| self.needs_operator(*process))) {
-            tracing::warn!(%process, "starting with accept_loss");
-            self.mesh.accept_loss(process);
-            self.wait(LONGEST_PHASE, is_calm);
-        }
         for process in self.plan.processes().filter(|process| is_down(&self.mesh, *process)) {
             self.violations.push(format!("P7: {process} is not ready, long after the last fault"));
         }
         self.give_up();
-    }
-
-    /// A takeover spends the one bad copy that two mirrors allow. If one is spoilt too, and the new instance dies in
-    /// its start, no instance can tell that nothing is lost. The audit still holds it to all that was confirmed.
-    fn needs_operator(&self, process: Process) -> bool {
-        let mirrors = self.plan.placement.mirrors_of(process);
-        let mut faults = mirrors
-            .iter()
-            .flat_map(|&mirror| self.plan.schedule.episodes(Target::Process(Process::Mirror(mirror))));
-        let is_spoilt =
-            |episode: &Episode| matches!(episode.fault, Fault::Kill(Disk::Old | Disk::Empty | Disk::Corrupt));
-        self.plan.has_standby(process)
-            && self.mesh.died_starting(process)
-            && mirrors.len() == 2
-            && faults.any(is_spoilt)
     }
 
     /// What got through once must get through again, unless something that never heals is in its way.

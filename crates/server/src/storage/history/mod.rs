@@ -33,8 +33,10 @@ use stored::Stored;
 
 /// Rows are written once this many bytes have gathered. It also bounds what a start must add again.
 const FLUSH_BYTES: usize = 2 << 20;
-/// With this much waiting behind a flush, `add` waits for it.
-const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// With this much waiting behind a flush, commits wait for it.
+const BACKLOG_BYTES: usize = 64 << 20;
+/// With this much `add` does, as in a restore. That stops the whole process, so the commits in flight must not reach it.
+const MAX_BACKLOG_BYTES: usize = 2 * BACKLOG_BYTES;
 const MAX_ABSENT: usize = 28_000;
 /// A lookup that began before a flush ended is nearly always over after this long.
 const LAST_LOOKUP: Duration = Duration::from_millis(5);
@@ -149,6 +151,24 @@ impl History for HistoryIndex {
             self.start_flush()?;
         }
         Ok(())
+    }
+
+    fn clear(&mut self) -> io::Result<()> {
+        self.finish_flush()?;
+        let mut layers = self.reader.layers();
+        let stored = layers.stored.cleared()?;
+        *layers = Layers { recent: stored.empty_successor(), flushing: None, stored: Arc::new(stored) };
+        Ok(())
+    }
+
+    fn is_backlogged(&self) -> bool {
+        self.flush.as_ref().is_some_and(|flush| !flush.is_finished())
+            && self.reader.layers().recent.rows.len() >= BACKLOG_BYTES
+    }
+
+    /// The rows hold the entries again, and the runs their names.
+    fn disk_bytes(&self, archive_bytes: u64) -> u64 {
+        archive_bytes + archive_bytes / 2
     }
 
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {

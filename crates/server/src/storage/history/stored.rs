@@ -43,11 +43,20 @@ impl Stored {
             stored.remove_unused_runs()?;
             return Ok(stored);
         }
+        Self::blank(folder, Salt::random())
+    }
+
+    /// The salt stays, since readers hold it.
+    pub fn cleared(&self) -> io::Result<Self> {
+        Self::blank(&self.folder, self.salt())
+    }
+
+    fn blank(folder: &Path, salt: Salt) -> io::Result<Self> {
         if folder.exists() {
             fs::remove_dir_all(folder)?;
         }
         fs::DirBuilder::new().mode(0o700).create(folder)?;
-        Self::load(folder, Manifest { salt: Salt::random(), indexed: 0, rows_bytes: 0, runs: Vec::new() })
+        Self::load(folder, Manifest { salt, indexed: 0, rows_bytes: 0, runs: Vec::new() })
     }
 
     fn read_manifest(folder: &Path) -> Option<Manifest> {

@@ -1,0 +1,134 @@
+//! What a log records of its mirrors, and how a start takes that together with its config.
+
+use serde::{Deserialize, Serialize};
+use tallow_wire::{Endpoint, Malformed, Network, decode, encode_into, take};
+
+use super::mirrors::{Link, Listing, Mirrors, Seat};
+use crate::JournalSettings;
+use crate::epoch::Epoch;
+use crate::store::Summary;
+
+/// The oldest are forgotten beyond these.
+const MAX_FORMER: usize = 64;
+const MAX_CUTS: usize = 16;
+
+/// It follows a batch's trailer. Its layout is a stored format.
+#[derive(Clone, Debug, Default)]
+pub struct Roster {
+    /// Those that have left stay in it, as [`Seat::Spare`].
+    members: Vec<(Endpoint, Seat)>,
+    cuts: Vec<Cut>,
+}
+
+/// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cut {
+    pub epoch: Epoch,
+    pub end: u64,
+}
+
+/// Where a copy's archive must be cut off, if it holds abandoned history.
+pub fn cut_for(cuts: &[Cut], copy: Summary) -> Option<u64> {
+    let missed = cuts.iter().filter(|cut| copy.log.is_none_or(|log| log.epoch < cut.epoch));
+    missed.map(|cut| cut.end).min().filter(|end| *end < copy.archived)
+}
+
+impl Roster {
+    pub fn read(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let members = take(&mut bytes)?;
+        Ok(Self { members, cuts: if bytes.is_empty() { Vec::new() } else { decode(bytes)? } })
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        encode_into(&self.members, out);
+        if !self.cuts.is_empty() {
+            encode_into(&self.cuts, out);
+        }
+    }
+
+    fn names(&self, mirror: &Endpoint) -> bool {
+        self.members.iter().any(|(member, _)| member.key == mirror.key)
+    }
+
+    /// Who votes, or none if that is for the config to say.
+    fn voters(&self, settings: &JournalSettings) -> Vec<(Endpoint, Seat)> {
+        // An operator who accepts a loss names the mirrors anew.
+        let is_followed = !settings.accept_loss && !settings.mirrors.is_empty();
+        // A mirror that was given a new key where it stood. Another instance would still count on the old one.
+        let renamed = |old: &Endpoint| {
+            let is_kept = settings.mirrors.iter().chain(&settings.spares).any(|it| it.key == old.key);
+            let new = settings.mirrors.iter().find(|new| new.address == old.address && !self.names(new));
+            new.filter(|_| !is_kept && settings.standby.is_none()).unwrap_or(old).clone()
+        };
+        let voters = self.members.iter().filter(|(_, seat)| is_followed && seat.votes());
+        voters.map(|(member, seat)| (renamed(member), *seat)).collect()
+    }
+}
+
+impl Mirrors {
+    /// Takes a log's list, and returns whether that changes who votes. The config's addresses stay.
+    pub fn follow(&mut self, net: &mut dyn Network, roster: &Roster, settings: &JournalSettings) -> bool {
+        let mut voters = roster.voters(settings);
+        self.has_list = !voters.is_empty();
+        if !self.has_list {
+            voters.extend(settings.mirrors.iter().map(|mirror| (mirror.clone(), Seat::Member)));
+        }
+        for (endpoint, _) in &voters {
+            if self.links.iter().all(|link| link.endpoint.key != endpoint.key) {
+                net.keep(endpoint);
+                self.links.push(Link::new(endpoint.clone(), Seat::Spare, None));
+            }
+        }
+        let mut has_changed = false;
+        for link in &mut self.links {
+            let voter = voters.iter().find(|(endpoint, _)| endpoint.key == link.endpoint.key);
+            let seat = voter.map_or(Seat::Spare, |(_, seat)| *seat);
+            has_changed |= std::mem::replace(&mut link.seat, seat) != seat;
+        }
+        self.roster = roster.clone();
+        self.apply_cuts();
+        has_changed
+    }
+
+    /// For the next batch.
+    pub fn record(&mut self) -> &Roster {
+        let voters = Vec::from_iter(self.voters().map(|link| (link.endpoint.clone(), link.seat)));
+        let former = self.roster.members.iter().map(|(old, _)| old);
+        let former = former.filter(|old| voters.iter().all(|(voter, _)| voter.key != old.key));
+        let former = Vec::from_iter(former.take(MAX_FORMER).map(|old| (old.clone(), Seat::Spare)));
+        self.roster.members = [voters, former].concat();
+        &self.roster
+    }
+
+    /// Whether a start takes this voter for a lost copy, and does not wait for it: it is silent, and the config has put
+    /// a new mirror in its place, which answers. With standbys, another instance might still count on it.
+    pub fn is_given_up(&self, link: &Link) -> bool {
+        if self.has_standbys || !link.is_dropped_and_silent() {
+            return false;
+        }
+        let is_new = |link: &&Link| {
+            link.listing == Some(Listing::Mirror) && !link.seat.votes() && !self.roster.names(&link.endpoint)
+        };
+        let new = self.links.iter().filter(is_new).filter_map(Link::report).count();
+        self.voters().filter(|link| link.is_dropped_and_silent()).count() <= new
+    }
+
+    pub fn cuts(&self) -> &[Cut] {
+        &self.roster.cuts
+    }
+
+    pub fn add_cut(&mut self, cut: Cut) {
+        let cuts = &mut self.roster.cuts;
+        if cuts.len() >= MAX_CUTS {
+            let oldest = cuts.remove(0);
+            cuts[0].end = cuts[0].end.min(oldest.end);
+        }
+        cuts.push(cut);
+        self.apply_cuts();
+    }
+
+    pub fn apply_cuts(&mut self) {
+        let connections = self.links.iter_mut().flat_map(|link| &mut link.connection);
+        connections.for_each(|to| to.discount_abandoned(&self.roster.cuts));
+    }
+}

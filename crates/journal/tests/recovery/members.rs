@@ -1,0 +1,138 @@
+//! Starts from a config that names other mirrors than the journal does, and from copies that are all empty.
+
+use tallow_journal::Eager;
+use tallow_wire::SecretKey;
+
+use crate::spares::{configure, members};
+use crate::standbys::pair;
+use crate::world::World;
+use crate::{SECOND, busy, expect_halt, restart_empty, wipe_mirror};
+
+fn restart(world: &mut World) {
+    world.kill(0);
+    world.boot(0);
+}
+
+/// Under no load, so that the mirrors that leave look as good as they can.
+fn move_both_mirrors(world: &mut World) {
+    world.load = 0.0;
+    for old in 0..2 {
+        world.journals[0].settings.mirrors[old] = world.add_mirror();
+        configure(world, 0);
+        world.run(3 * SECOND);
+    }
+    world.load = 0.2;
+    world.run(2 * SECOND);
+}
+
+#[test]
+fn a_config_from_before_both_mirrors_moved_finds_the_new_ones_or_waits() {
+    let mut world = busy(2, Eager::Mirrors);
+    let backup = world.journals[0].settings.clone();
+    move_both_mirrors(&mut world);
+    world.journals[0].settings = backup;
+    (2..4).for_each(|mirror| world.cut(0, mirror));
+    restart_empty(&mut world);
+    world.run(5 * SECOND);
+    assert!(world.status(0).waiting_for.is_some_and(|what| what.contains("the config does not name")));
+    world.cuts.clear();
+    world.expect_progress();
+}
+
+#[test]
+fn a_config_from_before_a_spare_was_added_starts_after_that_has_stepped_in() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.journals[0].settings.spares = vec![world.add_mirror()];
+    configure(&mut world, 0);
+    world.kill_mirror(0);
+    world.run(8 * SECOND);
+    world.journals[0].settings.spares.clear();
+    restart_empty(&mut world);
+    world.run(2 * SECOND);
+    assert!(world.is_ready(0));
+}
+
+#[test]
+fn a_stopped_process_takes_a_new_mirror_for_a_lost_one_even_if_it_once_had_a_spare() {
+    let mut world = busy(2, Eager::Mirrors);
+    for spares in [vec![world.add_mirror()], Vec::new()] {
+        world.journals[0].settings.spares = spares;
+        restart(&mut world);
+        world.expect_progress();
+    }
+    world.kill_mirror(0);
+    world.journals[0].settings.mirrors[0] = world.add_mirror();
+    restart(&mut world);
+    world.expect_progress();
+    assert_eq!(members(&world, 0), [1, 3]);
+}
+
+#[test]
+fn a_stopped_process_can_gain_a_third_mirror_and_lose_it() {
+    let mut world = busy(2, Eager::Mirrors);
+    let third = world.add_mirror();
+    world.journals[0].settings.mirrors.push(third);
+    restart(&mut world);
+    world.expect_progress();
+    assert_eq!(members(&world, 0), [0, 1, 2]);
+    world.kill_mirror(0);
+    world.journals[0].settings.mirrors.remove(0);
+    restart(&mut world);
+    world.expect_progress();
+    assert_eq!(members(&world, 0), [1, 2]);
+}
+
+/// As after `init` is run again with only the secret key.
+#[test]
+fn mirrors_that_have_new_keys_where_they_stood_restore_a_lost_disk() {
+    let mut world = busy(2, Eager::Mirrors);
+    for mirror in 0..2 {
+        world.kill_mirror(mirror);
+        world.mirrors[mirror].key = SecretKey::from_seed([200 + mirror as u8; 32]).public();
+        world.journals[0].settings.mirrors[mirror].key = world.mirrors[mirror].key;
+        world.boot_mirror(mirror);
+    }
+    restart_empty(&mut world);
+    world.expect_progress();
+}
+
+#[test]
+fn no_journal_is_begun_before_the_spares_have_answered() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.journals[0].settings.spares = vec![world.add_mirror(), world.add_mirror()];
+    configure(&mut world, 0);
+    for mirror in 0..2 {
+        world.kill_mirror(mirror);
+        world.run(8 * SECOND);
+    }
+    world.kill(0);
+    (0..2).for_each(|mirror| wipe_mirror(&mut world, mirror));
+    world.mirrors[2..].iter_mut().for_each(|spare| spare.paused_until = world.now.time + 2 * SECOND);
+    restart_empty(&mut world);
+    world.expect_progress();
+}
+
+#[test]
+fn only_a_first_start_takes_empty_copies_for_a_new_journal() {
+    let mut world = busy(2, Eager::Mirrors);
+    let backup = world.journals[0].settings.clone();
+    move_both_mirrors(&mut world);
+    world.journals[0].settings = backup;
+    world.journals[0].settings.may_begin = false;
+    (0..2).for_each(|mirror| wipe_mirror(&mut world, mirror));
+    restart_empty(&mut world);
+    expect_halt(&mut world, 0, "no copy has the journal");
+}
+
+#[test]
+fn an_empty_instance_and_empty_mirrors_leave_the_journal_to_the_last_copy() {
+    let mut world = pair(1, 2);
+    world.journals[0].settings.may_begin = false;
+    world.kill(0);
+    world.run(3 * SECOND);
+    world.hosts[1].paused_until = world.now.time + 3 * SECOND;
+    (0..2).for_each(|mirror| wipe_mirror(&mut world, mirror));
+    restart_empty(&mut world);
+    world.run(8 * SECOND);
+    assert!(world.is_ready(1) && !world.is_ready(0));
+}
