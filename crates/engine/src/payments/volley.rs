@@ -6,6 +6,7 @@
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Ppm, Total};
+use tallow_wire::Now;
 
 use super::Payments;
 use super::envelope::Envelope;
@@ -138,11 +139,19 @@ impl Payments {
             if sending.flights.iter().any(|flight| flight.number == attempt.number) {
                 continue;
             }
+            let may_arrive = attempt.value == Amount::ZERO || sending.may_still_pay(cx.now, host);
+            if attempt.route.is_empty() && !may_arrive {
+                sending.progress.attempts.retain(|kept| kept.number != attempt.number);
+                continue;
+            }
             match self.send(cx, host, key, sending, &attempt, None) {
-                Ok(()) => host
-                    .parts
-                    .gate
-                    .hold(sending.record(cx), Held::Launch(bundle_id(host.switch, key, attempt.number))),
+                Ok(()) => {
+                    let id = bundle_id(host.switch, key, attempt.number);
+                    if !may_arrive {
+                        host.switch.only_ask(id);
+                    }
+                    host.parts.gate.hold(sending.record(cx), Held::Launch(id));
+                }
                 Err(refused) if patient && refused.reject.code.is_temporary() => {}
                 Err(_) => sending.progress.attempts.retain(|kept| kept.number != attempt.number),
             }
@@ -233,6 +242,7 @@ impl Payments {
         let deadline = progress
             .begin_packet(cx.now, attempt, plan.is_none(), nonce)
             .unwrap_or(now + expiry(attempt.route.len()));
+        plan.iter().for_each(|plan| progress.expect(plan, attempt));
         let mut sealed_ahead = Vec::new();
         if let Some((_, sealing)) = self.sealing.take_if(|(of, _)| *of == key) {
             assert_eq!(number, 0, "a payment is prepared only for its first bundle");
@@ -250,12 +260,12 @@ impl Payments {
                 progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
         }
         let sealed = progress.seal(host.parts.id, envelope, attempt, sealed_ahead);
-        let parts = Vec::from_iter(sealed.iter().map(|(amount, part)| Part {
+        let mut parts = Vec::from_iter(sealed.iter().map(|(amount, part)| Part {
             amount: *amount,
             condition: part.condition,
             data: &part.data,
         }));
-        let (handover, order) = (progress.handover(envelope, &parts[0]), &progress.payment.order);
+        let (handover, order) = (progress.handover(envelope, &mut parts[0]), &progress.payment.order);
         let bundle = Bundle {
             id: bundle_id(host.switch, key, number),
             deadline,
@@ -279,6 +289,15 @@ impl Payments {
         sending.flights.reserve_exact(1);
         sending.flights.push(Flight { number, since: now, plan });
         Ok(())
+    }
+}
+
+impl Sending {
+    /// Whether a repeat may bring money that its first copy did not. That copy may have ended long ago.
+    fn may_still_pay(&self, now: Now, host: &Host<'_>) -> bool {
+        !self.is_closing(now.time)
+            && host.parts.obstacle_to_paying(self.progress.payment.order.account).is_none()
+            && self.progress.outside.as_ref().is_none_or(|outside| outside.has_time_left(now))
     }
 }
 

@@ -1,6 +1,6 @@
 //! What is journalled of an outside receiver.
 
-use tallow_money::{Method, Total};
+use tallow_money::{Amount, Method, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use crate::frame::PacketId;
@@ -28,6 +28,8 @@ pub(crate) struct Outside {
     pub cost: Option<Total>,
     /// The last with money for the receiver.
     pub last_packet: PacketId,
+    /// What the last bundle with money should bring to `exit`. Zero if that is not known.
+    pub expected: Amount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -99,14 +99,21 @@ impl Switch {
                 self.counted(Rejection::new(Code::F05_WRONG_CONDITION, "the next hop gave a wrong preimage"))
             }
             Err(rejection) if !rejection.is_within_limits() => {
-                self.counted(Rejection::new(Code::T00_INTERNAL_ERROR, "the next hop gave a malformed Reject"))
+                let malformed =
+                    Rejection::new(Code::T00_INTERNAL_ERROR, "the next hop gave a malformed Reject");
+                Rejection { distance: 1, ..self.counted(self.signed(parts, malformed)) }
             }
-            Err(rejection) => {
+            Err(mut rejection) => {
                 if let Downstream::Peer { lane, .. } = flight.downstream
                     && rejection.distance == 0
                     && rejection.reject.code == Code::T04_INSUFFICIENT_LIQUIDITY
                 {
                     parts.books.starve(lane);
+                }
+                // Any other code would say that no copy had arrived. Only the receiver knows that.
+                if flight.is_repeat && rejection.reject.code != Code::F99_APPLICATION_ERROR {
+                    (rejection.reject.code, rejection.reject.data) =
+                        (Code::R00_TRANSFER_TIMED_OUT, Vec::new());
                 }
                 Rejection { distance: rejection.distance.saturating_add(1), ..rejection }
             }

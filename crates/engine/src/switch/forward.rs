@@ -22,6 +22,9 @@ use crate::upstream::Upstream;
 use crate::settings::Gateway;
 use crate::store::Party;
 
+/// A deadline that has passed on any clock.
+const PASSED: Time = Time(0);
+
 #[derive(Clone, Copy)]
 enum Next {
     Away(Downstream),
@@ -265,6 +268,13 @@ impl Switch {
         }
     }
 
+    /// For a payment's repeat that has not left. A peer looks for a bundle's id before it looks at the deadline, so
+    /// with one that has passed it can answer for the first copy, and can begin nothing.
+    pub(crate) fn only_ask(&mut self, id: BundleId) {
+        let flight = self.flights.get_mut(id).expect("it was just forwarded");
+        flight.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..flight.bundle() }));
+    }
+
     /// The payment behind this bundle is durable, so the bundle may leave.
     pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
         if let Some(flight) = self.flights.get_mut(id) {
@@ -312,6 +322,7 @@ impl Switch {
                 return parts.links[link].send(cx, &flight.frame);
             }
             let bundle = flight.bundle();
+            let deadline = if bundle.deadline == PASSED { PASSED } else { deadline };
             let frame = Frame::Prepare(Bundle { deadline, resent: again || bundle.resent, ..bundle });
             parts.links[link].send(cx, &encode(&frame));
         }

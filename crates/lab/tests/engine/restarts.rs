@@ -213,3 +213,15 @@ fn a_receiver_that_has_been_down_since_a_blackout_is_waited_for() {
     rig.heal(Process::Node(2));
     assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Complete);
 }
+
+#[test]
+fn a_restart_does_not_give_a_new_life_to_the_bundle_of_a_payment_that_has_timed_out() {
+    let mut rig = Rig::line(2).start(6);
+    pause(&mut rig, 1);
+    let order = tallow_engine::Order { timeout_s: 2, ..rig.order(1, units(50)) };
+    rig.begin(0, order.clone());
+    rig.run(SECOND * 10);
+    (0..2).for_each(|node| rig.kill(Process::Node(node), Disk::Kept));
+    (0..2).for_each(|node| rig.heal(Process::Node(node)));
+    assert_eq!((pay(&mut rig, 0, order).state, gain(&mut rig, 0)), (PaymentState::Failed, 0));
+}

@@ -10,12 +10,13 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_ilp::stream::Packet;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Name, Total};
+use tallow_money::{Amount, Name, Round, Total};
 use tallow_wire::{NodeId, Now, Time, sha256};
 
 use super::packets;
 use crate::address::{Address, INVITATION_MARK};
 use crate::frame::Rejection;
+use crate::history::Payment;
 use crate::payments::Payments;
 use crate::payments::Progress;
 use crate::payments::host::Host;
@@ -28,6 +29,9 @@ use crate::switch::LONGEST_EXPIRY;
 
 /// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
 const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
+
+/// A packet brings at most one such part more than was expected of it.
+const WINDFALL: u128 = 20;
 
 /// After these, the account that carried a packet bears its cost, as it would in any other network.
 const MAX_REIMBURSEMENT_TRIES: u32 = 12;
@@ -71,11 +75,12 @@ impl Outside {
     }
 
     /// What must be known before more is sent, after a Reject that is not the receiver's own.
-    pub(super) fn stage_after(&self, attempt: &Attempt, is_repeat: bool, rejection: &Rejection) -> Stage {
+    pub(super) fn stage_after(&self, attempt: &Attempt, rejection: &Rejection) -> Stage {
         let is_from_outside = usize::from(rejection.distance) > attempt.route.len();
         match rejection.reject.code {
-            _ if is_repeat => Stage::Asking,
-            Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR => Stage::Asking,
+            Code::R00_TRANSFER_TIMED_OUT => Stage::Asking,
+            // A node of the mesh says this only of a packet that went no further.
+            Code::T00_INTERNAL_ERROR if is_from_outside => Stage::Asking,
             Code::F08_AMOUNT_TOO_LARGE => Stage::Paying,
             code if self.total.is_some() && (is_from_outside || code == Code::F05_WRONG_CONDITION) => {
                 Stage::Checking
@@ -97,12 +102,13 @@ enum Finding {
 impl Sending {
     /// An attempt in the journal may have been in flight at the crash. Only one with money is worth repeating.
     pub(in crate::payments) fn recover_outside(&mut self) {
+        let is_probing = self.progress.needs_rate();
         let Progress { outside: Some(outside), attempts, reached, payment, .. } = &mut self.progress else {
             return;
         };
-        attempts.retain(|attempt| attempt.value > Amount::ZERO);
-        if outside.nonce.is_none() {
-            // Version 1 did not lower it after a Reject.
+        attempts.retain(|attempt| attempt.value > Amount::ZERO && !is_probing);
+        // Version 1 did not lower it after a Reject.
+        if outside.nonce.is_none() || is_probing {
             *reached = attempts.first().map_or(payment.sent, Attempt::end);
         }
         if !attempts.is_empty() && !matches!(outside.stage, Stage::Reimbursing(_)) {
@@ -112,8 +118,15 @@ impl Sending {
 
     /// `asked_at` is when the question left.
     fn read_total(&mut self, asked_at: Now, reply: &Packet) -> Finding {
-        let least = self.progress.least_to_reach(self.progress.reached);
+        let (least, most) =
+            (self.progress.least_to_reach(self.progress.reached), self.progress.most_in_doubt());
         let outside = self.outside();
+        // Somebody else pays on this connection too.
+        if let (Some(known), Some(total)) = (outside.total, packets::total(reply))
+            && outside.in_billionths(total.saturating_sub(known)) > most
+        {
+            outside.share();
+        }
         match (outside.total, packets::total(reply), outside.stage) {
             (Some(known), Some(total), _)
                 if total > known && outside.in_billionths(total - known) >= least =>
@@ -319,6 +332,17 @@ impl Sending {
 }
 
 impl Progress {
+    /// The most that the packet in doubt can have brought, by its quote or else by the rate of earlier packets.
+    fn most_in_doubt(&self) -> Total {
+        let Payment { sent, delivered, .. } = self.payment;
+        let quoted = self.outside.as_ref().map(|outside| outside.expected.total());
+        let expected = match quoted.filter(|quoted| self.is_quoted() && *quoted > Total::ZERO) {
+            None if delivered > Total::ZERO => delivered.scale(self.doubt(), sent, Round::Up),
+            quoted => quoted,
+        };
+        expected.map_or(Total::MAX, |expected| Total(expected.0 + expected.0 / WINDFALL))
+    }
+
     /// A connection from a pointer is the payment's own to close. One that the caller gave may be used again.
     fn owes_close(&self) -> bool {
         let is_own = |outside: &Outside| {

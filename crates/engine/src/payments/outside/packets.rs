@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
 use tallow_money::{Amount, Round, SCALE, Total};
-use tallow_wire::{Now, Time};
+use tallow_wire::{Now, Time, hmac};
 
 use crate::frame::{Handover, PacketId, Part};
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
+use crate::payments::plan::Plan;
 use crate::payments::progress::Attempt;
 use crate::store::{Outside, Stage};
 use crate::switch::Outcome;
@@ -20,7 +21,7 @@ const STREAM: u64 = 1;
 const MAX_FIRST_SEQUENCE: u64 = 1 << 30;
 /// A payment that is paid does not wait long to say so.
 const CLOSE_EXPIRY: Duration = Duration::from_secs(4);
-/// Time enough for the next hop to repeat its Fulfill, and too little for it to forward the packet.
+/// Time enough for the next hop to repeat its Fulfill.
 const REPEAT_EXPIRY: Duration = MARGIN.saturating_mul(3);
 
 impl Outside {
@@ -68,6 +69,11 @@ impl Outside {
         }
     }
 
+    /// A packet has one life, restarts or not: the nodes on its way remember it only a little longer.
+    pub(in crate::payments) fn has_time_left(&self, now: Now) -> bool {
+        self.expires.since(now.wall) > REPEAT_EXPIRY
+    }
+
     /// Each payment starts elsewhere, so that no hop can pass off a reply to an earlier one with the same secret.
     fn sequence(&self, attempt: &Attempt) -> u64 {
         self.nonce.unwrap_or(0) % MAX_FIRST_SEQUENCE + u64::from(attempt.number) + 1
@@ -99,7 +105,11 @@ impl Progress {
     }
 
     /// For the bundle whose first part is `sealed`.
-    pub(in crate::payments) fn handover(&mut self, envelope: &Envelope, sealed: &Part<'_>) -> Handover {
+    pub(in crate::payments) fn handover(&mut self, envelope: &Envelope, sealed: &mut Part<'_>) -> Handover {
+        if sealed.amount > Amount::ZERO && self.needs_rate() {
+            // Nothing fulfils a probe, so it is never in doubt.
+            sealed.condition = hmac(&sealed.condition, b"probe");
+        }
         let Some(outside) = &mut self.outside else { return Handover::Repeatable };
         if let Stage::Reimbursing(_) = outside.stage {
             return Handover::Owed { preimage: envelope.preimage(sealed.data), packet: outside.last_packet };
@@ -108,6 +118,13 @@ impl Progress {
             outside.last_packet = PacketId::of(&sealed.condition);
         }
         Handover::Once
+    }
+
+    /// Notes what a new attempt should bring to the last node.
+    pub(in crate::payments) fn expect(&mut self, plan: &Plan, attempt: &Attempt) {
+        if let Some(outside) = self.outside.as_mut().filter(|_| attempt.value > Amount::ZERO) {
+            outside.expected = plan.delivered.share(attempt.value, plan.value, Round::Down);
+        }
     }
 
     /// Readies an outside payment for a new attempt or a repeated one, and gives the packet's deadline.

@@ -54,6 +54,7 @@ impl Payments {
             is_unpaid: false,
             cost: None,
             last_packet: Default::default(),
+            expected: Amount::ZERO,
         })))
     }
 
@@ -93,8 +94,9 @@ impl Payments {
             (Outcome::Rejected(rejection), None) => {
                 sending.refused_outside(now, attempt, plan.as_ref(), rejection);
                 self.refetch_price(cx, host, plan.as_ref(), rejection);
-                match sending.outside().stage_after(attempt, plan.is_none(), rejection) {
+                match sending.outside().stage_after(attempt, rejection) {
                     _ if !has_money => {}
+                    _ if sending.progress.needs_rate() => self.dismiss_doubt(cx, host, sending),
                     Stage::Paying => self.dismiss_doubt(cx, host, sending),
                     stage => {
                         let outside = sending.outside();

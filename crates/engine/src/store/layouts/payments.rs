@@ -164,6 +164,8 @@ layout!(
         cost: Option<Total>,
         #[since(2, PacketId::default())]
         last_packet: PacketId,
+        #[since(3, Amount::ZERO)]
+        expected: Amount,
     }
 );
 layout!(enum Stage {

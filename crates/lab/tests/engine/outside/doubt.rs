@@ -457,3 +457,59 @@ fn a_relay_that_restarts_with_a_lower_largest_packet_does_not_get_it_paid_twice(
     let payment = world.finish(ticket);
     assert_eq!((payment.state, world.received), (PaymentState::Complete, received));
 }
+
+#[test]
+fn a_repeat_after_a_long_outage_is_not_taken_again_by_a_peers_own_receiver() {
+    for moment in 0..12 {
+        let mut rig = Rig::line(2).start(moment);
+        begin(&mut rig, invitation(1));
+        rig.run(Duration::from_micros(8_000 + moment * 700));
+        rig.kill(SENDER, Disk::Kept);
+        rig.run(SECOND * 45);
+        rig.heal(SENDER);
+        let again = begin(&mut rig, invitation(1));
+        let payment = rig.payment(again);
+        assert_eq!(gain(&mut rig, 1), payment.delivered.0 as i128, "{moment}: {payment:?}");
+    }
+}
+
+#[test]
+fn a_relay_that_wakes_just_before_the_expiry_does_not_say_that_nothing_arrived() {
+    for paused_ms in (14_000..15_200).step_by(100) {
+        let mut world = World::new(2, Counting::Remembers);
+        world.pay("key");
+        let (_, prepare) = world.hold_money();
+        world.receive(&prepare).unwrap();
+        pause(&mut world.rig, 1);
+        world.rig.run(Duration::from_millis(paused_ms));
+        world.rig.heal(Process::Node(1));
+        world.assert_paid_once("key");
+    }
+}
+
+#[test]
+fn a_total_that_grew_by_more_than_the_packet_could_bring_settles_nothing() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.pay("key");
+    let (id, _) = world.hold_money();
+    world.stream_total = Some(units(80).0);
+    world.answer(id, Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")));
+    world.assert_in_doubt("key");
+}
+
+#[test]
+fn a_lost_probe_is_sent_again() {
+    for restarts in [false, true] {
+        let mut world = World::new(2, Counting::Never);
+        let Request::PayOutside { order, details, wait } = world.request("key", None) else { unreachable!() };
+        let order = Order { minimum: Minimum::Exact(units(7).total()), ..order };
+        let request = Request::PayOutside { order, details, wait };
+        world.rig.send(0, request.clone());
+        world.hold_money();
+        if restarts {
+            world.restart(SENDER);
+        }
+        let ticket = world.rig.send(0, request);
+        assert_eq!((world.finish(ticket).state, world.received), (PaymentState::Complete, units(7).0));
+    }
+}
