@@ -17,6 +17,8 @@ use super::plan::Plan;
 use crate::routes::Want;
 use crate::store::{LowFee, Record};
 
+/// Fees beyond this always count against the slippage. A relay announces what it likes, and may be the only one seen.
+const MAX_USUAL: Ppm = Ppm(10_000);
 const REMEMBERED: Duration = Duration::from_secs(60);
 /// A record lasts this much longer, so a busy route needs only one in this time.
 const RECORD_EVERY: Duration = Duration::from_secs(10);
@@ -116,8 +118,9 @@ impl LowestFees {
 
     /// Among the routes that can carry `bundle` at once.
     pub(super) fn lowest(&self, now: Time, want: &Want<'_>, bundle: Total) -> Option<Ppm> {
-        let routes = self.seen.get(&(want.from, want.to, want.to_method))?;
-        routes.iter().find(|route| now < route.until && bundle <= route.largest_bundle).map(|route| route.fee)
+        let mut routes = self.seen.get(&(want.from, want.to, want.to_method)).into_iter().flatten();
+        let seen = routes.find(|route| now < route.until && bundle <= route.largest_bundle);
+        Some(seen.map_or(MAX_USUAL, |route| route.fee.min(MAX_USUAL)))
     }
 }
 

@@ -25,6 +25,9 @@ const MAX_CUT: u128 = 4;
 /// For a ladder that is drawn down, a bundle is halved at most this often. Then it waits for the next repricing.
 const MAX_HALVINGS: u32 = 6;
 
+/// No quote or minimum is scaled up from a piece that comes to less anywhere on its way: rounding would set the rate.
+const SMALLEST_SAMPLE: Amount = Amount(10_000);
+
 /// A bundle that the switch has.
 #[derive(Debug)]
 pub(super) struct Flight {
@@ -201,11 +204,17 @@ impl Surveyor<'_, '_> {
                 }
             }
         };
+        let is_scaled_up =
+            shipment.minimum.is_none() && shipment.unbegun.is_some_and(|all| all > value.total());
+        if is_scaled_up && plan.is_dust() {
+            let message = "the route takes only pieces that are too small to show its rate: state a minimum";
+            return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
+        }
         let fee = fee_of(path);
         if fee > shipment.max_fee {
             let percent = Total::unit(4).0 * u128::from(fee.0);
             let message = format!(
-                "the route's fees of {}% are more than the slippage above those of the last minute: state a minimum",
+                "the route's fees of {}% are more than the slippage allows: state a minimum",
                 Total(percent)
             );
             return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
@@ -216,6 +225,15 @@ impl Surveyor<'_, '_> {
         {
             let message =
                 format!("the best route delivers {} for {value}, which is under the minimum", plan.delivered);
+            return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
+        }
+        if let Some((least, all)) = shipment.minimum
+            && shipment.unbegun == Some(all)
+            && all > value.total()
+            && plan.scaled(plan.delivered, all).is_some_and(|whole| whole < least + plan.rounding(all, 1))
+        {
+            let message =
+                "the minimum leaves no room for each piece to be rounded down: ask for a little less";
             return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
         }
         if let (Some(account), Some(first)) = (shipment.account, plan.amounts.first()) {
@@ -392,6 +410,26 @@ impl Plan {
         };
         let shared = (0..self.path.steps.len()).find(|own| lane(&self.path, *own) == lane(path, index));
         shared.map_or(Amount::ZERO, |own| self.amounts[own])
+    }
+
+    fn is_dust(&self) -> bool {
+        self.value > Amount::ZERO && self.stages().any(|amount| amount < SMALLEST_SAMPLE)
+    }
+
+    /// What the bundle is worth at its start, on each lane, and at its end.
+    fn stages(&self) -> impl Iterator<Item = Amount> {
+        [self.value].into_iter().chain(self.amounts.iter().copied()).chain([self.delivered])
+    }
+
+    /// How much less all of `amount` may deliver than [`Plan::scaled`] says, because each piece is rounded down at
+    /// each fee and conversion. That is for pieces as small as one `cut` of this one, and at most a millionth.
+    pub fn rounding(&self, amount: Total, cut: u64) -> Total {
+        let changes = self.stages().zip(self.stages().skip(1)).filter(|(before, after)| before != after);
+        let per_piece: u128 =
+            changes.map(|(_, after)| self.delivered.total().0.div_ceil(after.0.max(1).into()) + 1).sum();
+        let pieces = amount.0.div_ceil(self.value.0.max(1).into()).saturating_mul(cut.into());
+        let most = self.scaled(self.delivered, amount).unwrap_or(Total::MAX).0 / u128::from(Ppm::WHOLE.0);
+        Total(per_piece.saturating_mul(pieces).min(most))
     }
 
     /// What `expected`, an amount on this bundle's way, comes to if all of `amount` goes at the same rate.

@@ -20,6 +20,9 @@ use crate::switch::MARGIN;
 /// What the last hop gets. A node on the route that crashes has this long to come back.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
 
+/// Refusals may cut a piece to about one such part of the first.
+const SMALLEST_CUT: u64 = 1_024;
+
 /// How long a bundle that crosses this many links may take.
 pub(super) fn expiry(hops: usize) -> Duration {
     LAST_HOP_EXPIRY + MARGIN * hops as u32
@@ -163,7 +166,14 @@ impl Progress {
             let quote = plan.scaled(plan.delivered, self.principal())?;
             let quote =
                 quote.scale(left_after(lowest_fee.unwrap_or(fee).min(fee)), left_after(fee), Round::Down)?;
-            self.payment.minimum = Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down));
+            let is_whole = self.payment.order.mode == Mode::Whole;
+            let rounded = quote.saturating_sub(if is_whole {
+                Total::ZERO
+            } else {
+                plan.rounding(self.principal(), SMALLEST_CUT)
+            });
+            self.payment.minimum =
+                Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down).min(rounded));
         }
         let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.principal()));
         let exact = self.lacking().filter(|lacking| plan.delivered.total() >= *lacking);

@@ -20,7 +20,8 @@ use crate::routes::{Path, Want};
 
 /// An account may hold no more of these places than it leaves free.
 const MAX_WAITING: usize = 4_096;
-const MAX_FETCHES: u8 = 6;
+/// Each route that is offered may need its maker's price, and then a panel of its own.
+const MAX_FETCHES: u8 = 16;
 /// How long a payment may name a quote. It reserves nothing, and prices move.
 const LIFETIME: Duration = Duration::from_secs(300);
 
@@ -196,8 +197,9 @@ impl Payments {
         let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| {
             Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, sent)? })
         });
+        let rounding = if plan.value.total() < sent { plan.rounding(sent, 2) } else { Total::ZERO };
         let (amount, delivered, expires_at) =
-            (sent + fee, plan.scaled(plan.delivered, sent)?, cx.now.wall + LIFETIME);
+            (sent + fee, plan.scaled(plan.delivered, sent)? - rounding, cx.now.wall + LIFETIME);
         let (whole, slipped) = (left_after(Ppm(0)), left_after(DEFAULT_SLIPPAGE));
         let (delivered, minimum, maximum) = match deliver {
             None => (delivered, delivered.share(slipped, whole, Round::Down), amount),

@@ -22,6 +22,8 @@ pub(super) struct Ask {
     /// From the peer that was asked to the maker. Never empty.
     pub via: Vec<NodeId>,
     pub sent: Time,
+    /// No relay's copy will do.
+    pub is_for_maker: bool,
     pub waiters: Vec<Waiter>,
 }
 
@@ -47,16 +49,18 @@ impl Ask {
 impl Asks {
     /// Returns an id if the ask must be sent. Only waiters with the same route share an ask: otherwise one
     /// peer could hold up everybody's by naming a route that swallows it.
-    pub fn join(&mut self, now: Time, via: &[NodeId], waiter: Waiter) -> Option<u64> {
+    pub fn join(&mut self, now: Time, via: &[NodeId], is_for_maker: bool, waiter: Waiter) -> Option<u64> {
         if let Some(ask) = self.by_route.get(via).and_then(|id| self.open.get_mut(id)) {
-            if !ask.waiters.contains(&waiter) {
+            // The panel counts its answers.
+            if waiter == Waiter::Panel || !ask.waiters.contains(&waiter) {
                 ask.waiters.push(waiter);
             }
             return None;
         }
         self.last_id += 1;
         self.by_route.insert(via.to_vec(), self.last_id);
-        self.open.insert(self.last_id, Ask { via: via.to_vec(), sent: now, waiters: vec![waiter] });
+        self.open
+            .insert(self.last_id, Ask { via: via.to_vec(), sent: now, is_for_maker, waiters: vec![waiter] });
         Some(self.last_id)
     }
 

@@ -167,6 +167,12 @@ impl Board {
         traded.chain(self.others.iter().copied()).chain([(self.unit, Price::ONE)])
     }
 
+    /// Whether the maker deals in the asset or prices it, even if it has no price just now.
+    pub(super) fn lists(&self, asset: Name) -> bool {
+        self.ladders.iter().any(|ladder| ladder.method.asset() == asset)
+            || self.mids().any(|(it, _)| it == asset)
+    }
+
     pub(super) fn find(&self, method: Method) -> Result<usize, Refusal> {
         self.ladders.binary_search_by(|ladder| ladder.method.cmp(&method)).or(Err(Refusal::UnknownPair))
     }

@@ -1,6 +1,6 @@
 //! Other makers' snapshots, and the checks that one passes to get here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -8,12 +8,16 @@ use tallow_wire::{Budget, NodeId, Now, Time};
 use utoipa::ToSchema;
 
 use super::port::Record;
-use super::sequence::{first_number, is_ahead_of_clock};
+use super::sequence::first_number;
 use super::snapshot::{CLOCK_TOLERANCE, Head, Held, MAX_VALIDITY, Parcel, Sealed, monotonic};
 use super::unsynced::Unsynced;
 
 const MAX_MAKERS: usize = 1024;
 pub const MAX_SUBSCRIPTIONS: usize = MAX_MAKERS / 4;
+/// Of makers that have been pushed out, this many numbers are kept.
+const MAX_EVICTED: usize = 32_768;
+/// No snapshot lives this long after a later one has arrived.
+const LONGEST_LIFE: Duration = MAX_VALIDITY.saturating_add(CLOCK_TOLERANCE);
 /// What a bad signature costs its link, in good ones.
 const FORGERY_COST: u32 = 20;
 
@@ -36,7 +40,8 @@ pub enum Rejection {
     /// Its number dates from before this process started, or before it had to forget a maker, so a higher
     /// one may have been seen and forgotten.
     BeforeMemory,
-    /// Its link has had its share of signature checks, or too many snapshots wait for the disk.
+    /// Its link has had its share of signature checks, too many snapshots wait for the disk, or there is no
+    /// room for another maker's number.
     OverBudget,
     Forged,
 }
@@ -57,6 +62,9 @@ pub(super) struct Cache {
     pub unsynced: Unsynced,
     /// Nothing was accepted in this run before this time.
     pub started: Option<Time>,
+    /// The numbers of makers that have been pushed out, and when each arrived. Then the same makers, oldest first.
+    evicted: BTreeMap<NodeId, (u64, Time)>,
+    evicted_by_age: BTreeSet<(Time, NodeId)>,
     /// When the last snapshot of a forgotten maker had arrived.
     forgotten: Time,
     /// Rises with each change to [`Cache::wanted`].
@@ -99,14 +107,14 @@ impl Cache {
     }
 
     pub fn replay(&mut self, maker: NodeId, sequence: u64) {
-        if self.makers.len() < MAX_MAKERS || self.makers.contains_key(&maker) {
-            let known = self.makers.entry(maker).or_default();
-            known.sequence = known.sequence.max(sequence);
-        }
+        let known = self.remember(maker);
+        known.sequence = known.sequence.max(sequence);
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        self.makers.iter().map(|(maker, known)| Record::Seen { maker: *maker, sequence: known.sequence })
+        let evicted = self.evicted.iter().map(|(maker, (sequence, _))| (*maker, *sequence));
+        let held = self.makers.iter().map(|(maker, known)| (*maker, known.sequence));
+        evicted.chain(held).map(|(maker, sequence)| Record::Seen { maker, sequence })
     }
 
     /// Lets a second copy of a snapshot correct a life that the first one's bringer cut short. Returns whether
@@ -126,31 +134,32 @@ impl Cache {
     }
 
     /// The cheap checks come first, so only a plausible snapshot costs a signature check, and `signatures` is
-    /// the budget of the link that brought it. Returns None for a snapshot that has joined [`Cache::unsynced`].
-    pub fn accept(
-        &mut self,
-        now: Now,
-        offer: &Offer<'_>,
-        signatures: &mut Budget,
-    ) -> Result<Option<Head>, Rejection> {
+    /// the budget of the link that brought it. A snapshot that passes joins [`Cache::unsynced`].
+    pub fn accept(&mut self, now: Now, offer: &Offer<'_>, signatures: &mut Budget) -> Result<(), Rejection> {
         let bytes = offer.parcel.bytes;
         let sealed = Sealed::split(bytes).ok_or(Rejection::Malformed)?;
         let head = sealed.head;
         if head.maker.node_id() != offer.maker {
             return Err(Rejection::Unsolicited);
         }
-        let known = self.makers.get(&offer.maker);
+        if self.unsynced.find(bytes).is_some() {
+            return Err(Rejection::Duplicate);
+        }
+        let (known, evicted) = (self.makers.get(&offer.maker), self.evicted.get(&offer.maker));
         known.map_or(Ok(()), |known| known.check_sequence(&head, bytes))?;
-        let started = self.started.unwrap_or(now.time);
-        let memory = now.time.since(if known.is_some() { started } else { started.max(self.forgotten) });
+        if evicted.is_some_and(|(sequence, _)| head.sequence <= *sequence) {
+            return Err(Rejection::Superseded);
+        }
+        let (started, is_new) = (self.started.unwrap_or(now.time), known.is_none() && evicted.is_none());
+        let memory = now.time.since(if is_new { started.max(self.forgotten) } else { started });
         // Nobody's unsigned word ends a price sooner than the one that it replaces would have ended.
         let replaced = known.and_then(|known| known.held.as_ref()).map_or(Time(0), |held| held.until);
         let signed_until = monotonic(now, head.expires);
         let until = signed_until.min(offer.claimed_until().max(replaced));
         check_times(now, &head, until, memory)?;
 
-        let must_wait = is_ahead_of_clock(head.sequence, now.wall);
-        if (must_wait && self.unsynced.is_full(offer.is_wanted)) || !signatures.take(now.time, 1) {
+        let has_room = !is_new || self.make_room(now.time, started) || offer.is_wanted;
+        if !has_room || self.unsynced.is_full(offer.is_wanted) || !signatures.take(now.time, 1) {
             return Err(Rejection::OverBudget);
         }
         if !sealed.is_genuine() {
@@ -162,13 +171,23 @@ impl Cache {
         let known = self.remember(offer.maker);
         (known.sequence, known.arrived) = (head.sequence, now.time);
         known.is_wanted |= offer.is_wanted;
-        if must_wait {
-            self.unsynced.push(now.time, offer.maker, held);
-            return Ok(None);
+        self.unsynced.push(now.time, offer.maker, held);
+        Ok(())
+    }
+
+    /// For one more maker's number. None is forgotten while a snapshot with a lower one could be live.
+    fn make_room(&mut self, now: Time, started: Time) -> bool {
+        while self.evicted.len() >= MAX_EVICTED {
+            let oldest = self.evicted_by_age.first().copied();
+            let Some((arrived, maker)) = oldest.filter(|(at, _)| started.max(*at) + LONGEST_LIFE <= now)
+            else {
+                return false;
+            };
+            self.evicted_by_age.pop_first();
+            self.evicted.remove(&maker);
+            self.forgotten = self.forgotten.max(arrived);
         }
-        known.held = Some(held);
-        self.version += u64::from(known.is_wanted);
-        Ok(Some(head))
+        true
     }
 
     /// Puts a snapshot that waited to use, unless a later one has overtaken it.
@@ -186,12 +205,16 @@ impl Cache {
     fn remember(&mut self, maker: NodeId) -> &mut Known {
         if self.makers.len() >= MAX_MAKERS && !self.makers.contains_key(&maker) {
             let rank = self.makers.iter().map(|(maker, known)| (known.is_wanted, known.arrived, *maker));
-            if let Some((_, arrived, oldest)) = rank.min() {
-                self.makers.remove(&oldest);
-                self.forgotten = self.forgotten.max(arrived);
+            if let Some((_, arrived, oldest)) = rank.min()
+                && let Some(known) = self.makers.remove(&oldest)
+            {
+                self.evicted.insert(oldest, (known.sequence, arrived));
+                self.evicted_by_age.insert((arrived, oldest));
             }
         }
-        self.makers.entry(maker).or_default()
+        let (sequence, arrived) = self.evicted.remove(&maker).unwrap_or_default();
+        self.evicted_by_age.remove(&(arrived, maker));
+        self.makers.entry(maker).or_insert(Known { sequence, ..Known::default() })
     }
 }
 

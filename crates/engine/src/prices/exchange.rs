@@ -6,16 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallow_journal::Urgency;
 use tallow_wire::{Budget, NodeId, Now, Time, earliest, encode};
 
 use super::asks::{Ask, Asks, Waiter};
 use super::cache::{Cache, Offer, Rejection};
 use super::panel::Panel;
-use super::port::{Port, PriceEvent, Record};
+use super::port::{Port, PriceEvent};
 use super::refresh::{ASK_GAP, Refresh};
 use super::relay::{REQUESTS, RelayBudget, loops};
-use super::snapshot::{Held, Message, Parcel, millis};
+use super::snapshot::{Held, MAX_VALIDITY, Message, Parcel, millis};
 use super::unsynced::Released;
 use super::view::Counters;
 
@@ -24,7 +23,8 @@ const MAX_ROUTE_NODES: usize = 16;
 const SIGNATURES: Budget = Budget::new(400, 400);
 /// A copy with less life than this is not worth handing to a node that has none.
 const WORTH_SENDING: Duration = Duration::from_millis(500);
-/// For this long after a start, an ask that brings a snapshot from before it is repeated.
+/// An ask that brings only a snapshot from before the start is put to the maker itself. For this long after the
+/// start, that is repeated.
 const WARM_UP: Duration = Duration::from_secs(2);
 
 struct Link {
@@ -39,7 +39,6 @@ struct Link {
 enum Effect {
     Send(NodeId, Vec<u8>),
     ExpectReply(NodeId),
-    Append(Record),
     Event(PriceEvent),
 }
 
@@ -64,13 +63,13 @@ pub(super) struct Exchange {
 
 impl Exchange {
     pub fn new(home: NodeId) -> Self {
-        let (cache, refresh, panel, counters, links, subscribers, subscriptions) = Default::default();
+        let (cache, refresh, counters, links, subscribers, subscriptions) = Default::default();
         let (asks, repeats, repeat_at, lost, effects) = Default::default();
         Self {
             home,
             cache,
             refresh,
-            panel,
+            panel: Panel::new(home),
             counters,
             links,
             subscribers,
@@ -227,7 +226,6 @@ impl Exchange {
             match effect {
                 Effect::Send(peer, bytes) => port.send(peer, &bytes),
                 Effect::ExpectReply(peer) => port.expect_reply(peer),
-                Effect::Append(record) => port.append(Urgency::Soon, record),
                 Effect::Event(event) => port.event(event),
             }
         }
@@ -294,8 +292,11 @@ impl Exchange {
         let maker = via[via.len() - 1];
         let via = if self.answers(maker) { &[maker] } else { via };
         if !self.answers(via[0]) || !self.affords(now, via, waiter) {
-            self.finish(now, Ask { via: via.to_vec(), sent: now, waiters: vec![waiter] });
-        } else if let Some(id) = self.asks.join(now, via, waiter) {
+            self.finish(
+                now,
+                Ask { via: via.to_vec(), sent: now, is_for_maker: false, waiters: vec![waiter] },
+            );
+        } else if let Some(id) = self.asks.join(now, via, lasting >= MAX_VALIDITY, waiter) {
             self.counters.asks_sent += 1;
             self.send(via[0], &Message::Ask { id, via: via.to_vec(), lasting_ms: millis(lasting) });
             self.effects.push(Effect::ExpectReply(via[0]));
@@ -321,11 +322,13 @@ impl Exchange {
         let offer = parcel.map(|parcel| Offer { maker: ask.maker(), parcel, since: ask.sent, is_wanted });
         let verdict = offer.map(|offer| self.consider(now, peer, &offer));
         let is_warming_up = self.cache.started.is_some_and(|started| now.time < started + WARM_UP);
-        if is_warming_up && verdict == Some(Err(Rejection::BeforeMemory)) {
+        let is_too_old = matches!(verdict, Some(Err(Rejection::BeforeMemory | Rejection::Superseded)))
+            && self.cache.live(now.time, ask.maker()).is_none();
+        if let Some(asks) = self.cache.unsynced.asks_for(ask.maker()) {
+            asks.push(ask);
+        } else if is_too_old && (is_warming_up || !(ask.is_for_maker || ask.via.len() == 1)) {
             self.repeats.push(ask);
             self.repeat_at.get_or_insert(now.time + ASK_GAP);
-        } else if let Some(asks) = self.cache.unsynced.asks_for(ask.maker()) {
-            asks.push(ask);
         } else {
             self.finish(now.time, ask);
         }
@@ -339,18 +342,16 @@ impl Exchange {
         }
         let signatures = if offer.is_wanted { &mut link.signatures } else { &mut link.relayed_signatures };
         let verdict = self.cache.accept(now, offer, signatures);
-        let head = verdict.inspect_err(|why| self.counters.reject(*why))?;
+        verdict.inspect_err(|why| self.counters.reject(*why))?;
         self.counters.accepted += 1;
-        let Some(head) = head else { return Ok(None) };
-        self.effects.push(Effect::Append(Record::Seen { maker: offer.maker, sequence: head.sequence }));
-        Ok(Some(offer.maker))
+        Ok(None)
     }
 
     /// Gives every waiter the best that this node now has.
     fn finish(&mut self, now: Time, ask: Ask) {
         let maker = ask.maker();
         if ask.waiters.contains(&Waiter::Panel) {
-            self.panel.note_answer();
+            self.panel.note_answers(ask.waiters.iter().filter(|waiter| **waiter == Waiter::Panel).count());
             self.cache.take_up(now, maker);
             self.hear_panel(now);
         }

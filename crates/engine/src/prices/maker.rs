@@ -1,6 +1,7 @@
 //! The maker's side: reprices, signs, and converts at its own live ladders.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tallow_journal::Urgency;
 use tallow_money::{Amount, Method, Name, Total};
@@ -15,6 +16,9 @@ use super::sequence::Sequence;
 use super::settings::MakerSettings;
 use super::snapshot::{Head, Held, Snapshot};
 use super::source::{Mids, Source};
+
+/// A snapshot is replaced this long before it expires, if there is news.
+const HANDOVER: Duration = Duration::from_millis(20);
 
 pub(super) struct Maker {
     key: SecretKey,
@@ -86,7 +90,10 @@ impl Maker {
     /// News may come half a period before the beat. So repricing falls into step with the source, and a
     /// snapshot starts out with nearly all of its reading's life.
     pub fn note_news(&mut self) {
-        self.due = self.settings.as_ref().map(|settings| self.beat - settings.period() / 2);
+        let on_beat = self.settings.as_ref().map(|settings| self.beat - settings.period() / 2);
+        // Sooner, if the last snapshot would not last until then.
+        self.due =
+            on_beat.map(|due| self.current.as_ref().map_or(due, |held| due.min(held.until - HANDOVER)));
     }
 
     pub fn live(&self, now: Time) -> Option<&Held> {
@@ -104,7 +111,10 @@ impl Maker {
 
     /// Returns whether there is a new snapshot.
     pub fn poll(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {
-        let is_due = self.due.is_some_and(|due| due <= now.time) && self.sequence.is_ready(now.wall, port);
+        // A follower's other leaders may still agree when the snapshot expires.
+        let has_expired = self.current.as_ref().is_some_and(|held| !held.is_live(now.time));
+        let is_due = self.due.is_some_and(|due| due <= now.time || has_expired)
+            && self.sequence.is_ready(now.wall, port);
         let repriced = is_due && self.reprice(now, cache, port);
         if let Some(settings) = self.settings.as_ref().filter(|_| self.is_outdated) {
             self.risk.note_traded(now.wall, settings);
@@ -150,16 +160,18 @@ impl Maker {
         self.used = vec![Sides::default(); snapshot.board.ladders.len()];
         let (bytes, until) = (snapshot.seal(&self.key), mids.until);
         self.current = Some(Held { bytes, snapshot, until, signed_until: until });
-        self.beat = self.beat.max(now.time) + settings.period();
+        self.beat = self.beat.clamp(now.time, now.time + settings.period() / 2) + settings.period();
         // Without news the ladders are still refilled, for as long as the old reading lives.
         self.due = Some(self.beat + settings.period() / 4);
         true
     }
 
     /// The fill that `convert` would make, and the ladders that it would take from.
-    pub fn price(&self, now: Time, from: Method, to: Method, taken: Amount) -> Result<Priced, Refusal> {
+    pub fn price(&self, now: Now, from: Method, to: Method, taken: Amount) -> Result<Priced, Refusal> {
         let settings = self.settings.as_ref().ok_or(Refusal::UnknownPair)?;
-        let Some(Held { snapshot, .. }) = self.live(now) else {
+        // The monotonic clock stands still while a machine is suspended.
+        let Some(Held { snapshot, .. }) = self.live(now.time).filter(|held| !held.is_long_expired(now.wall))
+        else {
             let is_traded = settings.methods.contains(&from) && settings.methods.contains(&to);
             return Err(if is_traded { Refusal::Stale } else { Refusal::UnknownPair });
         };
@@ -181,7 +193,7 @@ impl Maker {
         }
     }
 
-    pub fn convert(&mut self, now: Time, from: Method, to: Method, taken: Amount) -> Result<Fill, Refusal> {
+    pub fn convert(&mut self, now: Now, from: Method, to: Method, taken: Amount) -> Result<Fill, Refusal> {
         let (fill, bid, ask) = self.price(now, from, to, taken)?;
         self.risk.reserve(&fill);
         self.used[bid].bid.0 += fill.value.0;

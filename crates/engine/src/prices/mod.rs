@@ -148,7 +148,7 @@ impl Prices {
                 spread: Amount::ZERO,
             });
         }
-        let fill = self.maker.convert(now.time, from, to, amount);
+        let fill = self.maker.convert(now, from, to, amount);
         fill.inspect_err(|why| *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1)
     }
 
@@ -175,7 +175,7 @@ impl Prices {
             return Ok(amount);
         }
         if maker == self.id {
-            return Ok(self.maker.price(now.time, from, to, amount)?.0.given);
+            return Ok(self.maker.price(now, from, to, amount)?.0.given);
         }
         let held = self.exchange.cache.take_up(now.time, maker).ok_or(QuoteError::Missing)?;
         self.exchange.refresh.note_use(now.time, maker, held);
@@ -195,7 +195,7 @@ impl Prices {
         if quoted.maker == self.id || quoted.taken == Amount::ZERO {
             return Ok(());
         }
-        self.exchange.panel.vet(now.time, quoted, band, trusted)
+        self.exchange.panel.vet(now, &self.exchange.cache, quoted, band, trusted)
     }
 
     /// Keeps the nearest makers' prices at hand while this node pays through `maker`, so that routes can be ranked

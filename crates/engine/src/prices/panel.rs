@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallow_money::{Amount, Method, Name, Ppm, Round};
-use tallow_wire::{NodeId, Time};
+use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
+use tallow_wire::{NodeId, Now, Time, WallTime};
 
 use super::board::{MILLION, QuoteError, Refusal};
 use super::cache::Cache;
 use super::price::Price;
-use super::snapshot::Held;
+use super::snapshot::{CLOCK_TOLERANCE, Held, MAX_VALIDITY};
 
 const SEATS: usize = 5;
 /// When the nearest makers are silent, split or ignorant of a pair, this many are asked.
@@ -28,9 +28,16 @@ const RENEWAL_OF_MANY: Duration = Duration::from_secs(20);
 const SHOPPING_TIME: Duration = Duration::from_millis(100);
 /// How long the panel stays wide after a quote has needed that.
 const WIDE_FOR: Duration = Duration::from_secs(60);
-/// Opinions may clear a quote for this long, but condemn one only while they are fresh: the market may have moved.
-const CLEARS_FOR: Duration = Duration::from_secs(600);
+/// Opinions may clear a quote until the first of them expires, but condemn one only while they are fresh: the market
+/// may have moved.
 const CONDEMNS_FOR: Duration = Duration::from_secs(1);
+/// While quotes are being vetted, the panel is asked again this long before an opinion expires, and no more often.
+const LEAD: Duration = Duration::from_millis(600);
+/// A snapshot that comes with less life than this is no opinion, or one member could keep every quote waiting.
+const MIN_LIFE: Duration = Duration::from_millis(20);
+/// A route that a panel of its own has not confirmed gets no other for this long, so that the next route has its turn.
+const TURN: Duration = Duration::from_secs(5);
+const MAX_UNBACKED: usize = 256;
 
 /// What one maker offers to give for an amount.
 #[derive(Clone, Copy, Debug)]
@@ -52,14 +59,18 @@ struct Opinion {
     mids: BTreeMap<Name, Price>,
     /// What that maker itself charges for a swap, in millionths.
     cost: u128,
+    /// Its snapshot's expiry, by both clocks.
+    until: Time,
+    expires: WallTime,
 }
 
 #[derive(Default)]
 pub(super) struct Panel {
+    home: Option<NodeId>,
     /// Those behind one peer are together, nearest first.
     opinions: Vec<Opinion>,
-    /// This node's own prices as a maker, and when they expire.
-    own: Option<(Opinion, Time)>,
+    /// This node's own prices as a maker.
+    own: Option<Opinion>,
     heard: Option<Time>,
     /// How many makers to ask next, if any. Then the same for the last asking, and for the opinions in hand.
     seats_wanted: usize,
@@ -73,8 +84,13 @@ pub(super) struct Panel {
     /// Until when all payments wait for it.
     shopping_until: Option<Time>,
     wide_until: Time,
-    /// The route of the quote that last asked for a wider panel. Only makers off it can confirm that quote.
+    /// The route of the quote that last asked for a wider panel. Only makers off it can confirm that quote. Then the
+    /// same for the last asking, and for the opinions in hand.
     pub unconfirmed: Vec<NodeId>,
+    route_asked: Vec<NodeId>,
+    route_heard: Vec<NodeId>,
+    /// Routes that have had their turn, and when it ends.
+    unbacked: BTreeMap<Vec<NodeId>, Time>,
 }
 
 #[derive(Default)]
@@ -95,7 +111,13 @@ impl FromIterator<bool> for Votes {
 impl Opinion {
     fn new(via: Vec<NodeId>, held: &Held) -> Self {
         let board = &held.snapshot.board;
-        Self { via, mids: board.mids().collect(), cost: 2 * board.shape.offset(0) }
+        let (until, expires) = (held.until, held.snapshot.head.expires);
+        Self { via, mids: board.mids().collect(), cost: 2 * board.shape.offset(0), until, expires }
+    }
+
+    /// The monotonic clock stands still while a machine is suspended.
+    fn is_live(&self, now: Now) -> bool {
+        now.time < self.until && now.wall < self.expires + CLOCK_TOLERANCE
     }
 
     fn maker(&self) -> NodeId {
@@ -104,7 +126,7 @@ impl Opinion {
 
     fn agrees(&self, quoted: &Quoted<'_>, assets: (Name, Name), band: Ppm) -> Option<bool> {
         let (from, to) = (self.mids.get(&assets.0)?, self.mids.get(&assets.1)?);
-        let fair = (u128::from(quoted.taken.0) * from.steps() / to.steps()).min(u64::MAX.into());
+        let fair = (u128::from(quoted.taken.0) * from.steps() / to.steps()).min(Total::MAX.0);
         let share = |ppm: u128| Round::Up.divide(fair * ppm, MILLION) + 1;
         let (least, most) =
             (fair.saturating_sub(share(self.cost + u128::from(band.0))), fair + share(band.0.into()));
@@ -113,8 +135,12 @@ impl Opinion {
 }
 
 impl Panel {
+    pub fn new(home: NodeId) -> Self {
+        Self { home: Some(home), ..Self::default() }
+    }
+
     pub fn hear_own(&mut self, home: NodeId, own: &Held) {
-        self.own = Some((Opinion::new(vec![home], own), own.until));
+        self.own = Some(Opinion::new(vec![home], own));
     }
 
     pub fn shop_around(&mut self, now: Time, maker: NodeId) -> Result<(), QuoteError> {
@@ -122,7 +148,7 @@ impl Panel {
         let renewal = if self.members.len() < SEATS { RENEWAL } else { RENEWAL_OF_MANY };
         if idle >= renewal {
             self.renewed = Some(now);
-            self.seats_wanted = self.seats_wanted.max(if now < self.wide_until { WIDE_SEATS } else { SEATS });
+            self.seats_wanted = self.seats_wanted.max(self.usual_seats(now));
         }
         if idle >= 2 * renewal {
             self.shopping_until = Some(now + SHOPPING_TIME);
@@ -148,50 +174,117 @@ impl Panel {
 
     pub fn vet(
         &mut self,
-        now: Time,
+        now: Now,
+        cache: &Cache,
         quoted: &Quoted<'_>,
         band: Ppm,
         trusted: &BTreeSet<NodeId>,
     ) -> Result<(), QuoteError> {
         let assets = (quoted.from.asset(), quoted.to.asset());
         let agrees = |opinion: &Opinion| opinion.agrees(quoted, assets, band);
-        let own = self.own.as_ref().filter(|(_, until)| now < *until).and_then(|(own, _)| agrees(own));
+        let own = self.own.as_ref().filter(|own| own.is_live(now)).and_then(agrees);
         if own == Some(true) {
             return Ok(());
         }
-        let verdict = self.judge(quoted, trusted, own, agrees);
-        let seats = if verdict == Err(Refusal::Unconfirmed) { WIDE_SEATS } else { SEATS };
-
-        let age = self.heard.map_or(Duration::MAX, |heard| now.since(heard));
-        let must_wait =
-            self.seats_heard < seats || age >= if verdict.is_ok() { CLEARS_FOR } else { CONDEMNS_FOR };
-        if seats == WIDE_SEATS {
-            self.wide_until = now + WIDE_FOR;
+        let age = self.heard.map_or(Duration::MAX, |heard| now.time.since(heard));
+        self.keep_fresh(now.time, cache, age);
+        // A vote without the dissenters that have expired would be no vote, so all are heard again.
+        if age >= MAX_VALIDITY || !self.opinions.iter().all(|opinion| opinion.is_live(now)) {
+            return self.wait(quoted, self.usual_seats(now.time));
         }
-        if must_wait {
-            if seats == WIDE_SEATS && self.seats_wanted < seats {
-                quoted.via.clone_into(&mut self.unconfirmed);
-            }
-            // Before any have been heard, the nearest may well be enough.
-            self.seats_wanted = self.seats_wanted.max(if self.heard.is_some() { seats } else { SEATS });
-            self.waiting.insert(quoted.maker);
-            return Err(QuoteError::Missing);
+        let needs_source = quoted.needs_backing && !trusted.contains(&quoted.maker);
+        let lacks_source = needs_source && self.is_source_missing(cache, trusted, assets);
+        if lacks_source && self.unanswered > 0 {
+            return self.wait(quoted, 0);
+        }
+
+        let verdict = self.judge(quoted, trusted, (own, lacks_source), agrees);
+        let is_unconfirmed = verdict == Err(Refusal::Unconfirmed);
+        if is_unconfirmed {
+            self.wide_until = now.time + WIDE_FOR;
+        }
+        if (is_unconfirmed && self.claim_turn(now.time, quoted.via))
+            || (verdict.is_err() && age >= CONDEMNS_FOR)
+        {
+            return self.wait(quoted, self.usual_seats(now.time));
         }
         Ok(verdict?)
+    }
+
+    fn opinion_of(&self, maker: NodeId) -> Option<&Opinion> {
+        self.opinions.iter().find(|opinion| opinion.maker() == maker)
+    }
+
+    /// Whether a trusted maker that may deal in both assets has given no price for them. If none could be asked, any may.
+    fn is_source_missing(&self, cache: &Cache, trusted: &BTreeSet<NodeId>, (from, to): (Name, Name)) -> bool {
+        let is_asked = |maker: &NodeId| self.members.iter().any(|via| via.last() == Some(maker));
+        let is_missing = |maker: &NodeId| {
+            let has_price = self
+                .opinion_of(*maker)
+                .is_some_and(|it| it.mids.contains_key(&from) && it.mids.contains_key(&to));
+            let last = cache.makers.get(maker).and_then(|known| known.held.as_ref());
+            !has_price
+                && last.is_none_or(|held| [from, to].iter().all(|asset| held.snapshot.board.lists(*asset)))
+        };
+        let is_any_asked = trusted.iter().any(is_asked);
+        trusted
+            .iter()
+            .filter(|maker| Some(**maker) != self.home && (is_asked(maker) || !is_any_asked))
+            .any(is_missing)
+    }
+
+    fn wait(&mut self, quoted: &Quoted<'_>, seats: usize) -> Result<(), QuoteError> {
+        self.seats_wanted = self.seats_wanted.max(seats);
+        self.waiting.insert(quoted.maker);
+        Err(QuoteError::Missing)
+    }
+
+    fn usual_seats(&self, now: Time) -> usize {
+        if now < self.wide_until { WIDE_SEATS } else { SEATS }
+    }
+
+    /// Replaces opinions that are about to expire, from the cache if it has later ones, and otherwise by asking.
+    fn keep_fresh(&mut self, now: Time, cache: &Cache, age: Duration) {
+        let is_ending = |opinion: &Opinion| opinion.until < now + LEAD;
+        for opinion in self.opinions.iter_mut().filter(|opinion| is_ending(opinion)) {
+            if let Some(held) = cache.live(now, opinion.maker()).filter(|held| held.until > opinion.until) {
+                *opinion = Opinion::new(std::mem::take(&mut opinion.via), held);
+            }
+        }
+        if age >= LEAD && self.opinions.iter().any(is_ending) {
+            self.seats_wanted = self.seats_wanted.max(self.usual_seats(now));
+        }
+    }
+
+    /// Whether an unconfirmed route should wait for a wide panel that is seated round it.
+    fn claim_turn(&mut self, now: Time, via: &[NodeId]) -> bool {
+        self.unbacked.retain(|_, until| now < *until);
+        if self.unbacked.contains_key(via) || self.unbacked.len() >= MAX_UNBACKED {
+            return false;
+        }
+        let is_seated = self.seats_heard == WIDE_SEATS && self.route_heard == via;
+        if is_seated {
+            self.unbacked.insert(via.to_vec(), now + TURN);
+        } else {
+            via.clone_into(&mut self.unconfirmed);
+        }
+        !is_seated
     }
 
     fn judge(
         &self,
         quoted: &Quoted<'_>,
         trusted: &BTreeSet<NodeId>,
-        own: Option<bool>,
+        (own, lacks_source): (Option<bool>, bool),
         agrees: impl Fn(&Opinion) -> Option<bool>,
     ) -> Result<(), Refusal> {
         let needs_backing = quoted.needs_backing && !trusted.contains(&quoted.maker);
         if needs_backing {
             // The operator's own sources outrank whatever its peers bring.
-            let chosen = self.opinions.iter().filter(|opinion| trusted.contains(&opinion.maker()));
+            let chosen = trusted.iter().filter_map(|maker| self.opinion_of(*maker));
             match chosen.filter_map(&agrees).chain(own).collect() {
+                // A peer can silence a trusted maker, and must not get the decision by that.
+                Votes { backers: 0, against: 0 } if lacks_source => return Err(Refusal::Unconfirmed),
                 Votes { backers: 0, against: 0 } => {}
                 Votes { backers, against } if backers >= against => return Ok(()),
                 _ => return Err(Refusal::OffMarket),
@@ -226,11 +319,12 @@ impl Panel {
     pub fn convene(&mut self, mut members: Vec<Vec<NodeId>>) {
         members.sort_by_key(|via| (via[0], via.len()));
         (self.unanswered, self.seats_asked) = (members.len(), self.seats_wanted);
+        self.route_asked.clone_from(&self.unconfirmed);
         self.members = members;
     }
 
-    pub fn note_answer(&mut self) {
-        self.unanswered -= 1;
+    pub fn note_answers(&mut self, count: usize) {
+        self.unanswered -= count;
     }
 
     /// Takes the members' live snapshots as their opinions, if enough are in, and returns who waited for that.
@@ -238,12 +332,14 @@ impl Panel {
         if self.unanswered > 0 && self.members.len() - self.unanswered < ENOUGH {
             return BTreeSet::new();
         }
-        let opinion = |via: &Vec<NodeId>| Some(Opinion::new(via.clone(), cache.live(now, *via.last()?)?));
+        let opinion =
+            |via: &Vec<NodeId>| Some(Opinion::new(via.clone(), cache.live(now + MIN_LIFE, *via.last()?)?));
         let opinions: Vec<_> = self.members.iter().filter_map(opinion).collect();
         if self.unanswered > 0 && by_peer(&opinions).count() < ENOUGH {
             return BTreeSet::new();
         }
         (self.opinions, self.heard) = (opinions, Some(now));
+        self.route_heard.clone_from(&self.route_asked);
         (self.seats_heard, self.seats_wanted, self.shopping_until) = (self.seats_asked, 0, None);
         std::mem::take(&mut self.waiting)
     }

@@ -1,6 +1,6 @@
 //! A maker's sequence numbers, which rise through any restart, and keep step with its clock where they can.
 //!
-//! So a reader's clock bounds the numbers that it has seen, and it need not sync each one before using it.
+//! So a reader that has lost its journal can still tell by its clock which numbers it may have seen.
 
 use std::time::Duration;
 
@@ -15,10 +15,6 @@ const LEAD: Duration = Duration::from_secs(4);
 /// The lowest sequence number that a maker signs at this time.
 pub fn first_number(wall: WallTime) -> u64 {
     wall.0.saturating_mul(PER_MS)
-}
-
-pub(super) fn is_ahead_of_clock(sequence: u64, wall: WallTime) -> bool {
-    sequence / PER_MS > wall.0
 }
 
 #[derive(Default)]

@@ -130,6 +130,11 @@ impl Held {
         now < self.until
     }
 
+    /// By the wall clock, even if that is as far ahead as an honest one may be.
+    pub fn is_long_expired(&self, now: WallTime) -> bool {
+        now >= self.snapshot.head.expires + CLOCK_TOLERANCE
+    }
+
     /// Takes another copy's word for its life, if that is longer. Returns whether it was.
     pub fn extend(&mut self, until: Time) -> bool {
         let before = self.until;

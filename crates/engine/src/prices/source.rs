@@ -13,6 +13,9 @@ use super::risk::Risk;
 use super::settings::MakerSettings;
 use super::snapshot::{CLOCK_TOLERANCE, Held, monotonic};
 
+/// A snapshot with less life would be of little use to a sender.
+const SHORT_LIFE: Duration = Duration::from_millis(500);
+
 /// Prices that the maker believes, and for how long.
 #[derive(Clone)]
 pub(super) struct Mids {
@@ -117,35 +120,44 @@ fn reading_until(settings: &MakerSettings, read_at: WallTime, arrived: Now) -> T
     monotonic(arrived, read_at.min(arrived.wall) + settings.validity())
 }
 
-/// The median of each asset on which most of the followed makers agree.
+/// The median of each asset on which most of the followed makers agree. Every live leader has a vote.
 fn consensus(now: Time, settings: &MakerSettings, cache: &Cache) -> Option<Mids> {
     let quorum = settings.follow.len() / 2 + 1;
-    let mut leaders: Vec<&Held> =
-        settings.follow.iter().filter_map(|maker| cache.live(now, *maker)).collect();
-    // The result expires with the oldest leader, so leave out those that would not see the next repricing.
+    let live = settings.follow.iter().filter_map(|maker| cache.live(now, *maker));
+    let mut leaders: Vec<&Held> = live.filter(|leader| now < until(settings, leader)).collect();
     leaders.sort_by_key(|leader| std::cmp::Reverse(until(settings, leader)));
-    let lasting = leaders.partition_point(|leader| until(settings, leader) > now + settings.period() * 3 / 2);
-    leaders.truncate(lasting.max(quorum));
-    let oldest = leaders.last().filter(|_| leaders.len() >= quorum)?;
 
-    let mut votes: BTreeMap<Name, Vec<Price>> = BTreeMap::new();
-    for leader in &leaders {
+    // By asset, each price with its leader's place.
+    let mut votes: BTreeMap<Name, Vec<(Price, usize)>> = BTreeMap::new();
+    for (place, leader) in leaders.iter().enumerate() {
         let mids: BTreeMap<Name, Price> = leader.snapshot.board.mids().collect();
         let Some(&unit) = mids.get(&settings.unit) else { continue };
         for (asset, mid) in mids {
-            votes.entry(asset).or_default().extend(mid.per(unit));
+            votes.entry(asset).or_default().extend(mid.per(unit).map(|price| (price, place)));
         }
     }
-    let agreed = |(asset, mut prices): (Name, Vec<Price>)| {
+    // A price lasts for as long as a quorum of those that agree with it does.
+    let agreed = |(asset, votes): (Name, Vec<(Price, usize)>)| {
+        let mut prices: Vec<_> = votes.iter().map(|(price, _)| *price).collect();
         prices.sort();
         let median = *prices.get(prices.len() / 2)?;
-        let near = prices.iter().filter(|price| price.is_within(settings.band_ppm, median)).count();
-        (near >= quorum).then_some((asset, median))
+        let mut near = votes.iter().filter(|(price, _)| price.is_within(settings.band_ppm, median));
+        Some((asset, median, near.nth(quorum - 1)?.1))
     };
+    let mut agreed: Vec<_> = votes.into_iter().filter_map(agreed).collect();
+
+    // All prices expire together, so one that is about to lapse is left out if another would last.
+    let traded = |asset: &Name| settings.methods.iter().any(|method| method.asset() == *asset);
+    let places =
+        || agreed.iter().filter(|(asset, ..)| *asset != settings.unit && traded(asset)).map(|it| it.2);
+    let lasting = places().filter(|place| until(settings, leaders[*place]) >= now + SHORT_LIFE);
+    let oldest = lasting.max().or(places().min()).unwrap_or(quorum - 1);
+    agreed.retain(|(.., place)| *place <= oldest);
+    let behind = leaders.get(..=oldest)?;
     Some(Mids {
-        prices: votes.into_iter().filter_map(agreed).collect(),
-        read_at: leaders.iter().map(|leader| leader.snapshot.head.read_at).min()?,
-        until: until(settings, oldest),
+        prices: agreed.into_iter().map(|(asset, price, _)| (asset, price)).collect(),
+        read_at: behind.iter().map(|leader| leader.snapshot.head.read_at).min()?,
+        until: until(settings, behind[oldest]),
     })
 }
 

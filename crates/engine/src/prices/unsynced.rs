@@ -1,6 +1,6 @@
-//! Snapshots numbered ahead of this node's clock, which are not used until their numbers are on disk.
+//! Snapshots that are not used or passed on until their numbers are on disk.
 //!
-//! A start refuses every number that its clock has passed. Only the journal can rule out these ones.
+//! A clock can be set back across a crash, so only the journal can rule out a lower number afterwards.
 
 use std::collections::VecDeque;
 use std::time::Duration;

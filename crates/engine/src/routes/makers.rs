@@ -8,6 +8,8 @@ use super::graph::{Graph, NodeIndex};
 
 /// Trusted makers are asked wherever they are, but only this many of them.
 const MAX_TRUSTED: usize = 3;
+/// When a quote is unconfirmed, each is asked by this many ways that share no node: any node can withhold an answer.
+const WAYS_TO_TRUSTED: usize = 4;
 
 /// Ways from a peer to each of up to `count` makers, over any lanes. Keys are free, so the nearest maker behind
 /// each peer comes before a second one behind any, and ways from different peers share no node. The nearest
@@ -31,6 +33,17 @@ pub(super) fn nearest(
         let is_goal = |node| graph.is_maker(node) && trusted.contains(&id(&node)) && !is_seated(&ways, node);
         let Ok(way) = shortest(graph, &peers, |node| node != home, is_goal) else { break };
         ways.push(way);
+    }
+
+    for first in if route.is_empty() { Vec::new() } else { ways.clone() } {
+        let (maker, mut used) = (first[first.len() - 1], first);
+        for _ in (1..WAYS_TO_TRUSTED).filter(|_| !peers.contains(&maker)) {
+            let is_open = |node| node == maker || (node != home && !used.contains(&node));
+            let starts = Vec::from_iter(peers.iter().copied().filter(|peer| is_open(*peer)));
+            let Ok(way) = shortest(graph, &starts, is_open, |node| node == maker) else { break };
+            used.extend(&way);
+            ways.push(way);
+        }
     }
 
     // For each node, the only peer whose ways may pass it.

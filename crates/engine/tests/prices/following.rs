@@ -86,3 +86,20 @@ fn a_follower_sits_out_a_spike_and_accepts_a_lasting_move_by_itself() {
     assert!(spike.contains(&STALE) && !spike.contains(&new), "{spike:?}");
     assert_eq!(seen_at("3", 5000), [old, STALE, new]);
 }
+
+#[test]
+fn a_leader_with_the_freshest_readings_has_one_vote_like_the_others() {
+    for lie in ["2.03", "9"] {
+        let mut mesh = followers(["2", "2", lie]);
+        (mesh.nodes[0].feed, mesh.nodes[1].feed) = (None, None);
+        mesh.run(1990);
+        for _ in 0..5 {
+            for leader in [0, 1] {
+                let now = mesh.now(leader);
+                let read_at = now.wall - std::time::Duration::from_millis(1600);
+                mesh.nodes[leader].prices.feed(now, reading("2", read_at)).unwrap();
+            }
+            assert_holds(&mut mesh, 1000, 200);
+        }
+    }
+}

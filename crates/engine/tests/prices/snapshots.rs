@@ -90,6 +90,8 @@ fn a_restart_does_not_reopen_the_door_to_older_snapshots() {
         assert_eq!(issue(&mut mesh, 2), Ok(()));
         if record_survives {
             mesh.checkpoint(READER);
+        } else {
+            mesh.nodes[READER].wiring.lose_all();
         }
         mesh.restart(READER);
         mesh.nodes[READER].prices.subscribe([id(MAKER)]);
@@ -101,9 +103,7 @@ fn a_restart_does_not_reopen_the_door_to_older_snapshots() {
 
 #[test]
 fn after_a_crash_a_newer_date_does_not_pass_a_lower_sequence() {
-    for (lead_ms, why) in
-        [(0, Rejection::BeforeMemory), (400, Rejection::Superseded), (60_000, Rejection::Superseded)]
-    {
+    for lead_ms in [0, 400, 60_000] {
         let mut mesh = subscribed();
         let used = first_number(mesh.now(MAKER).wall + Duration::from_millis(lead_ms)) + 2;
         assert_eq!(issue_numbered(&mut mesh, used), Ok(()));
@@ -112,20 +112,20 @@ fn after_a_crash_a_newer_date_does_not_pass_a_lower_sequence() {
         mesh.restart(READER);
         mesh.nodes[READER].prices.subscribe([id(MAKER)]);
         mesh.run(10);
-        assert_eq!(issue_numbered(&mut mesh, used - 1), Err(why));
+        assert_eq!(issue_numbered(&mut mesh, used - 1), Err(Rejection::Superseded));
     }
 }
 
 #[test]
-fn only_a_sequence_ahead_of_the_clock_waits_for_the_disk() {
-    for (skew_ms, waits) in [(0, false), (200, true)] {
+fn every_sequence_waits_for_the_disk() {
+    for skew_ms in [0, 200] {
         let mut mesh = Mesh::new(2, [(MAKER, READER)]);
         (mesh.nodes[MAKER].skew_ms, mesh.nodes[READER].wiring.disk_is_stuck) = (skew_ms, true);
         mesh.make(MAKER, settings(), Some("2"));
         mesh.run(5010);
         mesh.fetch(READER, &[MAKER]);
-        assert_eq!(mesh.quote(READER, MAKER).is_err(), waits);
-        assert_eq!(mesh.nodes[READER].wiring.events.is_empty(), waits);
+        assert!(mesh.quote(READER, MAKER).is_err());
+        assert!(mesh.nodes[READER].wiring.events.is_empty());
 
         mesh.nodes[READER].wiring.sync();
         mesh.poll(READER);
@@ -133,6 +133,18 @@ fn only_a_sequence_ahead_of_the_clock_waits_for_the_disk() {
         assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
         assert_eq!(mesh.nodes[READER].wiring.events, [PriceEvent::Arrived { maker: id(MAKER) }]);
     }
+}
+
+#[test]
+fn a_clock_that_is_set_back_across_a_crash_passes_no_lower_sequence() {
+    let mut mesh = subscribed();
+    let older = sealed(&mesh, 1);
+    mesh.run(100);
+    assert_eq!(issue(&mut mesh, 2), Ok(()));
+    mesh.nodes[READER].skew_ms = -400;
+    mesh.restart(READER);
+    mesh.nodes[READER].prices.subscribe([id(MAKER)]);
+    assert_eq!(mesh.push(MAKER, READER, &older), Err(Rejection::Superseded));
 }
 
 #[test]
@@ -219,11 +231,59 @@ fn invented_makers_neither_grow_the_cache_nor_push_out_one_in_use() {
 }
 
 #[test]
+fn a_maker_that_is_pushed_out_of_the_cache_keeps_its_number_also_across_a_restart() {
+    for restarts in [false, true] {
+        let mut mesh = subscribed();
+        let relay = |mesh: &mut Mesh, maker: usize, nth: u64| {
+            let via = vec![id(READER), id(LIAR), id(maker)];
+            mesh.deliver(MAKER, READER, &encode(&Message::Ask { id: maker as u64, via, lasting_ms: 0 }));
+            mesh.settle_down();
+            let mut snapshot = mesh.snapshot(LIAR, 1);
+            (snapshot.head.maker, snapshot.head.sequence) = (key(maker).public(), u64::MAX / 2 + nth);
+            mesh.answer(LIAR, READER, &snapshot.seal(&key(maker)));
+            mesh.run(10);
+        };
+        (1000..2100).for_each(|maker| relay(&mut mesh, maker, 2));
+        if restarts {
+            mesh.checkpoint(READER);
+            mesh.restart(READER);
+        }
+        mesh.run(3000);
+        (1000..2100).for_each(|maker| relay(&mut mesh, maker, 1));
+        let counters = mesh.view(READER).counters;
+        assert_eq!(counters.accepted, if restarts { 0 } else { 1100 });
+        assert!(counters.rejected[&Rejection::Superseded] > 1024);
+    }
+}
+
+#[test]
+fn a_relays_copy_from_before_a_restart_does_not_stand_in_for_the_maker() {
+    let mut mesh = Mesh::new(3, [(MAKER, LIAR), (LIAR, READER)]);
+    mesh.make(MAKER, MakerSettings { valid_ms: 30_000, ..settings() }, Some("2"));
+    mesh.run(5010);
+    mesh.fetch(READER, &[LIAR, MAKER]);
+    mesh.checkpoint(READER);
+    mesh.restart(READER);
+    mesh.run(5000);
+    mesh.fetch(READER, &[LIAR, MAKER]);
+    mesh.run(300);
+    assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
+}
+
+#[test]
+fn a_maker_whose_machine_was_suspended_does_not_convert_at_its_old_price() {
+    let mut mesh = Mesh::lone(settings(), "2");
+    mesh.nodes[0].skew_ms = 3_600_000;
+    assert_eq!(mesh.convert(0, eur(), usd(), Amount::whole(1)), Err(Refusal::Stale));
+}
+
+#[test]
 fn a_newer_peers_kinds_of_message_and_added_fields_are_ignored() {
     let mut mesh = subscribed();
     mesh.deliver(MAKER, READER, &[99, 1, 2, 3]);
     let push = encode(&Message::Push(Parcel { left_ms: 3000, bytes: &sealed(&mesh, 1) }));
     mesh.deliver(MAKER, READER, &[push, vec![7; 9]].concat());
+    mesh.settle_down();
     assert_eq!(mesh.quote(READER, MAKER), Ok(Amount::whole(200)));
 }
 

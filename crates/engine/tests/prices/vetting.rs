@@ -96,15 +96,60 @@ fn when_the_nearest_makers_have_no_prices_more_are_asked() {
 }
 
 #[test]
-fn old_opinions_clear_a_quote_but_are_renewed_before_they_condemn_one() {
+fn live_opinions_clear_a_quote_but_are_renewed_before_they_condemn_one() {
     let mut mesh = panel(&["2"; 4]);
     assert_eq!(vet(&mut mesh, 200), Ok(()));
     mesh.nodes[1..].iter_mut().for_each(|maker| maker.feed = Some("3"));
-    mesh.run(30_000);
+    mesh.run(1_500);
     assert_eq!(vet_at_once(&mut mesh, offer(200)), Ok(()));
     assert_eq!(mesh.view(SENDER).counters.asks_sent, 4);
+    mesh.run(28_500);
+    assert_eq!(vet_at_once(&mut mesh, offer(200)), Err(QuoteError::Missing));
     assert_eq!(vet(&mut mesh, 300), Ok(()));
     assert_eq!(vet(&mut mesh, 200), OFF_MARKET);
+}
+
+#[test]
+fn no_opinion_outlives_its_snapshot() {
+    let mut mesh = panel(&["2"; 4]);
+    assert_eq!(vet(&mut mesh, 200), Ok(()));
+    mesh.nodes[2..].iter_mut().for_each(|maker| maker.feed = Some("3"));
+    mesh.run(10_000);
+    assert_eq!(vet(&mut mesh, 200), OFF_MARKET);
+}
+
+#[test]
+fn a_trusted_maker_is_heard_however_many_others_answer_first() {
+    let mut mesh = panel(&["1", "1", "1", "1", "2"]);
+    mesh.nodes[5].is_puppet = true;
+    let vet = |mesh: &mut Mesh| {
+        let now = mesh.now(SENDER);
+        mesh.nodes[SENDER].prices.vet(now, &offer(100), Ppm(20_000), &[id(5)].into())
+    };
+    for _ in 0..3 {
+        assert_eq!(vet(&mut mesh), Err(QuoteError::Missing));
+        mesh.run(10);
+    }
+    mesh.answer(5, SENDER, &mesh.snapshot(5, 1).seal(&key(5)));
+    assert_eq!(vet(&mut mesh), OFF_MARKET);
+}
+
+#[test]
+fn a_trusted_maker_that_is_silenced_does_not_leave_the_decision_to_the_peers() {
+    let mut mesh = panel(&["1", "1", "2"]);
+    mesh.nodes[3].is_puppet = true;
+    let verdicts = [(); 50].map(|()| {
+        mesh.run(100);
+        let now = mesh.now(SENDER);
+        mesh.nodes[SENDER].prices.vet(now, &offer(100), Ppm(20_000), &[id(3)].into())
+    });
+    assert!(!verdicts.contains(&Ok(())), "{verdicts:?}");
+}
+
+#[test]
+fn a_quote_is_judged_even_if_its_fair_worth_is_more_than_a_bundle_can_count() {
+    let quoted = Quoted { taken: Amount::MAX, given: Amount::MAX, ..offer(1) };
+    assert_eq!(vet_offer(&mut panel(&["1", "50", "50"]), quoted), OFF_MARKET);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The pieces of a payment go side by side, and the receiver takes each once.
 
 use tallow_engine::frame::{Bundle, BundleId, Frame, Rejection};
-use tallow_engine::{Doubt, Limits, Mode, Order, Payment, PaymentState, Reply, Request};
+use tallow_engine::{Doubt, Limits, Minimum, Mode, Order, Payment, PaymentState, Reply, Request};
 use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Process, customer};
@@ -192,4 +192,19 @@ fn a_batch_may_spend_the_last_cent_of_a_balance() {
     // Each pays the account itself, so the balance covers them all.
     let tickets = Vec::from_iter((0..300).map(begin));
     assert!(tickets.into_iter().all(|ticket| rig.payment(ticket).state == PaymentState::Complete));
+}
+
+#[test]
+fn pieces_that_round_differently_all_arrive_with_no_slippage_or_at_the_quote() {
+    let mut rig = Rig::line(3).start(1);
+    for (amount, mode) in (1_000..1_020).flat_map(|amount| [(amount, Mode::Auto), (amount, Mode::Streamed)]) {
+        let (from, to) = (Rig::method(), Rig::address(2));
+        let quoted = rig.ask(0, Request::Quote { from, to, amount: units(amount).total(), mode });
+        let Ok(Reply::Quote(quote)) = quoted else { panic!("{quoted:?}") };
+        for minimum in [Minimum::Slippage(Ppm(0)), Minimum::Amount(quote.delivered)] {
+            let order = Order { mode, minimum, ..rig.order(2, units(amount)) };
+            assert_eq!(pay(&mut rig, 0, order).failure, None, "{amount}, {mode:?}, {minimum:?}");
+            rig.run(SECOND);
+        }
+    }
 }
