@@ -24,6 +24,16 @@ fn cheap_and_dear() -> Layout {
     layout
 }
 
+/// With no cheaper route in memory, all but 1% of the dear relay's 8% counts against the slippage.
+#[track_caller]
+fn assert_measured_from_one_percent(rig: &mut Rig) {
+    let refused = rig.pay(0, 3, units(300));
+    assert_eq!((refused.state, refused.attempts), (PaymentState::Failed, 0));
+    let lenient = Order { minimum: Minimum::Slippage(Ppm(90_000)), ..rig.order(3, units(300)) };
+    let paid = pay(rig, 0, lenient);
+    assert_eq!((paid.delivered, paid.minimum), (Total::whole(276), "270.27".parse().ok()));
+}
+
 #[test]
 fn fees_count_against_the_slippage_for_a_minute_after_a_quote_or_a_delivery() {
     for delivered_before in [false, true] {
@@ -47,7 +57,7 @@ fn fees_count_against_the_slippage_for_a_minute_after_a_quote_or_a_delivery() {
         let paid = pay(&mut rig, 0, lenient);
         assert_eq!((paid.delivered, paid.minimum), (Total::whole(276), "272.9727".parse().ok()));
         rig.run(SECOND * 60);
-        assert_eq!(rig.pay(0, 3, units(300)).delivered, Total::whole(276));
+        assert_measured_from_one_percent(&mut rig);
     }
 }
 
@@ -70,7 +80,7 @@ fn fees_still_count_against_the_slippage_after_the_senders_restart() {
         let refused = pay(&mut rig, 0, order);
         assert_eq!((refused.state, refused.delivered), (PaymentState::Failed, Total::ZERO));
         rig.run(SECOND * 70);
-        assert_eq!(rig.pay(0, 3, units(300)).delivered, Total::whole(276));
+        assert_measured_from_one_percent(&mut rig);
     }
 }
 
@@ -243,5 +253,5 @@ fn a_cheap_route_that_is_too_small_for_a_payment_is_not_its_measure() {
     *limits(&mut layout, 0, 1) = Limits::for_hold(Total::whole(100));
     let mut rig = layout.start(2);
     assert_eq!(rig.pay(0, 3, units(10)).delivered, "9.999".parse().unwrap());
-    assert_eq!(rig.pay(0, 3, units(300)).delivered, Total::whole(276));
+    assert_measured_from_one_percent(&mut rig);
 }
