@@ -60,6 +60,8 @@ pub(crate) struct Accounts {
     busy: usize,
     /// The sum of the balances above zero.
     owed: BTreeMap<Method, Total>,
+    /// Those whose counters are below zero without what screening holds.
+    overdrawn: BTreeSet<Key>,
     /// Closed accounts that have something under way, and so may yet be emptied.
     closing: BTreeSet<Name>,
     /// Closed accounts that may have become empty.
@@ -181,9 +183,19 @@ impl Accounts {
         self.owed.keys().copied()
     }
 
-    /// What all customers hold in a method, closed accounts included.
+    /// What all customers hold in a method, closed accounts included. What screening holds may go back to its sender,
+    /// so it pays off no overdraft.
     pub fn owed_to_customers(&self, method: Method) -> Total {
-        self.owed.get(&method).copied().unwrap_or_default()
+        let overdrawn = self.overdrawn.iter().filter(|(_, of)| *of == method);
+        let netted = overdrawn.map(|&(account, _)| {
+            self.reviews.held(account, method).saturating_sub(self.balance(account, method).held())
+        });
+        self.owed.get(&method).copied().unwrap_or_default() + netted.sum::<Total>()
+    }
+
+    fn is_overdrawn(&self, (account, method): Key) -> bool {
+        let Balance { credited, debited } = self.balance(account, method);
+        debited + self.reviews.held(account, method) > credited
     }
 
     pub fn credit(&mut self, cx: &mut Context<'_>, account: Name, method: Method, amount: Total) {
@@ -212,6 +224,9 @@ impl Accounts {
         let (new, owed) = (Balance { credited, debited }, self.owed.entry(method).or_default());
         *owed += new.held();
         *owed -= self.balances.insert((account, method), new).unwrap_or_default().held();
+        if self.is_overdrawn((account, method)) {
+            self.overdrawn.insert((account, method));
+        }
     }
 
     fn amend(&mut self, account: Name, method: Method, change: impl FnOnce(&mut Balance)) -> Balance {
@@ -258,6 +273,8 @@ impl Accounts {
 
     /// Finds the closed accounts that were still in memory when the last run ended.
     pub fn start(&mut self, open: &OpenAccounts) {
+        // A checkpoint has the balances before the reviews.
+        self.overdrawn.extend(self.reviews.balances());
         let mut open = open.names(..).peekable();
         for (name, _) in self.balances.keys() {
             while open.next_if(|open| open < name).is_some() {}
@@ -274,6 +291,8 @@ impl Accounts {
     /// Frees the memory of what is idle or closed. What it archives causes a commit, and so a round for the rest.
     pub fn end_round(&mut self, cx: &mut Context<'_>, open: &OpenAccounts) {
         self.book_packets(cx);
+        self.overdrawn =
+            std::mem::take(&mut self.overdrawn).into_iter().filter(|key| self.is_overdrawn(*key)).collect();
         if self.under_way.len() > 2 * self.busy + MAX_IDLE {
             self.under_way.retain(|_, under_way| !under_way.is_idle());
             self.busy = self.under_way.len();

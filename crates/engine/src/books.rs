@@ -18,7 +18,7 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Urgency};
 pub use tallow_ledger::Hold;
-use tallow_money::{Amount, Method, Total};
+use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
@@ -46,7 +46,7 @@ pub struct Lane {
     caps_out: Total,
     /// The operator has stopped new packets and top-ups.
     pub frozen: bool,
-    /// The peer has said, since this node started, that it has the lane open at the same hub.
+    /// The peer has said, on its present connection, that it has the lane open at the same hub.
     pub agreed: bool,
     /// Credit that relayed packets must leave. Funding sets it while the hub account is short.
     pub reserved: Total,
@@ -196,9 +196,32 @@ impl Lane {
         self.counters.hold_out.credit().saturating_sub(self.counters.owed)
     }
 
-    /// What the peer has taken beyond what it is owed, or may yet be owed for packets in flight.
+    /// What the peer is known to have taken beyond what it is owed, or may yet be owed for packets in flight.
     pub fn loss(&self) -> Total {
-        self.counters.hold_out.captured.saturating_sub(self.counters.owed + self.flying_out.value)
+        let Counters { hold_out, owed, drift, .. } = self.counters;
+        // What the peer has earned and not yet captured hides a loss, so the most that was seen counts too.
+        hold_out.captured.saturating_sub(owed + self.flying_out.value).max(drift.min(self.exposure()))
+    }
+
+    /// What the peer has taken beyond its due, or keeps though it was asked to release it.
+    pub fn stranded(&self) -> Total {
+        let most = self.committed();
+        if self.limits.is_none() { most } else { (self.loss() + self.counters.withheld).min(most) }
+    }
+
+    /// What the peer is owed beyond its hold, because it has released what it had earned.
+    pub fn debt(&self) -> Total {
+        self.counters.owed.saturating_sub(self.counters.hold_out.credit())
+    }
+
+    /// Earned from the peer, and still in its hold.
+    pub fn uncaptured(&self) -> Total {
+        self.counters.earned.saturating_sub(self.counters.hold_in.captured)
+    }
+
+    /// The least credit of `level` or more that a hub with these decimals can give the lane.
+    pub fn credit_for(&self, level: Total, decimals: u8) -> Total {
+        (self.counters.owed + level).round_to(decimals, Round::Up) - self.counters.owed
     }
 }
 
@@ -210,6 +233,10 @@ impl Books {
     /// Every lane that is open, or was ever funded.
     pub fn iter(&self) -> impl Iterator<Item = (LaneId, &Lane)> {
         self.lanes.iter().map(|(number, lane)| (LaneId(number as u32), lane))
+    }
+
+    pub fn in_method(&self, method: Method) -> impl Iterator<Item = &Lane> {
+        self.iter().map(|(_, lane)| lane).filter(move |lane| lane.method == method)
     }
 
     /// A lane takes the lowest free number when journalled settings first name it.
@@ -314,7 +341,9 @@ impl Books {
     }
 
     pub(crate) fn count_owed(&mut self, id: LaneId, amount: Amount) {
-        self[id].counters.owed += amount;
+        let Counters { owed, withheld, .. } = &mut self[id].counters;
+        *owed += amount;
+        *withheld = withheld.saturating_sub(amount.total());
         self.touch(id);
     }
 
@@ -331,9 +360,30 @@ impl Books {
         self.amend(cx, id, |counters| counters.ordered = counters.ordered.max(total));
     }
 
+    /// Only once the hub has answered or dropped every order: what it has not funded by then, it never will.
+    pub(crate) fn forget_orders(&mut self, cx: &mut Context<'_>, id: LaneId) {
+        self.amend(cx, id, |counters| counters.ordered = counters.ordered.min(counters.hold_out.funded));
+    }
+
+    /// Keeps the lane's loss from being hidden. Returns whether packets in flight may still add to it.
+    pub(crate) fn note_loss(&mut self, cx: &mut Context<'_>, id: LaneId) -> bool {
+        let loss = self[id].loss();
+        self.amend(cx, id, |counters| counters.drift = loss);
+        self[id].counters.hold_out.captured > self[id].counters.owed + loss
+    }
+
+    pub(crate) fn note_withheld(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {
+        self.amend(cx, id, |counters| counters.withheld = amount);
+    }
+
     /// Takes the hub's word, and never the peer's, for the hold that this node pays into.
     pub(crate) fn observe_out(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
-        self.amend(cx, id, |counters| counters.hold_out = counters.hold_out.merged(hold));
+        self.amend(cx, id, |counters| {
+            if hold.released > counters.hold_out.released {
+                counters.withheld = Total::ZERO;
+            }
+            counters.hold_out = counters.hold_out.merged(hold);
+        });
     }
 
     /// The same for the hold that the peer pays into.
@@ -356,6 +406,7 @@ impl Books {
         self.amend(cx, id, |counters| {
             counters.owed += amount;
             counters.written_off += amount;
+            counters.drift = counters.drift.saturating_sub(amount);
         });
     }
 

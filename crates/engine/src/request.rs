@@ -144,6 +144,8 @@ pub enum Request {
     },
     /// At most the lane's known loss.
     WriteOff {
+        /// With one, a repeat writes off nothing more.
+        key: Option<String>,
         peer: Name,
         method: Method,
         amount: Total,

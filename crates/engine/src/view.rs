@@ -126,12 +126,12 @@ pub struct LaneView {
     pub method: Method,
     /// `None` once the lane is closed.
     pub limits: Option<Limits>,
-    /// The peer has said that it has the lane open at the same hub. Until then it is not funded.
+    /// The peer is connected, and has said that it has the lane open at the same hub. Only then is it funded.
     pub agreed: bool,
     /// The most that the peer can cost: the hold limit plus the cap. What was funded under a higher limit
     /// stays exposed until it is spent or released, and the bound shows that too.
     pub bound: Total,
-    /// What the peer could take now beyond what it is owed.
+    /// What the peer could take beyond what it is owed, with any top-up that the hub has yet to answer.
     pub exposure: Total,
     /// What it has taken beyond what it is owed.
     pub loss: Total,
@@ -181,8 +181,8 @@ impl LaneView {
             method: lane.method,
             limits: lane.limits,
             agreed: lane.agreed,
-            bound: lane.limits.map_or(Total::ZERO, |limits| limits.bound()).max(lane.exposure()),
-            exposure: lane.exposure(),
+            bound: lane.limits.map_or(Total::ZERO, |limits| limits.bound()).max(lane.committed()),
+            exposure: lane.committed(),
             loss: lane.loss(),
             sendable: lane.sendable(),
             receivable: lane.unused(),

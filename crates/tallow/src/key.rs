@@ -7,7 +7,7 @@ use tallow_server::config::random_bytes;
 #[derive(Args)]
 pub struct Key {
     /// An idempotency key: however often the command is run with it, money moves once [default: a new one]
-    #[arg(long)]
+    #[arg(long, value_parser = not_blank)]
     key: Option<String>,
 }
 
@@ -19,4 +19,9 @@ impl Key {
     pub fn or_new(self) -> String {
         self.key.unwrap_or_else(|| HEXLOWER.encode(&random_bytes::<12>()))
     }
+}
+
+/// A shell variable that is not set would give every movement the same key.
+fn not_blank(key: &str) -> Result<String, &'static str> {
+    if key.trim().is_empty() { Err("a key cannot be blank") } else { Ok(key.into()) }
 }

@@ -33,6 +33,11 @@ impl Reviews {
         self.by_balance.get(&(account, method)).map_or(Total::ZERO, |(_, held)| *held)
     }
 
+    /// Those that have any open.
+    pub fn balances(&self) -> impl Iterator<Item = Key> {
+        self.by_balance.keys().copied()
+    }
+
     pub fn has_room(&self, account: Name, method: Method) -> bool {
         self.by_balance.get(&(account, method)).map_or(0, |(count, _)| *count) + self.open.len() < MAX_OPEN
     }

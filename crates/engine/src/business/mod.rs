@@ -90,6 +90,8 @@ pub enum Request {
     RetireHub {
         hub: Name,
         payouts: Option<LostPayouts>,
+        /// Those that were paid whatever `payouts` says, each as `ACCOUNT/KEY`.
+        paid: Vec<String>,
     },
     /// What a statement up to now ends with. Answers [`crate::Reply::Balance`].
     BookedBalance {

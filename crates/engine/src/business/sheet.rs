@@ -12,7 +12,7 @@ use crate::event::Event;
 
 const AUDIT_EVERY: Duration = Duration::from_secs(1);
 
-/// `at_hub + in_holds + uncaptured + unbacked = owed_to_customers + owed_in_payouts + equity`, exactly.
+/// `at_hub + in_holds + uncaptured + unbacked = owed_to_customers + owed_in_payouts + owed_to_peers + equity`, exactly.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BalanceSheet {
     pub method: Method,
@@ -20,13 +20,16 @@ pub struct BalanceSheet {
     pub owed_to_customers: Total,
     /// Payouts, withdrawals and refunds of deposits that the hub has not made yet.
     pub owed_in_payouts: Total,
+    /// What peers have earned and then released. The node funds it again.
+    #[serde(default)]
+    pub owed_to_peers: Total,
     /// In no hold. Unknown while the hub is down, and so are `equity` and `unbacked`.
     pub at_hub: Option<Total>,
     /// Prepaid to peers, and neither spent nor stranded.
     pub in_holds: Total,
     /// Earned from peers, and still in their holds.
     pub uncaptured: Total,
-    /// What peers have taken beyond their due, or do not release. It backs nothing.
+    /// What peers have taken beyond their due, or do not release, and parts of a cent on closed lanes. It backs nothing.
     pub stranded: Total,
     /// What is left when all that is owed has been paid.
     pub equity: Option<Total>,
@@ -39,7 +42,7 @@ pub struct BalanceSheet {
 impl BalanceSheet {
     /// Fills in `equity` and `unbacked` from the rest.
     pub(crate) fn balanced(self) -> Self {
-        let owed = self.owed_to_customers + self.owed_in_payouts;
+        let owed = self.owed_to_customers + self.owed_in_payouts + self.owed_to_peers;
         let backing = self.at_hub.map(|at_hub| at_hub + self.in_holds + self.uncaptured);
         Self {
             equity: backing.map(|backing| backing.saturating_sub(owed)),

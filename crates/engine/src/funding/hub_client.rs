@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
     Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Movement, Order,
-    Outcome, Refusal, Reply, Request, Subscription, Update,
+    Outcome, PAGE, Posting, Refusal, Reply, Request, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE};
 use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
@@ -18,7 +18,7 @@ use super::outbox::NoRoom;
 use super::{Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
-use crate::history::Activity;
+use crate::history::{Activity, Payout};
 use crate::store::HubProgress;
 
 /// The usual time between two batches. Each costs a commit here and at the hub, and wakes the peers that it funds.
@@ -100,8 +100,9 @@ impl HubClient {
         matches!(self.trust, Trust::Sound)
     }
 
-    pub fn has_read_statement(&self) -> bool {
-        self.progress.line >= self.deposits.last_line
+    /// It is up, and every line of its statement is in the books.
+    pub fn is_current(&self) -> bool {
+        self.is_up() && self.progress.line >= self.deposits.last_line
     }
 
     pub fn has_planned(&self) -> bool {
@@ -109,9 +110,7 @@ impl HubClient {
     }
 
     pub fn knows_all_holds(&self) -> bool {
-        let is_current = self.subscribed
-            && self.connection.as_ref().is_some_and(|connection| connection.is_idle(Channel::Orders));
-        self.planned.is_empty() && (is_current || self.progress.sequence == 0)
+        self.is_up() && self.subscribed && self.planned.is_empty() && self.may_ask(Channel::Orders)
     }
 
     /// Works on an account, and notes when it next has something to do.
@@ -195,14 +194,24 @@ impl HubClient {
 
     fn on_update(&mut self, cx: &mut Context<'_>, own: PublicKey, update: Update, parts: &mut Parts<'_>) {
         self.deposits.last_line = self.deposits.last_line.max(update.last_line);
-        for (asset, balance) in update.balances {
+        for &(asset, balance) in &update.balances {
             if let Some(method) = self.method_of(asset)
                 && self.open_account(method).is_ok()
             {
                 self.with_account(method, |account| account.on_balance(cx.now.time, balance));
             }
         }
-        update.holds.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
+        update.holds.iter().for_each(|&(id, hold)| self.on_hold(cx, own, id, hold, parts));
+        if update.holds.len() < PAGE {
+            self.reconcile(cx, parts, |asset| update.balances.iter().any(|(of, _)| *of == asset));
+        }
+    }
+
+    fn reconcile(&mut self, cx: &mut Context<'_>, parts: &Parts<'_>, has_news: impl Fn(Name) -> bool) {
+        if self.is_current() {
+            let accounts = self.accounts.iter_mut().filter(|(asset, _)| has_news(**asset));
+            accounts.for_each(|(_, account)| account.reconcile(cx, parts.books));
+        }
     }
 
     fn on_hold(
@@ -237,6 +246,7 @@ impl HubClient {
         reply: Reply,
         parts: &mut Parts<'_>,
     ) -> Result<(), String> {
+        let is_about_holds = matches!(request, Request::Batch { .. } | Request::Subscribe { .. });
         match (request, reply) {
             (Request::Ping, Reply::Pong) | (Request::Report(_), Reply::Done | Reply::Refused(_)) => {}
             (Request::Subscribe { .. }, Reply::Subscribed(subscription)) => {
@@ -263,15 +273,26 @@ impl HubClient {
                 tracing::debug!(hub = %self.hub, %refusal, "the hub refused a request");
                 self.subscribed &= !matches!(request, Request::Subscribe { .. });
                 self.next_request = cx.now.time + BACK_OFF;
-                let drops_orders = matches!(request, Request::Batch { .. }) || !self.planned.is_empty();
+                let refused = if let Request::Batch { orders, .. } = request { orders } else { Vec::new() };
+                // A backlog goes on where it stopped. All else depends on the moment, and is planned anew.
+                let rest = refused.iter().chain(&self.planned).filter(|_| refusal == Refusal::Busy);
+                let backlog = rest.copied().filter(|order| self.is_owed_in_any_case(order)).collect();
                 self.forget_plans(cx.now.time, parts);
-                if refusal == Refusal::Busy && drops_orders {
-                    self.plan_unanswered(own);
-                }
+                self.planned = backlog;
             }
             _ => return Err("its answer does not fit the request".into()),
         }
+        // A hub keeps one connection for each key, so no order that was sent on an earlier one can still reach it.
+        if is_about_holds && self.knows_all_holds() {
+            let lanes = self.accounts.values().flat_map(HubAccount::lanes);
+            lanes.for_each(|id| parts.books.forget_orders(cx, id));
+        }
         Ok(())
+    }
+
+    fn is_owed_in_any_case(&self, order: &Order) -> bool {
+        let payout = |(key, movement): (_, Movement)| self.accounts.get(&movement.asset())?.outbox.find(key);
+        order.movement().and_then(payout).is_some_and(|payout| !payout.is_capital())
     }
 
     fn on_subscribed(
@@ -314,15 +335,9 @@ impl HubClient {
                 (Some(subscription.operator), self.progress.line > 0);
             reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
             parts.events.push(Event::HubUp { hub });
-            self.plan_unanswered(own);
+            self.reconcile(cx, parts, |_| true);
         }
         self.decimals = Some(subscription.decimals);
-    }
-
-    fn plan_unanswered(&mut self, own: PublicKey) {
-        let mut unanswered = Vec::new();
-        self.accounts.values().for_each(|account| account.outbox.send_unanswered(own, &mut unanswered));
-        self.planned.extend(unanswered);
     }
 
     fn on_outcome(&mut self, cx: &mut Context<'_>, order: Order, outcome: Outcome, parts: &mut Parts<'_>) {
@@ -348,7 +363,8 @@ impl HubClient {
         self.with_account(method, |account| match (order, order.movement(), lane) {
             (Order::Fund { .. }, _, Some(lane)) => account.topped_up(now, lane, lasting.is_some()),
             (_, Some((key, _)), _) => {
-                account.outbox.answered(cx, parts, key, outcome);
+                let paid = account.outbox.answered(cx, parts, key, outcome);
+                account.post(cx, -paid.0.cast_signed());
                 account.reconsider(now);
             }
             _ => {}
@@ -382,6 +398,7 @@ impl HubClient {
             self.deposits.owes_report |= line.trace.is_some() && line.posting.from == self.deposits.operator;
         }
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
+        self.reconcile(cx, parts, |_| true);
         Ok(())
     }
 
@@ -397,19 +414,33 @@ impl HubClient {
             let is_settled = !is_receipt || line.memo.is_none() || self.deposits.take_sent_back(line.number);
             return if is_settled { Ok(()) } else { Err(NoRoom) };
         };
+        let (now, Posting { to, amount, .. }) = (cx.now.time, line.posting);
+        let change = if to == Some(own) { amount.0.cast_signed() } else { -amount.0.cast_signed() };
+        let payout = match (to != Some(own)).then(|| Activity::find(cx, &line.key)).flatten() {
+            Some(Activity::Payout(it)) if (it.method, it.amount, it.to) == (method, amount, to) => Some(it),
+            _ => None,
+        };
         let is_own_money = if is_receipt {
             self.open_account(method)?;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
-            let owner = self.deposits.book(cx, parts, outbox, method, line)?;
-            self.with_account(method, |account| account.reconsider(cx.now.time));
-            owner == Owner::Node
+            self.deposits.book(cx, parts, outbox, method, line)? == Owner::Node
         } else {
-            line.posting.to == Some(own)
-                || !matches!(Activity::find(cx, &line.key), Some(Activity::Payout(it)) if !it.is_capital())
+            payout.as_ref().is_none_or(Payout::is_capital)
         };
         if is_own_money {
-            let sign = if line.posting.to == Some(own) { 1 } else { -1 };
-            self.own_money.push((method, sign * line.posting.amount.0.cast_signed(), line.at));
+            self.own_money.push((method, change, line.at));
+        }
+        if self.accounts.contains_key(&method.asset()) {
+            self.with_account(method, |account| {
+                // The line is how the node hears of a payout whose answer was lost. Any other has been posted.
+                if payout.is_none() || account.outbox.answered(cx, parts, line.key, Ok(amount)) == amount {
+                    account.post(cx, change);
+                }
+                if change > 0 {
+                    account.outbox.note_deposit(now, amount);
+                }
+                account.reconsider(now);
+            });
         }
         Ok(())
     }
@@ -498,13 +529,17 @@ impl HubClient {
     }
 
     fn plan(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        let mut orders = Vec::new();
+        let (mut orders, is_current) = (Vec::new(), self.is_current());
         for account in self.accounts.values_mut() {
             if account.due().is_some_and(|due| due <= cx.now.time + PACE) {
-                account.plan(cx, parts, identity.settled_in_at, &mut orders);
+                if is_current {
+                    account.return_withdrawals(cx, parts);
+                }
+                account.plan(cx, parts, identity, &mut orders);
             }
-            account.outbox.send_funded(identity.key, &mut orders);
         }
+        // No number of payouts in one asset holds up the lanes in another.
+        orders.sort_by_key(|order| order.movement().is_some());
         self.planned = orders.into();
         self.due = earliest(self.accounts.values().map(HubAccount::due));
         (self.last_batch, self.next_batch) = (cx.now.time, cx.now.time + PACE);

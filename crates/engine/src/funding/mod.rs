@@ -25,7 +25,7 @@ mod targets;
 mod tests;
 mod usage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Method, Name, Round, Total};
@@ -64,6 +64,8 @@ pub(crate) struct Funding {
     identity: Option<Identity>,
     has_seen_lanes: bool,
     asked_to_release: Vec<(LaneId, Total)>,
+    /// Lanes whose loss may have changed, or may as packets in flight expire.
+    drifting: BTreeSet<LaneId>,
     /// A primary that was replaced unawares finds its books old too. It cannot commit this far, and becomes a standby.
     halts_at: Option<Position>,
     is_halted: bool,
@@ -86,6 +88,9 @@ impl Funding {
             Record::Spill(method, spill) => {
                 self.client(method.hub()).with_account(method, |account| account.outbox.spill = spill);
             }
+            Record::Posted(method, sum) => {
+                self.client(method.hub()).with_account(method, |account| account.posted = Some(sum));
+            }
             Record::Refund(refund) => {
                 self.client(refund.method.hub())
                     .with_account(refund.method, |account| account.outbox.refunds.replay(refund));
@@ -95,7 +100,11 @@ impl Funding {
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
         let progress = self.hubs.iter().map(|(hub, client)| Record::Progress(*hub, client.progress));
-        progress.chain(self.accounts().flat_map(|account| account.outbox.checkpoint(account.method)))
+        let posted =
+            self.accounts().filter_map(|account| Some(Record::Posted(account.method, account.posted?)));
+        progress
+            .chain(posted)
+            .chain(self.accounts().flat_map(|account| account.outbox.checkpoint(account.method)))
     }
 
     pub fn start(&mut self, cx: &mut Context<'_>, own: PublicKey) {
@@ -165,7 +174,13 @@ impl Funding {
             self.client(lane.method.hub()).on_shortfall(now, lane, shortfall);
         }
         while let Some(id) = parts.books.pop_changed() {
+            let Counters { hold_out, owed, drift, .. } = *parts.books[id].counters();
+            self.drifting.extend((hold_out.captured > owed || drift > Total::ZERO).then_some(id));
             self.client(parts.books[id].method.hub()).review(now, id, parts);
+        }
+        // Until then a peer may have captured for packets that the node has forgotten, and will count when they come again.
+        if now >= identity.settled_in_at {
+            self.drifting.retain(|id| parts.books.note_loss(cx, *id));
         }
         while let Some((id, total)) = self.asked_to_release.pop() {
             let method = parts.books[id].method;
@@ -252,10 +267,9 @@ impl Funding {
     }
 
     pub fn view(&self, books: &Books) -> Vec<HubAccountView> {
-        let accounts =
-            self.hubs.values().filter(|client| client.key.is_some()).flat_map(|client| {
-                client.accounts.values().map(|account| account.view(books, client.is_up()))
-            });
+        let accounts = self
+            .joined()
+            .flat_map(|client| client.accounts.values().map(|account| account.view(books, client.is_up())));
         accounts.collect()
     }
 
@@ -276,7 +290,7 @@ impl Funding {
 
     /// Whether the books show all that this node has ordered at the hub, with no order under way.
     pub fn knows_all_holds(&self, hub: Name) -> bool {
-        self.hubs.get(&hub).is_none_or(HubClient::knows_all_holds)
+        self.hubs.get(&hub).is_none_or(|client| client.key.is_none() || client.knows_all_holds())
     }
 
     pub fn forget(&mut self, lane: LaneId, method: Method) {
@@ -297,7 +311,7 @@ impl Funding {
     }
 
     pub fn pending_payouts(&self) -> usize {
-        self.accounts().map(|account| account.outbox.len()).sum()
+        self.joined().flat_map(|client| client.accounts.values()).map(|account| account.outbox.len()).sum()
     }
 
     /// What is free in the hub account, and what payouts and refunds are waiting for.
@@ -317,6 +331,10 @@ impl Funding {
 
     fn account(&self, method: Method) -> Option<&HubAccount> {
         self.hubs.get(&method.hub())?.accounts.get(&method.asset())
+    }
+
+    fn joined(&self) -> impl Iterator<Item = &HubClient> {
+        self.hubs.values().filter(|client| client.key.is_some())
     }
 
     fn accounts(&self) -> impl Iterator<Item = &HubAccount> {

@@ -1,15 +1,15 @@
 //! Payouts and withdrawals that were taken from a customer's balance and have not been answered by the hub.
 //!
-//! A payout is journalled with its debit, and sent under one key until the hub's answer is definite. The hub
-//! remembers keys for ever, so it is paid exactly once.
+//! A payout is journalled with its debit, and sent under one key until the hub's answer is definite, or its
+//! statement shows it. The hub remembers keys for ever, so it is paid exactly once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem;
+use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_ledger::{Movement, MovementKey, Order, Outcome, Posting};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, Time};
 
 use super::refunds::{self, Refunds};
 use super::{Parts, Record};
@@ -24,6 +24,8 @@ pub const MAX_PENDING: usize = 20_000;
 const MAX_PER_BATCH: usize = 128;
 /// Customers whose oldest payout may go in a batch, however long the queue before it.
 const MAX_CUSTOMERS: usize = 128;
+/// Deposits are saved up for a payout that the node cannot pay, for as long as they come this often.
+const SAVING_LAPSES: Duration = Duration::from_secs(10);
 
 /// A line would take the node past one of its limits.
 pub struct NoRoom;
@@ -33,13 +35,32 @@ pub struct Outbox {
     /// Oldest first. Each customer's are paid in order.
     pending: VecDeque<(MovementKey, Payout)>,
     pending_total: Total,
+    /// The part of that which is the operator's.
+    withdrawing: Total,
     pending_by_customer: BTreeMap<Name, usize>,
     /// The part of the hub balance that the first payouts have been granted so far.
     set_aside: Total,
-    /// What has gone ahead of the oldest payout while it waits for money, less half of the grants since.
-    passed: Total,
+    /// What is kept for the oldest payout that the node cannot pay: half of the deposits since it has waited.
+    saved: Total,
+    saving_until: Time,
     pub refunds: Refunds,
     pub spill: Spill,
+}
+
+/// The payouts that all the money within reach can pay.
+#[derive(Default)]
+pub struct Payable {
+    places: Vec<usize>,
+    total: Total,
+    /// The amount of the oldest of the others, withdrawals aside.
+    pub beyond_reach: Total,
+}
+
+/// Payouts that are paid in order: each customer's, the refunds, and the operator's withdrawals.
+type Queue = (Name, bool);
+
+fn queue_of(payout: &Payout) -> Queue {
+    (payout.account, payout.is_capital())
 }
 
 /// Names the payout both in the node's history and at the hub.
@@ -56,7 +77,7 @@ impl Outbox {
         self.pending.is_empty()
     }
 
-    fn iter(&self) -> impl Iterator<Item = &Payout> {
+    pub fn iter(&self) -> impl Iterator<Item = &Payout> {
         self.pending.iter().map(|(_, payout)| payout)
     }
 
@@ -66,6 +87,14 @@ impl Outbox {
 
     pub fn total(&self) -> Total {
         self.pending_total + self.refunds.total() + self.spill.total
+    }
+
+    pub fn withdrawing(&self) -> Total {
+        self.withdrawing
+    }
+
+    pub fn find(&self, key: MovementKey) -> Option<&Payout> {
+        self.pending.iter().find(|(pending, _)| *pending == key).map(|(_, payout)| payout)
     }
 
     /// The statement lines that have yet to go back to this sender.
@@ -86,19 +115,19 @@ impl Outbox {
     /// A payout enters while it is pending, and leaves in any other state.
     pub fn replay(&mut self, payout: Payout) {
         let key = key_of(&payout);
+        let withdrawn = if payout.is_capital() { payout.amount } else { Total::ZERO };
         self.refunds.follow(&payout);
         if payout.state == PayoutState::Pending {
+            self.withdrawing += withdrawn;
             self.pending_total += payout.amount;
             *self.pending_by_customer.entry(payout.account).or_default() += 1;
             self.pending.push_back((key, payout));
         } else if let Some(index) = self.pending.iter().position(|(pending, _)| *pending == key) {
             self.pending.remove(index);
+            self.withdrawing -= withdrawn;
             self.pending_total -= payout.amount;
             let left = self.pending_by_customer.remove(&payout.account).filter(|count| *count > 1);
             self.pending_by_customer.extend(left.map(|count| (payout.account, count - 1)));
-            if index == 0 {
-                self.passed = Total::ZERO;
-            }
         }
     }
 
@@ -133,66 +162,86 @@ impl Outbox {
         }
     }
 
-    /// What is left of the hub balance for new grants.
-    pub fn spare(&mut self, available: Total) -> Total {
-        self.set_aside = self.set_aside.min(available); // The hub's operator may have withdrawn it.
+    pub fn note_deposit(&mut self, now: Time, amount: Total) {
+        if !self.is_empty() {
+            (self.saved, self.saving_until) = (self.saved + Total(amount.0 / 2), now + SAVING_LAPSES);
+        }
+    }
+
+    /// The payouts that may be sent, with their places.
+    fn next(&self) -> impl Iterator<Item = (usize, &Payout)> {
+        let mut queues = BTreeSet::new();
+        self.iter().enumerate().filter(move |(place, payout)| {
+            (queues.len() < MAX_CUSTOMERS && queues.insert(queue_of(payout))) || *place < MAX_PER_BATCH
+        })
+    }
+
+    /// Oldest first. Other queues pass a payout that `reachable` does not cover, and leave it only what it has saved.
+    /// Withdrawals must also be within `own_money`.
+    pub fn payable(&mut self, now: Time, mut reachable: Total, mut own_money: Total) -> Payable {
+        let saved = if now < self.saving_until { self.saved } else { Total::ZERO };
+        let (mut payable, mut held_up) = (Payable::default(), BTreeSet::new());
+        for (place, payout) in self.next() {
+            let withdrawn = if payout.is_capital() { payout.amount } else { Total::ZERO };
+            if payout.amount <= reachable && withdrawn <= own_money && !held_up.contains(&queue_of(payout)) {
+                (reachable, own_money) = (reachable - payout.amount, own_money - withdrawn);
+                payable.places.push(place);
+                payable.total += payout.amount;
+                continue;
+            }
+            held_up.insert(queue_of(payout));
+            if payable.beyond_reach == Total::ZERO && !payout.is_capital() {
+                payable.beyond_reach = payout.amount;
+                reachable = reachable.saturating_sub(saved);
+            }
+        }
+        self.saved = saved.min(payable.beyond_reach);
+        payable
+    }
+
+    /// What is left of the hub balance for new grants. What can pay nothing is no longer set aside.
+    pub fn spare(&mut self, payable: &Payable, available: Total) -> Total {
+        self.set_aside = self.set_aside.min(payable.total + self.saved).min(available);
         available - self.set_aside
     }
 
-    /// The payouts that may be sent. One stays among them until it is answered, and a restart finds the same.
-    fn next(&self) -> impl Iterator<Item = &(MovementKey, Payout)> {
-        let mut customers = BTreeSet::new();
-        let is_next = move |(place, (_, payout)): &(usize, &(MovementKey, Payout))| {
-            (customers.len() < MAX_CUSTOMERS && customers.insert(payout.account)) || *place < MAX_PER_BATCH
-        };
-        self.pending.iter().enumerate().filter(is_next).map(|(_, entry)| entry)
-    }
-
-    pub fn want(&self) -> Total {
-        self.next().map(|(_, payout)| payout.amount).sum::<Total>().saturating_sub(self.set_aside)
-    }
-
-    /// What the payouts still want that `money` could pay, oldest first.
-    pub fn want_within(&self, money: Total) -> Total {
-        let (mut payable, mut held_up) = (Total::ZERO, BTreeSet::new());
-        for (_, payout) in self.next() {
-            if payable + payout.amount <= money + self.set_aside && !held_up.contains(&payout.account) {
-                payable += payout.amount;
-            } else {
-                held_up.insert(payout.account);
-            }
-        }
-        payable.saturating_sub(self.set_aside)
+    /// What has yet to be set aside: for the payable ones alone, and with the savings.
+    pub fn wants(&self, payable: &Payable) -> [Total; 2] {
+        [payable.total, payable.total + self.saved].map(|total| total.saturating_sub(self.set_aside))
     }
 
     pub fn set_aside(&mut self, grant: Total) {
         self.set_aside += grant;
-        self.passed = self.passed.saturating_sub(Total(grant.0 / 2));
     }
 
-    /// Other customers pass a payout that the money does not cover. They may take its amount, and after that
-    /// half of what comes in, so neither they nor it can be starved.
-    pub fn send_funded(&mut self, own: PublicKey, orders: &mut Vec<Order>) {
-        let (mut money, mut passed) = (mem::take(&mut self.set_aside), self.passed);
-        let (mut held_up, mut oldest) = (BTreeSet::new(), None);
-        let mut batch = Batch::new(own);
-        for (key, payout) in self.next() {
-            let may_pass = oldest.is_none_or(|oldest| passed + payout.amount <= oldest);
-            if payout.amount <= money && may_pass && !held_up.contains(&payout.account) {
-                money -= payout.amount;
-                passed += oldest.map_or(Total::ZERO, |_| payout.amount);
+    /// Returns whether any payout that could have gone has to wait.
+    pub fn send_funded(&mut self, own: PublicKey, payable: &Payable, orders: &mut Vec<Order>) -> bool {
+        let (mut batch, mut held_up, before) = (Batch::new(own), BTreeSet::new(), orders.len());
+        for (key, payout) in payable.places.iter().map(|place| &self.pending[*place]) {
+            if payout.amount <= self.set_aside && !held_up.contains(&queue_of(payout)) {
+                self.set_aside -= payout.amount;
                 orders.push(batch.order(*key, payout));
             } else {
-                held_up.insert(payout.account);
-                oldest = oldest.or(Some(payout.amount));
+                held_up.insert(queue_of(payout));
             }
         }
-        (self.set_aside, self.passed) = (oldest.map_or(Total::ZERO, |_| money), passed);
+        orders.len() - before < self.next().count()
+    }
+
+    /// Ends the withdrawals that `equity` no longer covers. The caller knows that the hub has paid none of them.
+    pub fn return_withdrawals(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, mut equity: Total) {
+        let mut is_uncovered = |payout: &&Payout| {
+            payout.is_capital() && equity.checked_sub(payout.amount).map(|left| equity = left).is_none()
+        };
+        for payout in Vec::from_iter(self.iter().filter(&mut is_uncovered).cloned()) {
+            let state = PayoutState::Returned("the node no longer has that much equity".into());
+            self.end(cx, parts, Payout { state, ..payout });
+        }
     }
 
     /// Why a pending payout has not been paid, given that the hub is up.
     pub fn wait_of(&self, payout: &Payout, available: Total, short: bool) -> PayoutWait {
-        let oldest_of_customer = self.iter().find(|pending| pending.account == payout.account);
+        let oldest_of_customer = self.iter().find(|pending| queue_of(pending) == queue_of(payout));
         if !short && self.total() <= available {
             PayoutWait::HubAnswer
         } else if oldest_of_customer.is_some_and(|oldest| oldest.key != payout.key) {
@@ -202,34 +251,38 @@ impl Outbox {
         }
     }
 
-    /// Sends the first payouts whatever the balance. One that the hub paid without our hearing has already
-    /// left the balance, and would otherwise wait for its money a second time. The hub refuses the others
-    /// if it cannot pay them, or not in their turn.
-    pub fn send_unanswered(&self, own: PublicKey, orders: &mut Vec<Order>) {
-        let mut batch = Batch::new(own);
-        orders.extend(self.next().map(|(key, payout)| batch.order(*key, payout)));
-    }
-
+    /// Returns what has been paid.
     pub fn answered(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         key: MovementKey,
         outcome: Outcome,
-    ) {
-        let Some((_, payout)) = self.pending.iter().find(|(pending, _)| *pending == key) else { return };
-        let state = match outcome {
-            Ok(_) => PayoutState::Paid,
-            Err(refusal) if refusal.is_temporary() => return,
-            Err(refusal) => PayoutState::Returned(refusal.to_string()),
+    ) -> Total {
+        let Some(payout) = self.find(key) else { return Total::ZERO };
+        let (state, paid) = match outcome {
+            Ok(_) => (PayoutState::Paid, payout.amount),
+            Err(refusal) if refusal.is_temporary() => return Total::ZERO,
+            Err(refusal) => (PayoutState::Returned(refusal.to_string()), Total::ZERO),
         };
         self.end(cx, parts, Payout { state, ..payout.clone() });
+        paid
+    }
+
+    /// What the operator must decide if the hub is lost. Refunds stay owed, and go if it ever comes back.
+    pub fn undecided(&self) -> impl Iterator<Item = &Payout> {
+        self.iter().filter(|payout| !payout.is_refund())
     }
 
     /// For a hub that will never answer.
-    pub fn end_all(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, state: &PayoutState) {
-        while let Some((_, payout)) = self.pending.front() {
-            self.end(cx, parts, Payout { state: state.clone(), ..payout.clone() });
+    pub fn end_all(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        state_of: impl Fn(&Payout) -> PayoutState,
+    ) {
+        for payout in Vec::from_iter(self.undecided().cloned()) {
+            self.end(cx, parts, Payout { state: state_of(&payout), ..payout });
         }
     }
 
@@ -276,7 +329,7 @@ fn give_back(cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: &Payout) -> Op
 /// Ties each payout to its customer's last, so that one which the hub refuses holds up the later ones.
 struct Batch {
     own: PublicKey,
-    last_of: BTreeMap<Name, MovementKey>,
+    last_of: BTreeMap<Queue, MovementKey>,
 }
 
 impl Batch {
@@ -296,7 +349,7 @@ impl Batch {
             (Some(to), None) => Movement::Transfer { to, asset, amount, memo: None },
             (None, _) => Movement::Withdraw { account: self.own, asset, amount },
         };
-        match self.last_of.insert(payout.account, key) {
+        match self.last_of.insert(queue_of(payout), key) {
             Some(earlier) => Order::MoveAfter { earlier, key, movement },
             None => Order::Move { key, movement },
         }

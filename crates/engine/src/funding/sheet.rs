@@ -1,9 +1,10 @@
-//! Funding's side of a balance sheet: where the node's money is.
+//! Funding's side of a balance sheet: where the node's money is, and how much of it the node may spend.
 
 use tallow_money::{Method, Total};
 
 use super::Funding;
 use super::connection::Channel;
+use crate::accounts::Accounts;
 use crate::books::Books;
 use crate::business::BalanceSheet;
 
@@ -14,20 +15,27 @@ impl Funding {
 
     /// Whether the hub is up, and every line of its statement is in the books.
     pub fn has_read_deposits(&self, method: Method) -> bool {
-        self.hubs.get(&method.hub()).is_some_and(|client| client.is_up() && client.has_read_statement())
+        self.hubs.get(&method.hub()).is_some_and(|client| client.is_current())
+    }
+
+    /// What the node may sell now, and leave its customers backed.
+    pub fn own_money(&self, books: &Books, accounts: &Accounts, method: Method) -> Total {
+        let Some(account) = self.account(method) else { return Total::ZERO };
+        account.own_money(books, accounts, Total::ZERO).saturating_sub(account.outbox.withdrawing())
+    }
+
+    /// What the operator may ask to withdraw: the equity, as far as a hub can move it. What peers that are down have
+    /// of it does not leave until they are back.
+    pub fn withdrawable(&self, books: &Books, accounts: &Accounts, method: Method) -> Total {
+        let Some(account) = self.account(method) else { return Total::ZERO };
+        let absent = account.holds(books).absent;
+        account.own_money(books, accounts, absent).saturating_sub(account.outbox.withdrawing())
     }
 
     pub fn balance_sheet(&self, books: &Books, method: Method, owed_to_customers: Total) -> BalanceSheet {
-        let (client, account) = (self.hubs.get(&method.hub()), self.account(method));
+        let client = self.hubs.get(&method.hub());
         let (available, owed_in_payouts) = self.available_and_owed(method);
-        let (mut in_holds, mut uncaptured, mut stranded) = (Total::ZERO, Total::ZERO, Total::ZERO);
-        for id in account.iter().flat_map(|account| account.lanes()) {
-            let (lane, usage) = (&books[id], account.and_then(|account| account.usage(id)));
-            let lost = usage.map_or(Total::ZERO, |usage| usage.stranded(lane)).min(lane.exposure());
-            stranded += lost;
-            in_holds += lane.exposure() - lost;
-            uncaptured += lane.counters().earned.saturating_sub(lane.counters().hold_in.captured);
-        }
+        let holds = self.account(method).map(|account| account.holds(books)).unwrap_or_default();
         // The hub shows its lower balance before it answers a payout, which counts twice in between.
         let is_idle = client
             .and_then(|client| client.connection.as_ref())
@@ -36,10 +44,11 @@ impl Funding {
             method,
             owed_to_customers,
             owed_in_payouts,
+            owed_to_peers: holds.debts,
             at_hub: client.filter(|client| client.is_up()).map(|_| available),
-            in_holds,
-            uncaptured,
-            stranded,
+            in_holds: holds.prepaid,
+            uncaptured: holds.uncaptured,
+            stranded: holds.stranded,
             equity: None,
             unbacked: None,
             reconciled: self.has_read_deposits(method)

@@ -54,11 +54,11 @@ pub struct Usage {
     traffic: f64,
     used_at: Option<Time>,
     agreed_at: Option<Time>,
+    hold_limit: Total,
     by_customers: Wanted,
     by_anyone: Wanted,
     /// When the peer was last asked to release, and for how much, if it has not done so.
     asked: Option<(Time, Total)>,
-    ignores_asks: bool,
     need: Need,
     reserve: Option<Reserve>,
     told_low: bool,
@@ -126,6 +126,9 @@ impl Usage {
         self.fresh = (self.fresh.0 + sent, self.fresh.1 + sent + received);
         self.credit = lane.exposure();
         self.agreed_at = lane.agreed.then(|| self.agreed_at.unwrap_or(now));
+        if mem::replace(&mut self.hold_limit, lane.hold_limit()) != self.hold_limit {
+            self.target = Total::MAX; // It was set under other terms.
+        }
         self.need.observe(now, self.credit, sizes.within(largest_packet(lane)));
         if released > Total::ZERO {
             self.drop_ask();
@@ -183,13 +186,7 @@ impl Usage {
     /// Whether the lane's credit cannot be had back just now.
     fn is_stuck(&self, now: Time, lane: &Lane) -> bool {
         let is_overdue = |(at, _)| (RELEASE_WITHIN..REMEMBER).contains(&now.since(at));
-        lane.limits.is_none() || self.asked.is_some_and(is_overdue)
-    }
-
-    /// What the peer has taken beyond its due, or keeps though it was asked to release it.
-    pub fn stranded(&self, lane: &Lane) -> Total {
-        let kept = self.asked.filter(|_| self.ignores_asks).map_or(Total::ZERO, |(_, amount)| amount);
-        if lane.limits.is_none() { lane.committed() } else { (lane.loss() + kept).min(lane.committed()) }
+        lane.limits.is_none() || !lane.agreed || self.asked.is_some_and(is_overdue)
     }
 
     /// What the peer was asked for so lately that it may be on its way.
@@ -201,15 +198,14 @@ impl Usage {
         self.asked.map_or(Time(0), |(at, _)| at + REMEMBER)
     }
 
-    /// Returns the total up to which the peer is asked to release.
-    pub fn ask_back(&mut self, now: Time, amount: Total) -> Total {
-        self.ignores_asks = self.asked.replace((now, amount)).is_some();
-        self.released + amount
+    /// Returns whether the peer has left the last request unanswered.
+    pub fn ask_back(&mut self, now: Time, amount: Total) -> bool {
+        self.asked.replace((now, amount)).is_some()
     }
 
-    /// The peer has released, or the lane has spent what it was asked for.
+    /// The peer has released, or need not any more.
     pub fn drop_ask(&mut self) {
-        (self.asked, self.ignores_asks) = (None, false);
+        self.asked = None;
     }
 
     /// When the lane will have been too long without a large packet's credit, if it lacks that now.

@@ -43,8 +43,10 @@ pub(crate) struct Link {
     pub lanes: Vec<(Method, LaneId)>,
     /// False once the operator has removed the peer.
     pub wanted: bool,
+    /// It was removed, and is still heard until what was under way has ended.
+    pub is_leaving: bool,
     pub frozen: bool,
-    /// What the peer last said it has open, with each hub's key.
+    /// What the peer has said on this connection that it has open, with each hub's key.
     pub peers_lanes: Vec<(Method, PublicKey)>,
     pub warned_of_hub: bool,
     pub replies: ReplyCache,
@@ -76,6 +78,10 @@ pub(crate) struct Links {
 impl Link {
     pub fn lane(&self, method: Method) -> Option<LaneId> {
         self.lanes.iter().find(|(of, _)| *of == method).map(|(_, lane)| *lane)
+    }
+
+    pub fn is_heard(&self) -> bool {
+        self.wanted || self.is_leaving
     }
 
     fn open_connection(&self) -> Option<&Connection> {
@@ -230,6 +236,7 @@ impl Links {
                     node,
                     lanes: Vec::new(),
                     wanted: false,
+                    is_leaving: false,
                     frozen: false,
                     peers_lanes: Vec::new(),
                     warned_of_hub: false,
@@ -265,7 +272,8 @@ impl Links {
 
     /// Closes a connection from a key that is no peer's.
     pub fn connect(&mut self, cx: &mut Context<'_>, conn: Conn, key: PublicKey) {
-        let Some(id) = self.find(key.node_id()).filter(|id| self[*id].wanted && self[*id].key == key) else {
+        let Some(id) = self.find(key.node_id()).filter(|id| self[*id].is_heard() && self[*id].key == key)
+        else {
             tracing::debug!(%key, "refused a connection: this key is not a peer's");
             return cx.net.close(conn);
         };
@@ -363,10 +371,12 @@ impl Links {
         let is_quiet =
             |link: &Link| link.connection.as_ref().is_some_and(|it| it.is_worth_probing(cx.now.time));
         let quiet = self.links.iter().filter(|(_, link)| is_quiet(link)).map(|(id, _)| LinkId(id));
-        for id in quiet.collect::<Vec<_>>() {
-            self[id].ping(cx);
-            self.schedule(id);
-        }
+        quiet.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(cx, id));
+    }
+
+    pub fn ping(&mut self, cx: &mut Context<'_>, id: LinkId) {
+        self[id].ping(cx);
+        self.schedule(id);
     }
 
     pub fn fire_timers(&mut self, cx: &mut Context<'_>) {

@@ -1,7 +1,8 @@
 //! Peers tell each other which lanes they have open, and at which hubs.
 //!
 //! Only a payee can give a hold back. One that has no such lane, or means another hub by the same name, would never
-//! see the hold. So a lane is funded only while both ends agree on it.
+//! see the hold. So a lane is funded only while both ends agree on it, and no
+//! agreement outlasts its connection.
 
 use tallow_journal::Context;
 use tallow_money::{Method, Total};
@@ -33,7 +34,9 @@ impl Node {
         let peers = &self.settings.peers;
         match change {
             Change::Peer(_, Some(peer)) => vec![peer.key],
-            Change::Lane(name, ..) => peers.get(name).map(|peer| peer.key).into_iter().collect(),
+            Change::Peer(name, None) | Change::Lane(name, ..) => {
+                peers.get(name).map(|peer| peer.key).into_iter().collect()
+            }
             Change::Hub(..) => peers.values().map(|peer| peer.key).collect(),
             _ => Vec::new(),
         }
@@ -51,14 +54,14 @@ impl Node {
     /// A removed peer's connections are closed, so each is first used to ask for what is left of this node's holds.
     pub(super) fn ask_removed_peer_to_release(&self, cx: &mut Context<'_>, conn: Conn, peer: PublicKey) {
         let Some(link) =
-            self.links.find(peer.node_id()).map(|id| &self.links[id]).filter(|link| !link.wanted)
+            self.links.find(peer.node_id()).map(|id| &self.links[id]).filter(|link| !link.is_heard())
         else {
             return;
         };
         let owing =
             link.lanes.iter().filter(|(_, id)| self.funding.unreturned(&self.books[*id]).0 > Total::ZERO);
         let asks: Vec<_> = owing.map(|(method, _)| Frame::Release(*method, Total::MAX)).collect();
-        if !asks.is_empty() || link.conn() == Some(conn) {
+        if !link.lanes.is_empty() {
             let opening = [Frame::Ping(cx.now.time), Frame::Lanes(Vec::new())];
             opening.iter().chain(&asks).for_each(|frame| cx.net.send(conn, &encode(frame)));
         }

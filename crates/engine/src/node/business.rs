@@ -34,7 +34,9 @@ impl Node {
                 let (at, state) = (cx.now.wall, PayoutState::Pending);
                 self.withdraw_capital(cx, Payout { account, key, method, amount, to, memo, at, state })
             }
-            Request::RetireHub { hub, payouts } => self.retire_hub(cx, hub, payouts).map(|()| Reply::Done),
+            Request::RetireHub { hub, payouts, paid } => {
+                self.retire_hub(cx, hub, payouts, &paid).map(|()| Reply::Done)
+            }
             Request::BookedBalance { account, method } => {
                 Ok(Reply::Balance(self.accounts.booked_balance(account, method)))
             }
@@ -192,15 +194,13 @@ impl Node {
     }
 
     fn check_equity(&self, method: Method, needed: Total) -> Result<(), Refusal> {
-        // A deposit that the node has not read yet looks like equity, and may be a customer's.
-        let Some(equity) =
-            self.balance_sheet(method).equity.filter(|_| self.funding.has_read_deposits(method))
-        else {
+        if !self.funding.has_read_deposits(method) {
             return Err(Refusal::Busy("the node's equity is unknown until it has caught up with the hub"));
-        };
+        }
         // A conversion that is in flight will be paid from the equity.
-        let lanes = self.books.iter().map(|(_, lane)| lane).filter(|lane| lane.method == method);
-        let available = equity.saturating_sub(lanes.map(|lane| lane.flying_out.value).sum());
+        let in_flight = self.books.in_method(method).map(|lane| lane.flying_out.value).sum();
+        let available =
+            self.funding.withdrawable(&self.books, &self.accounts, method).saturating_sub(in_flight);
         if needed > available { Err(Refusal::NoEquity { method, available, needed }) } else { Ok(()) }
     }
 

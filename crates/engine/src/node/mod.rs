@@ -210,6 +210,7 @@ impl Node {
     fn on_down(&mut self, conn: Conn) {
         if let Some(link) = self.links.disconnect(conn) {
             let (peer, node) = (self.links[link].key, self.links[link].node);
+            self.hear_lanes(link, Vec::new());
             self.routes.link_down(node);
             self.prices.link_down(node);
             self.events.push(Event::PeerDown { peer });
@@ -301,7 +302,9 @@ impl Engine for Node {
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
             Request::Reload(settings) => return self.begin_reload(cx, ticket, settings),
             Request::Freeze { peer, frozen } => self.freeze(cx, peer, frozen).map(done),
-            Request::WriteOff { peer, method, amount } => self.write_off(cx, peer, method, amount).map(done),
+            Request::WriteOff { key, peer, method, amount } => {
+                self.write_off(cx, key, peer, method, amount).map(done)
+            }
             Request::Feed(reading) => self.prices.feed(cx.now, reading).map(done).map_err(Refusal::Invalid),
             Request::Adjust(adjustment) => {
                 self.prices.adjust(adjustment);

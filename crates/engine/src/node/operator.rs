@@ -15,10 +15,11 @@ use tallow_wire::{Endpoint, PublicKey};
 pub(crate) use self::reload::Reloads;
 pub(crate) use self::removed::RemovedPeers;
 use crate::books::{Lane, LaneId};
+use crate::history::own_account;
 use crate::node::Node;
-use crate::request::{Output, Refusal};
+use crate::request::{Output, Refusal, check_key};
 use crate::settings::{Account, Change, Peer, Settings};
-use crate::store::Record;
+use crate::store::{Memo, Record, entry_key};
 
 impl Node {
     pub(super) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
@@ -81,6 +82,13 @@ impl Node {
             {
                 format!("the books still have a retired hub named {name}: join this one under another name")
             }
+            // Its statement would be read again from the start.
+            Change::Hub(name, Some(hub))
+                if let Some(old) = self.funding.retired_as(hub.key).filter(|old| old != name)
+                    && settings.hubs.get(name).is_none_or(|known| known.key != hub.key) =>
+            {
+                format!("this hub was retired as {old}, and can be joined again only under that name")
+            }
             Change::Hub(name, hub) if settings.loses_hub(*name, hub.as_ref()) && self.has_money_at(*name) => {
                 format!(
                     "hub {name} keeps this node's money, so only its address can change. If it is lost, see `tallow retire-hub`"
@@ -122,11 +130,7 @@ impl Node {
         }
         peers.into_iter().for_each(|peer| self.restate_lanes(cx, peer));
         if let Some(peer) = removed {
-            let link = self.links.find_or_add(peer);
-            self.links[link].conn().inspect(|conn| self.ask_removed_peer_to_release(cx, *conn, peer));
-            self.removed.add(cx.now.time, peer);
-            cx.net.forget(peer);
-            self.links[link].close(cx);
+            self.begin_parting(cx, peer);
         }
         self.announcer.reconsider(cx.now.time);
     }
@@ -180,10 +184,8 @@ impl Node {
     pub(super) fn connect_all(&mut self, cx: &mut Context<'_>) {
         self.settings.hubs.iter().for_each(|(name, hub)| self.funding.set_hub(cx, *name, Some(hub)));
         self.settings.peers.values().for_each(|peer| dial(cx, peer));
-        self.links
-            .iter()
-            .filter(|link| !link.wanted)
-            .for_each(|link| self.removed.add(cx.now.time, link.key));
+        let removed = self.links.iter().filter(|link| !link.wanted).map(|link| link.key);
+        Vec::from_iter(removed).into_iter().for_each(|peer| self.begin_parting(cx, peer));
         self.gate.pass(Output::Accounts(self.settings.accounts.clone()));
     }
 
@@ -207,10 +209,17 @@ impl Node {
     pub(super) fn write_off(
         &mut self,
         cx: &mut Context<'_>,
+        key: Option<String>,
         name: Name,
         method: Method,
         amount: Total,
     ) -> Result<(), Refusal> {
+        key.as_deref().map(check_key).transpose()?;
+        let terms = (name, (method, amount));
+        let memo = key.as_deref().map(|key| Memo::new(entry_key("write-off", own_account(), key)));
+        if let Some((key, first)) = key.zip(memo.as_ref().and_then(|memo| memo.find(cx))) {
+            return if terms == first { Ok(()) } else { Err(Refusal::KeyReused(key)) };
+        }
         let lane = self.books.find(self.peer(name)?.key, method);
         let lane =
             lane.ok_or_else(|| Refusal::NotFound(format!("there is no lane {method} with peer {name}")))?;
@@ -219,6 +228,7 @@ impl Node {
             return Err(Refusal::Invalid(format!("the known loss on this lane is only {loss}")));
         }
         self.books.write_off(cx, lane, amount);
+        memo.inspect(|memo| memo.write(cx, &terms));
         Ok(())
     }
 

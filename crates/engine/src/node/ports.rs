@@ -8,7 +8,7 @@ use tallow_money::{Method, Total};
 use tallow_wire::NodeId;
 
 use crate::accounts::Accounts;
-use crate::books::{Books, Lane};
+use crate::books::Books;
 use crate::event::Event;
 use crate::frame::Frame;
 use crate::funding::{Funding, Parts};
@@ -142,12 +142,7 @@ impl Port for PricesPort<'_, '_> {
     }
 
     fn own_funds(&self, method: Method) -> Total {
-        let lanes = self.books.iter().map(|(_, lane)| lane).filter(|lane| lane.method == method);
-        let uncaptured =
-            |lane: &Lane| lane.counters().earned.saturating_sub(lane.counters().hold_in.captured);
-        let in_holds: Total = lanes.map(|lane| lane.exposure() + uncaptured(lane)).sum();
-        let (available, in_payouts) = self.funding.available_and_owed(method);
-        (available + in_holds).saturating_sub(in_payouts + self.accounts.owed_to_customers(method))
+        self.funding.own_money(self.books, self.accounts, method)
     }
 
     fn event(&mut self, event: PriceEvent) {

@@ -98,7 +98,7 @@ pub(crate) struct LowFee {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LaneId(pub(crate) u32);
 
-/// What is journalled of a lane. Every field only grows, and outlives the link.
+/// What is journalled of a lane. It outlives the link, and every field but the last three only grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
     /// Fulfilled packets that this node sent, and what its operator has written off.
@@ -112,8 +112,14 @@ pub struct Counters {
     pub hold_out: Hold,
     /// The same for the hold that the peer pays into.
     pub hold_in: Hold,
-    /// The highest total to which this node has ordered `hold_out` funded.
+    /// The highest total to which an order of this node may yet fund `hold_out`.
     pub ordered: Total,
+    /// The most that the peer was seen to have taken beyond its due, less what has been written off.
+    #[serde(default)]
+    pub drift: Total,
+    /// What the peer was twice asked to release, and has not.
+    #[serde(default)]
+    pub withheld: Total,
 }
 
 /// Money that one fulfilled bundle moved through this node.
@@ -198,6 +204,8 @@ pub(crate) enum FundingRecord {
     /// All that waits to go back to one sender, and is not yet in the outbox.
     Refund(Payout),
     Spill(Method, Spill),
+    /// The sum of the statement lines that the books account for.
+    Posted(Method, i128),
 }
 
 /// How far the node has got with one hub.

@@ -93,7 +93,7 @@ fn a_loss_counts_once_whether_or_not_it_is_written_off() {
         let Earnings { recovered, losses, .. } = income(&mut rig, 0, EVER, Rig::method());
         assert_eq!([recovered, losses], [Total::whole(20).into(); 2]);
         let (peer, method) = (Process::Node(1).name(), Rig::method());
-        rig.ask(0, Request::WriteOff { peer, method, amount: Total::whole(10) }).unwrap();
+        rig.ask(0, Request::WriteOff { key: None, peer, method, amount: Total::whole(10) }).unwrap();
         crash(&mut rig, 0, 1);
     }
 }

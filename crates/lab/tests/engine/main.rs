@@ -14,6 +14,7 @@ mod operator;
 mod outages;
 mod outside;
 mod packets;
+mod parting;
 mod payments;
 mod prepared;
 mod promised;

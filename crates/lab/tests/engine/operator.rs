@@ -94,10 +94,15 @@ fn a_loss_survives_removing_the_peer_and_only_a_write_off_restores_the_room() {
     rig.run(SECOND * 10);
     assert_eq!((rig.lane(0, 1).loss, rig.hold(0, 1).credit()), (Total::whole(300), Rig::HOLD));
 
-    let write_off =
-        |units| Request::WriteOff { peer: PEER.name(), method: Rig::method(), amount: Total::whole(units) };
+    let write_off = |units| Request::WriteOff {
+        key: Some("may".into()),
+        peer: PEER.name(),
+        method: Rig::method(),
+        amount: Total::whole(units),
+    };
     assert!(matches!(rig.ask(0, write_off(301)), Err(Refusal::Invalid(_))));
-    rig.ask(0, write_off(300)).unwrap();
+    (0..2).for_each(|_| _ = rig.ask(0, write_off(300)).expect("a repeat writes off nothing more"));
+    assert!(matches!(rig.ask(0, write_off(200)), Err(Refusal::KeyReused(_))));
     rig.run_until(|rig| rig.hold(0, 1).credit() == Total::whole(1_300));
     assert_eq!(rig.lane(0, 1).loss, Total::ZERO);
 }

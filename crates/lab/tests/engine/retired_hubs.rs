@@ -13,12 +13,21 @@ use crate::support::*;
 const HUB: Process = Process::Hub(0);
 
 fn retire(rig: &mut Rig, payouts: Option<LostPayouts>) -> Result<Reply, Refusal> {
-    rig.ask(0, Request::Business(business::Request::RetireHub { hub: Rig::method().hub(), payouts }))
+    retire_with(rig, payouts, &[])
+}
+
+fn retire_with(rig: &mut Rig, payouts: Option<LostPayouts>, paid: &[&str]) -> Result<Reply, Refusal> {
+    let paid = paid.iter().map(|key| format!("{}/{key}", customer())).collect();
+    rig.ask(0, Request::Business(business::Request::RetireHub { hub: Rig::method().hub(), payouts, paid }))
 }
 
 fn pay_out(rig: &mut Rig) -> PayoutState {
+    pay_out_under(rig, "rent")
+}
+
+fn pay_out_under(rig: &mut Rig, key: &str) -> PayoutState {
     let (account, method, amount) = (customer(), Rig::method(), Total::whole(7));
-    match rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount, to: None, memo: None }) {
+    match rig.ask(0, Request::Payout { account, key: key.into(), method, amount, to: None, memo: None }) {
         Ok(Reply::Payout(view)) => view.payout.state,
         other => panic!("{other:?}"),
     }
@@ -31,6 +40,7 @@ fn a_retired_hub_carries_nothing_more_and_only_it_can_have_its_name_again() {
         let (mut file, hub) = (layout.settings[0].clone(), Rig::method().hub());
         let account = file.accounts[&customer()].clone();
         let mut rig = layout.start(1);
+        rig.ask(0, Request::Change(Change::Capital(Rig::method(), Some(Rig::HOLD)))).unwrap();
         assert!(retire(&mut rig, None).unwrap_err().to_string().contains("is up"));
         rig.kill(HUB, Disk::Kept);
         rig.run(SECOND);
@@ -57,12 +67,28 @@ fn a_retired_hub_carries_nothing_more_and_only_it_can_have_its_name_again() {
 
         let namesake = Endpoint { key: Rig::endpoint(Process::Node(9)).key, ..Rig::endpoint(HUB) };
         assert!(rig.ask(0, Request::Change(Change::Hub(hub, Some(namesake)))).is_err());
+        let renamed = Change::Hub("renamed".parse().unwrap(), Some(Rig::endpoint(HUB)));
+        assert!(rig.ask(0, Request::Change(renamed)).unwrap_err().to_string().contains("retired as hub"));
         rig.heal(HUB);
         rig.ask(0, Request::Change(Change::Hub(hub, Some(Rig::endpoint(HUB))))).unwrap();
         rig.ask(0, Request::Reopen(customer(), account)).unwrap();
         rig.run(SECOND * 5);
         assert!(status(&mut rig, 0).hub_accounts[0].hub_up);
+        assert_eq!(status(&mut rig, 0).hub_accounts[0].capital, Some(Rig::HOLD));
         assert_eq!(pay_out(&mut rig) == PayoutState::Paid, payouts == LostPayouts::Paid);
         assert_eq!(gain(&mut rig, 0), -i128::from(units(lost).0));
     }
+}
+
+#[test]
+fn each_payout_that_a_lost_hub_never_answered_can_be_decided_by_itself() {
+    let mut rig = Rig::line(2).start(1);
+    rig.kill(HUB, Disk::Kept);
+    rig.run(SECOND);
+    ["rent", "fees", "wages"].into_iter().for_each(|key| _ = pay_out_under(&mut rig, key));
+    rig.ask(0, Request::Change(Change::Account(customer(), None))).unwrap();
+    assert!(retire_with(&mut rig, None, &["rent"]).unwrap_err().to_string().contains("/wages"));
+    assert!(retire_with(&mut rig, Some(LostPayouts::Returned), &["rant"]).is_err());
+    retire_with(&mut rig, Some(LostPayouts::Returned), &["rent"]).unwrap();
+    assert_eq!(gain(&mut rig, 0), -i128::from(units(7).0));
 }

@@ -57,11 +57,14 @@ pub struct Freeze {
     pub frozen: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Retirement {
-    /// Needed if any payout waits for the hub.
+    /// Needed if any payout waits for the hub, and is not in `paid`.
     pub payouts: Option<LostPayouts>,
+    /// The payouts that the hub did pay, each as `ACCOUNT/KEY`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub paid: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -71,9 +74,11 @@ pub struct Handover {
     pub instance: u8,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WriteOff {
+    /// An idempotency key. Without one, a repeat writes off the amount again.
+    pub key: Option<String>,
     /// At most the lane's known loss.
     pub amount: Total,
 }
@@ -223,9 +228,9 @@ async fn write_off(
     _: Operator,
     State(api): Shared,
     Path((peer, method)): Path<(Name, Method)>,
-    Json(WriteOff { amount }): Json<WriteOff>,
+    Json(WriteOff { key, amount }): Json<WriteOff>,
 ) -> Done {
-    api.order(Request::WriteOff { peer, method, amount }).await
+    api.order(Request::WriteOff { key, peer, method, amount }).await
 }
 
 /// Add a hub, or change its address
@@ -246,9 +251,9 @@ async fn retire_hub(
     _: Operator,
     State(api): Shared,
     Path(hub): Path<Name>,
-    Json(Retirement { payouts }): Json<Retirement>,
+    Json(Retirement { payouts, paid }): Json<Retirement>,
 ) -> Done {
-    api.order(Request::Business(business::Request::RetireHub { hub, payouts })).await
+    api.order(Request::Business(business::Request::RetireHub { hub, payouts, paid })).await
 }
 
 /// Route an address prefix of another Interledger network

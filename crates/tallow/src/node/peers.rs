@@ -8,7 +8,8 @@ use tallow_server::api::{Fee, Freeze, WriteOff};
 use tallow_wire::Endpoint;
 
 use super::closing;
-use super::remote::{Node, explain};
+use super::remote::{Node, explain_with_key, is_refusal};
+use crate::key::Key;
 use crate::setup::Invite;
 use crate::sum::{Currency, Sum, SumWords, typed};
 
@@ -29,6 +30,8 @@ pub enum PeerAction {
         peer: Name,
         #[command(flatten)]
         sum: SumWords,
+        #[command(flatten)]
+        key: Key,
     },
     /// Close every lane with a peer, and remove it. Its counters stay in the books
     Remove { peer: Name },
@@ -97,11 +100,18 @@ impl PeerAction {
                 };
                 closing::close(node, peer, Some(method), node.try_remove(what, &path, is_open)).await
             }
-            Self::WriteOff { peer, sum } => {
+            Self::WriteOff { peer, sum, key } => {
                 let Sum { total: amount, currency } = sum.sum()?;
                 let method = node.method(currency).await?;
                 let path = format!("/v1/peers/{peer}/lanes/{method}/write-offs");
-                node.client.post::<()>(&path, &WriteOff { amount }).await.map_err(explain)?;
+                let key = key.or_new();
+                let write_off = WriteOff { key: Some(key.clone()), amount };
+                let answer = match node.client.post::<()>(&path, &write_off).await {
+                    // No command looks a write-off up, and the key makes it safe to ask again.
+                    Err(error) if !is_refusal(&error) => node.client.post(&path, &write_off).await,
+                    answer => answer,
+                };
+                answer.map_err(|error| explain_with_key(error, &key))?;
                 node.say(format!("Wrote off {amount} {method} with {peer}"))
             }
             Self::Remove { peer } => {

@@ -13,6 +13,9 @@ pub struct RetireHub {
     /// What becomes of the payouts that the hub never answered, if there are any
     #[arg(long)]
     payouts: Option<Payouts>,
+    /// One of them that the hub did pay, whatever becomes of the rest. May be repeated
+    #[arg(long, value_name = "ACCOUNT/KEY")]
+    paid: Vec<String>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -31,7 +34,7 @@ impl RetireHub {
             Payouts::Returned => LostPayouts::Returned,
         });
         let path = format!("/v1/hubs/{hub}/retire");
-        node.client.post::<()>(&path, &Retirement { payouts }).await.map_err(explain)?;
+        node.client.post::<()>(&path, &Retirement { payouts, paid: self.paid }).await.map_err(explain)?;
         node.say(format!(
             "Retired {hub}, and closed its lanes. `tallow books` shows what customers are still owed there"
         ))

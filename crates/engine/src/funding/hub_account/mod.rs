@@ -6,6 +6,7 @@
 mod capital;
 mod money;
 mod reclaim;
+mod worth;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -17,13 +18,14 @@ use tallow_money::{Method, Round, Total};
 use tallow_wire::{Time, earliest};
 
 use self::money::Claimant;
-use self::reclaim::excess;
+use self::reclaim::overdue;
 use super::Parts;
 use super::allocator::Allocator;
+use super::hub_client::Identity;
 use super::need::PacketSizes;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Payable};
 use super::supply::Supply;
-use super::usage::{Decay, Usage, largest_packet};
+use super::usage::{Decay, RELEASE_WITHIN, Usage, largest_packet};
 use crate::books::{Books, Lane, LaneId, Shortfall};
 use crate::history::Payout;
 use crate::view::{HubAccountView, PayoutWait};
@@ -41,7 +43,11 @@ pub struct HubAccount {
     pub balance: Balance,
     pub decimals: u8,
     has_heard: bool,
+    /// The sum of the statement lines that the books account for. Unknown until they first had them all.
+    pub posted: Option<i128>,
     pub outbox: Outbox,
+    /// A payout was left out of the last batch for want of money.
+    payouts_wait: bool,
     capital: Option<Total>,
     lanes: BTreeMap<LaneId, Usage>,
     aged_at: Time,
@@ -78,7 +84,9 @@ impl HubAccount {
             balance: Balance::default(),
             decimals,
             has_heard: false,
+            posted: None,
             outbox: Outbox::default(),
+            payouts_wait: false,
             capital: None,
             lanes: BTreeMap::new(),
             aged_at: Time(0),
@@ -117,8 +125,7 @@ impl HubAccount {
     }
 
     pub fn set_capital(&mut self, capital: Option<Total>) {
-        self.capital = capital;
-        self.wake(Time(0));
+        (self.capital, self.top_up_all_at) = (capital, Some(Time(0)));
     }
 
     pub fn view(&self, books: &Books, hub_up: bool) -> HubAccountView {
@@ -127,10 +134,10 @@ impl HubAccount {
             hub_up,
             available: self.balance.available,
             owed_in_payouts: self.outbox.total(),
-            short: self.short,
+            short: self.short || self.payouts_wait,
             capital: self.capital,
             committed: self.committed(books),
-            stranded: self.lanes.iter().map(|(id, usage)| usage.stranded(&books[*id])).sum(),
+            stranded: books.in_method(self.method).map(Lane::stranded).sum(),
         }
     }
 
@@ -139,7 +146,7 @@ impl HubAccount {
     }
 
     pub fn wait_of(&self, payout: &Payout) -> PayoutWait {
-        self.outbox.wait_of(payout, self.balance.available, self.short)
+        self.outbox.wait_of(payout, self.balance.available, self.short || self.payouts_wait)
     }
 
     pub fn forget(&mut self, id: LaneId) {
@@ -167,7 +174,7 @@ impl HubAccount {
         self.returned += released;
 
         let counters = lane.counters();
-        let uncaptured = counters.earned.saturating_sub(counters.hold_in.captured) >= unit;
+        let uncaptured = lane.uncaptured() >= unit;
         let releases = usage.to_release(lane) >= unit || counters.released > counters.hold_in.released;
         let collect_at = if (self.short && uncaptured) || (lane.limits.is_none() && !usage.postponed) {
             now
@@ -176,7 +183,7 @@ impl HubAccount {
         };
         let is_low = !usage.refused && is_low(usage, lane, self.capital) && lane.room() >= unit;
         let has_news = is_low || released > Total::ZERO;
-        let is_overfunded = excess(lane) >= unit;
+        let is_overfunded = overdue(lane) >= unit;
         self.due = earliest([
             self.due,
             (uncaptured || releases).then_some(collect_at),
@@ -192,8 +199,10 @@ impl HubAccount {
 
     pub fn on_shortfall(&mut self, now: Time, lane: &Lane, shortfall: Shortfall) {
         let usage = self.lanes.entry(shortfall.lane).or_insert_with(|| Usage::new(lane));
-        usage.note_refusal(now, shortfall);
-        self.is_urgent |= shortfall.needed > Total::ZERO && !self.short && !usage.refused;
+        let is_own = shortfall.needed > Total::ZERO;
+        let needed = if is_own { lane.credit_for(shortfall.needed, self.decimals) } else { Total::ZERO };
+        usage.note_refusal(now, Shortfall { needed, ..shortfall });
+        self.is_urgent |= is_own && !self.short && !usage.refused;
     }
 
     /// While the account is short, a lane that cannot live on its share keeps a reserve.
@@ -228,23 +237,24 @@ impl HubAccount {
         }
     }
 
-    /// Captures and releases, then top-ups. Payouts are given their money, and the outbox sends them.
+    /// Captures and releases, then top-ups, then payouts.
     pub fn plan(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
-        release_from: Time,
+        identity: Identity,
         orders: &mut Vec<Order>,
     ) {
         let now = cx.now.time;
         let decay = Decay::after(now.since(mem::replace(&mut self.aged_at, now)));
         self.lanes.values_mut().for_each(|usage| usage.age(decay));
         self.due = None;
-        self.collect(cx, parts.books, release_from, orders);
+        self.collect(cx, parts.books, identity.settled_in_at, orders);
 
         let mut rows = self.wants(now, parts.books);
-        let shortage = self.grant(now, &mut rows, parts);
-        self.ask_back(now, &rows, shortage, parts);
+        let payable = self.payable(now, parts);
+        let shortage = self.grant(now, &mut rows, &payable, parts);
+        self.ask_back(cx, &rows, (shortage, payable.beyond_reach), parts);
         let committed = self.committed(parts.books);
         for &Row { id, grant, .. } in &rows {
             if grant > Total::ZERO {
@@ -259,6 +269,27 @@ impl HubAccount {
         self.lanes.values_mut().for_each(|usage| usage.starved = false);
         let most = self.capital.map(|capital| capital.max(committed));
         assert!(most.is_none_or(|most| self.committed(parts.books) <= most), "top-ups pass the capital");
+
+        self.payouts_wait = self.outbox.send_funded(identity.key, &payable, orders);
+        if self.payouts_wait {
+            // Too much can bring money within reach to wait for news of it.
+            self.wake(now + RELEASE_WITHIN);
+        }
+    }
+
+    fn payable(&mut self, now: Time, parts: &Parts<'_>) -> Payable {
+        let own_money = self.own_money(parts.books, parts.accounts, Total::ZERO);
+        self.outbox.payable(now, self.balance.available + self.holds(parts.books).releasable, own_money)
+    }
+
+    /// Only while the hub is known to have paid none of the pending withdrawals. One that lacks no more than peers
+    /// may yet release goes on waiting.
+    pub fn return_withdrawals(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        if self.outbox.withdrawing() > Total::ZERO {
+            let holds = self.holds(parts.books);
+            let equity = self.own_money(parts.books, parts.accounts, holds.recoverable - holds.releasable);
+            self.outbox.return_withdrawals(cx, parts, equity);
+        }
     }
 
     /// Rule 5. What is under the hub's unit stays in the counters until it adds up.

@@ -11,6 +11,7 @@ use crate::books::{Lane, LaneId};
 use crate::event::Event;
 use crate::funding::Parts;
 use crate::funding::allocator::{Allocator, Claim};
+use crate::funding::outbox::Payable;
 use crate::funding::targets::{self, Tier};
 use crate::funding::usage::{RELEASE_WITHIN, Usage, largest_packet};
 
@@ -31,34 +32,38 @@ pub(super) struct Shortage {
 }
 
 impl HubAccount {
-    pub(super) fn grant(&mut self, now: Time, rows: &mut [Row], parts: &mut Parts<'_>) -> Option<Shortage> {
+    pub(super) fn grant(
+        &mut self,
+        now: Time,
+        rows: &mut [Row],
+        payable: &Payable,
+        parts: &mut Parts<'_>,
+    ) -> Option<Shortage> {
         let (decimals, returned) = (self.decimals, mem::take(&mut self.returned));
-        let mut money = self.outbox.spare(self.balance.available);
-        let payouts = self.outbox.want().round_to(decimals, Round::Up);
-        let wanted = payouts + rows.iter().map(|row| row.want).sum::<Total>();
-        let was_short = mem::replace(&mut self.short, wanted > money);
+        let mut money = self.outbox.spare(payable, self.balance.available);
+        let [to_pay, payouts] = self.outbox.wants(payable).map(|want| want.round_to(decimals, Round::Up));
+        let top_ups = rows.iter().map(|row| row.want).sum::<Total>();
+        let was_short = mem::replace(&mut self.short, payouts + top_ups > money);
+        if (self.short || payable.beyond_reach > Total::ZERO) && now >= self.next_reminder {
+            self.next_reminder = now + REMIND_EVERY;
+            parts.events.push(Event::AccountShort {
+                method: self.method,
+                balance: self.balance.available,
+                wanted: to_pay + payable.beyond_reach + top_ups,
+            });
+        }
         if !self.short {
             self.allocator = Allocator::default();
             self.outbox.set_aside(payouts);
             rows.iter_mut().for_each(|row| row.grant = row.want);
             return None;
         }
-        if now >= self.next_reminder {
-            self.next_reminder = now + REMIND_EVERY;
-            parts.events.push(Event::AccountShort {
-                method: self.method,
-                balance: self.balance.available,
-                wanted,
-            });
-        }
 
         // Payouts come first, then the node's own customers. Holds give up only what income will not soon bring.
         let books = &*parts.books;
         let in_holds: Total = self.lanes().map(|id| books[id].exposure()).sum();
-        let stranded: Total = self.lanes.iter().map(|(id, usage)| usage.stranded(&books[*id])).sum();
-        let payable = self.outbox.want_within((money + in_holds).saturating_sub(stranded));
         let expected = self.supply.income(now);
-        let for_payouts = payable.saturating_sub(expected).round_to(decimals, Round::Up);
+        let for_payouts = to_pay.saturating_sub(expected).round_to(decimals, Round::Up);
         let sum = (money + in_holds).saturating_sub(for_payouts);
         let large = |lane: &Lane| self.sizes.within(largest_packet(lane)).large;
         let mut demands = self.demands(now, books, sum, large);
@@ -72,7 +77,9 @@ impl HubAccount {
             && demands.iter().all(|demand| demand.through(Tier::Customers) == Total::ZERO)
         {
             for (demand, id) in demands.iter_mut().zip(self.lanes()) {
-                demand.held = demand.held.max(books[id].exposure().min(large(&books[id])));
+                demand.held = demand
+                    .held
+                    .max(books[id].exposure().min(books[id].credit_for(large(&books[id]), decimals)));
             }
         }
         let fair = targets::divide(sum, &demands);

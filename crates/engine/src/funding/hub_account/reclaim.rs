@@ -1,9 +1,11 @@
 //! Asks peers to release credit that lies above a limit, or that a payout or another lane needs.
 //!
-//! Only a payee can release. One that does not is counted out for a while, and others are asked.
+//! Only a payee can release. One that does not is counted out, and others are asked. What it withholds is stranded,
+//! and it is asked for that until it has released or carried it.
 
+use tallow_journal::Context;
 use tallow_money::{Round, Total};
-use tallow_wire::{Time, earliest};
+use tallow_wire::earliest;
 
 use super::money::Shortage;
 use super::{HubAccount, Row};
@@ -12,15 +14,16 @@ use crate::funding::Parts;
 use crate::funding::usage::RELEASE_WITHIN;
 
 impl HubAccount {
+    /// Peers that are not connected are asked for what is `beyond_reach` of the others, so that the books show it.
     pub(super) fn ask_back(
         &mut self,
-        now: Time,
+        cx: &mut Context<'_>,
         rows: &[Row],
-        shortage: Option<Shortage>,
+        (shortage, beyond_reach): (Option<Shortage>, Total),
         parts: &mut Parts<'_>,
     ) {
-        let books = &*parts.books;
-        let over_capital = self.committed(books).saturating_sub(self.capital.unwrap_or(Total::MAX));
+        let (now, decimals) = (cx.now.time, self.decimals);
+        let over_capital = self.committed(parts.books).saturating_sub(self.capital.unwrap_or(Total::MAX));
         let lacking = over_capital + rows.iter().map(|row| row.lack).sum::<Total>();
         let is_refusing = self.lanes.values().any(|usage| usage.starved);
         let (mut lacking, keeps) = match shortage {
@@ -32,35 +35,43 @@ impl HubAccount {
         }
 
         let mut surpluses = Vec::new();
-        for ((&id, usage), keep) in self.lanes.iter_mut().zip(keeps) {
+        for ((&id, usage), keep) in self.lanes.iter().zip(keeps) {
             lacking = lacking.saturating_sub(usage.coming_back(now));
-            let surplus = books[id].exposure().saturating_sub(keep.min(usage.target));
-            match surplus.round_to(self.decimals, Round::Down) {
-                _ if now < usage.next_ask() => {}
-                Total::ZERO => usage.drop_ask(),
-                surplus => surpluses.push((surplus, id)),
+            if now >= usage.next_ask() {
+                surpluses.push((parts.books[id].exposure().saturating_sub(keep.min(usage.target)), id));
             }
         }
         surpluses.sort_unstable_by(|a, b| b.cmp(a));
         for (surplus, id) in surpluses {
-            let usage = self.lanes.get_mut(&id).expect("it was just listed");
+            let (lane, usage) = (&parts.books[id], self.lanes.get_mut(&id).expect("it was just listed"));
             // Money is moved by the least that will do, since each lane in use needs its own. Capital is moved whole.
             let is_unused =
                 if self.short { is_refusing && usage.is_idle(now) } else { lacking > Total::ZERO };
-            let amount = if is_unused { surplus } else { surplus.min(lacking) }.max(excess(&books[id]));
-            if amount >= Total::unit(self.decimals) {
+            let spare = if is_unused { surplus } else { Total::ZERO };
+            // Rounded up, or the last cent would be a third of a cent on each of three lanes.
+            let needed = if lane.agreed { surplus.min(lacking) } else { beyond_reach.max(over_capital) };
+            let amount = needed.round_to(decimals, Round::Up).max(spare).max(overdue(lane));
+            let amount = amount.min(lane.exposure() - lane.loss()).round_to(decimals, Round::Down);
+            if amount == Total::ZERO {
+                usage.drop_ask();
+                continue;
+            }
+            if lane.agreed {
                 lacking = lacking.saturating_sub(amount);
-                parts.ask_release.push((id, usage.ask_back(now, amount)));
+            }
+            parts.ask_release.push((id, lane.counters().hold_out.released + amount));
+            if usage.ask_back(now, amount) {
+                parts.books.note_withheld(cx, id, amount);
             }
         }
-        let overfunded =
-            self.lanes.iter().filter(|(id, _)| excess(&books[**id]) >= Total::unit(self.decimals));
-        self.due = earliest([self.due, overfunded.map(|(_, usage)| usage.next_ask()).min()]);
+        let owing = self.lanes.iter().filter(|(id, _)| overdue(&parts.books[**id]) >= Total::unit(decimals));
+        self.due = earliest([self.due, owing.map(|(_, usage)| usage.next_ask()).min()]);
     }
 }
 
-/// What the peer holds above the lane's limit, now that it was lowered or the lane closed.
-pub(super) fn excess(lane: &Lane) -> Total {
+/// What the peer holds above the lane's limit, now that it was lowered or the lane closed, or has withheld.
+pub(super) fn overdue(lane: &Lane) -> Total {
     let hold_limit = lane.limits.map_or(Total::ZERO, |limits| limits.hold);
-    lane.exposure().saturating_sub(hold_limit.max(lane.loss()))
+    let above_limit = lane.exposure().saturating_sub(hold_limit);
+    above_limit.max(lane.counters().withheld).min(lane.exposure() - lane.loss())
 }

@@ -1,5 +1,7 @@
 mod capital;
 mod deposits;
+mod endings;
+mod own_money;
 mod payouts;
 mod reclaiming;
 mod refunds;

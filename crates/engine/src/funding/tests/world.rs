@@ -12,10 +12,11 @@ use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime
 
 use crate::accounts::Accounts;
 use crate::books::{Books, Lane, LaneId, Load};
+use crate::business::BalanceSheet;
 use crate::event::Event;
 use crate::funding::{Funding, Parts};
 use crate::gate::{Gate, Held};
-use crate::history::{Payout, PayoutState};
+use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
 use crate::settings::{Account, Limits, OpenAccounts};
 use crate::store::{Party, Record};
@@ -394,6 +395,56 @@ impl World {
         });
         self.node.end_round();
         result
+    }
+
+    /// The operator's, as if the equity had covered it. Gives its present state.
+    pub fn withdraw(&mut self, amount: &str) -> PayoutState {
+        let payout = Payout {
+            account: own_account(),
+            key: Payout::capital_key(amount),
+            method: method(),
+            amount: usd(amount),
+            to: None,
+            memo: None,
+            at: WallTime(0),
+            state: PayoutState::Pending,
+        };
+        let known = self.node.call(|node, cx| {
+            let known = node.funding.known_payout(cx, &payout).unwrap();
+            if known.is_none() {
+                node.funding.queue_payout(cx, &payout, None);
+            }
+            known
+        });
+        self.node.end_round();
+        known.unwrap_or(payout).state
+    }
+
+    pub fn own_money(&self) -> Total {
+        let Node { funding, books, accounts, .. } = &self.node.machine;
+        funding.own_money(books, accounts, method())
+    }
+
+    pub fn sheet(&self) -> BalanceSheet {
+        let Node { funding, books, accounts, .. } = &self.node.machine;
+        funding.balance_sheet(books, method(), accounts.owed_to_customers(method()))
+    }
+
+    pub fn set_connected(&mut self, peer: u8, is_connected: bool) {
+        self.change(peer, |books, id| books[id].agreed = is_connected);
+    }
+
+    /// Runs while the peers that are `willing` release what they are asked for.
+    pub fn run_with(&mut self, seconds: usize, willing: &[u8]) {
+        for _ in 0..seconds * 10 {
+            self.answer_asks(willing);
+            self.run(0.1);
+        }
+    }
+
+    pub fn deposit_for_customer(&mut self, amount: &str) {
+        let (to, asset, memo) = (key(NODE), method().asset(), Some(customer()));
+        self.make(WALLET, Movement::Transfer { to, asset, amount: usd(amount), memo });
     }
 
     pub fn views(&self) -> Vec<crate::view::HubAccountView> {

@@ -1,4 +1,5 @@
-//! Retires a hub that is lost for good. Its counters and its customers' balances stay, so it can be joined again.
+//! Retires a hub that is lost for good. Its counters, its capitals and its customers' balances stay, so it can be
+//! joined again.
 
 use tallow_journal::Context;
 use tallow_money::Name;
@@ -15,22 +16,21 @@ impl Node {
         cx: &mut Context<'_>,
         hub: Name,
         payouts: Option<LostPayouts>,
+        paid: &[String],
     ) -> Result<(), Refusal> {
         if !self.settings.hubs.contains_key(&hub) {
             let unknown = || Refusal::NotFound(format!("there is no hub named {hub}"));
             return self.funding.retired_key(hub).map(drop).ok_or_else(unknown);
         }
-        self.funding.check_lost(hub, payouts)?;
+        self.funding.check_lost(hub, payouts, paid)?;
         check_unused(&self.settings, hub)?;
-        self.with_funding(cx, |funding, cx, parts| funding.retire(cx, parts, hub, payouts));
+        self.with_funding(cx, |funding, cx, parts| funding.retire(cx, parts, hub, payouts, paid));
 
         let mut changes = Vec::new();
         for (name, peer) in &self.settings.peers {
             let lanes = peer.lanes.keys().filter(|method| method.hub() == hub);
             changes.extend(lanes.map(|method| Change::Lane(*name, *method, None)));
         }
-        let capitals = self.settings.capital.keys().filter(|method| method.hub() == hub);
-        changes.extend(capitals.map(|method| Change::Capital(*method, None)));
         changes.push(Change::Hub(hub, None));
         changes.into_iter().for_each(|change| self.make(cx, change));
         Ok(())

@@ -74,7 +74,7 @@ impl Node {
             Change::Lane(name, method, Some(_)) if !has_lane(name, method) => vec![method],
             Change::Maker(Some(maker)) => maker.methods.iter().filter(|method| !was_made(method)).collect(),
             Change::Capital(method, Some(_)) if !settings.capital.contains_key(method) => vec![method],
-            Change::Hub(hub, None) => {
+            Change::Hub(hub, None) if settings.hubs.contains_key(hub) => {
                 return check_unused(settings, *hub).and_then(|()| check_no_capital(settings, *hub));
             }
             _ => return Ok(()),

@@ -23,6 +23,10 @@ layout!(
         hold_in: Hold,
         #[since(2, hold_out.funded)]
         ordered: Total,
+        #[since(3, Total::ZERO)]
+        drift: Total,
+        #[since(3, Total::ZERO)]
+        withheld: Total,
     }
 );
 layout!(

@@ -7,6 +7,7 @@ layout!(enum FundingRecord {
     1 => Payout(payout: Payout),
     2 => Refund(refund: Payout),
     3 => Spill(method: Method, spill: Spill),
+    50 => Posted(method: Method, sum: i128),
 });
 layout!(
     struct Spill {

@@ -1,0 +1,93 @@
+//! Where the node's money in one method is, and how much of it is the node's own.
+//!
+//! All of it follows from what is journalled and from which peers are connected, so a restart changes no answer.
+
+use tallow_journal::{Context, Urgency};
+use tallow_money::{Round, Total};
+
+use super::HubAccount;
+use crate::accounts::Accounts;
+use crate::books::{Books, Lane};
+use crate::funding::Record;
+
+/// Sums over a method's lanes. The first four are the balance sheet's.
+#[derive(Default)]
+pub struct Holds {
+    pub prepaid: Total,
+    pub uncaptured: Total,
+    pub stranded: Total,
+    pub debts: Total,
+    /// The part of `prepaid` that connected peers can release, in the hub's units.
+    pub releasable: Total,
+    /// The same for `uncaptured`.
+    pub capturable: Total,
+    /// What the peers that are not connected could release.
+    pub absent: Total,
+    /// What open lanes could release in all, if their peers were there and willing.
+    pub recoverable: Total,
+}
+
+impl HubAccount {
+    pub fn holds(&self, books: &Books) -> Holds {
+        let (mut holds, movable) = (Holds::default(), |it: Total| it.round_to(self.decimals, Round::Down));
+        for lane in books.in_method(self.method) {
+            let prepaid = lane.exposure().saturating_sub(lane.stranded());
+            let capturable = movable(lane.uncaptured());
+            holds.prepaid += prepaid;
+            holds.stranded += lane.exposure() - prepaid;
+            holds.debts += lane.debt();
+            *(if lane.agreed { &mut holds.releasable } else { &mut holds.absent }) += movable(prepaid);
+            holds.capturable += capturable;
+            if lane.limits.is_some() {
+                holds.uncaptured += lane.uncaptured();
+                holds.recoverable += movable(lane.exposure() - lane.loss());
+            } else {
+                holds.uncaptured += capturable;
+                holds.stranded += lane.uncaptured() - capturable;
+            }
+        }
+        holds
+    }
+
+    /// What the node could raise now, and `besides`, less all that it owes to others. It includes what the operator is
+    /// waiting to withdraw.
+    pub fn own_money(&self, books: &Books, accounts: &Accounts, besides: Total) -> Total {
+        let Holds { releasable, capturable, debts, .. } = self.holds(books);
+        let in_payouts = self.outbox.total() - self.outbox.withdrawing();
+        let owed = accounts.owed_to_customers(self.method) + in_payouts + debts;
+        let at_hub = self.posted.map_or(0, |posted| posted - self.put_into_holds(books));
+        // A line that is not read yet does not count if it brings money, and does if it takes some.
+        let at_hub = if self.has_heard { at_hub.min(signed(self.balance.available)) } else { at_hub };
+        Total((at_hub + signed(releasable + capturable + besides) - signed(owed)).max(0).cast_unsigned())
+    }
+
+    /// The books have accounted for a statement line of this amount.
+    pub fn post(&mut self, cx: &mut Context<'_>, change: i128) {
+        if let Some(posted) = self.posted {
+            self.set_posted(cx, posted + change);
+        }
+    }
+
+    /// Only while the books have every line and every hold that the hub's balance reflects.
+    pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books) {
+        self.set_posted(cx, signed(self.balance.available) + self.put_into_holds(books));
+    }
+
+    fn set_posted(&mut self, cx: &mut Context<'_>, sum: i128) {
+        if self.posted.replace(sum) != Some(sum) {
+            Record::Posted(self.method, sum).append(cx, Urgency::Soon);
+        }
+    }
+
+    /// How far orders on holds, which make no statement line, have lowered the balance.
+    fn put_into_holds(&self, books: &Books) -> i128 {
+        let net = |lane: &Lane| {
+            signed(lane.counters().hold_out.credit()) - signed(lane.counters().hold_in.captured)
+        };
+        books.in_method(self.method).map(net).sum()
+    }
+}
+
+fn signed(total: Total) -> i128 {
+    total.0.cast_signed()
+}
