@@ -37,7 +37,7 @@ def retire(net, answer):
     york.stop()
     a.start()
     pay_out("juma")
-    a.must("retire-hub", york.name, "--payouts", answer)
+    a.must("retire-hub", york.name, "--payouts", answer, *([] if CONTROL else ["--paid", "amina/home"]))
     has = {name: int(a.balance(name) + b.balance(name)) for name in sums}
     return has == sums, f"`{answer}` leaves them with {has}"
 
