@@ -25,9 +25,7 @@ def main(control):
         a.must("deposit", "100", "USD", "--account", "firm")
         again = pay(rows if control else rows[1:])
         arrived = b.balance() - 10000
-        print(
-            f"exit {again.code}, states {[row['payment']['state'] for row in again.json()]}; expected 160 USD to have arrived; {arrived} has"
-        )
+        print(f"exit {again.code}, {again.last_line}; expected 160 USD to have arrived; {arrived} has")
         return again.code == 0 and arrived != Decimal(160)
 
 
