@@ -9,7 +9,7 @@ use tallow_wire::PublicKey;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use super::auth::{Customer, Operator, Viewer};
+use super::auth::{Operator, Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{ApiError, Routes, Shared, ask};
 use crate::config::Token;
@@ -196,13 +196,14 @@ async fn remove_account(
 )]
 async fn credit(
     _: Operator,
-    customer: Customer,
+    sender: Sender,
     State(api): Shared,
     key: KeyHeader,
     Json(new): Json<NewCredit>,
 ) -> Result<Json<Credit>, ApiError> {
-    let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
-    Ok(Json(ask!(api, Request::Credit { account: customer.name, key, method, amount: new.amount } => Credit)))
+    let (account, key, amount) = (sender.name, key.or_field(new.key)?, new.amount);
+    let request = sender.request(new.method, |method| Request::Credit { account, key, method, amount });
+    Ok(Json(ask!(api, request => Credit)))
 }
 
 /// Move a balance to a hub account, once for each key
@@ -216,20 +217,15 @@ async fn credit(
     responses((status = OK, body = PayoutView)),
 )]
 async fn payout(
-    customer: Customer,
+    sender: Sender,
     State(api): Shared,
     key: KeyHeader,
     Json(new): Json<NewPayout>,
 ) -> Result<Json<PayoutView>, ApiError> {
-    let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
-    let request = Request::Payout {
-        account: customer.name,
-        key,
-        method,
-        amount: new.amount,
-        to: Some(new.to),
-        memo: new.memo,
-    };
+    let NewPayout { amount, to, memo, .. } = new;
+    let (account, key, to) = (sender.name, key.or_field(new.key)?, Some(to));
+    let request =
+        sender.request(new.method, |method| Request::Payout { account, key, method, amount, to, memo });
     Ok(Json(*ask!(api, request => Payout)))
 }
 
@@ -245,13 +241,19 @@ async fn payout(
 )]
 async fn withdraw(
     _: Operator,
-    customer: Customer,
+    sender: Sender,
     State(api): Shared,
     key: KeyHeader,
     Json(new): Json<NewCredit>,
 ) -> Result<Json<PayoutView>, ApiError> {
-    let (key, method) = (key.or_field(new.key)?, new.method.unwrap_or(customer.account.method));
-    let request =
-        Request::Payout { account: customer.name, key, method, amount: new.amount, to: None, memo: None };
+    let (account, key, amount) = (sender.name, key.or_field(new.key)?, new.amount);
+    let request = sender.request(new.method, |method| Request::Payout {
+        account,
+        key,
+        method,
+        amount,
+        to: None,
+        memo: None,
+    });
     Ok(Json(*ask!(api, request => Payout)))
 }

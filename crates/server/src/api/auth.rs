@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, header};
+use axum::http::{HeaderMap, Method as Verb, header};
 use serde::Deserialize;
 use tallow_engine::{Account, Request};
-use tallow_money::Name;
+use tallow_money::{Method, Name};
 use tallow_wire::TokenHash;
 
 use super::extract::Path;
@@ -44,6 +44,13 @@ pub struct Viewer {
     pub is_owner: bool,
 }
 
+/// The same, for a request that has a key: its repeat is answered even if the account has been closed since.
+pub struct Sender {
+    pub name: Name,
+    pub home: Method,
+    caller: Caller,
+}
+
 /// Older ILP clients leave out the word `Bearer`.
 pub fn bearer(headers: &HeaderMap) -> &str {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or("");
@@ -58,7 +65,7 @@ fn unauthorized() -> ApiError {
 impl Operator {
     pub fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
         let (token, only_reads) =
-            (bearer(&request.headers), matches!(request.method, Method::GET | Method::HEAD));
+            (bearer(&request.headers), matches!(request.method, Verb::GET | Verb::HEAD));
         Ok(Self { name: Self::identify(api, token, only_reads)?, token: token.into(), only_reads })
     }
 
@@ -103,21 +110,37 @@ impl Operator {
 }
 
 impl Customer {
-    /// Takes the account's own token only. A stranger cannot tell whether the account exists.
-    fn admit(api: &Api, name: Name, token: &str) -> Result<Self, ApiError> {
-        let offered = TokenHash::of(token);
-        let account = api.directory.unlock(name, &offered).filter(|_| !token.is_empty());
-        account.map(|account| Self { name, account, caller: Caller::Owner(offered) }).ok_or_else(unauthorized)
-    }
-
     /// For a connection that lasts: it ends when its token is replaced or its account is removed.
     pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
-        let still_opens = |account: &Arc<Account>| match &self.caller {
-            Caller::Owner(token) => *token == account.token_sha256,
-            Caller::Operator(operator) => operator.renew(api).is_ok(),
-        };
-        self.account = api.directory.get(self.name).filter(still_opens).ok_or_else(unauthorized)?;
+        self.account = self.caller.renew(api, self.name)?.ok_or_else(unauthorized)?;
         Ok(())
+    }
+}
+
+impl Sender {
+    pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
+        self.home = self.caller.renew(api, self.name)?.map_or(self.home, |account| account.method);
+        Ok(())
+    }
+
+    /// A request in the method that the caller named, or else in the home method of its key's first use.
+    pub fn request(&self, named: Option<Method>, make: impl FnOnce(Method) -> Request) -> Request {
+        match named {
+            Some(method) => make(method),
+            None => Request::Defaulted(Box::new(make(self.home))),
+        }
+    }
+}
+
+impl Caller {
+    /// The account, if it is open.
+    fn renew(&self, api: &Api, name: Name) -> Result<Option<Arc<Account>>, ApiError> {
+        let account = api.directory.get(name);
+        let still_opens = match self {
+            Self::Owner(token) => account.as_ref().is_some_and(|account| account.token_sha256 == *token),
+            Self::Operator(operator) => operator.renew(api).is_ok(),
+        };
+        if still_opens { Ok(account) } else { Err(unauthorized()) }
     }
 }
 
@@ -131,26 +154,38 @@ impl FromRequestParts<Arc<Api>> for Operator {
 impl FromRequestParts<Arc<Api>> for Customer {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let (name, customer) = admit_to_account(api, request).await?;
-        customer
-            .ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no open account named {name}")))
+        let (name, caller, account) = admit_to_account(api, request).await?;
+        let missing = || ApiError::new(Cause::NotFound, format!("there is no open account named {name}"));
+        Ok(Self { name, account: account.ok_or_else(missing)?, caller })
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Sender {
+    type Rejection = ApiError;
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let (name, caller, account) = admit_to_account(api, request).await?;
+        let home = match account {
+            Some(account) => account.method,
+            // Only the engine knows a closed account from one that never was.
+            None => ask!(api, Request::Account(name) => Account).address.method,
+        };
+        Ok(Self { name, home, caller })
     }
 }
 
 impl FromRequestParts<Arc<Api>> for Viewer {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let (name, customer) = admit_to_account(api, request).await?;
-        if customer.is_none() {
-            // Only the engine knows a closed account from one that never was.
-            ask!(api, Request::Account(name) => Account);
-        }
-        Ok(Self { name, is_owner: matches!(customer, Some(Customer { caller: Caller::Owner(_), .. })) })
+        let Sender { name, caller, .. } = Sender::from_request_parts(request, api).await?;
+        Ok(Self { name, is_owner: matches!(caller, Caller::Owner(_)) })
     }
 }
 
-/// The name in the path, and its account if that is open.
-async fn admit_to_account(api: &Arc<Api>, request: &mut Parts) -> Result<(Name, Option<Customer>), ApiError> {
+/// The name in the path, who asks, and the account if that is open. A stranger cannot tell whether it exists.
+async fn admit_to_account(
+    api: &Arc<Api>,
+    request: &mut Parts,
+) -> Result<(Name, Caller, Option<Arc<Account>>), ApiError> {
     #[derive(Deserialize)]
     struct Named {
         account: Name,
@@ -158,10 +193,12 @@ async fn admit_to_account(api: &Arc<Api>, request: &mut Parts) -> Result<(Name, 
     let Path(Named { account: name }) = Path::from_request_parts(request, api).await?;
     // Until the node is ready the directory is empty, and a good token would look bad.
     api.node.ready()?;
-    let customer = Customer::admit(api, name, bearer(&request.headers)).map(Some).or_else(|_| {
-        let caller = Caller::Operator(Operator::admit(api, request)?);
-        Ok::<_, ApiError>(api.directory.get(name).map(|account| Customer { name, account, caller }))
-    })?;
+    let token = bearer(&request.headers);
+    let offered = TokenHash::of(token);
+    let (caller, account) = match api.directory.unlock(name, &offered).filter(|_| !token.is_empty()) {
+        Some(account) => (Caller::Owner(offered), Some(account)),
+        None => (Caller::Operator(Operator::admit(api, request)?), api.directory.get(name)),
+    };
     Holder::Account(name).claim(request);
-    Ok((name, customer))
+    Ok((name, caller, account))
 }

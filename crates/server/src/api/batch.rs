@@ -24,7 +24,7 @@ use tokio::task::yield_now;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::auth::Customer;
+use super::auth::Sender;
 use super::extract::{Query, parse_json};
 use super::lines::{Lines, write_line};
 use super::payments::Wait;
@@ -64,7 +64,7 @@ pub struct Outcome {
 
 struct Batch {
     api: Arc<Api>,
-    sender: Customer,
+    sender: Sender,
     share: Arc<Share>,
     task: Arc<Task>,
     turns: u64,
@@ -181,7 +181,7 @@ impl Batch {
             match self.request(text.trim_ascii()) {
                 Ok(Some(request)) => {
                     numbers.push(line);
-                    requests.push(self.prepare(request));
+                    requests.push(request);
                 }
                 Ok(None) => {}
                 Err(error) => self.refuse(line, error),
@@ -206,7 +206,8 @@ impl Batch {
         match text.len() {
             0 => Ok(None),
             1..=MAX_LINE => {
-                parse_json::<NewPayment>(text)?.into_request(&self.api, &self.sender, self.wait).map(Some)
+                let new = parse_json::<NewPayment>(text)?;
+                new.into_request(&self.api, &self.sender, self.wait, |it| self.prepare(it)).map(Some)
             }
             _ => Err(line_too_long()),
         }
@@ -250,7 +251,7 @@ fn line_too_long() -> ApiError {
     responses((status = OK, body = Outcome, content_type = "application/x-ndjson")),
 )]
 async fn batch(
-    sender: Customer,
+    sender: Sender,
     State(api): Shared,
     Query(wait): Query<Wait>,
     Extension(task): Extension<Arc<Task>>,

@@ -14,12 +14,14 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Body, Certificate, Method as Verb, RequestBuilder, Response, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tallow_engine::business::Id;
 use tallow_engine::{Mode, Payment, Quote};
 use tallow_money::{Method, Name, Total};
 use tokio::time::{sleep, timeout};
 
 use self::instances::Instances;
 use super::batch::NDJSON;
+use super::files::PaidFile;
 use super::lines::{Lines, write_line};
 use super::paging::MAX_PAGE;
 use super::payments::Enquiry;
@@ -171,6 +173,21 @@ impl Client {
     pub async fn payment(&self, account: Name, key: &str) -> Result<Payment, ClientError> {
         let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
         self.get(&format!("/v1/accounts/{account}/payments/{key}")).await
+    }
+
+    /// The first fingerprint that was offered for the file which is paid under `key`.
+    pub async fn file_fingerprint(
+        &self,
+        account: Name,
+        key: &str,
+        offered: Option<Id>,
+    ) -> Result<Option<Id>, ClientError> {
+        let path = format!("/v1/accounts/{account}/files/{}", utf8_percent_encode(key, NON_ALPHANUMERIC));
+        let file: PaidFile = match offered {
+            Some(_) => self.put(&path, &PaidFile { fingerprint: offered }).await?,
+            None => self.get(&path).await?,
+        };
+        Ok(file.fingerprint)
     }
 
     /// The oldest of the account's payments that are pending or in doubt, up to `wanted`.

@@ -9,7 +9,7 @@ use tallow_money::{Method, Name, Total};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::auth::{Customer, Viewer};
+use super::auth::{Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::open_payments::Origin;
 use super::payments::{Wait, answer};
@@ -69,21 +69,19 @@ fn view(api: &Api, headers: &HeaderMap, invoice: Invoice) -> Json<InvoiceView> {
     responses((status = OK, body = InvoiceView)),
 )]
 async fn open_invoice(
-    customer: Customer,
+    sender: Sender,
     State(api): Shared,
     key: KeyHeader,
     headers: HeaderMap,
     Json(new): Json<NewInvoice>,
 ) -> Result<Json<InvoiceView>, ApiError> {
-    let request = Request::OpenInvoice {
-        account: customer.name,
-        key: key.or_field(new.key)?,
-        method: new.method.unwrap_or(customer.account.method),
-        amount: new.amount,
-        reference: new.reference,
-        expires_in_s: new.expires_in_s.unwrap_or(DEFAULT_LIFETIME_S),
-    };
-    Ok(view(&api, &headers, *ask!(api, request.into() => Invoice)))
+    let NewInvoice { amount, reference, .. } = new;
+    let (account, key) = (sender.name, key.or_field(new.key)?);
+    let expires_in_s = new.expires_in_s.unwrap_or(DEFAULT_LIFETIME_S);
+    let request = sender.request(new.method, |method| {
+        Request::OpenInvoice { account, key, method, amount, reference, expires_in_s }.into()
+    });
+    Ok(view(&api, &headers, *ask!(api, request => Invoice)))
 }
 
 /// One invoice
@@ -100,7 +98,7 @@ async fn invoice(
 /// Stop an invoice from being paid. One that has received a part keeps it, and is `closed`. It may be repeated
 #[utoipa::path(post, path = "/v1/accounts/{account}/invoices/{id}/void", responses((status = OK, body = Invoice)))]
 async fn void_invoice(
-    _: Customer,
+    _: Viewer,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
 ) -> Result<Json<Invoice>, ApiError> {
@@ -130,7 +128,7 @@ async fn receipt(
     ),
 )]
 async fn refund(
-    _: Customer,
+    _: Viewer,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
     Query(Returning { to, wait_s }): Query<Returning>,

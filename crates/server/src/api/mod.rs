@@ -8,6 +8,7 @@ mod client;
 mod error;
 mod events;
 mod extract;
+mod files;
 mod health;
 mod history;
 mod hub_statement;
@@ -34,6 +35,7 @@ mod staff;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod unread;
 
 use std::net::TcpListener;
 use std::sync::atomic::AtomicBool;
@@ -161,6 +163,7 @@ fn recorded_routes() -> Routes {
         .merge(reviews::routes())
         .merge(payments::routes())
         .merge(batch::routes())
+        .merge(files::routes())
         .merge(invoices::routes())
         .merge(hub_statement::routes())
         .merge(events::recorded_routes())
@@ -213,7 +216,10 @@ pub(crate) async fn serve(
         open_payments: open_payments::OpenPayments::new(&key),
     });
     let recorder = axum::middleware::from_fn_with_state(api.clone(), staff::record);
-    let router = Router::from(unrecorded_routes().merge(recorded_routes().route_layer(recorder)))
+    let (recorded, described) = recorded_routes().split_for_parts();
+    let strict = axum::middleware::from_fn_with_state(unread::Inputs::of(&described), unread::refuse);
+    let router = Router::from(unrecorded_routes())
+        .merge(recorded.route_layer(strict).route_layer(recorder))
         .merge(open_payments::router())
         .merge(crate::web::console())
         .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))

@@ -10,7 +10,7 @@ use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
-use super::auth::Customer;
+use super::auth::Sender;
 use super::{Api, ApiError};
 use crate::interledger::pointer::{is_pointer, stream_details};
 
@@ -153,11 +153,12 @@ impl NewPayment {
     pub(super) fn into_request(
         mut self,
         api: &Api,
-        sender: &Customer,
+        sender: &Sender,
         wait: Duration,
+        prepare: impl FnOnce(Request) -> Request,
     ) -> Result<Request, ApiError> {
-        let (secret, order) = (self.shared_secret.take(), self.into_order(api, sender)?);
-        match (&order.to, secret) {
+        let (named, secret, order) = (self.from, self.shared_secret.take(), self.into_order(api, sender)?);
+        let request = match (&order.to, secret) {
             (Payee::Mesh(_), None) => Ok(Request::Pay { order, wait }),
             (Payee::Mesh(_), Some(_)) => Err(ApiError::invalid("a Tallow address takes no shared_secret")),
             (Payee::Outside(name), _) if is_pointer(name) => Err(ApiError::invalid(
@@ -170,15 +171,16 @@ impl NewPayment {
                 let details = stream_details(name.clone(), &secret).map_err(ApiError::invalid)?.into();
                 Ok(Request::PayOutside { order, details, wait })
             }
-        }
+        }?;
+        Ok(sender.request(named, |_| prepare(request)))
     }
 
     pub(super) fn is_to_pointer(&self) -> bool {
         self.shared_secret.is_none() && matches!(&self.to, Destination::Outside(name) if is_pointer(name))
     }
 
-    pub(super) fn into_order(self, api: &Api, sender: &Customer) -> Result<Order, ApiError> {
-        let (from, to) = (self.from.unwrap_or(sender.account.method), self.to.payee(api, sender.name));
+    pub(super) fn into_order(self, api: &Api, sender: &Sender) -> Result<Order, ApiError> {
+        let (from, to) = (self.from.unwrap_or(sender.home), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
         let quoted = self.quote.as_ref().map(|quote| {
             if quote.is_exact() { Minimum::Exact(quote.minimum()) } else { Minimum::Amount(quote.minimum()) }

@@ -13,7 +13,7 @@ use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::auth::{Customer, Operator, Viewer};
+use super::auth::{Customer, Operator, Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{ApiError, Destination, NewPayment, Routes, Shared, ask};
 
@@ -106,7 +106,7 @@ async fn quote(
     ),
 )]
 async fn pay(
-    sender: Customer,
+    sender: Sender,
     State(api): Shared,
     Query(wait): Query<Wait>,
     key: KeyHeader,
@@ -116,7 +116,7 @@ async fn pay(
     if new.is_to_pointer() {
         return outside::pay(&api, &sender, new, wait).await.map(answer);
     }
-    Ok(answer(*ask!(api, new.into_request(&api, &sender, wait)? => Payment)))
+    Ok(answer(*ask!(api, new.into_request(&api, &sender, wait, |request| request)? => Payment)))
 }
 
 pub fn answer(payment: Payment) -> (StatusCode, Json<Payment>) {
@@ -147,7 +147,7 @@ async fn payment(
     ),
 )]
 async fn cancel(
-    _: Customer,
+    _: Viewer,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
     Query(wait): Query<Wait>,

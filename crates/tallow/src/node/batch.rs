@@ -19,7 +19,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tallow_engine::PaymentState;
 use tallow_money::Total;
-use tallow_server::api::NewPayment;
+use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 use tallow_wire::WallTime;
 use tokio::sync::mpsc;
 
@@ -28,7 +28,8 @@ use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
 use self::tries::Tries;
 use super::remote::{Node, explain};
-use super::sheet::{self, Decimal, Row, Sheet};
+use super::sent::compare;
+use super::sheet::{self, Decimal, Keys, Row, Sheet};
 use super::terms::Terms;
 use crate::output::row;
 
@@ -47,6 +48,9 @@ pub struct FileOptions {
     /// Pay again the rows that failed in an earlier run
     #[arg(long, requires = "file", conflicts_with = "to")]
     retry_failed: bool,
+    /// Accept keys that a spreadsheet would change, such as 0017, since none will ever save this file
+    #[arg(long, requires = "file", conflicts_with = "to")]
+    verbatim_keys: bool,
 }
 
 pub async fn pay(
@@ -58,8 +62,18 @@ pub async fn pay(
 ) -> anyhow::Result<()> {
     let bytes = sheet::load(file).with_context(|| format!("cannot read {}", file.display()))?;
     let methods = node.account_methods().await?;
-    let sheet = Sheet::check(&bytes, &methods, batch_key, options.decimal)
-        .with_context(|| format!("nothing was paid from {}", file.display()))?;
+    let unpaid = || format!("nothing was paid from {}", file.display());
+    let keys = Keys::new(batch_key, options.verbatim_keys);
+    let sheet = Sheet::check(&bytes, &methods, keys, options.decimal).with_context(unpaid)?;
+    if let Some(batch_key) = batch_key {
+        // The node keeps the first run's, before any row is paid.
+        let offered = (!options.dry_run).then(|| sheet.fingerprint.id());
+        let first_run =
+            node.client.file_fingerprint(node.account, batch_key, offered).await.map_err(explain)?;
+        first_run
+            .map_or(Ok(()), |first_run| sheet.fingerprint.check_against(first_run))
+            .with_context(unpaid)?;
+    }
     if options.dry_run {
         return preview(node, sheet.rows(), options.retry_failed).await;
     }
@@ -119,23 +133,44 @@ struct Preview {
     /// Of the row's latest try, if it has had one.
     #[serde(skip_serializing_if = "Option::is_none")]
     state: Option<PaymentState>,
+    /// Why the row will be refused, if its key has paid something else.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+impl Preview {
+    async fn of(node: &Node, payment: NewPayment) -> Result<Self, ClientError> {
+        let (state, error) = match Tries::of(node, &payment.key).await?.latest {
+            None => (None, None),
+            Some(latest) if latest.state == PaymentState::Failed => (Some(latest.state), None),
+            Some(latest) => match compare(node, &payment, latest).await {
+                Ok(sent) => (Some(sent.payment.state), None),
+                Err(ClientError::Refused(Problem { code: Cause::KeyReused, message })) => {
+                    (None, Some(message))
+                }
+                Err(error) => return Err(error),
+            },
+        };
+        Ok(Self { payment, state, error })
+    }
 }
 
 async fn preview(node: &Node, rows: impl Iterator<Item = Row>, retries: bool) -> anyhow::Result<()> {
     let mut listing = node.format.listing(["line", "to", "amount", "method", "memo", "so far"]);
     let mut totals = BTreeMap::<_, (Total, Total)>::new();
-    let look_up = async |row: Row| (Tries::of(node, &row.payment.key).await, row);
+    let look_up = async |row: Row| (row.line, row.from, Preview::of(node, row.payment).await);
     let mut rows = stream::iter(rows).map(look_up).buffered(LOOKUPS_AT_ONCE);
-    while let Some((tries, Row { line, from, payment })) = rows.next().await {
-        let state = tries.map_err(explain)?.latest.map(|latest| latest.state);
+    while let Some((line, from, preview)) = rows.next().await {
+        let preview = preview.map_err(explain)?;
+        let Preview { payment, state, error } = &preview;
         let (all, to_pay) = totals.entry(from).or_default();
         *all += payment.amount;
-        if state.is_none_or(|state| retries && state == PaymentState::Failed) {
+        if error.is_none() && state.is_none_or(|state| retries && state == PaymentState::Failed) {
             *to_pay += payment.amount;
         }
-        let so_far = state.map_or_else(|| "not sent".into(), |state| format!("{state:?}").to_lowercase());
-        let cells = row![line, payment.to, payment.amount, from, payment.memo, so_far];
-        listing.add(&Preview { payment, state }, || [cells])?;
+        let so_far = state.map(|state| format!("{state:?}").to_lowercase()).or(error.clone());
+        let so_far = so_far.unwrap_or_else(|| "not sent".into());
+        listing.add(&preview, || [row![line, payment.to, payment.amount, from, payment.memo, so_far]])?;
     }
     listing.finish(totals.iter().flat_map(|(method, (all, to_pay))| {
         [row!["", "in all", all, method, "", ""], row!["", "to pay", to_pay, method, "", ""]]

@@ -31,9 +31,16 @@ impl Sent {
 
 /// What a key that the node refuses as used has done. To call that a refusal would invite a second payment.
 async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
-    let problem = |code, message| ClientError::Refused(Problem { code, message });
-    let unknown = |error| problem(Cause::Unavailable, format!("the key was used before, and {error}"));
-    let payment = node.client.payment(node.account, &new.key).await.map_err(unknown)?;
+    compare(node, new, node.client.payment(node.account, &new.key).await.map_err(unknown)?).await
+}
+
+pub fn unknown(error: ClientError) -> ClientError {
+    let message = format!("the key was used before, and {error}");
+    ClientError::Refused(Problem { code: Cause::Unavailable, message })
+}
+
+/// Refused, unless the payment that was made in place of `new` is of as much, to the same receiver.
+pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<Sent, ClientError> {
     let to: Payee = match new.to.clone() {
         Destination::Address(address) => address.into(),
         Destination::Outside(name) => Payee::Outside(name),
@@ -51,10 +58,8 @@ async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
         return Ok(Sent { payment, is_earlier: true });
     }
     let first = format!("{} {} to {} ({state:?})", order.amount, order.from, order.to);
-    Err(problem(
-        Cause::KeyReused,
-        format!("the key {:?} was already used for {first}, so this was not sent", new.key),
-    ))
+    let message = format!("the key {:?} was already used for {first}, so this was not sent", order.key);
+    Err(ClientError::Refused(Problem { code: Cause::KeyReused, message }))
 }
 
 /// Shows a payment, and fails unless it is complete.

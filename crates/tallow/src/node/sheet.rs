@@ -1,21 +1,22 @@
 //! Reads payments from a spreadsheet's CSV. What could mean two things is an error, never a guess.
 
+mod keys;
 mod records;
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
-use data_encoding::HEXLOWER;
-use tallow_engine::{Address, LONGEST_KEY, LONGEST_MEMO};
+use tallow_engine::{Address, LONGEST_MEMO};
 use tallow_money::{Method, Total};
 use tallow_server::api::{Destination, NewPayment};
-use tallow_wire::sha256;
 
+use self::keys::Fingerprint;
+pub use self::keys::Keys;
 use self::records::{Record, records};
 use crate::sum::{Sum, could_be_thousands, minimum};
 
@@ -37,13 +38,13 @@ pub struct Row {
     pub payment: NewPayment,
 }
 
-/// A file that has been checked. A row's key is `batch_key`, then its `key` cell. Without that column, what it pays to
-/// whom stands in, so that rows may be added, removed or sorted between runs.
+/// A file that has been checked.
 pub struct Sheet<'a> {
     text: Cow<'a, str>,
     delimiter: u8,
     reader: RowReader<'a>,
     pub count: u64,
+    pub fingerprint: Fingerprint,
 }
 
 /// It stays in memory, so that what is paid is what was checked.
@@ -59,7 +60,7 @@ impl<'a> Sheet<'a> {
     pub fn check(
         bytes: &'a [u8],
         methods: &'a BTreeSet<Method>,
-        batch_key: Option<&'a str>,
+        keys: Keys<'a>,
         decimal: Option<Decimal>,
     ) -> anyhow::Result<Self> {
         let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
@@ -70,28 +71,24 @@ impl<'a> Sheet<'a> {
         let header =
             columns(&header).with_context(|| format!("line {} should be the header", header.line))?;
         ensure!(
-            batch_key.is_some() || header.iter().any(|name| name == "key"),
+            keys.has_batch() || header.iter().any(|name| name == "key"),
             "so that a second run pays nobody twice, add a `key` column or name this batch, as in --key payroll-march"
         );
-        let reader = RowReader { header, methods, batch_key, decimal, seen: HashMap::new() };
-        let mut sheet = Self { text, delimiter, reader, count: 0 };
-        let count = sheet.read().try_fold(0, |count, row| {
+        let reader = RowReader { header, methods, keys, decimal };
+        let (mut checker, mut count) = (reader.clone(), 0);
+        for record in records(&text, delimiter).skip(1) {
             ensure!(count < MAX_ROWS, "the file has over {MAX_ROWS} rows: split it");
-            row.map(|_| count + 1)
-        });
-        sheet.count = count?;
-        ensure!(sheet.count > 0, "the file has a header and no payments");
-        Ok(sheet)
+            checker.row(&record).with_context(|| format!("line {}", record.line))?;
+            count += 1;
+        }
+        ensure!(count > 0, "the file has a header and no payments");
+        Ok(Self { text, delimiter, reader, count, fingerprint: checker.keys.fingerprint })
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        self.read().map(|row| row.expect("every row was checked"))
-    }
-
-    fn read(&self) -> impl Iterator<Item = anyhow::Result<Row>> {
         let mut reader = self.reader.clone();
         let records = records(&self.text, self.delimiter).skip(1);
-        records.map(move |record| reader.row(&record).with_context(|| format!("line {}", record.line)))
+        records.map(move |record| reader.row(&record).expect("every row was checked"))
     }
 }
 
@@ -118,11 +115,8 @@ fn columns(header: &Record<'_>) -> anyhow::Result<Vec<String>> {
 struct RowReader<'a> {
     header: Vec<String>,
     methods: &'a BTreeSet<Method>,
-    batch_key: Option<&'a str>,
+    keys: Keys<'a>,
     decimal: Option<Decimal>,
-    /// By [`digest`]. With a `key` column: the line of each key so far. Without: how many rows so far pay the same
-    /// to the same receiver.
-    seen: HashMap<[u8; 12], u32>,
 }
 
 impl RowReader<'_> {
@@ -181,7 +175,7 @@ impl RowReader<'_> {
         ensure!(deliver != Some(Total::ZERO), "the amount to deliver is zero");
         // With `deliver` the amount is only a limit, and raising it must not pay the row again.
         let what = deliver.map_or_else(|| format!("{to} {amount} {from}"), |exact| format!("{to} {exact}"));
-        let key = self.key(line, own_key, what)?;
+        let key = self.keys.next(line, own_key, &what, deliver.is_some())?;
         let payment = NewPayment {
             from: Some(from),
             minimum,
@@ -206,27 +200,6 @@ impl RowReader<'_> {
             Some(Decimal::Point) | None => Ok(cell.into()),
         }
     }
-
-    fn key(&mut self, line: u64, cell: Option<&str>, what: String) -> anyhow::Result<String> {
-        let own = match cell {
-            Some("") => bail!("the key is empty"),
-            Some(key) => match self.seen.insert(digest(key), line.try_into()?) {
-                Some(first) => bail!("the key {key:?} is on line {first} too"),
-                None => key.into(),
-            },
-            None => {
-                let repeat = self.seen.entry(digest(&what)).and_modify(|count| *count += 1).or_default();
-                HEXLOWER.encode(&digest(&format!("{what} {repeat}")))
-            }
-        };
-        let key = self.batch_key.map_or(own.clone(), |batch| format!("{batch}/{own}"));
-        ensure!(key.len() <= LONGEST_KEY, "the key {key:?} is over {LONGEST_KEY} bytes");
-        Ok(key)
-    }
-}
-
-fn digest(text: &str) -> [u8; 12] {
-    *sha256(text.as_bytes()).first_chunk().expect("a hash is longer")
 }
 
 #[cfg(test)]
@@ -239,7 +212,7 @@ mod tests {
     fn payments(text: &str, decimal: Option<Decimal>) -> anyhow::Result<Vec<(String, Total, String)>> {
         let methods = ["KES@nairobi".parse().unwrap()].into();
         let text = text.replace("TO", TO);
-        let sheet = Sheet::check(text.as_bytes(), &methods, Some("march"), decimal)?;
+        let sheet = Sheet::check(text.as_bytes(), &methods, Keys::new(Some("march"), true), decimal)?;
         Ok(sheet.rows().map(|row| (row.payment.key, row.payment.amount, row.payment.memo)).collect())
     }
 

@@ -74,6 +74,67 @@ fn failed_rows_are_retried_once_and_a_dry_run_says_what_is_paid() {
 }
 
 #[test]
+fn a_corrected_row_is_reported_by_its_latest_try() {
+    let world = World::after_the_guide();
+    let bob = world.variable("BOB_ADDRESS");
+    let file = format!("key,to,amount\n{},{},10 KES\n", "k".repeat(124), bob.replace(".main", ".mian"));
+    fs::write(world.path("alice/may.csv"), file).unwrap();
+    let pay = "tallow pay --file may.csv --key may";
+    world.fail("alice", pay, 3);
+    world.edit("alice/may.csv", |text| text.replace(".mian", ".main"));
+    world.run("alice", &format!("{pay} --retry-failed"));
+    assert!(world.run("alice", pay).contains("Complete"));
+
+    world.edit("alice/may.csv", |text| text.replace("10 KES", "11 KES"));
+    world.fail("alice", pay, 3);
+    assert!(world.run("alice", &format!("{pay} --dry-run")).contains("already used for 10.00 KES"));
+    assert_eq!(world.balance("alice"), "4962.50");
+}
+
+#[test]
+fn a_file_whose_rows_can_no_longer_be_told_apart_is_refused() {
+    let mut world = World::after_the_guide();
+    let row = format!("{},10 KES\n", world.variable("BOB_ADDRESS"));
+    let pay = "tallow pay --file may.csv --key may";
+    fs::write(world.path("alice/may.csv"), format!("to,amount\n{row}{row}")).unwrap();
+    world.run("alice", pay);
+    world.stop_node("alice", rustix::process::Signal::KILL);
+    world.start("alice", "tallow node");
+    for file in [format!("to,amount\n{row}"), format!("key,to,amount\na,{row}b,{row}")] {
+        fs::write(world.path("alice/may.csv"), file).unwrap();
+        for line in [pay, &format!("{pay} --dry-run")] {
+            assert!(world.fail("alice", line, 1).contains("cannot be told which rows are paid"));
+        }
+    }
+    assert_eq!(world.balance("alice"), "4952.50");
+}
+
+#[test]
+fn what_a_closed_account_has_paid_is_still_reported_as_paid() {
+    let world = World::after_the_guide();
+    fs::write(
+        world.path("alice/may.csv"),
+        format!("key,to,amount\na,{},10 KES\n", world.variable("BOB_ADDRESS")),
+    )
+    .unwrap();
+    world.run("alice", "tallow account add amina KES");
+    let lines = [
+        "deposit 35 KES --key cash",
+        "invoice add 5 KES --key order",
+        "pay $BOB_ADDRESS 20 KES --key rent",
+        "pay --file may.csv",
+        "payout $BOB_KEY 5 KES --key rest",
+    ]
+    .map(|line| format!("tallow {line} --account amina"));
+    let first = lines.clone().map(|line| world.run("alice", &line));
+    world.run("alice", "tallow account remove amina");
+    assert_eq!(lines.clone().map(|line| world.run("alice", &line)), first);
+    for line in lines.iter().filter(|line| line.contains("--key")) {
+        assert!(world.fail("alice", &line.replace("--key ", "--key new-"), 3).contains("amina"), "{line}");
+    }
+}
+
+#[test]
 fn a_typed_amount_that_may_have_a_thousands_separator_is_refused_as_a_rows_is() {
     let world = World::after_the_guide();
     for (operator, line, code) in [

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_engine::{Minimum, Order, Payment, PaymentState, Request};
 use tokio::time::timeout;
 
-use crate::api::auth::Customer;
+use crate::api::auth::Sender;
 use crate::api::{Api, ApiError, Cause, NewPayment, ask};
 use crate::interledger::open_payments::{Resolved, Wish};
 
@@ -16,12 +16,12 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn pay(
     api: &Arc<Api>,
-    sender: &Customer,
+    sender: &Sender,
     new: NewPayment,
     wait: Duration,
 ) -> Result<Payment, ApiError> {
     let pays_due = new.minimum.is_none() && new.slippage_ppm.is_none() && new.deliver.is_none();
-    let order = new.into_order(api, sender)?;
+    let (named, order) = (new.from, new.into_order(api, sender)?);
     order.check()?;
     let with_due = |due: Option<_>| Order {
         minimum: due.filter(|_| pays_due).map_or(order.minimum, Minimum::Exact),
@@ -52,7 +52,8 @@ pub async fn pay(
             return Ok(*payment);
         }
     }
-    Ok(*ask!(api, Request::Pay { order: with_due(first.and_then(|it| it.order.exact())), wait } => Payment))
+    let order = with_due(first.and_then(|it| it.order.exact()));
+    Ok(*ask!(api, sender.request(named, |_| Request::Pay { order, wait }) => Payment))
 }
 
 async fn find(api: &Api, order: &Order) -> Result<Option<Box<Payment>>, ApiError> {

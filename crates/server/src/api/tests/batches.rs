@@ -124,10 +124,9 @@ async fn an_accounts_batches_cannot_fill_the_queue_for_others() {
     let order = loop {
         assert!(!rent.is_finished(), "the other account was refused");
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-        let found = rig.requests.take_about(1).into_iter().find_map(|letter| match letter {
-            (Request::Pay { order, .. }, Some(caller)) if order.key == "rent" => Some((order, caller)),
-            _ => None,
-        });
+        let mut taken =
+            rig.requests.take_about(1).into_iter().map(|(it, caller)| (order_of(it), caller.unwrap()));
+        let found = taken.find(|(order, _)| order.key == "rent");
         if let Some(order) = found {
             break order;
         }

@@ -24,8 +24,8 @@ impl Rig {
         sockets.wait(Some(Duration::ZERO)).unwrap();
         inline.read();
         inline.write(|| {
-            for letter in self.requests.take() {
-                let (Request::Pay { order, .. }, Some(caller)) = letter else { panic!("not a payment") };
+            for (request, caller) in self.requests.take() {
+                let (order, caller) = (order_of(request), caller.unwrap());
                 if !caller.is_closed() {
                     end((order, caller), PaymentState::Complete);
                 }
@@ -87,10 +87,10 @@ async fn a_trickle_is_read_and_answered_in_the_logics_round() {
     let (sockets, inline) = rig.logic.as_mut().unwrap();
     sockets.wait(None).unwrap();
     inline.read();
-    let Ok([(Request::Pay { order, .. }, Some(caller))]) = <[_; 1]>::try_from(rig.requests.take()) else {
+    let Ok([(request, Some(caller))]) = <[_; 1]>::try_from(rig.requests.take()) else {
         panic!("expected one payment");
     };
-    inline.write(|| end((order, caller), PaymentState::Complete));
+    inline.write(|| end((order_of(request), caller), PaymentState::Complete));
     read_until(&mut socket, "rent").await;
 }
 

@@ -126,12 +126,22 @@ impl Rig {
         let mut orders = Vec::new();
         while orders.len() < count {
             self.bell.0.notified().await;
-            orders.extend(self.requests.take().into_iter().map(|letter| match letter {
-                (Request::Pay { order, .. }, Some(caller)) => (order, caller),
-                (other, _) => panic!("expected a payment, got {other:?}"),
-            }));
+            orders.extend(
+                self.requests
+                    .take()
+                    .into_iter()
+                    .map(|(request, caller)| (order_of(request), caller.unwrap())),
+            );
         }
         orders
+    }
+}
+
+fn order_of(request: Request) -> Order {
+    match request {
+        Request::Pay { order, .. } => order,
+        Request::Defaulted(request) => order_of(*request),
+        other => panic!("expected a payment, got {other:?}"),
     }
 }
 

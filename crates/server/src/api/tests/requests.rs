@@ -51,3 +51,22 @@ async fn bad_input_is_refused_with_its_cause_and_never_reaches_the_engine() {
     }
     assert!(rig.requests.take().is_empty());
 }
+
+#[tokio::test]
+async fn a_body_or_a_query_that_a_route_would_not_read_is_refused() {
+    let rig = Rig::start().await;
+    let id = "0".repeat(32);
+    for (verb, path, body, cause) in [
+        (Verb::POST, format!("/receipts/{id}/refund"), r#"{"amount": "5"}"#, "no body"),
+        (Verb::POST, format!("/reviews/{id}/return"), r#"{"to": "g.tallow"}"#, "no body"),
+        (Verb::POST, "/payments/rent/abandon".into(), "doubt=charge", "no body"),
+        (Verb::POST, "/credits/cash/reversal?amount=5".into(), "", "no query"),
+        (Verb::POST, "/credits?method=USD@york".into(), r#"{"key": "k", "amount": "5"}"#, "no query"),
+        (Verb::DELETE, String::new(), r#"{"method": "USD@york"}"#, "no body"),
+    ] {
+        let request = rig.request(verb, &format!("/v1/accounts/amina{path}"), AMINA).body(body);
+        let (status, _, message) = refusal(request).await;
+        assert!(status == StatusCode::BAD_REQUEST && message.contains(cause), "{path}: {message}");
+    }
+    assert!(rig.requests.take().is_empty());
+}

@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use tallow_engine::PaymentState;
-use tallow_server::api::{Cause, ClientError, Problem};
+use tallow_engine::{Payment, PaymentState};
+use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 
 use super::outcome::Outcome;
 use super::tries::Tries;
 use crate::exit::Exit;
 use crate::node::remote::Node;
-use crate::node::sent::Sent;
+use crate::node::sent::{Sent, compare, unknown};
 use crate::node::sheet::Row;
 use crate::node::terms::Terms;
 
@@ -22,7 +22,7 @@ pub struct Sender<'a> {
     node: &'a Node,
     terms: &'a Terms,
     retries_failed: bool,
-    /// A paused node would otherwise cost a whole timeout for every few rows.
+    /// A node that is paused, or has no instance left, would otherwise cost a whole wait for every few rows.
     is_silent: Cell<bool>,
 }
 
@@ -56,7 +56,7 @@ impl<'a> Sender<'a> {
             match self.ask(&mut rows, &mut outcomes, may_retry).await {
                 Ok(()) if may_retry && rows.iter().any(Option::is_some) => tokio::time::sleep(PAUSE).await,
                 Ok(()) => break "no answer from the node".to_owned(),
-                Err(ClientError::Refused(problem)) => {
+                Err(ClientError::Refused(problem)) if problem.code != Cause::Unavailable => {
                     let refused =
                         |row: Row| Outcome::new(row.line, Err(ClientError::Refused(problem.clone())));
                     outcomes.extend(rows.drain(..).flatten().map(refused));
@@ -75,17 +75,36 @@ impl<'a> Sender<'a> {
         outcomes
     }
 
+    /// A connection that merely breaks is not silence: another instance may take over.
     fn note_silence(&self, error: &ClientError) {
-        self.is_silent.update(|was| was || matches!(error, ClientError::Network(it) if it.is_timeout()));
+        let is_silent = match error {
+            ClientError::Network(cause) => cause.is_timeout() || cause.is_connect(),
+            ClientError::Refused(problem) => problem.code == Cause::Unavailable,
+            _ => false,
+        };
+        self.is_silent.update(|was| was || is_silent);
     }
 
-    /// Another run may have paid a failed row since. To call it failed would invite a second payment.
-    async fn with_later_tries(&self, sent: Sent) -> Result<Sent, ClientError> {
-        if self.retries_failed || sent.payment.state != PaymentState::Failed {
-            return Ok(sent);
+    /// A row's latest try speaks for it. Another run may have corrected and paid a row that failed, and to call
+    /// that failed or refused would invite a second payment.
+    async fn outcome_of(
+        &self,
+        row: &NewPayment,
+        answer: Result<Payment, ClientError>,
+    ) -> Result<Sent, ClientError> {
+        let may_have_tries = match &answer {
+            Ok(payment) => payment.state == PaymentState::Failed,
+            Err(error) => matches!(error, ClientError::Refused(Problem { code: Cause::KeyReused, .. })),
+        };
+        if may_have_tries
+            && !self.retries_failed
+            && let Some(latest) = Tries::of(self.node, &row.key).await.map_err(unknown)?.latest
+            && latest.order.key != row.key
+        {
+            let is_earlier = latest.order.memo != row.memo;
+            return Ok(Sent { is_earlier, ..compare(self.node, row, latest).await? });
         }
-        let latest = Tries::of(self.node, &sent.payment.order.key).await?.latest;
-        Ok(Sent { payment: latest.unwrap_or(sent.payment), ..sent })
+        Sent::of(self.node, row, answer).await
     }
 
     /// Takes out each row that gets an outcome.
@@ -109,9 +128,7 @@ impl<'a> Sender<'a> {
                 (None, None) => continue,
             };
             if let Some(row) = rows.get_mut(answer.line as usize).and_then(Option::take) {
-                let sent =
-                    async { self.with_later_tries(Sent::of(self.node, &row.payment, result).await?).await };
-                outcomes.push(Outcome::new(row.line, sent.await));
+                outcomes.push(Outcome::new(row.line, self.outcome_of(&row.payment, result).await));
             }
         }
         Ok(())

@@ -2,8 +2,10 @@
 //!
 //! A try begins only when the one before it has failed, which is final. So a row is paid once, whichever runs overlap.
 
-use tallow_engine::{Payment, PaymentState};
+use data_encoding::HEXLOWER;
+use tallow_engine::{LONGEST_KEY, Payment, PaymentState};
 use tallow_server::api::{Cause, ClientError};
+use tallow_wire::sha256;
 
 use crate::node::remote::Node;
 
@@ -19,7 +21,7 @@ impl Tries {
         for next in 2.. {
             match node.client.payment(node.account, &tries.key).await {
                 Ok(payment) if payment.state == PaymentState::Failed => {
-                    tries = Self { latest: Some(payment), key: format!("{row_key} (try {next})") };
+                    tries = Self { latest: Some(payment), key: key_of(row_key, next) };
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
                 Err(ClientError::Refused(problem)) if problem.code == Cause::NotFound => break,
@@ -27,5 +29,27 @@ impl Tries {
             }
         }
         Ok(tries)
+    }
+}
+
+/// A hash stands for the end of a key that leaves no room for the number.
+fn key_of(row_key: &str, number: u32) -> String {
+    let suffix = format!(" (try {number})");
+    if row_key.len() + suffix.len() <= LONGEST_KEY {
+        return format!("{row_key}{suffix}");
+    }
+    let suffix = format!("~{}{suffix}", HEXLOWER.encode(&sha256(row_key.as_bytes())[..12]));
+    format!("{}{suffix}", &row_key[..row_key.floor_char_boundary(LONGEST_KEY - suffix.len())])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_has_tries_of_its_own() {
+        assert_eq!(key_of("may/17", 2), "may/17 (try 2)");
+        let [one, other] = ["é", "ê"].map(|last| key_of(&format!("{}{last}", "é".repeat(63)), 2));
+        assert!(one != other && one.len() <= LONGEST_KEY && one.ends_with(" (try 2)"), "{one}");
     }
 }
