@@ -255,10 +255,7 @@ class Plan:
             return Family(clients, mirrors, [])
         # Another copy may be spoilt only once the last is seen to be whole again. A hub does
         # not show that, and machines do not confer, so there it is always the same copy.
-        if self.form == STANDBYS:
-            # A takeover spends the one bad copy that a journal allows.
-            return Family(clients, mirrors, clients)
-        if len(self.hosts) == 1 and clients[0].role == "node":
+        if len(self.hosts) == 1 and clients[0].role == "node" and self.form != STANDBYS:
             return Family(clients, mirrors, clients + mirrors)
         same_copy = clients if (number + self.seed) % 2 else mirrors[:1]
         return Family(clients, mirrors, same_copy)

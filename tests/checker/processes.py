@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from configs import config_text
@@ -26,6 +27,7 @@ class Processes:
     def __init__(self, programs: Programs, root: Path, record: Record) -> None:
         self._programs, self.root, self._record = programs, root, record
         self._running: dict[Process, subprocess.Popen[bytes]] = {}
+        self.restarted_at: dict[Process, float] = {}
 
     def write_files(self, plan: Plan) -> None:
         """Writes every machine's files, since `tallow ledger` finds a hub by its config."""
@@ -39,7 +41,11 @@ class Processes:
         _write_private(self.root / "operator.key", plan.operator.file_text)
 
     def start(self, process: Process) -> None:
+        self.restarted_at[process] = time.time() if process in self.restarted_at else 0
         self._running[process] = self._spawn(process, "tallow.toml")
+
+    def log(self, process: Process) -> str:
+        return (self.root / process.name / "log").read_text(errors="replace")
 
     def start_on_backup(self, process: Process) -> None:
         self._running[process] = self._spawn(process, self._variant(process, "backup"))
@@ -118,8 +124,7 @@ class Processes:
                     self.start(process)
 
     def _note_exit(self, process: Process, code: int) -> None:
-        log = (self.root / process.name / "log").read_text(errors="replace")
-        self._record.add("exit", process=process.name, code=code, log=log[-400:])
+        self._record.add("exit", process=process.name, code=code, log=self.log(process)[-400:])
 
     def disk(self, process: Process, name: str = "data") -> Path:
         return self.root / process.name / name

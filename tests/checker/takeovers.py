@@ -13,6 +13,9 @@ from web import CUSTOMER, RETRY_S, get, insist, path_of
 
 # Other faults may have the mirrors meanwhile, and a standby waits 30 s for a primary that was replaying its log.
 TAKEOVER_S = 90
+# Longer than any fault keeps a primary from a mirror that has restarted.
+UNWITNESSED_S = 30
+WAITS = "the last primary: a mirror has restarted"
 Act = Callable[[Process, float], Awaitable[None]]
 Loss = Callable[[Process], contextlib.AbstractAsyncContextManager[None]]
 
@@ -42,7 +45,27 @@ class Takeovers:
     async def _lose_each(self, loss: Loss, first: Process, _seconds: float) -> None:
         """Whichever was the primary, one of the two losses needs a takeover."""
         for instance in first.pair:
-            await self._lose_until("takeover", loss, instance, partial(self._served, first, instance))
+            await self._lose(loss, first, instance)
+
+    async def _lose(self, loss: Loss, first: Process, lost: Process) -> None:
+        """A mirror that has restarted may have lost commits. Only then may the standby wait for the lost instance."""
+        other = next(instance for instance in first.pair if instance is not lost)
+        since, logged = time.time(), len(self._processes.log(other))
+
+        def may_wait() -> bool:
+            restarted = any(self._processes.restarted_at.get(m, 0) > since - UNWITNESSED_S for m in first.mirrors)
+            return restarted and WAITS in self._processes.log(other)[logged:]
+
+        serving = asyncio.create_task(self._served(first, lost))
+        async with loss(lost):
+            while not serving.done() and not may_wait() and time.time() < since + TAKEOVER_S:
+                await asyncio.wait([serving], timeout=RETRY_S)
+            waited = not serving.done() and may_wait()
+        if waited:
+            await asyncio.wait([serving], timeout=since + TAKEOVER_S - time.time())
+        served = serving.done() and not serving.exception()
+        serving.cancel()
+        self._machine.record.add("takeover", lost=lost.name, seconds=time.time() - since, served=served, waited=waited)
 
     async def _bypass(self, loss: Loss, gateway: Process, seconds: float) -> None:
         """Lasts until each node that uses it has committed a change."""
