@@ -207,3 +207,16 @@ fn a_mirror_whose_log_alone_hangs_is_shown_as_behind() {
         assert_eq!([0, 1].map(|mirror| world.status(0).mirrors[mirror].caught_up), [true, false]);
     }
 }
+
+#[test]
+fn the_scrub_goes_on_past_a_group_that_is_lost_in_every_copy() {
+    for lost_at in [3, 100] {
+        let mut world = busy(2, Eager::Mirrors);
+        let sound = harm_archive(&mut world, 1, ROT, 9_000);
+        (0..3).for_each(|copy| drop(harm_archive(&mut world, copy, ROT, lost_at)));
+        world.kill_mirror(1);
+        world.boot_mirror(1);
+        world.run(15 * SECOND);
+        assert_eq!(world.mirrors[0].disk.files[&archive(&world)][9_000], sound[9_000]);
+    }
+}

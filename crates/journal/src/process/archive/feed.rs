@@ -116,6 +116,12 @@ impl Feed {
         self.repair.reader.take_if(|reader| reader.offset != range.start);
         self.repair.reader.get_or_insert(Reader::at(range.start));
         let Some((offset, mut groups)) = self.repair.read(io, copies, sealer, range.end)? else {
+            // A group that no copy has must not hold up the repair of later ones. The next scrub finds it again.
+            if std::mem::take(&mut self.repair.retry_at) > io.now.time
+                && let Some(connection) = copies.mirrors.connection(self.conn)
+            {
+                connection.damaged.remove(&range.start);
+            }
             return Ok(false);
         };
         groups.truncate((self.window.sent - offset) as usize);

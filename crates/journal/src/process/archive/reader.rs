@@ -79,6 +79,27 @@ impl Reader {
         }
     }
 
+    /// Moves on from a group that is lost, by about a piece at most. Returns whether a sound one begins there.
+    pub fn seek(
+        &mut self,
+        disk: &mut dyn Disk,
+        key: PublicKey,
+        sealer: &Sealer,
+        end: u64,
+    ) -> Result<bool, Failure> {
+        let (from, to) = (self.offset + 1, end.min(self.offset + PIECE_BYTES));
+        let bytes = read_archive(disk, key, from..to + HEADER_BYTES as u64)?;
+        for (offset, at) in (from..=to).zip(0..bytes.len()) {
+            self.offset = offset;
+            let fits = sealed_length(&bytes[at..]).is_some_and(|length| length <= end - offset);
+            if fits && read_sound(disk, key, sealer, offset..end)?.is_some() {
+                return Ok(true);
+            }
+        }
+        self.offset = to;
+        Ok(false)
+    }
+
     fn advance(&mut self, groups: Vec<u8>) -> Next {
         self.offset += groups.len() as u64;
         Next::Groups(groups)

@@ -26,13 +26,15 @@ pub struct Scrub {
     pass: Option<(Reader, u64)>,
     due: Time,
     is_pending: bool,
+    /// It is looking for the group after one that is lost.
+    is_seeking: bool,
     /// The next pass is not to wait for its turn.
     is_wanted: bool,
 }
 
 impl Scrub {
     pub fn new(now: Time) -> Self {
-        Self { pass: None, due: now + DELAY, is_pending: false, is_wanted: false }
+        Self { pass: None, due: now + DELAY, is_pending: false, is_seeking: false, is_wanted: false }
     }
 
     pub fn request_pass(&mut self, now: Time) {
@@ -54,6 +56,11 @@ impl Scrub {
         }
         self.is_wanted &= self.pass.is_some();
         let (reader, end) = self.pass.get_or_insert((Reader::at(0), settled));
+        if self.is_seeking && reader.offset < *end {
+            let found = reader.seek(io.disk, copies.key, sealer, *end);
+            self.is_seeking = matches!(found, Ok(false)) && reader.offset < *end;
+            return;
+        }
         let offset = reader.offset;
         let next = (offset < *end).then(|| reader.next(io.disk, copies, sealer, *end));
         let was_damaged = std::mem::replace(&mut self.is_pending, matches!(next, Some(Ok(Next::Pending))));
@@ -66,7 +73,8 @@ impl Scrub {
                 return;
             }
             Some(Ok(Next::Lost)) => {
-                tracing::error!(cause = %Failure::ArchiveLost(offset), "the scrub stopped")
+                self.is_seeking = true;
+                return tracing::error!(cause = %Failure::ArchiveLost(offset), "the scrub goes on past lost history");
             }
             Some(Err(cause)) => tracing::error!(%cause, "the scrub stopped"),
             None => {}

@@ -33,7 +33,7 @@ impl HistoryReader {
 
     /// For an offset that a caller has given.
     pub fn is_row_of(&self, owner: &str, offset: u64) -> io::Result<bool> {
-        Ok(self.row(offset)?.is_some_and(|row| row.entry.owner == owner))
+        Ok(self.claimed_row(offset)?.is_some_and(|row| row.entry.owner == owner))
     }
 
     /// The offset of the same owner's row before this one.

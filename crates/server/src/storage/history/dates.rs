@@ -60,6 +60,23 @@ impl HistoryReader {
         }
     }
 
+    /// The row at a place that a caller has given. None if no row starts there, which the rows before it tell from damage.
+    pub(super) fn claimed_row(&self, place: u64) -> io::Result<Option<Row>> {
+        let row = self.row(place)?;
+        if row.is_some() || place >= self.end() {
+            return Ok(row);
+        }
+        let (mut from, mut start) = (place, None);
+        while start.is_none() {
+            from = from.saturating_sub(PROBE_BYTES as u64);
+            start = if from == 0 { Some(0) } else { self.row_start_after(from)?.filter(|it| *it < place) };
+        }
+        while let Some(at) = start.filter(|at| *at <= place) {
+            start = Some(at + self.known_row(at)?.encode(self.salt).len() as u64);
+        }
+        Ok(None)
+    }
+
     /// At least the row at `place`.
     fn stretch_from(&self, place: u64) -> io::Result<super::Stretch> {
         let stretch = self.scan(place, PROBE_BYTES)?;

@@ -54,7 +54,7 @@ impl HistoryReader {
         }
         let foreign =
             || io::Error::new(io::ErrorKind::InvalidInput, "this cursor is not from this node's history");
-        let most = STRETCH_BYTES.max(self.row(place)?.ok_or_else(foreign)?.encode(self.salt).len());
+        let most = STRETCH_BYTES.max(self.claimed_row(place)?.ok_or_else(foreign)?.encode(self.salt).len());
         let Some(owner) = owner else { return self.scan(place, most) };
         if let Some(stretch) = self.walk(owner, place, end)? {
             return Ok(stretch);

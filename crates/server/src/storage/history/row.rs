@@ -27,6 +27,12 @@ impl Salt {
         SipHasher13::new_with_keys(self.0, 1).hash(owner.as_bytes()).into()
     }
 
+    /// For a bucket's checksum, so that it passes in no other index, run or place.
+    pub fn seed(self, run: u64, bucket: u64) -> u32 {
+        SipHasher13::new_with_keys(self.0, 3).hash([run, bucket].map(u64::to_le_bytes).as_flattened()).h1
+            as u32
+    }
+
     /// Leads to the row that the one at `offset` replaced.
     pub fn name_replaced_by(self, offset: u64) -> Name {
         SipHasher13::new_with_keys(self.0, 2).hash(&offset.to_le_bytes()).into()

@@ -11,7 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::filter::Filter;
-use super::row::{Name, checksum};
+use super::row::{Name, Salt, checksum};
 
 const BUCKET_BYTES: usize = 512;
 const SLOT_BYTES: usize = 24;
@@ -48,24 +48,28 @@ impl Shape {
 
 pub struct Run {
     pub shape: Shape,
+    salt: Salt,
     file: File,
     /// Only a run that this process wrote has one, so that a start reads nothing.
     filter: Option<Filter>,
 }
 
 impl Run {
-    pub fn open(folder: &Path, shape: Shape) -> io::Result<Self> {
+    pub fn open(folder: &Path, salt: Salt, shape: Shape) -> io::Result<Self> {
         let file = File::open(folder.join(shape.file_name()))?;
         if file.metadata()?.len() != shape.buckets * BUCKET_BYTES as u64 {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        Ok(Self { shape, file, filter: None })
+        let run = Self { shape, salt, file, filter: None };
+        // So that a file of another index is found at the start.
+        run.read_buckets(shape.buckets - 1, &mut Vec::new())?;
+        Ok(run)
     }
 
     /// Writes and syncs at most `most` slots, which come in order.
     pub fn write(
         folder: &Path,
-        id: u64,
+        (salt, id): (Salt, u64),
         most: u64,
         slots: impl Iterator<Item = io::Result<Slot>>,
     ) -> io::Result<Self> {
@@ -75,7 +79,7 @@ impl Run {
         for slot in slots {
             let slot = slot?;
             while bucket.len() == SLOTS || shape.buckets < shape.home(slot.0) {
-                file.write_all(&encode(bucket.drain(..)))?;
+                file.write_all(&encode(bucket.drain(..), salt.seed(id, shape.buckets)))?;
                 shape.buckets += 1;
                 if shape.buckets.is_multiple_of(BUCKETS_PER_SYNC) {
                     file.get_ref().sync_data()?;
@@ -85,20 +89,21 @@ impl Run {
             filter.iter_mut().for_each(|filter| filter.add(slot.0));
             shape.names += 1;
         }
-        file.write_all(&encode(bucket.drain(..)))?;
+        file.write_all(&encode(bucket.drain(..), salt.seed(id, shape.buckets)))?;
         shape.buckets += 1;
         file.into_inner()?.sync_data()?;
-        Ok(Self { filter, ..Self::open(folder, shape)? })
+        Ok(Self { filter, ..Self::open(folder, salt, shape)? })
     }
 
     pub fn locate(&self, name: Name) -> io::Result<Option<u64>> {
         if self.filter.as_ref().is_some_and(|filter| filter.lacks(name)) {
             return Ok(None);
         }
-        let mut bucket = [0; BUCKET_BYTES];
         for index in self.shape.home(name)..self.shape.buckets {
+            let mut bucket = [0; BUCKET_BYTES];
             self.file.read_exact_at(&mut bucket, index * BUCKET_BYTES as u64)?;
-            if let Some((found, offset)) = decode(&bucket)?.find(|(other, _)| *other >= name) {
+            let mut slots = decode(&bucket, self.salt.seed(self.shape.id, index))?;
+            if let Some((found, offset)) = slots.find(|(other, _)| *other >= name) {
                 return Ok((found == name).then_some(offset));
             }
             if usize::from(bucket[COUNT_AT]) < SLOTS {
@@ -120,27 +125,27 @@ impl Run {
     fn read_buckets(&self, first: u64, slots: &mut Vec<Slot>) -> io::Result<()> {
         let mut bytes = vec![0; BUCKETS_PER_READ.min(self.shape.buckets - first) as usize * BUCKET_BYTES];
         self.file.read_exact_at(&mut bytes, first * BUCKET_BYTES as u64)?;
-        for bucket in bytes.as_chunks().0 {
-            slots.extend(decode(bucket)?);
+        for (index, bucket) in (first..).zip(bytes.as_chunks().0) {
+            slots.extend(decode(bucket, self.salt.seed(self.shape.id, index))?);
         }
         Ok(())
     }
 }
 
-fn encode(slots: impl ExactSizeIterator<Item = Slot>) -> [u8; BUCKET_BYTES] {
+fn encode(slots: impl ExactSizeIterator<Item = Slot>, seed: u32) -> [u8; BUCKET_BYTES] {
     let mut bucket = [0; BUCKET_BYTES];
     bucket[COUNT_AT] = slots.len() as u8;
     for (bytes, (name, offset)) in bucket.chunks_exact_mut(SLOT_BYTES).zip(slots) {
         bytes[..16].copy_from_slice(&name.to_le_bytes());
         bytes[16..].copy_from_slice(&offset.to_le_bytes());
     }
-    let checksum = checksum(&bucket[..CHECKSUM_AT], 0);
+    let checksum = checksum(&bucket[..CHECKSUM_AT], seed);
     bucket[CHECKSUM_AT..].copy_from_slice(&checksum);
     bucket
 }
 
-fn decode(bucket: &[u8; BUCKET_BYTES]) -> io::Result<impl Iterator<Item = Slot>> {
-    if bucket[CHECKSUM_AT..] != checksum(&bucket[..CHECKSUM_AT], 0) {
+fn decode(bucket: &[u8; BUCKET_BYTES], seed: u32) -> io::Result<impl Iterator<Item = Slot>> {
+    if bucket[CHECKSUM_AT..] != checksum(&bucket[..CHECKSUM_AT], seed) {
         return Err(io::ErrorKind::InvalidData.into());
     }
     let slots = bucket.as_chunks::<SLOT_BYTES>().0.iter().take(bucket[COUNT_AT].into());

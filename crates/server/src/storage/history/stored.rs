@@ -13,7 +13,7 @@ use super::row::{HEADER_BYTES, Name, Row, Salt, checked_length, decode_checked, 
 use super::run::{Run, Shape, Slot, merge};
 use crate::storage::files::sync_folder;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Each run is this many times as large as the one before. More makes misses cheaper and flushes dearer.
 const GROWTH: u64 = 4;
 const MANIFEST: &str = "manifest";
@@ -70,7 +70,7 @@ impl Stored {
         if rows.metadata()?.len() < manifest.rows_bytes {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let runs = manifest.runs.iter().map(|shape| Run::open(folder, *shape).map(Arc::new));
+        let runs = manifest.runs.iter().map(|shape| Run::open(folder, manifest.salt, *shape).map(Arc::new));
         Ok(Self {
             folder: folder.into(),
             runs: runs.collect::<io::Result<_>>()?,
@@ -120,6 +120,7 @@ impl Stored {
 
     /// Has the next start build the index again.
     pub fn damaged(&self) -> io::Error {
+        tracing::error!("the history's index is damaged: a restart rebuilds it");
         File::create(self.folder.join(DAMAGED)).err().unwrap_or_else(|| {
             io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -158,7 +159,7 @@ impl Stored {
             slots = Box::new(merge(slots, run.slots()));
         }
         let id = self.runs.first().map_or(0, |run| run.shape.id + 1);
-        let merged = Arc::new(Run::write(&self.folder, id, count, slots)?);
+        let merged = Arc::new(Run::write(&self.folder, (self.salt(), id), count, slots)?);
         Ok([merged].into_iter().chain(older.cloned()).collect())
     }
 

@@ -176,3 +176,37 @@ fn a_follower_gets_each_entry_once_at_places_that_outlast_the_index() {
         assert_eq!(first.after(place, Some("bo")).unwrap_err().kind(), io::ErrorKind::InvalidInput);
     }
 }
+
+#[test]
+fn a_damaged_row_is_not_taken_for_a_bad_cursor_and_the_next_start_mends_it() {
+    // In a row's length, and in its body.
+    for into_row in [2, 100] {
+        let folder = tempfile::tempdir().unwrap();
+        let index = filled(folder.path());
+        let reader = index.reader();
+        let place = reader.after(0, None).unwrap().entries[200].1;
+        assert_eq!(reader.after(place + 1, None).unwrap_err().kind(), io::ErrorKind::InvalidInput);
+        let mut rows = fs::read(folder.path().join("rows")).unwrap();
+        rows[place as usize + into_row] ^= 1;
+        fs::write(folder.path().join("rows"), rows).unwrap();
+
+        assert_eq!(reader.after(0, None).unwrap().next, place);
+        assert_eq!(reader.after(place, None).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        drop(index);
+        assert_eq!(filled(folder.path()).reader().after(place, None).unwrap().entries[0].0, entry(201));
+    }
+}
+
+#[test]
+fn a_run_of_another_index_of_the_same_history_is_not_taken_for_this_ones() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    drop((filled(own.path()), filled(other.path())));
+    for file in fs::read_dir(other.path()).unwrap().map(|file| file.unwrap().file_name()) {
+        if file.to_string_lossy().starts_with("run-") {
+            let mut bytes = fs::read(other.path().join(&file)).unwrap();
+            bytes.resize(fs::metadata(own.path().join(&file)).unwrap().len() as usize, 0);
+            fs::write(own.path().join(file), bytes).unwrap();
+        }
+    }
+    assert_eq!(filled(own.path()).find(&entry(5).key).unwrap(), Some(entry(5).value));
+}
