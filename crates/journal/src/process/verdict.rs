@@ -68,6 +68,7 @@ pub fn judge(
     // Other instances have committed without an own disk that is of an earlier epoch.
     let own_is_sound = is_sound(own.filter(|own| settings.standby.is_none() || own.epoch == furthest.epoch));
     let writer = furthest.epoch.writer();
+    let other_writer = writer.filter(|writer| settings.standby.is_some() && *writer != settings.instance());
     // An earlier release knows nothing of witnesses, whether as the mirror or as the log's writer.
     let is_witness = |report: &&Report| match report.condition.filter(|_| writer.is_some()) {
         Some(condition) => condition.is_witness,
@@ -78,14 +79,16 @@ pub fn judge(
         let unheard = Lack::silence_in(list, &heard);
         let sound = reports.iter().filter(|report| is_sound(report.durable.log)).count();
         if had_others && sound + usize::from(own_is_sound) < 2 {
-            return Err(unheard.unwrap_or(Lack::SecondCopy));
+            return Err(unheard.unwrap_or(other_writer.map_or(Lack::SecondCopy, Lack::LastPrimary)));
         }
-        let Some(standby) = &settings.standby else { continue };
+        if settings.standby.is_none() {
+            continue;
+        }
         // A commit may be on the primary's disk and a single mirror, which then has only its own word for it.
         let epochs = reports.iter().filter(is_witness).filter_map(|it| Some(it.durable.log?.epoch));
         let is_witnessed =
             matches!(Vec::from_iter(epochs)[..], [one, two, ..] if one == two || unheard.is_none());
-        let is_writer = writer.map_or(own_is_sound || furthest.tip == 0, |it| it == standby.instance);
+        let is_writer = writer.map_or(own_is_sound || furthest.tip == 0, |_| other_writer.is_none());
         match unheard {
             _ if is_witnessed => {}
             Some(lack) => return Err(lack),

@@ -174,6 +174,7 @@ impl Listener {
 
     /// The first read comes before the status, so that a bad cursor is refused like any other bad request.
     async fn respond(mut self) -> Result<Response, ApiError> {
+        self.api.check_current().await?;
         let first = self.follower.read().await.map_err(unreadable)?;
         let first = stream::iter([self.write(&first)]);
         let rest = stream::unfold(self, async |mut listener| Some((listener.next().await?, listener)));

@@ -115,8 +115,8 @@ pub(super) fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
     out.one(
         Gauge,
         "standby",
-        "Whether this instance is a standby",
-        flag(standby.is_some_and(|it| it.is_standby)),
+        "Whether this instance is the standby of a primary that serves",
+        flag(standby.is_some_and(|it| it.is_standby && it.has_primary)),
     )?;
     let help = "Whether a standby would take over if the primary were lost now";
     out.one(Gauge, "takeover_possible", help, flag(standby.is_some_and(|it| it.can_take_over)))?;

@@ -98,6 +98,7 @@ fn serve_node<E: Engine>(
             }
             Some(Signal::Stop) => {
                 tracing::info!("draining");
+                data.note_stopping();
                 // A second signal may have come with the first.
                 driver.waker().wake();
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
@@ -122,6 +123,7 @@ fn serve_node<E: Engine>(
     drop(dispatcher);
     thread::sleep(LAST_REPLIES);
     tracing::info!("stopped");
+    data.hold_until_exit();
     Ok(ending)
 }
 

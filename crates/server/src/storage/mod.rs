@@ -5,9 +5,11 @@ mod disk;
 mod files;
 mod history;
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 
@@ -15,6 +17,13 @@ pub use baseline::Baseline;
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
 pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch};
+
+/// Present while the process that has the folder drains, so that its successor waits for it.
+const STOPPING: &str = "stopping";
+/// How long a process that was told to stop may take to say so or to exit, and how long to drain.
+const SIGNAL_DELAY: Duration = Duration::from_secs(2);
+const LONGEST_STOP: Duration = Duration::from_secs(20);
+const LOCK_POLL: Duration = Duration::from_millis(20);
 
 /// No other process can use the folder while this lives.
 #[derive(Debug)]
@@ -24,17 +33,23 @@ pub struct DataFolder {
 }
 
 impl DataFolder {
-    /// Creates the folder if it is missing.
+    /// Creates the folder if it is missing, and waits for a process that is stopping.
     pub fn lock(path: &Path) -> anyhow::Result<Self> {
         let cannot = || format!("cannot use the data folder {}", path.display());
         files::create_folder(path).with_context(cannot)?;
         let mut lock =
             File::options().create(true).append(true).open(path.join("lock")).with_context(cannot)?;
-        match lock.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => bail!("another process is running on {}", path.display()),
-            Err(TryLockError::Error(error)) => return Err(error).with_context(cannot),
+        let (began, stopping) = (Instant::now(), path.join(STOPPING));
+        while let Err(error) = lock.try_lock() {
+            if let TryLockError::Error(error) = error {
+                return Err(error).with_context(cannot);
+            }
+            if began.elapsed() > if stopping.exists() { LONGEST_STOP } else { SIGNAL_DELAY } {
+                bail!("another process is running on {}", path.display());
+            }
+            thread::sleep(LOCK_POLL);
         }
+        fs::remove_file(stopping).ok();
         // Only a hint for whoever looks for this process, so a full disk must not stop the start.
         lock.set_len(0).and_then(|()| write!(lock, "{}", std::process::id())).ok();
         files::sync_log(path).with_context(cannot)?;
@@ -44,6 +59,17 @@ impl DataFolder {
     /// Where the webhooks note how far they have come.
     pub fn webhooks(&self) -> PathBuf {
         self.path.join("webhooks")
+    }
+
+    /// It is written on another thread, since the disk may hang.
+    pub fn note_stopping(&self) {
+        let path = self.path.join(STOPPING);
+        thread::Builder::new().spawn(|| File::create(path)).ok();
+    }
+
+    /// Keeps the lock until the process ends, and with it the ports that its successor needs.
+    pub fn hold_until_exit(self) {
+        std::mem::forget(self);
     }
 
     pub fn files(&self) -> Files {

@@ -99,6 +99,13 @@ impl Remote {
             // A standby whose primary is out of reach has only its own journal to show.
             let Err(error) = node.wait_for(&url).await else { return show(&node).await };
             match node.client.get::<JournalStatus>("/v1/journal").await {
+                Ok(journal) if journal.standby.is_some_and(|it| it.is_standby && !it.has_primary) => {
+                    let down = journal.mirrors.iter().filter(|mirror| !mirror.connected);
+                    let down: String =
+                        down.map(|mirror| format!("; mirror {} is down", mirror.key)).collect();
+                    let what = journal.waiting_for.unwrap_or_default();
+                    Err(anyhow!("no instance serves: this one is waiting for {what}{down}"))
+                }
                 Ok(journal) if journal.standby.is_some_and(|it| it.is_standby) => {
                     node.format.show(&json!({"journal": journal}), |_| columns(standby::rows(&journal)))
                 }
