@@ -19,7 +19,11 @@ use crate::{
 pub(crate) const MAX_LAG: Duration = Duration::from_secs(2);
 
 pub struct Hub {
+    /// With the operator that is in office.
     pub(crate) settings: Settings,
+    /// The operator that the config names, and whether its last reading changed that.
+    pub(crate) configured: PublicKey,
+    pub(crate) was_edited: bool,
     /// What its methods carry after the `@`.
     pub(crate) name: Option<Name>,
     pub(crate) ledger: Ledger,
@@ -37,6 +41,8 @@ impl Hub {
         settings.check()?;
         let (name, ledger, sessions, budgets, to_import, journal) = Default::default();
         Ok(Self {
+            configured: settings.operator,
+            was_edited: false,
             settings,
             name,
             ledger,

@@ -40,6 +40,8 @@ pub(crate) enum Change {
     Operator(PublicKey),
     /// Every movement of an operator's is now kept under one of those keys.
     KeysImported,
+    /// This key is the operator's from now on, and the one before it is revoked.
+    InOffice(PublicKey),
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub struct Ledger {
     /// For each asset. It bounds every balance, so all of them stay under [`Total::MAX`].
     deposited: BTreeMap<Name, Total>,
     operators: BTreeSet<PublicKey>,
+    /// Those of them that took office since format version 2, oldest first.
+    succession: Vec<PublicKey>,
     has_imported_keys: bool,
 }
 
@@ -122,6 +126,10 @@ impl Ledger {
         &self.operators
     }
 
+    pub(crate) fn succession(&self) -> &[PublicKey] {
+        &self.succession
+    }
+
     pub(crate) fn has_imported_keys(&self) -> bool {
         self.has_imported_keys
     }
@@ -148,6 +156,7 @@ impl Ledger {
             }
             Change::Operator(key) => _ = self.operators.insert(*key),
             Change::KeysImported => self.has_imported_keys = true,
+            Change::InOffice(key) => self.succession.push(*key),
         }
         let after = self.tally(change);
         assert_eq!(
@@ -163,7 +172,9 @@ impl Ledger {
         let (parties, asset, locked) = match change {
             Change::Hold(id, _) => ([Some(id.payer), Some(id.payee)], id.asset, self.hold(id).locked()),
             Change::Post(posting) => ([posting.from, posting.to], posting.asset, Total::ZERO),
-            Change::Sequence(..) | Change::Operator(_) | Change::KeysImported => return Tally::default(),
+            Change::Sequence(..) | Change::Operator(_) | Change::InOffice(_) | Change::KeysImported => {
+                return Tally::default();
+            }
         };
         let mut tally = Tally { came_in: Total::ZERO, accounted_for: locked };
         parties.into_iter().flatten().for_each(|party| tally.add(&self.balance(party, asset)));

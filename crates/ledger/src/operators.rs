@@ -6,24 +6,55 @@
 use tallow_journal::{Context, Journal};
 use tallow_wire::PublicKey;
 
-use crate::ledger::Change;
+use crate::ledger::{Account, Change};
 use crate::store::rows::{self, Done};
 use crate::{Hub, Line, Movement, MovementKey, Posting};
 
 const IMPORTED_PER_ROUND: usize = 4096;
 
 impl Hub {
-    /// The old key is refused from its next request. A hub that has started must then [`Hub::record_operator`].
+    /// Takes the key from a config that was read again. A hub that has started must then [`Hub::record_operator`].
     pub fn set_operator(&mut self, key: PublicKey) {
-        self.settings.operator = key;
+        self.was_edited = std::mem::replace(&mut self.configured, key) != key;
     }
 
-    pub fn record_operator(&mut self, cx: &mut Context<'_>) {
-        self.note_operator(cx, self.settings.operator);
+    /// Puts the config's key in office. The old one is refused from its next request.
+    ///
+    /// A former key returns only by an edit, since a config from a backup may name one that has leaked.
+    pub fn record_operator(&mut self, cx: &mut Context<'_>) -> Result<(), &'static str> {
+        let (key, in_office) = (self.configured, self.ledger.succession().last().copied());
+        let (was_edited, known) = (std::mem::take(&mut self.was_edited), self.ledger.operators());
+        self.settings.operator = in_office.unwrap_or(key);
+        if in_office == Some(key) {
+            return Ok(());
+        }
+        if in_office.is_some() && known.contains(&key) && !was_edited {
+            return Err("the config names a key that was replaced");
+        }
+        if in_office.is_some() && !known.contains(&key) && self.ledger.account(key).is_some() {
+            return Err("the config names a member's key");
+        }
+        self.settings.operator = key;
+        self.note_operator(cx, key);
+        self.write(cx, Change::InOffice(key)).expect("it moves no money");
+        Ok(())
+    }
+
+    /// What lies in a former operator's account stays there, until the new one withdraws it.
+    pub(crate) fn may_fund(&self, payer: PublicKey) -> bool {
+        if payer == self.settings.operator || !self.ledger.operators().contains(&payer) {
+            return true;
+        }
+        // Format version 2 took a member's key for an operator's if a config named it by mistake.
+        let has_paid = |account: &Account| account.holds.iter().any(|hold| hold.payer == payer);
+        !self.ledger.succession().contains(&payer) && self.ledger.account(payer).is_some_and(has_paid)
     }
 
     pub(crate) fn start_operator(&mut self, cx: &mut Context<'_>) {
-        self.record_operator(cx);
+        self.was_edited = false;
+        if let Err(cause) = self.record_operator(cx) {
+            tracing::error!(cause, operator = %self.settings.operator, "the operator's key stays as it was");
+        }
         if !self.ledger.has_imported_keys() {
             self.to_import = self.ledger.accounts().map(|(key, account)| (*key, account.lines)).collect();
             self.import_keys(cx);

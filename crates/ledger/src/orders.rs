@@ -33,6 +33,7 @@ impl Hub {
     fn order(&mut self, cx: &mut Context<'_>, caller: PublicKey, order: &Order) -> Outcome {
         let none = Hold::default();
         let (payer, payee, asset, to) = match *order {
+            Order::Fund { .. } if !self.may_fund(caller) => return Err(Refusal::NotAllowed),
             Order::Fund { payee, asset, total } => (caller, payee, asset, Hold { funded: total, ..none }),
             Order::Capture { payer, asset, total } => {
                 (payer, caller, asset, Hold { captured: total, ..none })

@@ -35,6 +35,7 @@ pub fn replay(ledger: &mut Ledger, bytes: &[u8]) -> Result<(), Malformed> {
 pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
     assert_eq!(ledger.unbalanced_asset(), None, "money was created or destroyed");
     let operators = ledger.operators().iter().copied().map(v1::Change::Operator);
+    let operators = operators.chain(ledger.succession().iter().copied().map(v1::Change::InOffice));
     let changes = operators.chain(ledger.has_imported_keys().then_some(v1::Change::KeysImported));
     let accounts = ledger.accounts().map(|(key, &Account { ref balances, lines, sequence, .. })| {
         let balances = balances.iter().map(|(asset, balance)| (*asset, (*balance).into())).collect();
@@ -58,6 +59,7 @@ impl From<Change> for v1::Change {
             Change::Sequence(key, sequence) => Self::Sequence(key, sequence),
             Change::Operator(key) => Self::Operator(key),
             Change::KeysImported => Self::KeysImported,
+            Change::InOffice(key) => Self::InOffice(key),
         }
     }
 }
@@ -70,6 +72,7 @@ impl From<v1::Change> for Change {
             v1::Change::Sequence(key, sequence) => Self::Sequence(key, sequence),
             v1::Change::Operator(key) => Self::Operator(key),
             v1::Change::KeysImported => Self::KeysImported,
+            v1::Change::InOffice(key) => Self::InOffice(key),
         }
     }
 }

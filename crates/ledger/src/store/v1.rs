@@ -24,6 +24,7 @@ pub enum Change {
     Sequence(PublicKey, u64),
     Operator(PublicKey),
     KeysImported,
+    InOffice(PublicKey),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

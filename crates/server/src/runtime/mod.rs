@@ -78,8 +78,10 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
             Some(Signal::Reload(config)) => {
                 set_mirrors(&mut process, &mut driver, config.process);
                 process.machine_mut().set_operator(config.hub.operator);
-                process.call(&mut driver.io(), Hub::record_operator);
-                tracing::info!("the operator's key is in force");
+                match process.call(&mut driver.io(), Hub::record_operator) {
+                    Some(Err(cause)) => tracing::error!(cause, "the operator's key stays as it was"),
+                    _ => tracing::info!("the operator's key is in force"),
+                }
             }
             None => {}
         }
