@@ -27,6 +27,8 @@ use crate::store::Party;
 
 /// From one line, in one round.
 const MAX_BATCH: usize = 256;
+/// In one round, of the payments that end at this node. Each takes some microseconds to seal and open.
+const MAX_OWN_PARTS: usize = 1_024;
 /// In the retry budget. Another route may have room, but a busy hop means that there are too many tries already.
 pub(super) const RETRY_COST: u32 = 1;
 pub(super) const BUSY_RETRY_COST: u32 = 8;
@@ -100,6 +102,15 @@ impl Payments {
         None
     }
 
+    /// Whether a payment that ends at this node must wait for a [`Bottleneck::Turn`]. Its first bundle is part of
+    /// its request, which has had a turn already.
+    pub(super) fn needs_turn(&self, now: Time, sending: &Sending) -> bool {
+        let line = self.lines.get(&Bottleneck::Turn);
+        let has_turn = matches!(sending.place, Some((Bottleneck::Turn, _))) || sending.is_closing(now);
+        let is_crowded = line.is_some() || self.own_parts >= MAX_OWN_PARTS;
+        is_refused(now, line, sending) || (sending.progress.payment.attempts > 0 && is_crowded && !has_turn)
+    }
+
     /// The lanes of this node that are kept for payments ahead of this one.
     pub(super) fn taken_lanes(&self, sending: &Sending) -> Vec<LaneId> {
         let taken = |(bottleneck, line): (&Bottleneck, &Line)| match bottleneck {
@@ -132,7 +143,7 @@ impl Payments {
             sending.was_crowded_out = match bottleneck {
                 Bottleneck::Silence(_) => false,
                 Bottleneck::Lane(_) => sending.was_crowded_out || line.is_some(),
-                Bottleneck::Window(_) | Bottleneck::Retries => true,
+                Bottleneck::Window(_) | Bottleneck::Retries | Bottleneck::Turn => true,
             };
             sending.note_wait(bottleneck);
             let line = self
@@ -142,6 +153,8 @@ impl Payments {
             let (cost, began_at) = match bottleneck {
                 // Accounts share the budget itself, whatever their retries are worth and however young they are.
                 Bottleneck::Retries => (Total(sending.retry_cost.into()), None),
+                // A bundle takes as long, however little it is worth.
+                Bottleneck::Turn => (Total(1), None),
                 _ => (sending.next_value(now).min(sending.progress.remaining()), sending.began_at),
             };
             sending.place = Some((bottleneck, line.join(now, key, account, cost, began_at)));
@@ -283,6 +296,8 @@ impl Payments {
                 return Err(None);
             }
             Bottleneck::Window(_) => {}
+            Bottleneck::Turn if self.own_parts >= MAX_OWN_PARTS => return Err(Some(now)),
+            Bottleneck::Turn => self.note_movement(now, bottleneck),
             Bottleneck::Silence(id) => {
                 if self.corridors[&id].probe_at().is_some_and(|at| at <= now) {
                     // A closing is worth nothing either, so it is its own probe.

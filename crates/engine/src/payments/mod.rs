@@ -101,6 +101,8 @@ pub(crate) struct Payments {
     /// None is empty.
     lines: BTreeMap<Bottleneck, Line>,
     retry_budget: Allowance,
+    /// What this round has sent of payments that end at this node.
+    own_parts: usize,
     journal_lag: Lag,
     window: NodeWindow,
     probes: HashMap<EntryKey, Probe>,
@@ -130,6 +132,7 @@ impl Payments {
             swept_at: Time(0),
             lines: BTreeMap::new(),
             retry_budget: Allowance::new(FREE_RETRIES, 1, MAX_SAVED_RETRIES),
+            own_parts: 0,
             journal_lag: Lag::default(),
             window: NodeWindow::default(),
             probes: HashMap::new(),

@@ -27,6 +27,7 @@ const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 
 impl Payments {
     pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        self.own_parts = 0;
         while let Some(key) = self.retries.pop_due(cx.now.time) {
             if self.probes.contains_key(&key) {
                 self.on_overdue_probe(cx, host, &key);
@@ -209,12 +210,18 @@ impl Payments {
         }
 
         sending.phase = Phase::Ready;
+        let ends_here = sending.progress.exit().0 == host.parts.id;
+        if ends_here && self.needs_turn(now, &sending) {
+            return self.wait_in(cx, host, key, sending, Bottleneck::Turn);
+        }
         if let Some(bottleneck) = self.bottleneck(now, &mut sending) {
             return self.wait_in(cx, host, key, sending, bottleneck);
         }
         sending.tried_at = now;
         match self.send_volley(cx, host, key, &mut sending) {
             Ok(()) => {
+                let own = sending.progress.attempts.last().filter(|_| ends_here);
+                self.own_parts += own.map_or(0, |attempt| attempt.parts.into());
                 if let Some((Bottleneck::Lane(lane), _)) = sending.place {
                     self.note_departure(now, lane, &sending, host);
                 }

@@ -96,6 +96,8 @@ pub(super) enum Bottleneck {
     /// Room on one of this node's own lanes.
     Lane(LaneId),
     Retries,
+    /// A turn of the node's own time. No lane limits the payments that end at this node.
+    Turn,
     /// The receiver's answer to a probe.
     Silence(CorridorId),
     Window(CorridorId),

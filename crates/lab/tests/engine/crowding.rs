@@ -106,3 +106,54 @@ fn a_payment_for_which_room_never_comes_holds_up_smaller_ones_only_briefly() {
     assert!(slow.count() <= 1);
     assert_eq!(code(&rig.payment(hopeless)), "T04");
 }
+
+#[test]
+fn payments_to_the_nodes_own_accounts_take_turns_in_bounded_rounds() {
+    use tallow_engine::{Engine, Node, Output, Ticket};
+    use tallow_journal::memory::Bench;
+    use tallow_money::Amount;
+
+    let (mut settings, [heavy, light]) =
+        (Rig::line(1).settings.remove(0), ["heavy", "light"].map(|name| name.parse::<Name>().unwrap()));
+    settings.accounts = [heavy, light].map(|name| (name, Account::new(Rig::method(), "a token"))).into();
+    let mut node = Bench::new(Node::new(Rig::secret_key(Process::Node(0)), settings).unwrap());
+    let ask = |node: &mut Bench<Node>, ticket, request| {
+        node.call(|node, cx| node.request(cx, Ticket(ticket), request));
+    };
+    for account in [heavy, light] {
+        let (key, method, amount) = ("opening".into(), Rig::method(), Total::whole(1));
+        ask(&mut node, 0, Request::Credit { account, key, method, amount });
+    }
+    let pay = |account, key: u64, packets| {
+        let to = tallow_engine::Address { account, ..Rig::address(0) };
+        let order = Order::new(account, key.to_string(), Rig::method(), to, Amount(packets));
+        let minimum = tallow_engine::Minimum::Amount(Total(packets.into()));
+        let order = Order { minimum, packet: Some(Amount(1)), mode: Mode::Auto, timeout_s: 3_600, ..order };
+        Request::Pay { order, wait: SECOND * 3_600 }
+    };
+    (1..=400).for_each(|key| ask(&mut node, key, pay(heavy, key, 100_000)));
+
+    let mut outputs = Vec::new();
+    for round in 0..150 {
+        if round == 100 {
+            ask(&mut node, 1_000, pay(light, 0, 2_000));
+            ask(&mut node, 1_001, pay(heavy, 0, 2_000));
+        }
+        let before = node.journal.records.len();
+        node.end_round();
+        let written = node.journal.records.len() - before;
+        assert!(round == 0 || written < 40, "round {round} wrote {written} records");
+        node.journal.commit();
+        node.advance(SECOND / 100);
+        node.machine.take_outputs(&mut outputs);
+    }
+    let reply = |wanted| {
+        outputs.iter().find_map(|output| match output {
+            Output::Reply(Ticket(ticket), reply) if *ticket == wanted => Some(reply),
+            _ => None,
+        })
+    };
+    let paid = reply(1_000);
+    assert!(matches!(paid, Some(Ok(Reply::Payment(it))) if it.state == PaymentState::Complete), "{paid:?}");
+    assert!(matches!(reply(1_001), Some(Err(Refusal::Busy(_)))));
+}
