@@ -29,8 +29,7 @@ impl Payments {
         if !receipt.closed && cx.now.wall < receipt.at + MAX_ARRIVING {
             return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
-        let (to, amount) =
-            (to.or(receipt.return_address.map(|it| *it)), receipt.delivered - receipt.withheld);
+        let (to, amount) = (to.or(receipt.return_address.map(|it| *it)), receipt.delivered);
         let series = Series { account, key: format!("refund:{id}"), method: receipt.method, amount };
         let order = self.next_try(cx, host, series, to, format!("refund of {id}"))?;
         self.pay(cx, host, ticket, order.into(), None, wait)

@@ -50,9 +50,16 @@ impl Receipt {
     pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
         // The caller chose the key, so it may name any row: another account's, or one that is no activity.
         match cx.journal.find(&id.bytes).map(|value| Activity::read(&value)) {
-            Some(Ok(Activity::Received(it))) if it.account == account && it.delivered > it.withheld => Ok(it),
+            Some(Ok(Activity::Received(it))) if it.account == account && it.delivered > it.withheld => {
+                Ok(it.credited())
+            }
             _ => Err(Refusal::NotFound(format!("account {account} has no receipt with the id {id}"))),
         }
+    }
+
+    /// As its account is shown it: without what screening has kept apart, which a review shows.
+    pub fn credited(self) -> Self {
+        Self { delivered: self.delivered - self.withheld, withheld: Total::ZERO, ..self }
     }
 
     /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.

@@ -165,11 +165,13 @@ pub fn unreadable(error: io::Error) -> ApiError {
 
 fn write_page(entries: &[Entry], search: &Search, next: Option<String>) -> io::Result<Vec<u8>> {
     let now = wall_time();
-    let as_of_now = |mut activity| {
-        if let Activity::Invoice(invoice) = &mut activity {
+    let as_of_now = |activity| match activity {
+        Activity::Invoice(mut invoice) => {
             invoice.expire_by(now);
+            Activity::Invoice(invoice)
         }
-        activity
+        Activity::Received(receipt) => Activity::Received(receipt.credited()),
+        other => other,
     };
     let entries =
         entries.iter().map(|entry| Activity::read(&entry.value).map(as_of_now)).collect::<Result<_, _>>();

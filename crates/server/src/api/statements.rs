@@ -100,7 +100,9 @@ async fn statement(
     if mark.is_none() && since <= now && now < until {
         let (newest, _) = read(&api, Some(&viewer), move |history| history.newest(account.as_str())).await?;
         let request = business::Request::BookedBalance { account, method };
-        latest = Some((newest, ask!(api, request.into() => Balance)));
+        let balance = ask!(api, request.into() => Balance);
+        // If the period has ended meanwhile, that balance may hold what came after it.
+        latest = (wall_time() < until).then_some((newest, balance));
     }
     let page = move |history: &HistoryReader| {
         let ledger = Ledger { history, account, method };

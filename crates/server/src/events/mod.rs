@@ -184,6 +184,8 @@ impl Event {
         let at = activity.at().unwrap_or(entry.at);
         let body = match activity {
             Activity::Sent(payment) => Body::PaymentFinished(payment),
+            // It added only to what screening holds, and the review has an event of its own.
+            Activity::Received(receipt) if receipt.withheld > Total::ZERO => return Ok(None),
             Activity::Received(receipt) => Body::PaymentReceived(receipt),
             Activity::Credit(credit) => Body::Credit(credit),
             Activity::Reversal(credit) => Body::CreditReversed(credit),
@@ -197,7 +199,9 @@ impl Event {
             // The review has an event of its own.
             Activity::Invoice(invoice) if invoice.withheld > Total::ZERO => return Ok(None),
             Activity::Invoice(invoice) if invoice.payment.is_some() => Body::InvoicePartlyPaid(invoice),
-            Activity::Invoice(invoice) => Body::InvoiceCreated(invoice),
+            Activity::Invoice(invoice) if invoice.at == entry.at => Body::InvoiceCreated(invoice),
+            // All that it had received has been returned.
+            Activity::Invoice(_) => return Ok(None),
             Activity::Review(review) => Body::Review(review),
             Activity::Payout(payout) => Body::Payout(payout),
         };

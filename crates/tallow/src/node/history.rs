@@ -173,7 +173,7 @@ pub fn cells(activity: &Activity) -> [String; 11] {
             (delivered, tried) = (payment.delivered.to_string(), payment.order.amount.to_string());
             (payment.sent, payment.order.from)
         }
-        Activity::Received(receipt) => (receipt.delivered - receipt.withheld, receipt.method),
+        Activity::Received(receipt) => (receipt.delivered, receipt.method),
         Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) => (it.amount, it.method),
         // The money is in its receipt's row, so a sum of the amounts counts it once.
         Activity::Invoice(invoice) => {
