@@ -1,8 +1,8 @@
-//! An exhaustive check, with stateright, of takeovers together with a swap of mirrors and one emptied disk.
+//! An exhaustive check, with stateright, of takeovers together with a swap of mirrors and one bad disk.
 //!
 //! Two instances share a journal on mirrors 0 and 1, and mirror 2 is the spare. There is no clock and no notion of a
 //! failed primary: either instance may start at any moment, and a pause or a cut is a step that has not been taken.
-//! Checkpoints, archives and disks that are put back from a backup are left out.
+//! A mirror may be emptied, lose its last batch, or be put back to the beginning. Checkpoints and archives are left out.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -23,8 +23,14 @@ enum Guard {
     ConfirmBeforeFilling,
     /// A start asks again after its last promise (`process/recovery.rs`).
     AskAgain,
-    /// The own disk vouches only if it has the latest epoch (`process/recovery.rs`).
-    OwnEpoch,
+    /// A start needs two witnesses, or to be by the writer of the furthest log (`process/verdict.rs`).
+    Witnesses,
+    /// A mirror that has restarted is confirmed like a new one, even if it has this epoch (`process/mirrors.rs`).
+    DoubtRestarted,
+    /// A start writes its own disk first (`process/startup.rs`).
+    OwnDiskFirst,
+    /// A start serves only once two mirrors hold its log (`process/startup.rs`).
+    TwoMirrors,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,6 +45,8 @@ enum Batch {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Log {
     epoch: u8,
+    /// The instance that had that epoch.
+    writer: u8,
     batches: [Option<Batch>; MAX_BATCHES],
 }
 
@@ -73,6 +81,26 @@ impl Log {
 struct Mirror {
     promised: u8,
     log: Option<Log>,
+    is_witness: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Harm {
+    Emptied,
+    Damaged,
+    PutBack,
+}
+
+const FIRST_LOG: Log = Log { epoch: 1, writer: 0, batches: [None; MAX_BATCHES] };
+const FIRST_MEMBER: Mirror = Mirror { promised: 1, log: Some(FIRST_LOG), is_witness: true };
+
+/// A run's connection to a mirror.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Standing {
+    Unclaimed,
+    /// The others have confirmed the epoch for it.
+    Confirmed,
+    Granted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -80,17 +108,14 @@ enum Run {
     Down,
     Starting {
         epoch: u8,
-        /// The latest promise that it has seen before its own.
-        previous: u8,
         /// What each mirror held when it promised.
-        heard: [Option<Option<Log>>; OWN],
+        heard: [Option<Mirror>; OWN],
     },
     Running {
         log: Log,
         /// The last batch that each copy is known to have synced.
         synced: [Option<u8>; OWN + 1],
-        /// The others have confirmed the epoch for this mirror, on its present connection.
-        may_fill: [bool; OWN],
+        standing: [Standing; OWN],
     },
 }
 
@@ -116,7 +141,7 @@ enum Step {
     Write(usize, usize),
     Confirm(usize, usize),
     Claim(usize, usize),
-    EmptyMirror(usize),
+    Spoil(usize, Harm),
     EmptyDisk(usize),
 }
 
@@ -132,41 +157,58 @@ impl Takeovers {
         self.without != Some(guard)
     }
 
-    fn adopt(&self, state: &State, instance: usize) -> Option<Run> {
-        let Run::Starting { epoch, previous, heard } = state.runs[instance] else { return None };
-        let own = state.disks[instance];
-        let furthest =
-            heard.into_iter().flatten().chain([own]).flatten().max_by_key(|log| (log.epoch, log.tip()))?;
-        let own_vouches = own.is_some_and(|own| own.epoch >= previous || !self.has(Guard::OwnEpoch));
-        let has_quorum = |list: &[usize; 2]| {
-            let sound = list.iter().filter(|mirror| heard[**mirror].flatten().is_some()).count();
-            list.iter().all(|mirror| heard[*mirror].is_some()) && sound + usize::from(own_vouches) >= 2
+    /// The log that an instance may start from.
+    fn judge(&self, instance: usize, own: Option<Log>, heard: [Option<Mirror>; OWN]) -> Option<Log> {
+        let logs = heard.into_iter().flatten().map(|mirror| mirror.log).chain([own]);
+        let furthest = logs.flatten().max_by_key(|log| (log.epoch, log.tip()))?;
+        let own_is_sound = own.is_some_and(|own| own.epoch == furthest.epoch);
+        let is_writer = usize::from(furthest.writer) == instance || !self.has(Guard::Witnesses);
+        let is_enough = |list: &[usize; 2]| {
+            let [Some(one), Some(two)] = list.map(|mirror| heard[mirror]) else { return false };
+            let sound = [one.log.is_some(), two.log.is_some(), own_is_sound];
+            sound.into_iter().filter(|it| *it).count() >= 2 && (is_writer || one.is_witness && two.is_witness)
         };
-        let still_promised =
-            (0..OWN).all(|mirror| heard[mirror].is_none() || state.mirrors[mirror].promised == epoch);
-        (furthest.lists().iter().all(has_quorum) && (still_promised || !self.has(Guard::AskAgain))).then_some(
-            Run::Running { log: Log { epoch, ..furthest }, synced: [None; OWN + 1], may_fill: [false; OWN] },
-        )
+        furthest.lists().iter().all(is_enough).then_some(furthest)
+    }
+
+    fn adopt(&self, state: &State, instance: usize) -> Option<Run> {
+        let Run::Starting { epoch, heard } = state.runs[instance] else { return None };
+        let log = Log { epoch, writer: instance as u8, ..self.judge(instance, state.disks[instance], heard)? };
+        let is_granted = |mirror: usize| heard[mirror].is_some() && state.mirrors[mirror].promised == epoch;
+        let still_promised = (0..OWN).all(|mirror| heard[mirror].is_none() || is_granted(mirror));
+        let standing = std::array::from_fn(|it| if is_granted(it) { Standing::Granted } else { Standing::Unclaimed });
+        (still_promised || !self.has(Guard::AskAgain)).then_some(Run::Running { log, synced: [None; OWN + 1], standing })
+    }
+
+    /// After a power cut, with every machine back.
+    fn can_start(&self, state: &State) -> bool {
+        let restarted = state.mirrors.map(|mirror| Some(Mirror { is_witness: false, ..mirror }));
+        (0..2).any(|instance| self.judge(instance, state.disks[instance], restarted).is_some())
     }
 
     fn running_steps(&self, state: &State, instance: usize, steps: &mut Vec<Step>) {
-        let Run::Running { log, synced, may_fill } = state.runs[instance] else { return };
+        let Run::Running { log, synced, standing } = state.runs[instance] else { return };
         let is_closed = log.number_of(Batch::Close).is_some();
         steps.extend((synced[OWN] != Some(log.tip())).then_some(Step::Write(instance, OWN)));
+        if synced[OWN].is_none() && self.has(Guard::OwnDiskFirst) {
+            return;
+        }
         for mirror in (0..OWN).filter(|mirror| log.votes(*mirror) || !is_closed) {
-            let promised = state.mirrors[mirror].promised;
-            if promised == log.epoch || (promised > log.epoch && !self.has(Guard::Fencing)) {
-                steps.extend((synced[mirror] != Some(log.tip())).then_some(Step::Write(instance, mirror)));
-            } else if promised < log.epoch && (may_fill[mirror] || !self.has(Guard::ConfirmBeforeFilling)) {
-                steps.push(Step::Claim(instance, mirror));
-            } else if promised < log.epoch {
-                let is_fenced_at =
-                    |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
-                let missing = (0..OWN).filter(is_fenced_at).count();
-                steps.extend(
-                    (missing <= usize::from(!log.votes(mirror))).then_some(Step::Confirm(instance, mirror)),
-                );
-            }
+            let Mirror { promised, is_witness, .. } = state.mirrors[mirror];
+            let is_trusted = is_witness && log.votes(mirror)
+                || promised == log.epoch && !self.has(Guard::DoubtRestarted)
+                || !self.has(Guard::ConfirmBeforeFilling);
+            let is_fenced_at = |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
+            let missing = (0..OWN).filter(is_fenced_at).count();
+            steps.extend(match standing[mirror] {
+                _ if promised > log.epoch && self.has(Guard::Fencing) => None,
+                Standing::Granted => (synced[mirror] != Some(log.tip())).then_some(Step::Write(instance, mirror)),
+                _ if promised > log.epoch => None,
+                Standing::Unclaimed if !is_trusted => {
+                    (missing <= usize::from(!log.votes(mirror))).then_some(Step::Confirm(instance, mirror))
+                }
+                _ => Some(Step::Claim(instance, mirror)),
+            });
         }
         let Some((_, committed)) = state.confirmed[usize::from(log.epoch)] else { return };
         steps.extend(
@@ -185,7 +227,7 @@ impl Takeovers {
 
 impl State {
     /// A batch is committed once two of each list and the own disk have synced it.
-    fn commit(&mut self, instance: usize) {
+    fn commit(&mut self, instance: usize, needs_two_mirrors: bool) {
         let Run::Running { log, synced, .. } = self.runs[instance] else { return };
         let in_list = |[one, two]: [usize; 2]| {
             let mut tips = [synced[one], synced[two], synced[OWN]];
@@ -194,6 +236,9 @@ impl State {
         };
         let Some(safe) = log.lists().iter().copied().map(in_list).min().flatten() else { return };
         let confirmed = &mut self.confirmed[usize::from(log.epoch)];
+        if confirmed.is_none() && needs_two_mirrors && (0..OWN).any(|it| log.votes(it) && synced[it].is_none()) {
+            return;
+        }
         if confirmed.is_none_or(|(_, before)| before < safe) {
             let mut kept = log;
             kept.batches[safe.into()..].fill(None);
@@ -215,9 +260,9 @@ impl Model for Takeovers {
 
     /// Instance 0 is the primary. Instance 1 has an empty disk, or that of an earlier primary.
     fn init_states(&self) -> Vec<State> {
-        let log = Log { epoch: 1, ..Log::default() };
-        let member = Mirror { promised: 1, log: Some(log) };
-        let primary = Run::Running { log, synced: [Some(0), Some(0), None, Some(0)], may_fill: [false; OWN] };
+        let (log, member) = (FIRST_LOG, FIRST_MEMBER);
+        let standing = [Standing::Granted, Standing::Granted, Standing::Unclaimed];
+        let primary = Run::Running { log, synced: [Some(0), Some(0), None, Some(0)], standing };
         let state = |standbys_disk| State {
             mirrors: [member, member, Mirror::default()],
             disks: [Some(log), standbys_disk],
@@ -227,7 +272,7 @@ impl Model for Takeovers {
             payments: 0,
             has_lost_a_disk: false,
         };
-        vec![state(None), state(Some(Log::default()))]
+        vec![state(None), state(Some(Log { writer: 1, ..Log::default() }))]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -242,7 +287,10 @@ impl Model for Takeovers {
             self.running_steps(state, instance, steps);
         }
         if !state.has_lost_a_disk {
-            steps.extend((0..OWN).map(Step::EmptyMirror).chain((0..2).map(Step::EmptyDisk)));
+            for harm in [Harm::Emptied, Harm::Damaged, Harm::PutBack] {
+                steps.extend((0..OWN).map(|mirror| Step::Spoil(mirror, harm)));
+            }
+            steps.extend((0..2).map(Step::EmptyDisk));
         }
     }
 
@@ -252,41 +300,52 @@ impl Model for Takeovers {
             Step::Start(instance) => {
                 state.last_epoch += 1;
                 state.runs[instance] =
-                    Run::Starting { epoch: state.last_epoch, previous: 0, heard: [None; OWN] };
+                    Run::Starting { epoch: state.last_epoch, heard: [None; OWN] };
             }
             Step::Promise(instance, mirror) => {
-                let Run::Starting { epoch, previous, heard } = &mut state.runs[instance] else { return None };
-                let promised = std::mem::replace(&mut state.mirrors[mirror].promised, *epoch);
-                *previous = if promised < *epoch { promised.max(*previous) } else { *previous };
-                heard[mirror] = Some(state.mirrors[mirror].log);
+                let Run::Starting { epoch, heard } = &mut state.runs[instance] else { return None };
+                state.mirrors[mirror].promised = *epoch;
+                heard[mirror] = Some(state.mirrors[mirror]);
             }
             Step::Adopt(instance) => state.runs[instance] = self.adopt(before, instance)?,
             Step::Append(instance, batch) => {
                 let Run::Running { log, .. } = &mut state.runs[instance] else { return None };
                 log.batches[usize::from(log.tip())] = Some(batch);
                 state.payments += u8::from(matches!(batch, Batch::Payment(_)));
-                state.commit(instance);
+                state.commit(instance, self.has(Guard::TwoMirrors));
             }
             Step::Write(instance, copy) => {
                 let Run::Running { log, synced, .. } = &mut state.runs[instance] else { return None };
                 synced[copy] = Some(log.tip());
-                *(if copy == OWN { &mut state.disks[instance] } else { &mut state.mirrors[copy].log }) =
-                    Some(*log);
-                state.commit(instance);
+                match state.mirrors.get_mut(copy) {
+                    Some(mirror) => (mirror.log, mirror.is_witness) = (Some(*log), true),
+                    None => state.disks[instance] = Some(*log),
+                }
+                state.commit(instance, self.has(Guard::TwoMirrors));
             }
             Step::Confirm(instance, mirror) | Step::Claim(instance, mirror) => {
-                let Run::Running { log, synced, may_fill } = &mut state.runs[instance] else { return None };
-                (synced[mirror], may_fill[mirror]) = (None, matches!(step, Step::Confirm(..)));
-                if !may_fill[mirror] {
-                    state.mirrors[mirror].promised = log.epoch;
+                let Run::Running { log, synced, standing } = &mut state.runs[instance] else { return None };
+                (synced[mirror], standing[mirror]) = (None, Standing::Confirmed);
+                if matches!(step, Step::Claim(..)) {
+                    (state.mirrors[mirror].promised, standing[mirror]) = (log.epoch, Standing::Granted);
                 }
             }
-            Step::EmptyMirror(mirror) => {
-                (state.mirrors[mirror], state.has_lost_a_disk) = (Mirror::default(), true);
+            Step::Spoil(mirror, harm) => {
+                let mut spoilt = state.mirrors[mirror];
+                match harm {
+                    Harm::Emptied => spoilt = Mirror::default(),
+                    // What an epoch adopted is in one block with that epoch, and is not lost without it.
+                    Harm::Damaged => {
+                        let Log { epoch, batches, .. } = spoilt.log.as_mut()?;
+                        batches.iter_mut().rfind(|it| it.is_some())?.take_if(|it| *it == Batch::Payment(*epoch))?;
+                    }
+                    Harm::PutBack => spoilt = Some(FIRST_MEMBER).filter(|_| mirror != SPARE)?,
+                }
+                (state.mirrors[mirror], state.has_lost_a_disk) = (Mirror { is_witness: false, ..spoilt }, true);
                 // A run may go on believing what the mirror said, but cannot use the connection again.
                 for run in &mut state.runs {
                     match run {
-                        Run::Running { may_fill, .. } => may_fill[mirror] = false,
+                        Run::Running { standing, .. } => standing[mirror] = Standing::Unclaimed,
                         Run::Starting { heard, .. } if self.has(Guard::AskAgain) => heard[mirror] = None,
                         _ => {}
                     }
@@ -309,6 +368,7 @@ impl Model for Takeovers {
         };
         vec![
             Property::always("one history", |_, state: &State| state.is_one_history()),
+            Property::always("an instance can start", Self::can_start),
             Property::sometimes("a successor pays after a swap and a lost disk", takes_over_and_pays),
         ]
     }
@@ -328,17 +388,23 @@ fn two_instances_never_both_confirm() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn two_instances_never_both_confirm_over_two_starts() {
+    check(Takeovers { starts: 2, payments: 1, without: None }).assert_properties();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_do_they_over_two_starts_and_two_payments() {
     check(Takeovers { starts: 2, payments: 2, without: None }).assert_properties();
 }
 
 #[test]
-fn without_any_one_guard_the_history_splits_or_a_payment_is_lost() {
-    for guard in
-        [Guard::Fencing, Guard::TwoRecords, Guard::ConfirmBeforeFilling, Guard::AskAgain, Guard::OwnEpoch]
-    {
-        let path = check(Takeovers { starts: 1, payments: 2, without: Some(guard) }).discovery("one history");
+fn without_any_one_guard_the_history_splits_or_no_instance_can_start() {
+    use Guard::{AskAgain, ConfirmBeforeFilling, DoubtRestarted, Fencing, OwnDiskFirst, TwoMirrors, TwoRecords, Witnesses};
+    for guard in [Fencing, TwoRecords, ConfirmBeforeFilling, AskAgain, Witnesses, DoubtRestarted, OwnDiskFirst, TwoMirrors] {
+        let starts = if guard == TwoMirrors { 2 } else { 1 };
+        let broken = if guard == OwnDiskFirst { "an instance can start" } else { "one history" };
+        let path = check(Takeovers { starts, payments: 2, without: Some(guard) }).discovery(broken);
         println!("{:?}", path.unwrap_or_else(|| panic!("{guard:?} is not needed")).into_actions());
     }
 }
