@@ -75,6 +75,11 @@ pub trait Journal {
         Duration::ZERO
     }
 
+    /// Whether the operator has let this run start from books that may lack confirmed records.
+    fn has_accepted_loss(&self) -> bool {
+        false
+    }
+
     /// Whether commits have stopped, and are not merely slow. Less work would not help then.
     fn is_stalled(&self, now: Time) -> bool;
 }

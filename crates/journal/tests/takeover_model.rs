@@ -173,11 +173,17 @@ impl Takeovers {
 
     fn adopt(&self, state: &State, instance: usize) -> Option<Run> {
         let Run::Starting { epoch, heard } = state.runs[instance] else { return None };
-        let log = Log { epoch, writer: instance as u8, ..self.judge(instance, state.disks[instance], heard)? };
+        let log =
+            Log { epoch, writer: instance as u8, ..self.judge(instance, state.disks[instance], heard)? };
         let is_granted = |mirror: usize| heard[mirror].is_some() && state.mirrors[mirror].promised == epoch;
         let still_promised = (0..OWN).all(|mirror| heard[mirror].is_none() || is_granted(mirror));
-        let standing = std::array::from_fn(|it| if is_granted(it) { Standing::Granted } else { Standing::Unclaimed });
-        (still_promised || !self.has(Guard::AskAgain)).then_some(Run::Running { log, synced: [None; OWN + 1], standing })
+        let standing =
+            std::array::from_fn(|it| if is_granted(it) { Standing::Granted } else { Standing::Unclaimed });
+        (still_promised || !self.has(Guard::AskAgain)).then_some(Run::Running {
+            log,
+            synced: [None; OWN + 1],
+            standing,
+        })
     }
 
     /// After a power cut, with every machine back.
@@ -198,11 +204,14 @@ impl Takeovers {
             let is_trusted = is_witness && log.votes(mirror)
                 || promised == log.epoch && !self.has(Guard::DoubtRestarted)
                 || !self.has(Guard::ConfirmBeforeFilling);
-            let is_fenced_at = |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
+            let is_fenced_at =
+                |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
             let missing = (0..OWN).filter(is_fenced_at).count();
             steps.extend(match standing[mirror] {
                 _ if promised > log.epoch && self.has(Guard::Fencing) => None,
-                Standing::Granted => (synced[mirror] != Some(log.tip())).then_some(Step::Write(instance, mirror)),
+                Standing::Granted => {
+                    (synced[mirror] != Some(log.tip())).then_some(Step::Write(instance, mirror))
+                }
                 _ if promised > log.epoch => None,
                 Standing::Unclaimed if !is_trusted => {
                     (missing <= usize::from(!log.votes(mirror))).then_some(Step::Confirm(instance, mirror))
@@ -236,7 +245,10 @@ impl State {
         };
         let Some(safe) = log.lists().iter().copied().map(in_list).min().flatten() else { return };
         let confirmed = &mut self.confirmed[usize::from(log.epoch)];
-        if confirmed.is_none() && needs_two_mirrors && (0..OWN).any(|it| log.votes(it) && synced[it].is_none()) {
+        if confirmed.is_none()
+            && needs_two_mirrors
+            && (0..OWN).any(|it| log.votes(it) && synced[it].is_none())
+        {
             return;
         }
         if confirmed.is_none_or(|(_, before)| before < safe) {
@@ -299,8 +311,7 @@ impl Model for Takeovers {
         match step {
             Step::Start(instance) => {
                 state.last_epoch += 1;
-                state.runs[instance] =
-                    Run::Starting { epoch: state.last_epoch, heard: [None; OWN] };
+                state.runs[instance] = Run::Starting { epoch: state.last_epoch, heard: [None; OWN] };
             }
             Step::Promise(instance, mirror) => {
                 let Run::Starting { epoch, heard } = &mut state.runs[instance] else { return None };
@@ -337,11 +348,15 @@ impl Model for Takeovers {
                     // What an epoch adopted is in one block with that epoch, and is not lost without it.
                     Harm::Damaged => {
                         let Log { epoch, batches, .. } = spoilt.log.as_mut()?;
-                        batches.iter_mut().rfind(|it| it.is_some())?.take_if(|it| *it == Batch::Payment(*epoch))?;
+                        batches
+                            .iter_mut()
+                            .rfind(|it| it.is_some())?
+                            .take_if(|it| *it == Batch::Payment(*epoch))?;
                     }
                     Harm::PutBack => spoilt = Some(FIRST_MEMBER).filter(|_| mirror != SPARE)?,
                 }
-                (state.mirrors[mirror], state.has_lost_a_disk) = (Mirror { is_witness: false, ..spoilt }, true);
+                (state.mirrors[mirror], state.has_lost_a_disk) =
+                    (Mirror { is_witness: false, ..spoilt }, true);
                 // A run may go on believing what the mirror said, but cannot use the connection again.
                 for run in &mut state.runs {
                     match run {
@@ -400,8 +415,20 @@ fn nor_do_they_over_two_starts_and_two_payments() {
 
 #[test]
 fn without_any_one_guard_the_history_splits_or_no_instance_can_start() {
-    use Guard::{AskAgain, ConfirmBeforeFilling, DoubtRestarted, Fencing, OwnDiskFirst, TwoMirrors, TwoRecords, Witnesses};
-    for guard in [Fencing, TwoRecords, ConfirmBeforeFilling, AskAgain, Witnesses, DoubtRestarted, OwnDiskFirst, TwoMirrors] {
+    use Guard::{
+        AskAgain, ConfirmBeforeFilling, DoubtRestarted, Fencing, OwnDiskFirst, TwoMirrors, TwoRecords,
+        Witnesses,
+    };
+    for guard in [
+        Fencing,
+        TwoRecords,
+        ConfirmBeforeFilling,
+        AskAgain,
+        Witnesses,
+        DoubtRestarted,
+        OwnDiskFirst,
+        TwoMirrors,
+    ] {
         let starts = if guard == TwoMirrors { 2 } else { 1 };
         let broken = if guard == OwnDiskFirst { "an instance can start" } else { "one history" };
         let path = check(Takeovers { starts, payments: 2, without: Some(guard) }).discovery(broken);

@@ -263,7 +263,11 @@ impl Machine for Hub {
     fn check(&self, stored: &[&[u8]], _: &mut Lookup<'_>) -> Result<(), Malformed> {
         let mut trial = Self::new(self.settings.clone()).expect("they passed before").named(self.name);
         stored.iter().try_for_each(|record| trial.replay(record))?;
-        trial.unfit_settings().map(Malformed).map_or(Ok(()), Err)
+        trial.check_replayed()
+    }
+
+    fn check_replayed(&self) -> Result<(), Malformed> {
+        self.unfit_settings().map(Malformed).map_or(Ok(()), Err)
     }
 
     fn forget(&mut self) -> bool {

@@ -58,7 +58,7 @@ struct Live {
 impl<M: Machine> Process<M> {
     pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History + Send>) -> Self {
         let mut writer = Writer::new(history);
-        writer.has_standbys = settings.standby.is_some();
+        (writer.has_standbys, writer.has_accepted_loss) = (settings.standby.is_some(), settings.accept_loss);
         Self { settings, machine, writer, lobby: Lobby::default(), live: None, halted: None }
     }
 

@@ -30,6 +30,7 @@ pub struct Writer {
     pub distance: Duration,
     /// Another instance may take over without this one's noticing.
     pub has_standbys: bool,
+    pub has_accepted_loss: bool,
     gathering: Batch,
     last_begun_at: Time,
     in_flight: VecDeque<Commit>,
@@ -71,6 +72,7 @@ impl Writer {
             lacks_copies: false,
             distance: Duration::ZERO,
             has_standbys: false,
+            has_accepted_loss: false,
             gathering,
             last_begun_at: Time(0),
             in_flight,
@@ -210,6 +212,10 @@ impl Journal for Writer {
 
     fn round_trip(&self) -> Duration {
         self.distance
+    }
+
+    fn has_accepted_loss(&self) -> bool {
+        self.has_accepted_loss
     }
 
     fn is_stalled(&self, now: Time) -> bool {

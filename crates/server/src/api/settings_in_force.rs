@@ -88,8 +88,10 @@ fn shown(account: &Account) -> Account {
     params(("account" = Name, Path)),
     responses((status = OK, body = Account)),
 )]
-async fn terms(_: Operator, customer: Customer) -> Json<Account> {
-    Json(shown(&customer.account))
+async fn terms(_: Operator, State(api): Shared, mut customer: Customer) -> Result<Json<Account>, ApiError> {
+    api.check_current().await?;
+    customer.renew(&api)?;
+    Ok(Json(shown(&customer.account)))
 }
 
 /// The methods of the node's lanes, and its accounts' home methods

@@ -112,6 +112,10 @@ pub struct ProcessConfig {
     /// Starts from the one copy of the journal that is left, though it may lack the last commits.
     #[serde(default)]
     pub accept_loss: bool,
+    /// A new journal is begun only while this file exists, and the first start deletes it. Without the setting, any
+    /// start that finds every copy empty begins one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_start_file: Option<PathBuf>,
     /// How far a round may be stretched under load. Zero never holds one back.
     #[serde(default = "ProcessConfig::default_longest_round_ms")]
     pub longest_round_ms: u8,
@@ -132,6 +136,7 @@ impl ProcessConfig {
             gateway: None,
             eager,
             accept_loss: false,
+            first_start_file: None,
             longest_round_ms,
         }
     }
@@ -160,6 +165,10 @@ impl ProcessConfig {
             _ => return None,
         };
         Some(Fault::new(&["process", "instance"], cause))
+    }
+
+    fn anchor(&mut self, folder: &Path) {
+        anchor(folder, [&mut self.key_file, &mut self.data].into_iter().chain(&mut self.first_start_file));
     }
 
     pub fn longest_round(&self) -> Duration {
@@ -320,7 +329,7 @@ impl Config for NodeConfig {
     }
 
     fn anchor(&mut self, folder: &Path) {
-        anchor(folder, [&mut self.process.key_file, &mut self.process.data]);
+        self.process.anchor(folder);
         if let Some(tls) = &mut self.api.tls {
             anchor(folder, [&mut tls.certificate, &mut tls.key]);
         }
@@ -346,7 +355,7 @@ impl Config for HubConfig {
     }
 
     fn anchor(&mut self, folder: &Path) {
-        anchor(folder, [&mut self.process.key_file, &mut self.process.data]);
+        self.process.anchor(folder);
     }
 }
 
@@ -379,7 +388,7 @@ impl Config for MirrorConfig {
     }
 }
 
-fn anchor(folder: &Path, paths: [&mut PathBuf; 2]) {
+fn anchor<'a>(folder: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
     for path in paths {
         *path = folder.join(&*path);
     }

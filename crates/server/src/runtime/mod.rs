@@ -9,6 +9,7 @@ mod driver;
 mod instance;
 mod node;
 pub mod pacing;
+mod permit;
 mod priority;
 mod reload;
 mod side;
@@ -16,7 +17,7 @@ mod side;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallow_journal::{JournalSettings, Machine, Mirror, Process, Sizes};
+use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service, Sizes};
 use tallow_ledger::Hub;
 use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey};
@@ -30,6 +31,7 @@ pub use driver::raise_open_file_limit;
 use instance::{Ending, accepts_loss, run_instance, standby_settings};
 pub use node::run_node;
 use pacing::MIRROR_ROUND;
+use permit::Permit;
 pub use side::defer_reloads;
 use side::{Side, Signal};
 
@@ -70,6 +72,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
     let serving = monitor.serve(listener);
     let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), || serving)?;
     let mut process = journalled(Hub::new(hub)?.named(config.name), key, &config, data.history()?);
+    let mut permit = Permit::find(&config);
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
@@ -86,6 +89,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
             None => {}
         }
         driver.finish(&mut process)?;
+        permit.spend_if(process.is_ready());
         let status = process.status(driver.now().time);
         monitor.answer(|| Vitals::Hub(status.clone()));
         if process.machine().is_handing_over() && status.lag.is_zero() {
@@ -144,6 +148,7 @@ fn journalled<M: Machine>(
     let settings = JournalSettings {
         eager: config.eager,
         accept_loss,
+        may_begin: Permit::lets_begin(config),
         spares: config.spares.clone(),
         gateway: config.gateway.clone(),
         standby: standby_settings(config),

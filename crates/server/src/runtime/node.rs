@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
 use super::instance::{Ending, run_instance};
+use super::permit::Permit;
 use super::priority::Priority;
 use super::reload::{Reloader, note_answers, note_baseline, poll_feeds};
 use super::side::{Side, Signal};
@@ -79,6 +80,7 @@ fn serve_node<E: Engine>(
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
     let mut ending = Ending::Stopped;
+    let mut permit = Permit::find(&config);
     let mut priority = Priority::new();
     driver.start(&mut process)?;
     loop {
@@ -118,6 +120,7 @@ fn serve_node<E: Engine>(
             dispatcher.take_in(&mut process, &mut driver);
         }
         driver.finish(&mut process)?;
+        permit.spend_if(process.is_ready());
         priority.end_round();
     }
     drop(dispatcher);

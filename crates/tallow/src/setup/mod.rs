@@ -28,6 +28,7 @@ pub const OWN_ACCOUNT: &str = "main";
 pub const OPERATOR_KEY_FILE: &str = "operator.key";
 const CONFIG_FILE: &str = "tallow.toml";
 const KEY_FILE: &str = "secret.key";
+const FIRST_START_FILE: &str = "first-start";
 const DATA_FOLDER: &str = "data";
 
 #[derive(Args)]
@@ -212,10 +213,14 @@ impl Place {
             include_str!("process.toml.in"),
             name = self.name,
             key_file = KEY_FILE,
+            first_start_file = FIRST_START_FILE,
             listen = listen_address(&self.address),
             address = self.address,
             mirrors = entries,
         );
+        let permit =
+            "This lets one start begin empty books. Move it with the config, and do not back it up.\n";
+        write_private(&self.dir.join(FIRST_START_FILE), permit)?;
         write_private(&path, config(process)).map(|()| path)
     }
 
