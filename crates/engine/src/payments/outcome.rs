@@ -102,15 +102,21 @@ impl Payments {
                 }
             }
         };
+        // The closings of a backlog drain at the rate at which they are answered, as its deliveries would.
+        if sending.closed && !moved {
+            self.note_delivery(sending);
+        }
         self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none()));
         if let Some(plan) = &plan {
-            host.parts.routes.report(cx.now, &plan.path, taught);
+            host.parts.routes.report_bundle(cx.now, &plan.path, taught);
         }
         // A volley is one try, however many stripes it has.
         if !sending.progress.attempts.is_empty() {
             sending.setbacks = setbacks;
         } else if sending.progress.payment.sent > attempt.offset {
             (sending.setbacks, sending.fetches) = (0, 0);
+            // Or one refusal would keep the rest of a long payment off its cheapest route.
+            sending.avoid.clear();
             sending.widen();
         }
         if moved {

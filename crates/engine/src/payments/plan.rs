@@ -109,6 +109,8 @@ struct Surveyor<'a, 'b> {
     switch: &'a mut Switch,
     /// The paths whose quotes were outvoted, each with its maker's place.
     off_market: Vec<(Path, usize)>,
+    /// It asks for the prices that a path lacks.
+    may_fetch: bool,
 }
 
 impl Host<'_> {
@@ -148,11 +150,31 @@ impl Host<'_> {
                 spares
             });
         }
+        if let Some(Err(Stuck::ForGood(rejection))) = &best {
+            surveyor.may_fetch = false;
+            let mut might_fit = |path: &Path| !matches!(surveyor.fit(path, shipment), Err(Stuck::ForGood(_)));
+            if found == Err(NoRoute::Unexplored)
+                || routes.may_find_later(cx.now, &shipment.want, demand, &mut might_fit)
+            {
+                best = Some(Err(for_now(rejection)));
+            }
+        }
         // Or a price that is too good to be true would draw every payment to itself first.
         for (path, by) in surveyor.off_market {
-            routes.report(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
+            routes.report_bundle(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
         }
         best.unwrap_or_else(|| Err(self.no_route(cx, found.err().unwrap_or(NoRoute::Refused))))
+    }
+
+    /// A closing is worth nothing. If the payment's own routes are gone or have failed, any lanes will do.
+    pub(super) fn plan_closing(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
+        let usual = self.plan(cx, shipment);
+        if usual.as_ref().is_ok_and(|plan| !shipment.want.avoid.contains(&plan.path)) {
+            return usual;
+        }
+        let (mut surveyor, routes) = self.surveyor(cx);
+        let path = routes.find_for_errand(cx.now, &shipment.want);
+        path.and_then(|path| surveyor.fit(&path, shipment).ok()).map_or(usual, Ok)
     }
 
     fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {
@@ -165,7 +187,20 @@ impl Host<'_> {
 
     fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
         let Self { switch, parts: Parts { id, prices, links, books, routes, settings, .. } } = self;
-        (Surveyor { cx, home: *id, prices, settings, links, books, switch, off_market: Vec::new() }, routes)
+        (
+            Surveyor {
+                cx,
+                home: *id,
+                prices,
+                settings,
+                links,
+                books,
+                switch,
+                off_market: Vec::new(),
+                may_fetch: true,
+            },
+            routes,
+        )
     }
 }
 
@@ -199,7 +234,9 @@ impl Surveyor<'_, '_> {
                     return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
                 }
                 Err(Unfit::Unpriced(maker)) => {
-                    self.fetch_prices(path, &shipment.want);
+                    if self.may_fetch {
+                        self.fetch_prices(path, &shipment.want);
+                    }
                     return Err(Stuck::Unpriced(maker, path.clone()));
                 }
             }
@@ -301,8 +338,8 @@ impl Surveyor<'_, '_> {
         for (index, (step, amount)) in path.steps.iter().zip(&amounts).enumerate() {
             let converted = step.method != shipment.want.from;
             let plans = shipment.flights.iter().filter_map(|flight| flight.plan.as_ref());
-            let room =
-                plans.fold(step.largest_bundle, |room, plan| room.saturating_sub(plan.load_on(path, index)));
+            let largest = if shipment.divisible { step.largest_bundle } else { step.largest_possible() };
+            let room = plans.fold(largest, |room, plan| room.saturating_sub(plan.load_on(path, index)));
             if *amount > room {
                 if room.total().0 * MAX_CUT < (*amount).min(step.largest_bundle).total().0 {
                     return Err(Unfit::Other(Stuck::ForNow(Full::Value.into())));
@@ -438,15 +475,24 @@ impl Plan {
     }
 }
 
+/// No route that is open will do, but one that is down or not yet known might.
+fn for_now(Rejection { reject, .. }: &Rejection) -> Stuck {
+    let is_price = reject.code == Code::F04_INSUFFICIENT_DESTINATION_AMOUNT;
+    let code = if is_price { Code::T99_APPLICATION_ERROR } else { Code::T04_INSUFFICIENT_LIQUIDITY };
+    Stuck::ForNow(Rejection::new(code, format!("while other routes are down or unknown, {}", reject.message)))
+}
+
 fn too_large() -> Stuck {
     let message = "the payment is too large to be in flight at once: use the mode auto";
     Stuck::ForGood(Rejection::new(Code::F08_AMOUNT_TOO_LARGE, message))
 }
 
-/// An announcement gives neither a lane's hold nor its count, but this node knows its own.
+/// An announcement gives neither a lane's hold, its count nor its exact cap, but this node knows its own.
 fn is_beyond(lane: &Lane, amount: Amount, parts: u64) -> bool {
-    let is_beyond =
-        |limits: &Limits| amount.total() > limits.hold.max(lane.exposure()) || parts > limits.count.into();
+    let is_beyond = |limits: &Limits| {
+        amount.total() > limits.hold.max(lane.exposure()).min(largest_bundle(limits))
+            || parts > limits.count.into()
+    };
     lane.open_limits().is_some_and(|limits| limits.hold > Total::ZERO && is_beyond(limits))
 }
 

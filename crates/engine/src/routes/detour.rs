@@ -1,12 +1,16 @@
 //! Tolls that steer one payment away from the paths that it has tried.
 
+use rustc_hash::FxHashSet;
+
 use super::Path;
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
+use super::room::NO_FIT;
 use super::tree::{Cost, HOP_PRICE};
 
 /// A path goes this far out of its way to keep off one node or lane that was tried.
 const DETOUR: Cost = 3 * HOP_PRICE;
-/// How many times further it goes when every path that is near has been refused.
+/// How many times further it goes when every path that is near has been refused. It then also keeps off the very
+/// lanes and conversions that were tried, whatever that costs.
 const WIDE: Cost = 16;
 /// Only a payment's latest paths count.
 const MAX_AVOIDED: usize = 16;
@@ -18,24 +22,45 @@ pub(super) struct Detour {
     visited: Vec<NodeIndex>,
     /// Where each path's first lane led. The other lanes leave a node that is counted in `visits`.
     first_lanes: Vec<VertexIndex>,
-    is_wide: bool,
+    /// The lanes that were tried, and the ways into the converters.
+    edges: FxHashSet<(VertexIndex, VertexIndex)>,
+    /// The ports at which all paths begin and end.
+    ends: [VertexIndex; 2],
+    pub is_wide: bool,
 }
 
 impl Detour {
-    pub fn reset(&mut self, graph: &Graph, tried: &[Path]) {
+    pub fn reset(&mut self, graph: &Graph, ends: [VertexIndex; 2], tried: &[Path]) {
         self.visited.drain(..).for_each(|node| self.visits[node as usize] = 0);
         self.visits.resize(graph.nodes().len(), 0);
         self.first_lanes.clear();
-        self.is_wide = false;
+        self.edges.clear();
+        (self.ends, self.is_wide) = (ends, false);
         tried.iter().rev().take(MAX_AVOIDED).for_each(|path| self.avoid(graph, path));
     }
 
     pub fn avoid(&mut self, graph: &Graph, path: &Path) {
+        let mut at = self.ends[0];
+        for step in path.steps.iter() {
+            let lane = graph.port_of(graph.owner(at), step.method).zip(graph.port(step.node, step.method));
+            let Some((from, to)) = lane else { break };
+            self.note_conversion(graph, at, from);
+            self.edges.insert((from, to));
+            at = to;
+        }
+        self.note_conversion(graph, at, self.ends[1]);
+
         let [first, ..] = *path.steps else { return };
         self.first_lanes.extend(graph.port(first.node, first.method));
         for node in path.steps.iter().rev().skip(1).filter_map(|step| graph.node_index(step.node)) {
             self.visits[node as usize] = self.visits[node as usize].saturating_add(1);
             self.visited.push(node);
+        }
+    }
+
+    fn note_conversion(&mut self, graph: &Graph, from: VertexIndex, to: VertexIndex) {
+        if from != to && graph.owner(from) == graph.owner(to) {
+            self.edges.insert((from, graph.node(graph.owner(from)).vertices.end - 1));
         }
     }
 
@@ -45,11 +70,12 @@ impl Detour {
     }
 
     pub fn toll(&self, graph: &Graph, home: NodeIndex, hop: Hop) -> Cost {
+        let again = if self.is_wide && self.edges.contains(&(hop.from, hop.to)) { NO_FIT } else { 0 };
         let times = match graph.owner(hop.from) {
-            _ if self.first_lanes.is_empty() || !graph.is_lane(hop) => return 0,
+            _ if self.first_lanes.is_empty() || !graph.is_lane(hop) => return again,
             node if node == home => self.first_lanes.iter().filter(|port| **port == hop.to).count() as Cost,
             node => self.visits[node as usize].into(),
         };
-        times * DETOUR * if self.is_wide { WIDE } else { 1 }
+        again + times * DETOUR * if self.is_wide { WIDE } else { 1 }
     }
 }

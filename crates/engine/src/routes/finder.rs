@@ -12,15 +12,18 @@ use super::forest::{Age, Forest, SizeClass};
 use super::graph::{Hop, NodeIndex, VertexIndex};
 use super::room::{self, Demand};
 use super::search::Search;
+use super::shunned::Shunned;
 use super::survey::Survey;
 use super::table::Table;
 use super::tree::{Cost, HOP_PRICE, add};
 use super::view::View;
-use super::{NoRoute, Outcome, Path, Refusal, Want, makers};
+use super::{NoRoute, Outcome, Path, Refusal, Want, errand, makers};
 use crate::prices::Board;
 
 /// The most paths that one call offers to its caller.
 const MAX_OFFERS: usize = 8;
+/// A payment that has failed on this many paths has nothing more to hope for nearby.
+const MANY_PATHS: usize = 8;
 /// While paths are being found, a table that keeps changing is rebuilt into a graph only this often.
 const REBUILD_GAP_S: u32 = 4;
 const PROMPT_REBUILDS: u32 = 3;
@@ -47,6 +50,9 @@ pub(super) struct Finder {
     search: Search,
     effort: Effort,
     detour: Detour,
+    shunned: Shunned,
+    /// In this call, a search was skipped for want of time, or gave up.
+    is_cut_short: bool,
     /// The version of the boards by which the makers were ranked, unless a try has failed since.
     ranked_by: Option<u64>,
     ranking: Budget,
@@ -61,6 +67,8 @@ struct Goal {
     target: VertexIndex,
     amount: f32,
     divisible: bool,
+    /// It is for a probe, a closing or a client's packet.
+    shuns: bool,
 }
 
 impl Finder {
@@ -80,6 +88,8 @@ impl Finder {
             search,
             effort,
             detour,
+            shunned: Shunned::default(),
+            is_cut_short: false,
             ranked_by: None,
             ranking: RANKING,
             boards_read: 0,
@@ -102,7 +112,27 @@ impl Finder {
         self.view.reputation.patience()
     }
 
-    pub fn report(&mut self, now: Time, path: &Path, outcome: Outcome) {
+    /// A refusal `is_general` if whatever else took this path would meet it too.
+    pub fn report(&mut self, now: Time, path: &Path, outcome: Outcome, is_general: bool) {
+        let ids = || std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
+        let mut links = ids().zip(ids().skip(1));
+        match outcome {
+            Outcome::Delivered { .. } if !self.shunned.is_empty() => {
+                // Only where it converted: a maker with no price still relays.
+                let makers =
+                    path.steps.windows(2).filter(|it| it[0].method != it[1].method).map(|it| it[0].node);
+                links.chain(makers.map(|maker| (maker, maker))).for_each(|link| self.shunned.clear(link));
+            }
+            Outcome::Refused { by, kind } if is_general => {
+                let link = match kind {
+                    Refusal::Full | Refusal::Unreachable => links.nth(by),
+                    Refusal::Price => ids().nth(by).map(|maker| (maker, maker)),
+                    Refusal::Busy | Refusal::Other => None,
+                };
+                link.into_iter().for_each(|link| self.shunned.refuse(now, link));
+            }
+            _ => {}
+        }
         match outcome {
             // Among stallers, a search is what gets a payment through, however late other deliveries are.
             Outcome::Delivered { took, .. } => {
@@ -188,8 +218,52 @@ impl Finder {
         if self.view.head == table.head() {
             self.offer(now, want, demand, usable)
         } else {
-            Err(NoRoute::Refused)
+            Err(NoRoute::Unexplored)
         }
+    }
+
+    pub fn may_find_later(
+        &mut self,
+        now: Time,
+        want: &Want<'_>,
+        demand: Demand,
+        usable: &mut dyn FnMut(&Path) -> bool,
+    ) -> bool {
+        if want.to == self.home && want.from == want.to_method {
+            return false;
+        }
+        if self.view.graph.unheard.has_relay {
+            return true;
+        }
+        if !self.view.graph.node_index(self.home).is_some_and(|home| self.view.has_link_down(home)) {
+            return false;
+        }
+        self.view.is_hopeful = true;
+        let found = self.offer(now, &Want { avoid: &[], ..*want }, demand, usable);
+        self.view.is_hopeful = false;
+        matches!(found, Ok(_) | Err(NoRoute::Unexplored))
+    }
+
+    pub fn find_for_errand(&mut self, now: Time, want: &Want<'_>) -> Option<Path> {
+        if want.to == self.home {
+            return Some(Path::default());
+        }
+        let Self { view, detour, shunned, effort, .. } = self;
+        let (graph, home, to) =
+            (&view.graph, view.graph.node_index(self.home)?, view.graph.node_index(want.to)?);
+        let port = |node| graph.node(node).vertices.clone().next();
+        let (source, need) = (port(home)?, Need::Reroute);
+        detour.reset(graph, [source, port(to)?], want.avoid);
+        detour.widen();
+        effort.allows_search(now, need).then_some(())?;
+        let (hops, edges) = {
+            let live = view.tolls(now, source, 0.0, false);
+            let tolls = |hop| add(live(hop), detour.toll(graph, home, hop) + shunned.toll(now, graph, hop));
+            errand::cheapest(graph, home, to, &tolls)
+        };
+        effort.spend(need, edges);
+        let hops = hops.filter(|hops| !hops.iter().any(|hop| view.is_closed(home, *hop)))?;
+        view.verify(&hops).then(|| view.graph.path(&hops))
     }
 
     pub fn is_rebuilding(&self) -> bool {
@@ -215,27 +289,34 @@ impl Finder {
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
         let source = self.view.graph.port(self.home, want.from).ok_or(NoRoute::Unknown)?;
-        // Tables are not journalled, so a node that has been down since the others restarted is known only to its peers.
-        let missing =
-            || if self.view.graph.is_unheard(want.to) { NoRoute::Refused } else { NoRoute::Unknown };
-        let target = self.view.graph.port(want.to, want.to_method).ok_or_else(missing)?;
-        let home = self.view.graph.owner(source);
+        let graph = &self.view.graph;
+        let unknown = if graph.unheard.is_empty() { NoRoute::Unknown } else { NoRoute::Unexplored };
+        let node = graph.node_index(want.to).ok_or(unknown)?;
+        let target = graph.port_of(node, want.to_method).ok_or(NoRoute::Unknown)?;
+        let home = graph.owner(source);
         let mut goal = Goal {
             source,
             target,
             amount: self.view.bundle_size(source, target, demand),
             divisible: demand.divisible,
+            shuns: demand.amount == Amount::ZERO && !self.shunned.is_empty(),
         };
 
-        self.detour.reset(&self.view.graph, want.avoid);
-        let mut refused = Vec::new();
+        self.detour.reset(graph, [source, target], want.avoid);
+        (self.detour.is_wide, self.is_cut_short) = (want.avoid.len() >= MANY_PATHS, false);
+        // The best path, if the payment has failed on it before. It is offered only when no new one will do.
+        let mut failed = None;
+        let (mut refused, mut why) = (Vec::new(), NoRoute::Refused);
         for _ in 0..MAX_OFFERS {
-            let Some(hops) = self.cheapest(now, goal, want.avoid.len() + refused.len())? else {
+            let tried = if failed.is_some() { MANY_PATHS } else { want.avoid.len() + refused.len() };
+            let Ok(found) = self.cheapest(now, goal, tried) else { break };
+            let Some(mut hops) = found else {
                 // Tolls can make so many walks that pass a node twice look cheap that the search gives up.
                 if std::mem::take(&mut goal.amount) > 0.0 {
                     continue;
                 }
-                return Err(if refused.is_empty() { NoRoute::Unknown } else { NoRoute::Refused });
+                why = if refused.is_empty() { unknown } else { why };
+                break;
             };
             if hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
                 break;
@@ -249,14 +330,22 @@ impl Finder {
             if !self.view.verify(&hops) {
                 continue;
             }
-            let path = self.view.graph.path(&hops);
+            let mut path = self.view.graph.path(&hops);
+            if want.avoid.contains(&path) {
+                if self.detour.widen() {
+                    failed = Some((hops, path));
+                    continue;
+                }
+                (hops, path) = failed.take().unwrap_or((hops, path));
+            }
             if usable(&path) {
                 return Ok(path);
             }
             self.detour.avoid(&self.view.graph, &path);
             refused.push(hops);
         }
-        Err(NoRoute::Refused)
+        let last = failed.map(|(_, path)| path).filter(|path| usable(path));
+        last.ok_or(if self.is_cut_short { NoRoute::Unexplored } else { why })
     }
 
     pub fn nearest_makers(
@@ -288,13 +377,14 @@ impl Finder {
 
     /// It is an error if there was no time to look.
     fn cheapest(&mut self, now: Time, goal: Goal, paths_tried: usize) -> Result<Option<Vec<Hop>>, NoRoute> {
-        let Self { view, forest, search, detour, .. } = self;
-        let Goal { source, target, amount, divisible } = goal;
+        let Self { view, forest, search, detour, shunned, .. } = self;
+        let Goal { source, target, amount, divisible, shuns } = goal;
         let (graph, home, size) = (&view.graph, view.graph.owner(source), SizeClass::of(amount, divisible));
-        let (tree, age, work) =
-            forest.tree(now, graph, source, size, &view.tolls(now, source, size.amount(), divisible));
+        let of_size = view.tolls(now, source, size.amount(), divisible);
+        let (tree, age, work) = forest.tree(now, graph, source, size, (!view.is_hopeful).then_some(&of_size));
         let live = view.tolls(now, source, amount, divisible);
-        let tolls = |hop| add(live(hop), detour.toll(graph, home, hop));
+        let shun = |hop| if shuns { shunned.toll(now, graph, hop) } else { 0 };
+        let tolls = |hop| add(live(hop), detour.toll(graph, home, hop) + shun(hop));
 
         // A plain tree knows nothing of the toll that even the widest last lane has.
         let unavoidable =
@@ -306,11 +396,13 @@ impl Finder {
             branch => (branch.map(|(hops, _)| hops), Need::after(paths_tried)),
         };
         if !self.effort.allows_search(now, need) {
-            return branch.map(Some).ok_or(NoRoute::Refused);
+            self.is_cut_short = true;
+            return branch.map(Some).ok_or(NoRoute::Unexplored);
         }
         let (found, edges) = search.cheapest(graph, tree, target, &tolls);
         *work += edges;
         self.effort.spend(need, edges);
+        self.is_cut_short |= found.is_none() && search.gave_up;
         Ok(found.or(branch))
     }
 }

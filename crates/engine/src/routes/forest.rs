@@ -67,13 +67,14 @@ impl SizeClass {
 
 impl Forest {
     /// The tree to start from, its age, and where to count the work of searching beyond it. `tolls` are those of the class.
+    /// Without them it is the plain tree.
     pub fn tree(
         &mut self,
         now: Time,
         graph: &Graph,
         port: VertexIndex,
         size: SizeClass,
-        tolls: &impl Tolls,
+        tolls: Option<&impl Tolls>,
     ) -> (&Tree, Age, &mut usize) {
         let source = match self.sources.iter().rposition(|source| source.plain.source == port) {
             Some(place) => self.sources.remove(place),
@@ -90,6 +91,7 @@ impl Forest {
             Some(place) => &mut classes[place],
             None => classes.push_mut(Class { size, tolled: None, since: now, work: 0 }),
         };
+        let Some(tolls) = tolls else { return (plain, Age::Plain, &mut class.work) };
         let is_young =
             class.tolled.is_some() && now < class.since + MIN_LIFE_PER_EDGE * graph.edge_count() as u32;
         if class.work > graph.edge_count() && !is_young {

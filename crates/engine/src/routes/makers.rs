@@ -51,6 +51,8 @@ pub(super) fn nearest(
     let route: Vec<_> = route.iter().filter_map(|id| graph.node_index(*id)).collect();
     route.iter().for_each(|node| owners[*node as usize] = Some(route[0]));
     peers.iter().chain([&home]).for_each(|node| owners[*node as usize] = Some(*node));
+    // The route's own peer can confirm nothing, so it must not take a maker that another could reach.
+    peers.sort_by_key(|peer| route.first() == Some(peer));
     let (mut turns, wanted) = (VecDeque::from(peers), ways.len() + count);
     while let Some(peer) = turns.pop_front().filter(|_| ways.len() < wanted) {
         let is_open = |node: NodeIndex| owners[node as usize].is_none_or(|owner| owner == peer);

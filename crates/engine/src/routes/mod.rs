@@ -7,6 +7,7 @@
 mod announcement;
 mod detour;
 mod effort;
+mod errand;
 mod finder;
 mod forest;
 mod gossip;
@@ -23,6 +24,7 @@ mod reputation;
 mod room;
 mod search;
 mod serve;
+mod shunned;
 mod standing;
 mod survey;
 mod table;
@@ -164,6 +166,23 @@ impl Routes {
         self.finder.find(now.time, &self.table, self.gossip.is_filling, want, demand, usable)
     }
 
+    /// Whether a path that `usable` might accept could be found once the links that are down, and the relays that have
+    /// not been heard from, are back.
+    pub fn may_find_later(
+        &mut self,
+        now: Now,
+        want: &Want<'_>,
+        demand: Demand,
+        usable: &mut dyn FnMut(&Path) -> bool,
+    ) -> bool {
+        !self.settled(now) || self.finder.may_find_later(now.time, want, demand, usable)
+    }
+
+    /// A path for a bundle of nothing, over lanes of any methods.
+    pub fn find_for_errand(&mut self, now: Now, want: &Want<'_>) -> Option<Path> {
+        self.finder.find_for_errand(now.time, want)
+    }
+
     /// Call it before a search, with the makers' recent boards. They are read only if `version` has changed, or a
     /// try has failed.
     pub fn rank_makers<'a>(
@@ -215,6 +234,12 @@ impl Routes {
 
     /// Report every try, deliveries too: they are what clears a node that only passed a failure on.
     pub fn report(&mut self, now: Now, path: &Path, outcome: Outcome) {
-        self.finder.report(now.time, path, outcome);
+        self.finder.report(now.time, path, outcome, true);
+    }
+
+    /// As [`Routes::report`], for a payment's bundle. That one of its size or minimum was refused says little of others.
+    pub fn report_bundle(&mut self, now: Now, path: &Path, outcome: Outcome) {
+        let is_general = matches!(outcome, Outcome::Refused { kind: Refusal::Unreachable, .. });
+        self.finder.report(now.time, path, outcome, is_general);
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::NodeId;
 
+use super::terms::Hint;
+
 /// No path has more steps.
 pub const MAX_PATH_STEPS: usize = 12;
 
@@ -41,6 +43,13 @@ pub struct Step {
     pub largest_bundle: Amount,
 }
 
+impl Step {
+    /// The hint is rounded down, so the lane may take a bundle of up to this.
+    pub fn largest_possible(&self) -> Amount {
+        Hint::ceiling(self.largest_bundle)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NoRoute {
     /// Final, once [`super::Routes::settled`] holds.
@@ -48,6 +57,9 @@ pub enum NoRoute {
     Unknown,
     #[error("no route to that node can be used just now")]
     Refused,
+    /// There may be paths that the search did not see.
+    #[error("no route to that node is known yet")]
+    Unexplored,
 }
 
 /// How one try on a path ended. In `by`, 0 is this node and `i` is `steps[i - 1].node`. It is hearsay.

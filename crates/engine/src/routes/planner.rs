@@ -4,7 +4,7 @@ use tallow_money::Method;
 use tallow_wire::NodeId;
 
 use super::detour::Detour;
-use super::graph::{Builder, Graph};
+use super::graph::{Builder, Graph, VertexIndex};
 use super::search::Search;
 use super::terms::Terms;
 use super::tree::Tree;
@@ -47,9 +47,18 @@ impl Choices<'_> {
     /// `avoid` is empty, the second if it holds the first, and so on.
     pub fn path(&mut self, to: NodeId, to_method: Method, avoid: &[Path]) -> Option<Path> {
         let graph = self.graph;
-        self.detour.reset(graph, avoid);
-        let tolls = |hop| self.detour.toll(graph, self.tree.home, hop);
         let target = graph.port(to, to_method)?;
+        self.detour.reset(graph, [self.tree.source, target], avoid);
+        let first = self.cheapest(target)?;
+        if avoid.contains(&first) && self.detour.widen() {
+            return self.cheapest(target).filter(|other| !avoid.contains(other)).or(Some(first));
+        }
+        Some(first)
+    }
+
+    fn cheapest(&mut self, target: VertexIndex) -> Option<Path> {
+        let graph = self.graph;
+        let tolls = |hop| self.detour.toll(graph, self.tree.home, hop);
         let branch =
             self.tree.branch(graph, target, &tolls).and_then(|(hops, extra)| (extra == 0).then_some(hops));
         Some(graph.path(&branch.or_else(|| self.search.cheapest(graph, &self.tree, target, &tolls).0)?))

@@ -30,6 +30,8 @@ pub(super) struct Search {
     searches: u32,
     /// The edges looked at.
     work: usize,
+    /// The last search did not rule out every walk.
+    pub gave_up: bool,
 }
 
 impl Search {
@@ -41,6 +43,7 @@ impl Search {
         target: VertexIndex,
         tolls: &impl Tolls,
     ) -> (Option<Vec<Hop>>, usize) {
+        self.gave_up = false;
         (self.legal_walk(graph, tree, target, tolls), std::mem::take(&mut self.work))
     }
 
@@ -53,13 +56,25 @@ impl Search {
     ) -> Option<Vec<Hop>> {
         // The cheapest walk may pass a node in two methods. A legal path then lacks one of those two ports,
         // so try without each, always going on from the cheapest walk so far.
-        let mut walks = Vec::from_iter(self.walk(graph, tree, target, tolls, Vec::new()));
+        let mut walks = Vec::from_iter(self.walk(graph, tree, target, tolls, Vec::new(), false));
         for _ in 0..MAX_SEARCHES / 2 {
             let walk = walks.swap_remove((0..walks.len()).min_by_key(|place| walks[*place].cost)?);
             let Some(ports) = graph.repeat(&walk.hops) else { return Some(walk.hops) };
             for port in ports {
-                walks.extend(self.walk(graph, tree, target, tolls, [&walk.barred[..], &[port]].concat()));
+                walks.extend(self.walk(
+                    graph,
+                    tree,
+                    target,
+                    tolls,
+                    [&walk.barred[..], &[port]].concat(),
+                    false,
+                ));
             }
+        }
+        // Anyone can announce more such walks than that, so the last search does not follow them at all.
+        self.gave_up = !walks.is_empty();
+        if self.gave_up {
+            walks.extend(self.walk(graph, tree, target, tolls, Vec::new(), true));
         }
         let legal = walks.into_iter().filter(|walk| graph.repeat(&walk.hops).is_none());
         legal.min_by_key(|walk| walk.cost).map(|walk| walk.hops)
@@ -72,11 +87,13 @@ impl Search {
         target: VertexIndex,
         tolls: &impl Tolls,
         barred: Vec<VertexIndex>,
+        never_returns: bool,
     ) -> Option<Walk> {
         let mut run = |barred, fewest_hops| {
             self.reset(graph);
             let destination = graph.owner(target);
-            Run { space: self, graph, tree, tolls, destination, barred, fewest_hops }.back_from(target)
+            Run { space: self, graph, tree, tolls, destination, barred, fewest_hops, never_returns }
+                .back_from(target)
         };
         match run(barred, None)? {
             walk if walk.hops.len() <= MAX_PATH_STEPS => Some(walk),
@@ -110,6 +127,8 @@ struct Run<'a, T> {
     barred: Vec<VertexIndex>,
     /// If given, the search keeps to vertices from which the source is near enough for a legal path.
     fewest_hops: Option<&'a [u8]>,
+    /// It enters no node that the way onward passes. The path is then legal, though perhaps not the cheapest.
+    never_returns: bool,
 }
 
 impl<T: Tolls> Run<'_, T> {
@@ -142,11 +161,18 @@ impl<T: Tolls> Run<'_, T> {
     fn expand(&mut self, to: VertexIndex, cost: Cost, hops: u8) {
         let (graph, search) = (self.graph, self.space.searches);
         self.space.work += graph.edges(to).len();
+        let has_way = self.never_returns && graph.owner(to) != self.destination;
+        let passed = Vec::from_iter(
+            has_way.then(|| self.onward(to)).into_iter().flatten().map(|hop| graph.owner(hop.from)),
+        );
         for hop @ Hop { from, .. } in graph.hops_into(to) {
             let (owner, estimate) = (graph.owner(from), self.tree.cost(from));
             let is_lane = owner != graph.owner(to);
             let ends_a_swap = is_lane && owner == self.tree.home;
-            if estimate == UNREACHED || (owner == self.destination && !ends_a_swap) {
+            if estimate == UNREACHED
+                || (is_lane && passed.contains(&owner))
+                || (owner == self.destination && !ends_a_swap)
+            {
                 continue;
             }
             let known = self.space.labels[from as usize];

@@ -50,8 +50,21 @@ pub(super) struct Hint(u16);
 
 impl Hint {
     fn at_most(amount: Amount) -> Self {
-        let exponent = amount.0.checked_ilog10().unwrap_or(0).saturating_sub(2);
+        let exponent = Self::exponent(amount);
         Self(1000 * exponent as u16 + (amount.0 / 10u64.pow(exponent)) as u16)
+    }
+
+    fn exponent(amount: Amount) -> u32 {
+        amount.0.checked_ilog10().unwrap_or(0).saturating_sub(2)
+    }
+
+    /// The largest amount that is announced as `hinted`.
+    pub fn ceiling(hinted: Amount) -> Amount {
+        Amount(hinted.0.saturating_add(10u64.pow(Self::exponent(hinted)) - 1))
+    }
+
+    pub fn times(self, factor: u64) -> Self {
+        Self::at_most(Amount(self.amount().0.saturating_mul(factor)))
     }
 
     /// For a search, which cannot afford a power at each edge.

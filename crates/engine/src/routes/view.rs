@@ -26,6 +26,8 @@ pub(super) struct View {
     pub reputation: Reputation,
     pub market: Market,
     pub in_flight: InFlight,
+    /// While this is set, links that are down count as up.
+    pub is_hopeful: bool,
     announcements: Vec<Arc<Announcement>>,
     linked: Vec<bool>,
     forged: Vec<bool>,
@@ -41,6 +43,7 @@ impl View {
             market: Market::new(&graph),
             in_flight: self.in_flight.carry_over(&self.graph, &graph),
             graph,
+            is_hopeful: false,
             announcements: survey.sources,
         }
     }
@@ -97,7 +100,11 @@ impl View {
 
     pub fn is_closed(&self, home: NodeIndex, hop: Hop) -> bool {
         let to = self.graph.owner(hop.to) as usize;
-        self.forged[to] || (self.graph.owner(hop.from) == home && !self.linked[to])
+        self.forged[to] || (self.graph.owner(hop.from) == home && !self.linked[to] && !self.is_hopeful)
+    }
+
+    pub fn has_link_down(&self, home: NodeIndex) -> bool {
+        self.graph.peers(home).any(|peer| !self.linked[peer as usize])
     }
 
     /// Whether every node on the path really announced it. One that did not is closed.

@@ -1,9 +1,11 @@
 //! A payment goes where most arrives, at its amount. Nodes 1 and 2 each stand between nodes 0 and 3.
 
 use tallow_engine::prices::MakerSettings;
-use tallow_engine::{Limits, Minimum, Mode, Order, Payment, PaymentState};
+use tallow_engine::{Account, Address, Change, Limits, Minimum, Mode, Order, Payment, PaymentState, Request};
+use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
-use tallow_money::{Ppm, Total};
+use tallow_money::{Amount, Ppm, Total};
 
 use crate::support::*;
 use crate::swaps::*;
@@ -98,4 +100,103 @@ fn a_large_payment_takes_the_dearer_route_that_has_room_for_it() {
         assert_eq!((relay, payment.attempts), (best, 1), "for {dollars}");
         rig.run(SECOND);
     }
+}
+
+#[test]
+fn a_dead_relay_is_left_for_any_route_that_meets_the_minimum() {
+    let mut layout = Layout::new(&[(0, 1), (1, 4), (4, 3), (0, 2), (2, 3)]);
+    layout.settings[2].fee_ppm = Ppm(100_000);
+    let mut rig = layout.start(1);
+    rig.kill(Process::Node(4), Disk::Kept);
+    for _ in 0..3 {
+        rig.run(SECOND * 6);
+        let order = Order { minimum: Minimum::Amount(Total::whole(8)), ..rig.order(3, units(10)) };
+        assert_eq!(relayed(&mut rig, order).1, 2);
+    }
+}
+
+#[test]
+fn a_maker_with_no_price_is_passed_as_a_relay_from_one_that_has() {
+    let mut layout = Layout::new(&[(0, 4), (4, 1), (4, 2), (2, 1), (1, 3)]);
+    for (node, peer) in [(2, 1), (1, 2), (1, 3), (3, 1)] {
+        let peer = layout.settings[node].peers.get_mut(&Process::Node(peer).name()).unwrap();
+        peer.lanes = [(euros(), Limits::for_hold(Rig::HOLD))].into();
+    }
+    [1, 2]
+        .into_iter()
+        .for_each(|node| layout.settings[node].maker = market_layout().settings.swap_remove(1).maker);
+    let mut rig = layout.start(1);
+    price_the_euro_at(&mut rig, 2, "1");
+    let order = Order { minimum: Minimum::Amount(Total::whole(9)), ..in_euros(&mut rig, 3, units(10)) };
+    let payment = pay(&mut rig, 0, order);
+    assert_eq!((payment.state, payment.hops), (PaymentState::Complete, 4), "{payment:?}");
+}
+
+#[test]
+fn a_payment_closes_although_nobody_converts_its_method_any_more() {
+    for to in [0, 2] {
+        let (mut layout, shop) = (market_layout(), "shop".parse().unwrap());
+        layout.settings[to]
+            .accounts
+            .insert(shop, Account { ceiling: Some(Total::ZERO), ..Account::new(euros(), "shop") });
+        let mut rig = layout.start(1);
+        price_the_euro(&mut rig, "1");
+        let to = Address { method: euros(), account: shop, ..Rig::address(to) }.into();
+        let order = Order { to, timeout_s: 8, ..rig.order(2, units(10)) };
+        let ticket = rig.begin(0, order);
+        rig.run(SECOND);
+        rig.ask(1, Request::Change(Change::Maker(None))).unwrap();
+        let payment = rig.payment(ticket);
+        assert!(payment.state == PaymentState::Failed && payment.attempts > 1, "{payment:?}");
+    }
+}
+
+#[test]
+fn a_whole_payment_waits_for_the_only_route_that_is_wide_enough() {
+    let mut layout = Rig::diamond();
+    *limits(&mut layout, 0, 2) = Limits::for_hold(Total::whole(100));
+    let mut rig = layout.start(1);
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.run(SECOND * 6);
+    assert_eq!(code(&rig.pay(0, 3, units(600))), "F08");
+    let order = rig.order(3, units(300));
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND * 2);
+    rig.heal(Process::Node(1));
+    assert_eq!(rig.payment(ticket).failure, None);
+}
+
+#[test]
+fn a_receiver_behind_a_node_that_has_not_been_heard_from_is_not_unknown() {
+    let mut rig = Rig::line(4).start(1);
+    (0..3).for_each(|node| rig.kill(Process::Node(node), Disk::Kept));
+    (0..2).for_each(|node| rig.heal(Process::Node(node)));
+    rig.run(SECOND * 40);
+    let order = rig.order(3, units(10));
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND * 3);
+    rig.heal(Process::Node(2));
+    assert_eq!(rig.payment(ticket).failure, None);
+}
+
+#[test]
+fn a_cheap_route_with_tiny_packets_draws_no_payment_that_it_would_make_dust_of() {
+    let mut layout = Rig::diamond();
+    (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(1_000));
+    limits(&mut layout, 1, 3).largest_packet = Amount(1_000);
+    let mut rig = layout.start(1);
+    let order =
+        Order { mode: Mode::Auto, minimum: Minimum::Amount(Total::whole(99)), ..rig.order(3, units(100)) };
+    assert_eq!(relayed(&mut rig, order).1, 2);
+}
+
+#[test]
+fn a_whole_payment_may_take_all_of_seven_eighths_of_a_cap() {
+    let mut layout = Rig::line(3);
+    for (node, peer) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+        *limits(&mut layout, node, peer) = Limits::for_hold(Total::whole(2_306));
+    }
+    let mut rig = layout.start(1);
+    assert_eq!(code(&rig.pay(0, 2, units(1_009))), "F08");
+    assert_eq!(rig.pay(0, 2, units(1_008)).failure, None);
 }

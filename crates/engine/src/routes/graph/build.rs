@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::HashSet;
 use tallow_money::Method;
 use tallow_wire::NodeId;
 
-use super::{Adjacency, CONVERTER, Edge, Graph, Node, NodeIndex, Vertex, VertexIndex};
+use super::{Adjacency, CONVERTER, Edge, Graph, Node, NodeIndex, Unheard, Vertex, VertexIndex};
+use crate::frame::MAX_PARTS;
 use crate::routes::terms::{Lane, Terms};
 
 /// What a pass spends on a node beside its lanes, counted in lanes.
@@ -25,7 +25,7 @@ pub(in crate::routes) struct Builder {
     /// The edges that either end claims, and for each whether the other end does too.
     offered: Adjacency,
     mutual: Vec<bool>,
-    unheard: HashSet<NodeId>,
+    unheard: Unheard,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -113,8 +113,9 @@ impl Builder {
                 if let Some(back) = back {
                     let edge = &mut offered.edges[place];
                     edge.largest_packet = edge.largest_packet.min(back.largest_packet);
-                    edge.largest_bundle = edge.largest_bundle.min(back.largest_bundle_in);
-                    edge.largest_bundle_in = edge.largest_bundle_in.min(back.largest_bundle);
+                    let in_packets = edge.largest_packet.times(MAX_PARTS as u64);
+                    edge.largest_bundle = edge.largest_bundle.min(back.largest_bundle_in).min(in_packets);
+                    edge.largest_bundle_in = edge.largest_bundle_in.min(back.largest_bundle).min(in_packets);
                     let [out, inward] = &mut self.graph.vertices[vertex as usize].widest;
                     (*out, *inward) = (edge.largest_bundle.max(*out), edge.largest_bundle_in.max(*inward));
                 }
@@ -146,7 +147,7 @@ impl Graph {
         node: usize,
         terms: &Terms<'_>,
         offered: &mut Adjacency,
-        unheard: &mut HashSet<NodeId>,
+        unheard: &mut Unheard,
     ) -> usize {
         let node = &self.nodes[node];
         let inner = |to| Edge { to, ..Edge::default() };
@@ -157,7 +158,7 @@ impl Graph {
             let in_method = std::iter::from_fn(|| lanes.next_if(|lane| usize::from(lane.method) == place));
             let to_peers = in_method.filter_map(|lane| {
                 let Some(peer) = self.node_index(lane.peer) else {
-                    unheard.insert(lane.peer);
+                    unheard.note(lane.peer, node.id);
                     return None;
                 };
                 let to = self.vertex(peer, method)?;

@@ -8,7 +8,7 @@ mod build;
 
 use std::ops::Range;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tallow_money::{Method, Ppm};
 use tallow_wire::NodeId;
 
@@ -31,8 +31,27 @@ pub(super) struct Graph {
     method_index: HashMap<Method, MethodIndex>,
     vertices: Vec<Vertex>,
     edges: Adjacency,
-    /// Nodes that a peer announces a lane with, and whose own announcement has not come.
-    unheard: HashSet<NodeId>,
+    pub unheard: Unheard,
+}
+
+/// Nodes that a peer announces a lane with, and whose own announcement has not come. Tables are not journalled, so
+/// that is how a node looks that has been down since the others restarted, and all that lies behind it is unknown.
+#[derive(Default)]
+pub(super) struct Unheard {
+    /// With the first node that named each.
+    named_by: HashMap<NodeId, NodeId>,
+    /// One of them lies between two known nodes.
+    pub has_relay: bool,
+}
+
+impl Unheard {
+    fn note(&mut self, node: NodeId, by: NodeId) {
+        self.has_relay |= *self.named_by.entry(node).or_insert(by) != by;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.named_by.is_empty()
+    }
 }
 
 pub(super) struct Node {
@@ -104,10 +123,6 @@ impl Graph {
 
     pub fn node_index(&self, id: NodeId) -> Option<NodeIndex> {
         self.index.get(&id).copied()
-    }
-
-    pub fn is_unheard(&self, id: NodeId) -> bool {
-        self.unheard.contains(&id)
     }
 
     pub fn vertex_count(&self) -> usize {

@@ -204,3 +204,19 @@ fn late_deliveries_stretch_the_patience_and_prompt_ones_bring_it_back() {
     };
     assert_eq!([deliver(50, 20), deliver(1, 250), deliver(50, 20)], [150, 375, 150]);
 }
+
+#[test]
+fn a_clients_packets_keep_off_a_dry_lane_whatever_the_other_route_costs_and_soon_come_back() {
+    let mut map = Map::of_chains(&[&[0, 1, 3], &[0, 2, 3]]);
+    map.profiles[2].fee = Ppm(100_000);
+    let mut sender = Sender::new(map);
+    let mut is_refused = |millis: &u64| {
+        let is_dry = sender.route(*millis, 3).contains(&1);
+        let outcome = if is_dry { Outcome::Refused { by: 1, kind: Refusal::Full } } else { DELIVERED };
+        sender.pay(*millis, 3, outcome);
+        is_dry
+    };
+    let refused = (0..10_000).step_by(100).filter(&mut is_refused).count();
+    assert!(refused < 10, "{refused} of 100");
+    assert_eq!(sender.route(12_000, 3), [1, 3]);
+}

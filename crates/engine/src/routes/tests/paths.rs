@@ -288,3 +288,18 @@ fn a_second_opinion_is_sought_round_the_route_that_needs_it() {
         assert_eq!(BTreeSet::from_iter(ways), [vec![peer, 3], other].into());
     }
 }
+
+#[test]
+fn no_number_of_cheap_walks_that_pass_a_node_twice_hides_a_path() {
+    let mut map = Map::new(4 + 2 * 40);
+    map.chain(&[0, 1, 2], USD);
+    map.profiles[1].fee = Ppm(50_000);
+    map.chain(&[0, 3], USD);
+    map.maker(2, &[USD, KES], 0);
+    for (twice, maker) in (4..84).step_by(2).map(|node| (node, node + 1)) {
+        map.chain(&[3, twice, maker], USD);
+        map.chain(&[maker, twice, 2], KES);
+        map.maker(maker, &[USD, KES], 0);
+    }
+    assert_eq!(first_choice(&map, USD, 2, USD), Ok(vec![1, 2]));
+}
