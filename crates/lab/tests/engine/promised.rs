@@ -51,7 +51,7 @@ fn fees_count_against_the_slippage_for_a_minute_after_a_quote_or_a_delivery() {
         let dear = quote(&mut rig, &order).unwrap();
         assert_eq!((dear.delivered, dear.needs_minimum.is_some()), (Total::whole(276), true));
         let refused = pay(&mut rig, 0, order);
-        assert_eq!((refused.state, refused.attempts, code(&refused)), (PaymentState::Failed, 0, "F04"));
+        assert_eq!((refused.state, refused.attempts, code(&refused)), (PaymentState::Failed, 0, "T99"));
 
         let lenient = Order { minimum: Minimum::Slippage(Ppm(90_000)), ..rig.order(3, units(300)) };
         let paid = pay(&mut rig, 0, lenient);

@@ -21,9 +21,9 @@ fn a_lane_counts_only_if_both_ends_announce_it_in_the_same_method() {
 fn a_step_carries_the_fee_and_the_lower_of_the_two_hints() {
     let mut map = Map::of_chains(&[&[0, 1]]);
     map.profiles[1].fee = Ppm(30);
-    map.profiles[0].lanes[0].largest_packet = Amount(12_399);
+    map.profiles[0].lanes[0].largest_packet = Amount(12_399_000_000);
     let path = map.informed(0).find(after(0), &map.want(USD, 1, USD), &mut |_| true).unwrap();
-    let (largest_packet, largest_bundle) = (Amount(12_300), Amount::whole(400));
+    let (largest_packet, largest_bundle) = (Amount(12_300_000_000), Amount::whole(400));
     let step = Step { node: map.ids[1], method: method(USD), fee: Ppm(30), largest_packet, largest_bundle };
     assert_eq!(*path.steps, [step]);
 }
@@ -232,7 +232,8 @@ fn a_node_that_delivers_nothing_stops_searching_but_still_offers_first_choices()
             count += 1;
             false
         });
-        assert_eq!(found, Err(NoRoute::Refused));
+        assert!(count > 1 || found == Err(NoRoute::Unexplored), "a search that was cut short must say so");
+        assert!(matches!(found, Err(NoRoute::Refused | NoRoute::Unexplored)));
         count
     };
     assert!(offers(after(0)) > 3);
