@@ -115,6 +115,19 @@ struct Surveyor<'a, 'b> {
 
 impl Host<'_> {
     pub(super) fn plan(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
+        let usual = self.plan_route(cx, shipment);
+        let has_failed =
+            |path| shipment.want.avoid.contains(path) || self.parts.routes.is_failing(cx.now, path);
+        if shipment.value > Total::ZERO || usual.as_ref().is_ok_and(|plan| !has_failed(&plan.path)) {
+            return usual;
+        }
+        // A closing or a probe needs no maker. If the payment's own routes are gone or failing, any lanes will do.
+        let (mut surveyor, routes) = self.surveyor(cx);
+        let path = routes.find_for_errand(cx.now, &shipment.want);
+        path.and_then(|path| surveyor.fit(&path, shipment).ok()).map_or(usual, Ok)
+    }
+
+    fn plan_route(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
         let (mut surveyor, routes) = self.surveyor(cx);
         if let Some(Ok(plan)) = shipment.proven.map(|path| surveyor.fit(path, shipment)) {
             return Ok(plan);
@@ -164,17 +177,6 @@ impl Host<'_> {
             routes.report_bundle(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
         }
         best.unwrap_or_else(|| Err(self.no_route(cx, found.err().unwrap_or(NoRoute::Refused))))
-    }
-
-    /// A closing is worth nothing. If the payment's own routes are gone or have failed, any lanes will do.
-    pub(super) fn plan_closing(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
-        let usual = self.plan(cx, shipment);
-        if usual.as_ref().is_ok_and(|plan| !shipment.want.avoid.contains(&plan.path)) {
-            return usual;
-        }
-        let (mut surveyor, routes) = self.surveyor(cx);
-        let path = routes.find_for_errand(cx.now, &shipment.want);
-        path.and_then(|path| surveyor.fit(&path, shipment).ok()).map_or(usual, Ok)
     }
 
     fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {

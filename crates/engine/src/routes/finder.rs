@@ -151,6 +151,11 @@ impl Finder {
         }
     }
 
+    pub fn is_shunned(&self, now: Time, path: &Path) -> bool {
+        let ids = || std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
+        ids().zip(ids().skip(1)).any(|link| self.shunned.contains(now, link))
+    }
+
     pub fn is_doubtful(&self, now: Time, path: &Path) -> bool {
         self.view.reputation.has_doubts(now)
             && self.nodes_of(path).is_some_and(|nodes| self.view.reputation.is_doubtful(now, &nodes))

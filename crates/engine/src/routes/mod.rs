@@ -232,6 +232,11 @@ impl Routes {
         self.finder.is_doubtful(now.time, path)
     }
 
+    /// Whether a link of the path has just refused, or the path is doubtful.
+    pub fn is_failing(&self, now: Now, path: &Path) -> bool {
+        self.finder.is_shunned(now.time, path) || self.is_doubtful(now, path)
+    }
+
     /// Report every try, deliveries too: they are what clears a node that only passed a failure on.
     pub fn report(&mut self, now: Now, path: &Path, outcome: Outcome) {
         self.finder.report(now.time, path, outcome, true);

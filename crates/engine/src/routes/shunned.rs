@@ -50,12 +50,12 @@ impl Shunned {
         self.links.is_empty()
     }
 
+    pub fn contains(&self, now: Time, link: Link) -> bool {
+        self.links.get(&link).is_some_and(|(until, _)| now < *until)
+    }
+
     pub fn toll(&self, now: Time, graph: &Graph, hop: Hop) -> Cost {
         let id = |vertex| graph.node(graph.owner(vertex)).id;
-        if self.links.get(&(id(hop.from), id(hop.to))).is_some_and(|(until, _)| now < *until) {
-            NO_FIT
-        } else {
-            0
-        }
+        if self.contains(now, (id(hop.from), id(hop.to))) { NO_FIT } else { 0 }
     }
 }
