@@ -68,12 +68,17 @@ struct Change {
 }
 
 impl Change {
-    /// Of the first release's rows, the last of each payment stands for all of it.
+    /// Of the first release's rows, a receipt's stand each for what it added, and otherwise the last for all.
     fn of(history: &HistoryReader, offset: u64, entry: &Entry) -> io::Result<Option<Self>> {
         let HistoryRow { activity, booking } = HistoryRow::read(&entry.value).map_err(io::Error::other)?;
         let is_old = |entry: &Entry| HistoryRow::predates_bookings(&entry.value);
         let (amount, balance) = match booking {
             Some(Booking { change, balance }) => (change, Some(balance)),
+            None if is_old(entry) && activity.kind() == Kind::Received => {
+                let earlier = history.replaced_by(offset)?.map(|earlier| Activity::read(&earlier.value));
+                let before = earlier.transpose().map_err(io::Error::other)?.map(|it| it.total_change());
+                (activity.total_change() - before.unwrap_or_default(), None)
+            }
             None if is_old(entry) && history.is_last_version((offset, entry), is_old)? => {
                 (activity.total_change(), None)
             }

@@ -6,11 +6,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
+use tallow_journal::JournalStatus;
 use tallow_money::Name;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -72,6 +74,21 @@ impl Reader {
     }
 }
 
+/// A standard client gives up for good on any status but 200, so a node that is starting tells it to come back.
+struct NotStarting;
+
+impl FromRequestParts<Arc<Api>> for NotStarting {
+    type Rejection = Response;
+    async fn from_request_parts(_: &mut Parts, api: &Arc<Api>) -> Result<Self, Response> {
+        let is_primary = |journal: JournalStatus| !journal.standby.is_some_and(|it| it.is_standby);
+        if api.node.ready().is_ok() || !api.journal.ask(()).await.is_ok_and(is_primary) {
+            return Ok(Self);
+        }
+        let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-cache")];
+        Err((headers, ": the node is starting\nretry: 1000\n\n").into_response())
+    }
+}
+
 /// Every account's events, and the node's notices
 #[utoipa::path(
     get,
@@ -80,6 +97,7 @@ impl Reader {
     responses((status = OK, body = String, content_type = "text/event-stream")),
 )]
 async fn all_events(
+    _: NotStarting,
     operator: Operator,
     State(api): Shared,
     Query(resume): Query<Resume>,
@@ -97,6 +115,7 @@ async fn all_events(
     responses((status = OK, body = String, content_type = "text/event-stream")),
 )]
 async fn account_events(
+    _: NotStarting,
     customer: Customer,
     State(api): Shared,
     Query(resume): Query<Resume>,

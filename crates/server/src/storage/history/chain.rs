@@ -41,6 +41,12 @@ impl HistoryReader {
         Ok(self.known_row(offset)?.previous)
     }
 
+    /// The row with the same key that the one at `offset` took the place of.
+    pub fn replaced_by(&self, offset: u64) -> io::Result<Option<Entry>> {
+        let earlier = self.locate(self.salt.name_replaced_by(offset))?;
+        earlier.map(|earlier| Ok(self.known_row(earlier)?.entry)).transpose()
+    }
+
     /// Whether no row that `counts` has replaced the one at `offset`. Those that count must be the older ones.
     pub fn is_last_version(
         &self,

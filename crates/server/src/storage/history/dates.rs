@@ -1,4 +1,5 @@
-//! Finds a moment in the history, with no index of its own: rows lie in the order of their times.
+//! Finds a moment in the history, with no index of its own: rows lie in the order of their times, but for
+//! the [steps](super::steps) of the clock.
 
 #[cfg(test)]
 mod tests;
@@ -9,6 +10,8 @@ use tallow_wire::WallTime;
 
 use super::HistoryReader;
 use super::row::{Row, checked_length};
+use super::steps::Span;
+use crate::clock::wall_time;
 
 /// What one step of a search reads. A node's rows are far shorter.
 const PROBE_BYTES: usize = 32 << 10;
@@ -16,22 +19,48 @@ const PROBE_BYTES: usize = 32 << 10;
 const ROWS_PER_PROBE: usize = 16;
 
 impl HistoryReader {
-    /// The place of the first row that was written at `time` or later, or else the end.
+    /// The place that parts the rows which were written before `time` from the rest.
+    ///
+    /// If the clock was ever wrong, several may seem to. It is then the one that leaves least on the wrong side, not
+    /// counting rows that are dated in the future. A later time never gets an earlier place, so periods adjoin.
     pub fn place_of(&self, time: WallTime) -> io::Result<u64> {
-        let (mut earlier, mut later) = (0, self.end());
+        let spans = {
+            let recent = &self.layers().recent;
+            recent.steps.spans(recent.end())
+        };
+        let future = WallTime(wall_time().0 + 1);
+        // What lies on the wrong side of the span's beginning, less a sum that is the same for all.
+        let (mut misplaced, mut places) = (0, Vec::new());
+        for span in &spans {
+            let place = self.place_in(span, time)?;
+            let past = self.place_in(span, future)?;
+            misplaced -= i128::from(place.min(past) - span.start);
+            places.push((misplaced, place));
+            misplaced += i128::from(past.saturating_sub(place));
+        }
+        Ok(places.into_iter().min().expect("there is always a span").1)
+    }
+
+    /// Of the span's first row that was written at `time` or later, or else its end.
+    fn place_in(&self, span: &Span, time: WallTime) -> io::Result<u64> {
+        if !(span.earliest..=span.latest).contains(&time) {
+            return Ok(if time > span.latest { span.end } else { span.start });
+        }
+        let (mut earlier, mut later) = (span.start, span.end);
         while later - earlier > 2 * PROBE_BYTES as u64 {
             let middle = earlier.midpoint(later);
             let Some(start) = self.row_start_after(middle)? else { break };
             // The first release dated a row by when its payment began, so one row alone may mislead.
-            if self.scan(start, PROBE_BYTES)?.entries.iter().any(|(entry, _)| entry.at >= time) {
+            let rows = self.scan(start, PROBE_BYTES)?.entries;
+            if rows.iter().any(|(entry, next)| *next <= span.end && entry.at >= time) {
                 later = middle;
             } else {
                 earlier = start;
             }
         }
-        while earlier < self.end() {
+        while earlier < span.end {
             for (entry, next) in self.stretch_from(earlier)?.entries {
-                if entry.at >= time {
+                if earlier == span.end || entry.at >= time {
                     return Ok(earlier);
                 }
                 earlier = next;

@@ -11,6 +11,7 @@ mod pages;
 mod recent;
 mod row;
 mod run;
+mod steps;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -133,6 +134,7 @@ impl History for HistoryIndex {
             };
             let (row, recent) = (Row { previous, entry }, &mut self.reader.layers().recent);
             let offset = recent.end();
+            recent.steps.note_row(offset, row.entry.at);
             recent.names.extend(replaced.map(|replaced| (salt.name_replaced_by(offset), replaced)));
             recent.names.extend([(key, offset), (owner, offset)]);
             row.encode_into(salt, &mut recent.rows);

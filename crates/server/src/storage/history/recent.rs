@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::row::Name;
+use super::steps::Steps;
 
 pub struct Recent {
     /// Where `rows` will lie in the file of rows.
@@ -12,11 +13,13 @@ pub struct Recent {
     pub names: FxHashMap<Name, u64>,
     /// How far into the archive the rows reach.
     pub indexed: u64,
+    /// Of all rows, and not only these.
+    pub steps: Steps,
 }
 
 impl Recent {
-    pub fn new(start: u64, indexed: u64) -> Self {
-        Self { start, rows: Vec::new(), names: FxHashMap::default(), indexed }
+    pub fn new(start: u64, indexed: u64, steps: Steps) -> Self {
+        Self { start, rows: Vec::new(), names: FxHashMap::default(), indexed, steps }
     }
 
     pub fn end(&self) -> u64 {
@@ -24,7 +27,7 @@ impl Recent {
     }
 
     pub fn empty_successor(&self) -> Self {
-        Self::new(self.end(), self.indexed)
+        Self::new(self.end(), self.indexed, self.steps.clone())
     }
 
     pub fn rows_from(&self, offset: u64) -> Option<&[u8]> {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::recent::Recent;
 use super::row::{HEADER_BYTES, Name, Row, Salt, checked_length, decode_checked, encode_checked};
 use super::run::{Run, Shape, Slot, merge};
+use super::steps::Steps;
 use crate::storage::files::sync_folder;
 
 const VERSION: u8 = 2;
@@ -27,6 +28,7 @@ struct Manifest {
     rows_bytes: u64,
     /// Newest and smallest first.
     runs: Vec<Shape>,
+    steps: Steps,
 }
 
 pub struct Stored {
@@ -56,7 +58,10 @@ impl Stored {
             fs::remove_dir_all(folder)?;
         }
         fs::DirBuilder::new().mode(0o700).create(folder)?;
-        Self::load(folder, Manifest { salt, indexed: 0, rows_bytes: 0, runs: Vec::new() })
+        Self::load(
+            folder,
+            Manifest { salt, indexed: 0, rows_bytes: 0, runs: Vec::new(), steps: Steps::default() },
+        )
     }
 
     fn read_manifest(folder: &Path) -> Option<Manifest> {
@@ -84,7 +89,7 @@ impl Stored {
     }
 
     pub fn empty_successor(&self) -> Recent {
-        Recent::new(self.manifest.rows_bytes, self.manifest.indexed)
+        Recent::new(self.manifest.rows_bytes, self.manifest.indexed, self.manifest.steps.clone())
     }
 
     pub fn locate(&self, name: Name) -> io::Result<Option<u64>> {
@@ -139,8 +144,13 @@ impl Stored {
         self.rows.sync_data()?;
         let runs = self.merge_runs(recent).map_err(|error| self.note_damage(error))?;
         let shapes = runs.iter().map(|run| run.shape).collect();
-        let manifest =
-            Manifest { salt: self.salt(), indexed: recent.indexed, rows_bytes: recent.end(), runs: shapes };
+        let manifest = Manifest {
+            salt: self.salt(),
+            indexed: recent.indexed,
+            rows_bytes: recent.end(),
+            runs: shapes,
+            steps: recent.steps.clone(),
+        };
         let extended = Self { folder: self.folder.clone(), manifest, rows: self.rows.clone(), runs };
         extended.write_manifest()?;
         extended.remove_unused_runs()?;

@@ -44,3 +44,31 @@ fn a_period_has_exactly_the_rows_that_were_written_in_it() {
         assert!(reader.entries_of(walk).unwrap() == wanted, "{owner} from {since}");
     }
 }
+
+#[test]
+fn rows_of_a_wrong_clock_hide_no_others() {
+    const YEAR: u64 = 365 * 86_400_000;
+    let start = crate::clock::wall_time().0 - YEAR;
+    // The clock is years behind, or ahead of the present, or a month ahead of what was then the present.
+    for (wrong, rows) in [(0, 50), (start + 2 * YEAR, 20_000), (start + YEAR / 12, 50)] {
+        let folder = tempfile::tempdir().unwrap();
+        let is_right = |number: &u64| !(1_000..1_000 + rows).contains(number);
+        let dated = |number| {
+            let at = WallTime(if is_right(&number) { start } else { wrong } + number * 10);
+            Entry { at, owner: if is_right(&number) { "shop" } else { "other" }.into(), ..entry(number) }
+        };
+        let count = rows + 3_000;
+        HistoryIndex::open(folder.path()).unwrap().add((0..count).map(dated).collect(), 1).unwrap();
+        let mut index = HistoryIndex::open(folder.path()).unwrap();
+        if index.indexed() == 0 {
+            index.add((0..count).map(dated).collect(), 1).unwrap();
+        }
+        let reader = index.reader();
+        for numbers in [200..700, 500..count - 500, count - 900..count - 100, 0..count + 1_000] {
+            let [since, until] = [numbers.start, numbers.end].map(|it| Some(WallTime(start + it * 10)));
+            let walk = reader.walk_page("shop", None, 10_000, (since, until), |_| true).unwrap();
+            let wanted = numbers.clone().rev().filter(|it| *it < count).filter(is_right).map(dated);
+            assert!(reader.entries_of(walk).unwrap() == Vec::from_iter(wanted), "{wrong}: {numbers:?}");
+        }
+    }
+}
