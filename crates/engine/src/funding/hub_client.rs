@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::{Context, Position, Urgency};
 use tallow_ledger::{
     Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Movement, Order,
     Outcome, PAGE, Posting, Refusal, Reply, Request, Subscription, Update,
@@ -25,6 +25,9 @@ use crate::store::HubProgress;
 const PACE: Duration = Duration::from_millis(200);
 /// The same while a lane is running dry.
 const URGENT_PACE: Duration = Duration::from_millis(5);
+/// New history is followed by a batch within this time, even by an empty one. Its number is how the hub shows a node
+/// that its books have gone back.
+const MARK_PACE: Duration = Duration::from_millis(500);
 /// The wait after the hub refuses a whole request.
 const BACK_OFF: Duration = Duration::from_millis(500);
 
@@ -64,6 +67,10 @@ pub struct HubClient {
     planned: VecDeque<Order>,
     /// When an account next has something to do.
     due: Option<Time>,
+    /// The latest entry of history that a batch has followed, and whether there is a later one.
+    marked: Position,
+    is_unmarked: bool,
+    next_mark: Time,
     last_batch: Time,
     next_batch: Time,
     next_request: Time,
@@ -86,6 +93,9 @@ impl HubClient {
             deposits: Deposits::default(),
             planned: VecDeque::new(),
             due: None,
+            marked: Position(0),
+            is_unmarked: false,
+            next_mark: Time(0),
             last_batch: Time(0),
             next_batch: Time(0),
             next_request: Time(0),
@@ -255,7 +265,9 @@ impl HubClient {
             (Request::Batch { sequence, orders }, Reply::Batch(outcomes))
                 if orders.len() == outcomes.len() =>
             {
-                self.progress.confirmed = sequence;
+                if !orders.is_empty() {
+                    self.progress.confirmed = sequence;
+                }
                 // A lost order on a hold shows in the hold's counters.
                 if orders.iter().any(|order| order.movement().is_some()) {
                     Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
@@ -303,10 +315,20 @@ impl HubClient {
         parts: &mut Parts<'_>,
     ) {
         let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
-        if sequence > own_sequence {
+        if sequence > own_sequence && cx.journal.has_accepted_loss() {
+            tracing::error!(
+                %hub,
+                "the books lack what went with batches {} to {sequence} at this hub. Its statement and its holds \
+                 count: a payout that was lost shows as the node's own money, and a lost payment as a lane's loss",
+                own_sequence + 1
+            );
+            self.progress.sequence = sequence;
+            Record::Progress(hub, self.progress).append(cx, Urgency::Now);
+        } else if sequence > own_sequence {
             self.halted = Some(format!(
                 "these books are old: hub {hub} has settled batch {sequence} for this key, and the journal ends \
-                 at batch {own_sequence}. Restore the latest data folder, or stop the other copy of this node"
+                 at batch {own_sequence}. Restore the latest data folder, or stop the other copy of this node. \
+                 If the latest books are lost, set accept_loss for one start"
             ));
             return;
         }
@@ -456,6 +478,9 @@ impl HubClient {
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
+        // A hub keeps no number for a key that has no account.
+        let has_account = self.progress.line > 0 || self.progress.confirmed > 0;
+        self.is_unmarked = has_account && self.is_up() && cx.journal.last_entry() > self.marked;
         if self.next_request_at().is_some_and(|at| at <= cx.now.time) {
             self.ask_next(cx, identity, parts);
         }
@@ -483,7 +508,7 @@ impl HubClient {
     fn next_request_at(&self) -> Option<Time> {
         let pressing = (!self.subscribed || !self.planned.is_empty()).then_some(Time(0));
         let batch = self.due.map(|due| due.max(self.next_batch));
-        earliest([pressing, batch])
+        earliest([pressing, batch, self.is_unmarked.then_some(self.next_mark)])
             .filter(|_| self.may_ask(Channel::Orders))
             .map(|at| at.max(self.next_request))
     }
@@ -493,7 +518,10 @@ impl HubClient {
     }
 
     fn ask_next(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        let batch_is_due = self.due.is_some_and(|due| due.max(self.next_batch) <= cx.now.time);
+        let mark_is_due = self.is_unmarked && self.next_mark <= cx.now.time;
+        // Orders go with a mark, and do not wait behind it.
+        let horizon = if mark_is_due { cx.now.time + PACE } else { cx.now.time };
+        let batch_is_due = self.due.is_some_and(|due| due.max(self.next_batch) <= horizon);
         if self.subscribed && self.planned.is_empty() && batch_is_due {
             self.plan(cx, identity, parts);
         }
@@ -504,7 +532,9 @@ impl HubClient {
             let peers: BTreeSet<_> = lanes.map(|(_, lane)| lane.peer).collect();
             let peers = (peers.len() <= MAX_WATCHED_PEERS).then(|| peers.into_iter().collect());
             connection.ask(cx, Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
-        } else if !self.planned.is_empty() {
+        } else if !self.planned.is_empty() || mark_is_due {
+            (self.marked, self.is_unmarked) = (cx.journal.last_entry(), false);
+            self.next_mark = cx.now.time + MARK_PACE;
             let orders = self.planned.drain(..self.planned.len().min(LARGEST_BATCH)).collect();
             self.progress.sequence += 1;
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);

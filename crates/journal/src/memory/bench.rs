@@ -14,6 +14,7 @@ pub struct MemoryJournal {
     pub lag: Duration,
     /// What [`Journal::round_trip`] answers.
     pub round_trip: Duration,
+    pub has_accepted_loss: bool,
     appended: Position,
     urgent: Position,
     committed: Position,
@@ -52,6 +53,14 @@ impl Journal for MemoryJournal {
 
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>> {
         self.entries.iter().rfind(|(_, entry)| entry.key == *key).map(|(_, entry)| entry.value.clone())
+    }
+
+    fn last_entry(&self) -> Position {
+        self.entries.last().map(|(at, _)| *at).unwrap_or_default()
+    }
+
+    fn has_accepted_loss(&self) -> bool {
+        self.has_accepted_loss
     }
 
     fn flush(&mut self) -> Position {

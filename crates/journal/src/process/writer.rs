@@ -43,6 +43,7 @@ pub struct Writer {
     /// Since the process started.
     pub commits: usize,
     appended: Position,
+    last_entry: Position,
     committed: Position,
 }
 
@@ -81,6 +82,7 @@ impl Writer {
             awaits_round_end: false,
             commits: 0,
             appended,
+            last_entry: Position(0),
             committed,
         }
     }
@@ -173,7 +175,12 @@ impl Journal for Writer {
             .insert(entry.key, (self.commits + self.in_flight.len(), self.gathering.entries.len()));
         self.gathering.entries.push(entry);
         self.awaits_round_end = true;
-        self.advance(Urgency::Now)
+        self.last_entry = self.advance(Urgency::Now);
+        self.last_entry
+    }
+
+    fn last_entry(&self) -> Position {
+        self.last_entry
     }
 
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>> {

@@ -75,3 +75,38 @@ fn p7_a_hub_that_lost_only_what_it_never_told_the_node_is_trusted() {
     world.run(1.0);
     assert_eq!((hub_is_up(&world), alerts(&world), world.customer_balance()), (true, 0, usd("7000")));
 }
+
+/// The node is put back to before a row of history that needed no order.
+fn put_back_after_a_row() -> World {
+    let mut world = World::new(1, "1000");
+    world.run(3.0);
+    let old_disk = world.node.journal.clone();
+    let row = |at| tallow_journal::Entry { key: [1; 16], owner: String::new(), at, value: Vec::new() };
+    world.node.call(|_, cx| cx.journal.archive(row(cx.now.wall)));
+    world.run(0.1);
+    world.disconnect();
+    world.node.journal = old_disk;
+    world.crash_node();
+    world
+}
+
+#[test]
+fn p7_a_node_that_went_back_halts_though_it_had_given_the_hub_no_order() {
+    let mut world = put_back_after_a_row();
+    world.connect();
+    world.run(2.0);
+    assert!(world.node.machine.funding.halted().is_some_and(|cause| cause.contains("books are old")));
+}
+
+#[test]
+fn a_node_that_accepts_its_loss_goes_on_from_the_hubs_batch_for_good() {
+    let mut world = put_back_after_a_row();
+    for has_accepted_loss in [true, false] {
+        world.node.journal.has_accepted_loss = has_accepted_loss;
+        world.connect();
+        world.run(2.0);
+        assert!(world.node.machine.funding.halted().is_none() && world.views()[0].hub_up);
+        world.disconnect();
+        world.crash_node();
+    }
+}
