@@ -191,15 +191,16 @@ fn a_drain_ends_when_what_was_in_flight_has_been_answered() {
 }
 
 #[test]
-fn a_balance_past_the_largest_amount_survives_a_restart() {
+fn a_balance_stops_at_the_largest_amount_and_its_counters_survive_a_restart() {
     let mut rig = Rig::line(2).start(8);
     let (account, method) = (customer(), Rig::method());
     let amount = Total::MAX - Rig::FUNDS;
     rig.ask(0, Request::Credit { account, key: "all".into(), method, amount }).unwrap();
-    rig.pay(1, 0, units(5));
+    assert!(!can_pay(&mut rig, 1, 0));
     pay_out_one_unit(&mut rig);
+    assert_eq!(rig.pay(1, 0, units(1)).state, PaymentState::Complete);
     restart(&mut rig);
-    assert_eq!(rig.balance(0), Total::MAX + units(4));
+    assert_eq!(rig.balance(0), Total::MAX);
 }
 
 #[test]
