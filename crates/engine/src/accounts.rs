@@ -109,9 +109,10 @@ impl Accounts {
             .saturating_sub(balance.debited + held + under_way.reserved + under_way.flying_in.value)
     }
 
-    /// How much more the account may receive under its ceiling, which is an amount in its home method.
+    /// How much more the account may receive under its ceiling, which is an amount in its home method. No balance
+    /// passes the largest total.
     pub fn room(&self, name: Name, account: &Account, method: Method) -> Total {
-        let Some(ceiling) = account.ceiling.filter(|_| method == account.method) else { return Total::MAX };
+        let ceiling = account.ceiling.filter(|_| method == account.method).unwrap_or(Total::MAX);
         let (balance, under_way) = (self.balance(name, method), self.under_way(name, method));
         (ceiling + balance.debited).saturating_sub(balance.credited + under_way.flying_out.value)
     }

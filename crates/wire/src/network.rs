@@ -26,6 +26,18 @@ pub struct Endpoint {
     pub address: String,
 }
 
+impl Endpoint {
+    /// Says what is wrong with an address that could never be dialled.
+    pub fn check_address(address: &str) -> Result<(), String> {
+        let has_port =
+            |(host, port): (&str, &str)| !host.is_empty() && port.parse().is_ok_and(|it: u16| it > 0);
+        match address.split(',').map(str::trim).find(|one| !one.rsplit_once(':').is_some_and(has_port)) {
+            Some(one) => Err(format!("the address {one:?} is not a host:port, such as node.example:7700")),
+            None => Ok(()),
+        }
+    }
+}
+
 /// One of several processes that share a key: a primary, or a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Instance {

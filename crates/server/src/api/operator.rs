@@ -12,13 +12,14 @@ use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request};
 use tallow_journal::JournalStatus;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
-use tallow_wire::{Endpoint, NodeId};
+use tallow_wire::{Endpoint, NodeId, PublicKey};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Operator;
 use super::extract::{Json, Path, Query, read_body};
-use super::{ApiError, Health, Routes, Shared, ask};
+use super::{Api, ApiError, Health, Routes, Shared, ask};
+use crate::config::MIRRORS_KEY;
 use crate::feed::Skipped;
 
 type Done = Result<StatusCode, ApiError>;
@@ -170,6 +171,7 @@ async fn peers(_: Operator, State(api): Shared) -> Result<Json<Vec<PeerView>>, A
 /// Add or change a peer. Lanes that the body does not list stay as they are
 #[utoipa::path(put, path = "/v1/peers/{peer}", request_body = Peer, responses((status = NO_CONTENT)))]
 async fn set_peer(_: Operator, State(api): Shared, Path(name): Path<Name>, Json(peer): Json<Peer>) -> Done {
+    check_is_no_mirror(&api, peer.key).await?;
     api.order(Request::Change(Change::Peer(name, Some(peer)))).await
 }
 
@@ -236,7 +238,14 @@ async fn write_off(
 /// Add a hub, or change its address
 #[utoipa::path(put, path = "/v1/hubs/{hub}", request_body = Endpoint, responses((status = NO_CONTENT)))]
 async fn set_hub(_: Operator, State(api): Shared, Path(name): Path<Name>, Json(hub): Json<Endpoint>) -> Done {
+    check_is_no_mirror(&api, hub.key).await?;
     api.order(Request::Change(Change::Hub(name, Some(hub)))).await
+}
+
+async fn check_is_no_mirror(api: &Api, key: PublicKey) -> Result<(), ApiError> {
+    let JournalStatus { mirrors, spares, .. } = api.journal.ask(()).await?;
+    let is_taken = mirrors.iter().chain(&spares).any(|mirror| mirror.key == key);
+    if is_taken { Err(ApiError::invalid(MIRRORS_KEY)) } else { Ok(()) }
 }
 
 /// Remove a hub

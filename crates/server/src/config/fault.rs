@@ -84,6 +84,32 @@ mod tests {
     }
 
     #[test]
+    fn what_could_never_be_dialled_or_sign_is_a_fault_of_its_line() {
+        let [mirror, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        for (line, cause) in [
+            (
+                format!(r#"node.hubs.york = {{ key = "{other}", address = "york.example" }}"#),
+                "not a host:port",
+            ),
+            (format!(r#"node.peers.bob = {{ key = "{mirror}" }}"#), "this node's mirrors"),
+            (
+                r#"webhooks.shop = { url = "http://shop", secret = "whsec_not*base64*at*all" }"#.into(),
+                "base64",
+            ),
+        ] {
+            let text = format!(
+                r#"process = {{ key_file = "k", data = "d", listen = "127.0.0.1:1", mirrors = [{{ key = "{mirror}", address = "m:1" }}] }}
+                api = {{ listen = "127.0.0.1:2", admin_token = "0123456789abcdef" }}
+                {line}"#
+            );
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, text).unwrap();
+            let error = format!("{:#}", NodeConfig::read(file.path()).unwrap_err());
+            assert!(error.contains("line 3: ") && error.contains(cause), "{error}");
+        }
+    }
+
+    #[test]
     fn a_lane_on_an_unknown_hub_is_reported_with_its_line() {
         let text = format!(
             r#"process = {{ key_file = "key", data = "data", listen = "127.0.0.1:1", mirrors = [] }}

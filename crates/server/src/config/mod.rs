@@ -151,7 +151,20 @@ impl ProcessConfig {
             .and("process.longest_round_ms", self.longest_round_ms)
     }
 
+    /// Those that the journal dials, each with its key in the table.
+    fn endpoints(&self) -> impl Iterator<Item = (&'static str, &Endpoint)> {
+        let lists =
+            [("mirrors", &self.mirrors[..]), ("spares", &self.spares), ("gateway", self.gateway.as_slice())];
+        lists.into_iter().flat_map(|(name, list)| list.iter().map(move |endpoint| (name, endpoint)))
+    }
+
     fn fault(&self) -> Option<Fault> {
+        let addresses = self.endpoints().map(|(name, endpoint)| (name, &endpoint.address));
+        for (name, address) in addresses.chain(self.public_address.iter().map(|it| ("public_address", it))) {
+            if let Err(cause) = Endpoint::check_address(address) {
+                return Some(Fault::new(&["process", name], cause));
+            }
+        }
         let cause = match self.instance? {
             number if !(1..=MAX_INSTANCES).contains(&number) => {
                 format!("instances are numbered from 1 to {MAX_INSTANCES}")
@@ -247,6 +260,20 @@ pub struct WebhookConfig {
     pub after: Cursor,
 }
 
+impl WebhookConfig {
+    /// That which signs each request. Standard Webhooks' libraries decode a secret with this prefix.
+    pub(crate) fn key(&self) -> Result<Vec<u8>, &'static str> {
+        let Some(key) = self.secret.as_str().strip_prefix("whsec_") else {
+            return Ok(self.secret.as_str().into());
+        };
+        let key = data_encoding::BASE64_NOPAD.decode(key.trim_end_matches('=').as_bytes());
+        key.map_err(|_| "a secret that starts with whsec_ must go on in base64")
+    }
+}
+
+/// A node keeps one address for each key, so it would look for the mirror at the other's.
+pub(crate) const MIRRORS_KEY: &str = "that is the key of one of this node's mirrors";
+
 fn is_http_url(text: &str) -> bool {
     reqwest::Url::parse(text).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
 }
@@ -302,9 +329,21 @@ impl Config for NodeConfig {
     }
 
     fn fault(&self) -> Option<Fault> {
-        if let Some((name, _)) = self.webhooks.iter().find(|(_, webhook)| !is_http_url(&webhook.url)) {
-            let place = ["webhooks", name.as_str(), "url"];
-            return Some(Fault::new(&place, "a webhook's url starts with http:// or https://"));
+        for (name, webhook) in &self.webhooks {
+            let fault = |key, cause: &str| Some(Fault::new(&["webhooks", name.as_str(), key], cause));
+            if !is_http_url(&webhook.url) {
+                return fault("url", "a webhook's url starts with http:// or https://");
+            }
+            if let Err(cause) = webhook.key() {
+                return fault("secret", cause);
+            }
+        }
+        let peers = self.node.peers.iter().map(|(name, peer)| ("peers", name, peer.key));
+        for (kind, name, key) in peers.chain(self.node.hubs.iter().map(|(name, hub)| ("hubs", name, hub.key)))
+        {
+            if self.process.endpoints().any(|(_, mirror)| mirror.key == key) {
+                return Some(Fault::new(&["node", kind, name.as_str(), "key"], MIRRORS_KEY));
+            }
         }
         if let Some(FeedConfig { source, every_ms }) = &self.feed {
             if *every_ms < MIN_PERIOD_MS {

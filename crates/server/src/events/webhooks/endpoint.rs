@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
-use data_encoding::{BASE64, BASE64_NOPAD, HEXLOWER};
+use data_encoding::{BASE64, HEXLOWER};
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
 use tallow_wire::{hmac, sha256};
@@ -14,8 +13,6 @@ use crate::config::WebhookConfig;
 use crate::fetch::client_builder;
 
 const TIMEOUT: Duration = Duration::from_secs(15);
-/// The standard writes a secret as this, and then its key in base64.
-const SECRET_PREFIX: &str = "whsec_";
 
 pub struct Endpoint {
     url: String,
@@ -39,11 +36,7 @@ pub enum Blame {
 
 impl Endpoint {
     pub fn new(config: &WebhookConfig) -> anyhow::Result<Self> {
-        let key = match config.secret.as_str().strip_prefix(SECRET_PREFIX) {
-            Some(key) => (BASE64_NOPAD.decode(key.trim_end_matches('=').as_bytes()).ok())
-                .with_context(|| format!("a secret that starts with {SECRET_PREFIX} must go on in base64"))?,
-            None => config.secret.as_str().into(),
-        };
+        let key = config.key().map_err(anyhow::Error::msg)?;
         let mut http = client_builder().timeout(TIMEOUT);
         if config.url.starts_with("http:") {
             http = http.tls_certs_only([]);
