@@ -194,18 +194,19 @@ fn a_named_token_signs_its_changes_and_stops_when_it_is_revoked() {
     restart(&mut world, "alice");
     world.fail("alice", "tallow books --token $CAROL", 3);
 
-    let actions = world.json("alice", "tallow actions --limit 5 --token $AUDITOR");
+    let actions = world.json("alice", "tallow actions --limit 6 --token $AUDITOR");
     let summary = |it: &Value| format!("{} {} {}", it["by"], it["request"], it["error"]).replace('"', "");
     assert_eq!(
         Vec::from_iter(actions.as_array().unwrap().iter().map(summary)),
         [
             "null DELETE /v1/tokens/carol null",
             "carol PUT /v1/accounts/amina null",
+            "auditor PUT /v1/accounts/amina/freeze 403",
             "carol PUT /v1/tokens/spare 403",
             "carol POST /v1/accounts/amina/credits/other/reversal 404",
             "carol POST /v1/accounts/amina/credits null",
         ]
     );
-    assert!(actions[4]["body"].as_str().unwrap().contains("12.00"));
+    assert!(actions[5]["body"].as_str().unwrap().contains("12.00"));
     assert!(!actions.to_string().contains(replaced["token"].as_str().unwrap()));
 }
