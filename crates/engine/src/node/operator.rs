@@ -8,6 +8,7 @@ mod rules;
 
 use std::borrow::Cow;
 
+use tallow_ilp::address::has_prefix;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
@@ -18,7 +19,7 @@ use crate::books::{Lane, LaneId};
 use crate::history::own_account;
 use crate::node::Node;
 use crate::request::{Output, Refusal, check_key};
-use crate::settings::{Account, Change, Peer, Settings};
+use crate::settings::{Account, Change, Gateway, Peer, Settings};
 use crate::store::{Memo, Record, entry_key};
 
 impl Node {
@@ -110,6 +111,9 @@ impl Node {
     }
 
     fn make(&mut self, cx: &mut Context<'_>, change: Change) {
+        for prefix in self.routes_revoked_by(&change) {
+            self.make(cx, Change::Route(prefix, None));
+        }
         Record::Change(Cow::Borrowed(&change)).append(cx, Urgency::Now);
         let mut removed = None;
         match &change {
@@ -133,6 +137,22 @@ impl Node {
             self.begin_parting(cx, peer);
         }
         self.announcer.reconsider(cx.now.time);
+    }
+
+    /// The routes that a connector has announced, and could no longer withdraw. The file's own stay.
+    fn routes_revoked_by(&self, change: &Change) -> Vec<String> {
+        let Change::Account(name, after) = change else { return Vec::new() };
+        let before = self.settings.accounts.get(name).filter(|it| !it.interledger.accept_routes.is_empty());
+        let Some(before) = before else { return Vec::new() };
+        let accepts = |account: &Account, prefix: &str| {
+            account.interledger.accept_routes.iter().any(|within| has_prefix(prefix, within))
+        };
+        let is_revoked =
+            |prefix: &str| accepts(before, prefix) && !after.iter().any(|it| accepts(it, prefix));
+        (self.settings.routes.iter().filter(|(_, to)| **to == Gateway::Account(*name)))
+            .filter(|(prefix, to)| is_revoked(prefix) && self.filed.routes.get(*prefix) != Some(to))
+            .map(|(prefix, _)| prefix.clone())
+            .collect()
     }
 
     /// Brings the links, the books and the prices into line with a change. Replay comes here too.

@@ -106,7 +106,8 @@ impl Table {
         true
     }
 
-    /// A route that leads elsewhere is never taken over, and one outside `allowed` is never removed.
+    /// A route that leads elsewhere is not taken over, nor is a part of it unless `allowed` names that part. One
+    /// outside `allowed` is never removed.
     fn changes(
         &self,
         routes: &BTreeMap<String, Gateway>,
@@ -116,7 +117,18 @@ impl Table {
         let gone = (routes.iter().filter(|(prefix, to)| **to == gateway && is_allowed(prefix, allowed)))
             .filter(|(prefix, _)| !self.prefixes.contains(*prefix))
             .map(|(prefix, _)| Change::Route(prefix.clone(), None));
-        let new = self.prefixes.iter().filter(|prefix| !routes.contains_key(*prefix));
+        let is_free = |prefix: &String| {
+            for within in address::prefixes(prefix) {
+                if let Some(to) = routes.get(within) {
+                    return *to == gateway && within != prefix && is_allowed(prefix, allowed);
+                }
+                if allowed.iter().any(|named| named == within) {
+                    return true;
+                }
+            }
+            false
+        };
+        let new = self.prefixes.iter().filter(|prefix| is_free(prefix));
         gone.chain(new.map(|prefix| Change::Route(prefix.clone(), Some(gateway)))).collect()
     }
 }
@@ -150,7 +162,11 @@ impl Speaker {
         let (mut heartbeat, mut asked_back) = (Instant::now() + HEARTBEAT, false);
         loop {
             match timeout_at(heartbeat, inbox.recv()).await {
-                Ok(None) => return,
+                Ok(None) if self.advertised.is_empty() => return,
+                Ok(None) => {
+                    self.terms.advertise_routes.clear();
+                    return self.advertise();
+                }
                 Ok(Some(News::Start)) => {
                     let Some(account) = self.links.directory.get(self.name) else { continue };
                     (self.terms, self.heard, self.in_step) =
@@ -228,7 +244,9 @@ impl Speaker {
     }
 
     async fn learn(&mut self, update: Update) -> anyhow::Result<()> {
-        let (allowed, latest) = (&self.terms.accept_routes, update.current_epoch);
+        // The news of an edit may be behind this update, or have found the queue full.
+        let Some(account) = self.links.directory.get(self.name) else { return Ok(()) };
+        let (allowed, latest) = (&account.interledger.accept_routes, update.current_epoch);
         self.in_step = self.heard.apply(update, allowed, &self.links.own_address());
         if !self.in_step {
             self.ask_for_routes();
@@ -306,5 +324,14 @@ mod tests {
             table.changes(&routes, &["g".into()], acme),
             [Change::Route("g.stale".into(), None), Change::Route("g.new".into(), Some(acme))]
         );
+    }
+
+    #[test]
+    fn a_longer_prefix_takes_a_part_of_a_route_only_if_the_operator_has_named_that_part() {
+        let [acme, rival] = ["acme", "rival"].map(|name| Gateway::Account(name.parse().unwrap()));
+        let routes = [("g.bank".to_string(), rival)].into();
+        let table = Table { prefixes: ["g.bank.eu.bruno".into()].into(), ..Table::default() };
+        let learned = |allowed: &str| table.changes(&routes, &[allowed.into()], acme).len();
+        assert_eq!(["g", "g.bank", "g.bank.eu", "g.other"].map(learned), [0, 0, 1, 0]);
     }
 }
