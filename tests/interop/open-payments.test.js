@@ -8,7 +8,8 @@ import { createRequire } from "node:module";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
-import { overBtp, Pay, serve, statelessReceiver } from "./support/clients.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { overBtp, Pay, Stream, serve, statelessReceiver } from "./support/clients.js";
 import { assertConverted, KES, KES_PER_USD, Mesh, USD, units } from "./support/mesh.js";
 import { eventually } from "./support/processes.js";
 
@@ -140,6 +141,43 @@ test("the official client and @interledger/pay pay an invoice in several packets
   assert.equal(await payee.balance(), units("1000"));
 });
 
+/**
+ * Has ilp-protocol-stream send up to 20 USD to an invoice, and resolves once that is paid and the sender has fallen silent.
+ * @param {Test} t @param {Account} payee @param {{id: string, url: string}} invoice
+ */
+async function fill(t, payee, { id, url }) {
+  const payer = await dollars("20");
+  const [plugin, found] = [await overBtp(t, payer.btp), await payer.call("POST", "/pointers", { pointer: url })];
+  const [sendData, sharedSecret] = [plugin.sendData.bind(plugin), Buffer.from(found.shared_secret, "base64")];
+  let packets = 0;
+  plugin.sendData = (bytes) => {
+    packets++;
+    return sendData(bytes);
+  };
+  const destinationAccount = found.destination_account;
+  const connection = await Stream.createConnection({ plugin, destinationAccount, sharedSecret, slippage: 0.01 });
+  const stream = connection.on("error", () => {}).createStream();
+  stream.on("error", () => {}).setSendMax(String(units("20")));
+  await eventually(async () => assert.equal((await payee.call("GET", `/invoices/${id}`)).state, "paid"));
+  await eventually(async () => {
+    const before = packets;
+    await sleep(500);
+    assert.equal(packets, before);
+  });
+}
+
+for (const [amount, senders] of [["50", 1], ["75.37", 1], ["1000", 1], ["300", 2], ["1100", 2]]) {
+  test(`${senders} of ilp-protocol-stream pay an invoice of ${amount} in another currency, and stop`, async (t) => {
+    const payee = await shop();
+    const invoice = await payee.call("POST", "/invoices", { key: "order", amount });
+    await Promise.all(Array.from({ length: senders }, () => fill(t, payee, invoice)));
+    const { received } = await payee.call("GET", `/invoices/${invoice.id}`);
+    const miss = units(received) - units(amount);
+    assert.ok(-units("0.001") < miss && miss <= units(amount) / 100n, received);
+    assert.equal(await payee.balance(), units(received));
+  });
+}
+
 test("a client opens an incoming payment at a wallet address, and it outlives a crash", async (t) => {
   const [payer, payee, wallet] = [await dollars("50"), await shop(), await stranger(t)];
   const address = await wallet.client.walletAddress.get({ url: payee.wallet });
@@ -269,6 +307,14 @@ test("an account pays an incoming payment what is due, once for each key, also f
   await assert.rejects(send(payer, { to: url, amount: "5" }), /already complete/);
 });
 
+test("an invoice's URL is paid with a fragment, and one that leads nowhere is not blamed on the memo", async () => {
+  const [payer, payee] = [await dollars("50"), await shop()];
+  const { url } = await payee.call("POST", "/invoices", { key: "order", amount: "100" });
+  const payment = await send(payer, { to: `${url}#pay`, amount: "5", slippage_ppm: 5000 });
+  assert.deepEqual([payment.state, payment.delivered], ["complete", "100.00"]);
+  await assert.rejects(send(payer, { to: `${east.url}/pay/nobody`, amount: "1", memo: "a" }), /404/);
+});
+
 test("an account pays a wallet address with a memo, or an exact amount", async () => {
   const [payer, payee] = [await dollars("50"), await shop()];
   const order = { key: "twice", to: payee.wallet, amount: "10", deliver: "500" };
@@ -287,7 +333,7 @@ test("the official library accepts the node's signatures, and a wallet that give
   const payer = await dollars("50");
   const receiver = await statelessReceiver(await overBtp(t, (await shop()).btp));
   const [calls, money] = [/** @type {string[]} */ ([]), kes("0")];
-  let [key, grants] = [undefined, true];
+  let [key, grants, urlsGet] = [undefined, true, 400];
   const host = await serve(t, async (request, response) => {
     const { method, url, headers } = request;
     const { destinationAccount: ilpAddress, sharedSecret: secret } = receiver.credentials();
@@ -301,7 +347,7 @@ test("the official library accepts the node's signatures, and a wallet that give
     if (body?.client) [key] = (await (await fetch(`${body.client}/jwks.json`)).json()).keys;
     const isSigned = await validateSignature(key, { method, url: host + url, headers, body: JSON.stringify(body) });
     calls.push(`${url} ${isSigned}`);
-    if (url === "/auth") return grants ? reply({ access_token: { value: "token" } }) : reply({}, 400);
+    if (url === "/auth") return grants ? reply({ access_token: { value: "token" } }) : reply({}, urlsGet);
     const facts = { id: `${host}/incoming-payments/1`, walletAddress: host, createdAt: new Date(), completed: false };
     reply({ ...facts, receivedAmount: money, methods: [{ type: "card" }, { type: "ilp", ilpAddress, sharedSecret }] });
   });
@@ -314,6 +360,32 @@ test("the official library accepts the node's signatures, and a wallet that give
   const excess = receiver.received - before - units("100");
   assert.ok(excess >= 0n && excess < units("0.001"), `${excess}`);
   await assert.rejects(send(payer, { to: `${host}/bruno`, amount: "1", memo: "a" }), /takes a memo/);
+  // That may only mean that it could not fetch the node's key just then.
+  urlsGet = 401;
+  await assert.rejects(send(payer, { to: `${host}/bruno`, amount: "1" }), /public_url/);
+});
+
+test("a wallet's incoming payment is completed though the caller did not wait, and the wallet was busy", async (t) => {
+  const payer = await dollars("50");
+  const receiver = await statelessReceiver(await overBtp(t, (await shop()).btp));
+  const [completions, money] = [[429, 503, 200], kes("0")];
+  const host = await serve(t, ({ method, url }, response) => {
+    const { destinationAccount: ilpAddress, sharedSecret: secret } = receiver.credentials();
+    /** @param {object} value */
+    const reply = (value, status = 200) => response.writeHead(status).end(JSON.stringify(value));
+    if (url === "/busy") return reply({}, 429);
+    if (method === "GET") return reply({ id: host + url, ...money, authServer: `${host}/auth`, resourceServer: host });
+    if (url === "/auth") return reply({ access_token: { value: "token" } });
+    if (url.endsWith("/complete")) return reply({}, completions.shift());
+    const methods = [{ type: "ilp", ilpAddress, sharedSecret: secret.toString("base64url") }];
+    const facts = { id: `${host}/incoming-payments/1`, walletAddress: host, createdAt: new Date(), completed: false };
+    reply({ ...facts, receivedAmount: money, methods });
+  });
+
+  const order = { key: "k", mode: "auto", to: `${host}/bruno`, amount: "1" };
+  assert.equal((await payer.call("POST", "/payments?wait_s=0", order)).state, "pending");
+  await eventually(() => assert.deepEqual(completions, []));
+  await assert.rejects(send(payer, { to: `${host}/busy`, amount: "1" }), /busy.*429/s);
 });
 
 test("strangers' requests write nothing, and a flood of them is refused", async (t) => {

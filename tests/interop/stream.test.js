@@ -70,6 +70,24 @@ for (const [sender, pay] of [
   });
 }
 
+test("ilp-protocol-stream receives through a window that opens late, and in steps", async (t) => {
+  const [payer, payee] = [await dollars("50"), await shillings()];
+  const server = await clients.Stream.createServer({ plugin: await overBtp(t, payee.btp) });
+  let received = 0n;
+  server.on("connection", (connection) => {
+    connection.on("stream", (stream) => {
+      setTimeout(() => stream.setReceiveMax(String(units("500"))), 500);
+      setTimeout(() => stream.setReceiveMax(Infinity), 1500);
+      stream.on("money", (amount) => (received += BigInt(amount)));
+    });
+  });
+
+  const payment = await send(payer, { ...direct({ credentials: () => server.generateAddressAndSecret() }), amount: "8" });
+
+  assert.deepEqual([payment.state, payment.sent, units(payment.delivered)], ["complete", "8.00", received]);
+  assertConverted(received, units("8") * KES_PER_USD);
+});
+
 test("only an account that asks for it has a public pointer", async () => {
   const shop = await west.openAccount("shop", { method: USD, interledger: { spsp: true } });
   assert.ok((await query(`${west.url}/.well-known/pay`)).destinationAccount.startsWith(`${shop.address}.`));

@@ -40,7 +40,7 @@ pub use event::Event;
 pub use failure::{Failure, LoggedAttempt, RouteHop};
 pub use history::{Activity, Credit, Payment, PaymentState, Payout, PayoutState, Receipt, own_account};
 pub use node::{Engine, Node};
-pub use payee::Payee;
+pub use payee::{Bill, Payee};
 pub use payments::{Invitations, PreparedOrder, Preparer, StreamDetails};
 pub use request::{
     Doubt, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Quote, QuoteTerms,

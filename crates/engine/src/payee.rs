@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tallow_money::{Name, Total};
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -22,6 +23,26 @@ pub enum Payee {
 pub struct StreamDetails {
     pub destination: String,
     pub secret: [u8; 32],
+    /// What Open Payments says of the receiver.
+    pub bill: Option<Bill>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bill {
+    pub asset: Name,
+    pub scale: u8,
+    /// What is still to arrive, if there is an amount. A payment ends once it has brought that.
+    pub due: Option<Total>,
+}
+
+impl StreamDetails {
+    pub fn new(destination: String, secret: [u8; 32]) -> Self {
+        Self { destination, secret, bill: None }
+    }
+
+    pub fn due(&self) -> Option<Total> {
+        self.bill?.due
+    }
 }
 
 impl fmt::Debug for StreamDetails {

@@ -44,8 +44,11 @@ pub struct Opener {
 /// What a stranger may ask. `name` is an invoice's id, or the whole invoice under a seal.
 #[derive(Clone, Debug)]
 pub enum Incoming {
-    /// Stores one whose sealed name would be too long.
-    Keep(Box<Invoice>),
+    /// Stores one whose sealed name would be too long. `source` stands for the network address that asks.
+    Keep {
+        invoice: Box<Invoice>,
+        source: u64,
+    },
     Read {
         account: Name,
         name: String,

@@ -14,6 +14,7 @@ use tallow_money::{Method, Total};
 use tallow_wire::{Budget, Now, Time, WallTime};
 
 use crate::allowance::Allowance;
+use crate::business::Id;
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::host::Host;
@@ -23,9 +24,9 @@ use crate::switch::Passage;
 use crate::upstream::Upstream;
 
 const FREE: Budget = Budget::new(1, 10_000);
-/// Of invoices that strangers have stored: one a minute is free, 100 at once, and one more for each that is paid.
-const FREE_INVOICES: Budget = Budget::new(1, 100 * INVOICE_COST);
-const INVOICE_COST: u32 = 60;
+/// Places for invoices that strangers have stored. One is free again when its invoice gets money, or after this long.
+const INVOICE_PLACES: usize = 100;
+const INVOICE_STAY: Duration = Duration::from_secs(100 * 60);
 const MAX_EARNED: u32 = 100_000;
 const DUST_PER_HOLD: u128 = 1_000_000;
 /// How long a payment's date stays open, so that few senders need a new one.
@@ -34,7 +35,10 @@ const GRACE: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub(crate) struct Dust {
     allowance: Allowance,
-    invoices: Allowance,
+    /// When each was stored, and for which source.
+    unpaid: Vec<(Time, u64, Id)>,
+    /// Beyond the places: one for each other stranger's invoice that got money.
+    earned_invoices: u32,
     /// No bundle with this date or an earlier one can begin a receipt.
     pub closed_until: WallTime,
     /// When that last moved, or was first asked to.
@@ -43,19 +47,29 @@ pub(crate) struct Dust {
 
 impl Dust {
     pub fn new() -> Self {
-        let [allowance, invoices] = [FREE, FREE_INVOICES].map(|free| Allowance::new(free, 1, MAX_EARNED));
-        Self { allowance, invoices, closed_until: WallTime(0), moved_at: None }
+        let allowance = Allowance::new(FREE, 1, MAX_EARNED);
+        Self { allowance, unpaid: Vec::new(), earned_invoices: 0, closed_until: WallTime(0), moved_at: None }
     }
 
-    pub(super) fn afford_invoice(&mut self, now: Time) -> Result<(), Refusal> {
-        let refusal =
-            Refusal::Busy("too many unpaid incoming payments have long metadata: send less, or wait");
-        self.invoices.take_many(now, INVOICE_COST).then_some(()).ok_or(refusal)
+    /// A source takes no more places than it leaves free.
+    pub(super) fn afford_invoice(&mut self, now: Time, source: u64, id: Id) -> Result<(), Refusal> {
+        self.unpaid.retain(|(at, ..)| now < *at + INVOICE_STAY);
+        let own = self.unpaid.iter().filter(|(_, from, _)| *from == source).count();
+        if own < INVOICE_PLACES - self.unpaid.len() {
+            self.unpaid.push((now, source, id));
+        } else {
+            let refusal =
+                Refusal::Busy("too many unpaid incoming payments have long metadata: send less, or wait");
+            self.earned_invoices = self.earned_invoices.checked_sub(1).ok_or(refusal)?;
+        }
+        Ok(())
     }
 
     /// A stranger's invoice has had its first money.
-    pub(super) fn earn_invoice(&mut self) {
-        self.invoices.earn(INVOICE_COST);
+    pub(super) fn earn_invoice(&mut self, id: Id) {
+        if self.unpaid.extract_if(.., |(.., unpaid)| *unpaid == id).next().is_none() {
+            self.earned_invoices = (self.earned_invoices + 1).min(MAX_EARNED);
+        }
     }
 
     /// The date to use instead, if this one is closed.

@@ -51,7 +51,7 @@ use self::lag::Lag;
 use self::line::Line;
 use self::lowest_fees::LowestFees;
 use self::node_window::NodeWindow;
-use self::outside::Connections;
+use self::outside::{Connections, Misses};
 pub use self::outside::{Invitations, StreamDetails};
 use self::prepared::Sealing;
 pub use self::prepared::{PreparedOrder, Preparer};
@@ -108,6 +108,7 @@ pub(crate) struct Payments {
     probes: HashMap<EntryKey, Probe>,
     invitations: Invitations,
     connections: Connections,
+    misses: Misses,
 }
 
 impl Payments {
@@ -138,6 +139,7 @@ impl Payments {
             probes: HashMap::new(),
             invitations: Invitations::new(key),
             connections: Connections::default(),
+            misses: Misses::default(),
         }
     }
 

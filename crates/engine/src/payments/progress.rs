@@ -35,7 +35,9 @@ impl Progress {
             Minimum::Slippage(_) => None,
         };
         let date = at + Duration::from_secs(order.timeout_s.into());
+        let due = outside.as_ref().and_then(|outside| outside.details.due());
         let payment = Payment {
+            is_for_due: due.is_some() && due == order.exact(),
             order,
             at,
             state: PaymentState::Pending,

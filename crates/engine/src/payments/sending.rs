@@ -87,6 +87,8 @@ pub(super) struct Sending {
     /// The largest bundle and the largest part that the routes have not refused.
     pub window: Amount,
     pub packet: Amount,
+    /// The most that an outside receiver has room for, by its last reply.
+    pub room: Amount,
     narrowest: Amount,
 }
 
@@ -154,6 +156,7 @@ impl Sending {
             avoid: Vec::new(),
             proven: None,
             window: Amount::MAX,
+            room: Amount::MAX,
             narrowest: Amount::ZERO,
         }
     }
@@ -322,9 +325,9 @@ impl Sending {
             _ if let Some(value) = self.progress.value_while_in_doubt() => value,
             (true, _) => Total::ZERO,
             // An outside receiver is first asked for its scale, and then gets one packet at a time.
-            _ if let Some(outside) = &self.progress.outside => outside.scale.map_or(Total::ZERO, |scale| {
-                self.progress.in_whole_units(self.next_step(self.packet), scale)
-            }),
+            _ if let Some(outside) = &self.progress.outside => {
+                outside.scale.map_or(Total::ZERO, |_| self.next_step(self.packet).min(self.room.total()))
+            }
             (false, true) => self.next_step(Amount::MAX),
             (false, false) => self.progress.remaining(),
         }

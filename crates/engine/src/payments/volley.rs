@@ -179,13 +179,12 @@ impl Payments {
             );
         }
         let plan = host.plan(cx, &shipment)?;
+        if sending.progress.outside.is_some() {
+            return Ok(host.in_whole_units(cx, &sending.progress, &shipment, plan));
+        }
         let rest = unsent.saturating_sub(plan.value.total());
         let crumb = Amount(sending.largest_piece.max(plan.value).0 / CRUMB).total();
-        if Total::ZERO < rest
-            && rest < crumb
-            && plan.value > Amount::ZERO
-            && sending.progress.outside.is_none()
-        {
+        if Total::ZERO < rest && rest < crumb && plan.value > Amount::ZERO {
             let divisible = unsent >= crumb + crumb;
             let value = if divisible { Total(unsent.0.div_ceil(2)) } else { unsent };
             return host.plan(cx, &Shipment { value, divisible, ..shipment });

@@ -71,6 +71,12 @@ impl Invoice {
         self.archive(cx);
     }
 
+    /// For a rest that no packet could carry.
+    pub(crate) fn forgive_rest(&mut self, cx: &mut Context<'_>) {
+        self.state = self.state_when_whole();
+        self.archive(cx);
+    }
+
     fn state_when_whole(&self) -> InvoiceState {
         if self.withheld > Total::ZERO { InvoiceState::Processing } else { InvoiceState::Paid }
     }
@@ -89,7 +95,7 @@ impl Invoice {
         if invoice.state == InvoiceState::Processing {
             // One without an amount is processing because its client has ended it.
             invoice.state = match invoice.due() {
-                Some(due) if due > Total::ZERO => InvoiceState::Open,
+                Some(due) if due > Total::ZERO && is_returned => InvoiceState::Open,
                 None if invoice.received == Total::ZERO => InvoiceState::Closed,
                 _ => invoice.state_when_whole(),
             };

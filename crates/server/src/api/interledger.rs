@@ -122,7 +122,7 @@ async fn own_spsp(customer: Customer, State(api): Shared) -> Response {
 
 /// The payment pointer `$host/pay/{account}`, of an account that has `spsp` set
 ///
-/// To a caller that accepts `application/json` and not SPSP, it is also an Open Payments wallet address.
+/// To a caller that does not ask for SPSP by name, it is also an Open Payments wallet address.
 #[utoipa::path(
     get,
     path = "/pay/{account}",
@@ -176,11 +176,15 @@ fn invite_anyone(api: &Api, headers: &HeaderMap, name: Option<Name>) -> Result<R
     };
     let (Json(spsp), accepted) = (invite(api, name, &account), headers.get(header::ACCEPT));
     let accepted = accepted.and_then(|it| it.to_str().ok()).unwrap_or_default();
-    if !accepted.contains("application/json") || accepted.contains("spsp") {
+    if accepted.contains("spsp") {
         return Ok((SPSP_HEADERS, Json(spsp)).into_response());
     }
-    let wallet = Origin::of(api, headers)?.wallet_address(name, &account);
-    Ok(([(header::CACHE_CONTROL, "no-store")], Json(WalletView { wallet, spsp })).into_response())
+    let both = Json(WalletView { wallet: Origin::of(api, headers)?.wallet_address(name, &account), spsp });
+    Ok(if accepted.contains("application/json") {
+        ([(header::CACHE_CONTROL, "no-store")], both).into_response()
+    } else {
+        (SPSP_HEADERS, both).into_response()
+    })
 }
 
 fn invite(api: &Api, name: Name, account: &Account) -> Json<SpspResponse> {
@@ -218,11 +222,11 @@ async fn resolve_pointer(
     Json(query): Json<PointerQuery>,
 ) -> Result<Json<PointerView>, ApiError> {
     let wish = Wish { amount: None, memo: "", lifetime: RESOLVED_LIFETIME };
-    let Resolved { urls, details, due, .. } =
+    let Resolved { urls, details, .. } =
         api.payer(customer.name).resolve(customer.name, &query.pointer, &wish).await?;
     Ok(Json(PointerView {
         urls: urls.into_iter().map(String::from).collect(),
-        due,
+        due: details.due(),
         receiver: details.into(),
     }))
 }
@@ -231,7 +235,7 @@ impl From<PointerError> for ApiError {
     fn from(error: PointerError) -> Self {
         let cause = match error {
             PointerError::Refused(_) => Cause::Invalid,
-            PointerError::Busy => Cause::Busy,
+            PointerError::Busy | PointerError::Overloaded(_) => Cause::Busy,
             PointerError::Failed(_) => Cause::Unreachable,
         };
         Self::new(cause, error)

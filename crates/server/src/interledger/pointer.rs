@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use data_encoding::{BASE64, BASE64URL_NOPAD};
 use reqwest::header::{ACCEPT, LOCATION};
-use reqwest::{Client, Response, Url};
+use reqwest::{Client, Response, StatusCode, Url};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tallow_engine::StreamDetails;
 use tallow_money::Name;
 use tokio::time::timeout;
@@ -33,7 +34,7 @@ pub struct SpspResponse {
 }
 
 impl From<StreamDetails> for SpspResponse {
-    fn from(StreamDetails { destination, secret }: StreamDetails) -> Self {
+    fn from(StreamDetails { destination, secret, .. }: StreamDetails) -> Self {
         Self { destination_account: destination, shared_secret: BASE64.encode(&secret) }
     }
 }
@@ -53,6 +54,30 @@ pub enum PointerError {
     Busy,
     #[error("the payment pointer failed: {0:#}")]
     Failed(anyhow::Error),
+    #[error("the payment pointer's server is busy: {0:#}")]
+    Overloaded(anyhow::Error),
+}
+
+impl PointerError {
+    fn of_query(error: anyhow::Error) -> Self {
+        let is_busy = Refused::status_of(&error)
+            .is_some_and(|it| matches!(it, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE));
+        if is_busy { Self::Overloaded(error) } else { Self::Failed(error) }
+    }
+}
+
+/// A server's answer that is no success.
+#[derive(Debug, thiserror::Error)]
+#[error("it answers {status}{reason}")]
+pub(super) struct Refused {
+    status: StatusCode,
+    reason: String,
+}
+
+impl Refused {
+    pub fn status_of(error: &anyhow::Error) -> Option<StatusCode> {
+        error.downcast_ref::<Self>().map(|refused| refused.status)
+    }
 }
 
 pub fn is_pointer(text: &str) -> bool {
@@ -64,11 +89,19 @@ pub fn stream_details(destination: String, secret: &str) -> anyhow::Result<Strea
     ensure!(tallow_ilp::address::is_valid(&destination), "{destination:.80?} is not an ILP address");
     let secret = secret.trim_end_matches('=').replace('+', "-").replace('/', "_");
     let secret = BASE64URL_NOPAD.decode(secret.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
-    Ok(StreamDetails { destination, secret: secret.context("the shared secret is not 32 bytes in base64")? })
+    Ok(StreamDetails::new(destination, secret.context("the shared secret is not 32 bytes in base64")?))
 }
 
+/// The body of a success, or else [`Refused`].
 pub(super) async fn read_answer(response: Response) -> anyhow::Result<Vec<u8>> {
-    read_up_to(response, MAX_RESPONSE_BYTES).await
+    let (status, body) = (response.status(), read_up_to(response, MAX_RESPONSE_BYTES).await);
+    if status.is_success() {
+        return body;
+    }
+    let said: Value = serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
+    let cut = |text: &str| format!(": {:?}", &text[..text.floor_char_boundary(200)]);
+    let reason = said["error"]["description"].as_str().map(cut).unwrap_or_default();
+    Err(Refused { status, reason }.into())
 }
 
 fn url_of(pointer: &str) -> anyhow::Result<Url> {
@@ -122,7 +155,7 @@ impl Resolver {
         let url = url_of(pointer).and_then(|url| self.check(url, None)).map_err(PointerError::Refused)?;
         let _slot = Slot::take(self, account).ok_or(PointerError::Busy)?;
         let answer = timeout(QUERY_TIMEOUT, query(url)).await.context("it gave no answer in time");
-        answer.flatten().map_err(PointerError::Failed)
+        answer.flatten().map_err(PointerError::of_query)
     }
 
     /// A customer chooses the pointer, and its server the redirects, so each URL is held to the same rules.
@@ -150,7 +183,7 @@ impl Resolver {
 
     pub(super) async fn ask_spsp(&self, url: Url) -> anyhow::Result<(Vec<Url>, StreamDetails)> {
         let (urls, response) = self.get(url, ACCEPTED_TYPES).await?;
-        let body = read_answer(response.error_for_status()?).await?;
+        let body = read_answer(response).await?;
         let found: SpspResponse = serde_json::from_slice(&body).ok().context("the answer is not SPSP")?;
         Ok((urls, found.try_into()?))
     }
@@ -159,6 +192,8 @@ impl Resolver {
     pub(super) async fn get(&self, mut url: Url, accepted: &str) -> anyhow::Result<(Vec<Url>, Response)> {
         let mut urls = Vec::new();
         while urls.len() <= MAX_REDIRECTS {
+            // No server is sent it, so no signature may cover it.
+            url.set_fragment(None);
             urls.push(url.clone());
             let response = self.client()?.get(url.clone()).header(ACCEPT, accepted).send().await?;
             let location = response.headers().get(LOCATION).filter(|_| response.status().is_redirection());

@@ -1,20 +1,29 @@
-//! Makes an exact amount arrive at an outside receiver.
+//! Makes an exact amount arrive at an outside receiver, or no more than its bill lacks.
 //!
 //! Only the receiver can say what a packet brings, so the first is a probe that it must decline. Each answer gives the total
 //! that will have been sent when all has arrived. The packet that reaches it must bring all that is still due, or is declined.
 //! A hop that spoils the rate gains no more than the order's amount allows.
 
 use tallow_ilp::stream::Packet;
-use tallow_money::{Amount, Round, Total};
+use tallow_journal::Context;
+use tallow_money::{Amount, Round, SCALE, Total};
 
 use crate::order::Mode;
 use crate::payments::Progress;
+use crate::payments::exact::Exact;
+use crate::payments::host::Host;
+use crate::payments::plan::{Plan, Shipment};
 use crate::payments::progress::Attempt;
 
 impl Progress {
+    /// The payment ends once this has arrived.
+    pub(super) fn goal(&self) -> Option<Total> {
+        self.payment.order.exact().or_else(|| self.outside.as_ref()?.details.due())
+    }
+
     /// What will have left the node when the payment is complete, as far as is known.
     pub(in crate::payments) fn expected_cost(&self) -> Total {
-        match (self.payment.order.exact(), &self.outside) {
+        match (self.goal(), &self.outside) {
             (Some(_), None) if self.payment.sent > Total::ZERO && self.payment.order.mode == Mode::Whole => {
                 self.payment.sent
             }
@@ -25,22 +34,65 @@ impl Progress {
     }
 
     pub(super) fn needs_rate(&self) -> bool {
-        self.payment.order.exact().is_some() && self.outside.as_ref().is_some_and(|it| it.cost.is_none())
+        self.goal().is_some() && self.outside.as_ref().is_some_and(|it| it.cost.is_none())
     }
 
     /// What must have arrived once `sent` has left.
     pub(super) fn least_delivered(&self, sent: Total) -> Total {
         let is_last = self.outside.as_ref().and_then(|it| it.cost).is_some_and(|cost| sent >= cost);
-        self.payment.order.exact().filter(|_| is_last).unwrap_or_else(|| self.least(sent, Round::Up))
+        self.goal().filter(|_| is_last).unwrap_or_else(|| self.least(sent, Round::Up))
     }
 
     /// Estimates the cost again, from what the attempt brought or would have brought.
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
-        let (Some(wanted), Some(outside)) = (self.payment.order.exact(), &mut self.outside) else { return };
+        let principal = self.principal();
+        let (Some(wanted), Some(outside)) = (self.goal(), &mut self.outside) else { return };
         let due = outside.in_own_units(wanted.saturating_sub(self.payment.delivered)).total();
         let (value, arrived) = (attempt.value.total(), Amount(reply.amount).total());
         // A packet that brings nothing was too small to show the rate.
         let rest = value.scale(due, arrived, Round::Up).unwrap_or(value + value);
-        outside.cost = Some((self.payment.sent + rest.min(Total::MAX)).min(Total::MAX));
+        // The minimum is a rate, which also holds for a bill that takes only a part of the amount.
+        let most = self.payment.minimum.filter(|minimum| *minimum > wanted);
+        let most = most.map_or(Total::MAX, |minimum| principal.share(wanted, minimum, Round::Up));
+        outside.cost = Some((self.payment.sent + rest.min(Total::MAX)).min(most));
+    }
+
+    /// Ends the payment if its least unit would bring more than is lacking, and more than the receiver has `room` for.
+    pub(super) fn waive_rest(&mut self, attempt: &Attempt, reply: &Packet, room: Amount) {
+        let (Some(wanted), Some(outside)) = (self.goal(), &mut self.outside) else { return };
+        let due = outside.in_own_units(wanted.saturating_sub(self.payment.delivered));
+        if u128::from(due.max(room).0) * u128::from(attempt.value.0) < reply.amount.into() {
+            outside.cost = Some(self.payment.sent);
+            self.lower_minimum();
+        }
+    }
+
+    /// All has arrived that was wanted, so the payment is not short.
+    pub(super) fn lower_minimum(&mut self) {
+        self.payment.minimum = self.payment.minimum.min(Some(self.payment.delivered));
+    }
+}
+
+impl Host<'_> {
+    /// A receiver that counts in cents rounds each packet down, so only the last may bring a part of one.
+    pub(in crate::payments) fn in_whole_units(
+        &mut self,
+        cx: &Context<'_>,
+        progress: &Progress,
+        shipment: &Shipment<'_>,
+        plan: Plan,
+    ) -> Plan {
+        let scale = progress.outside.as_ref().and_then(|it| it.scale).filter(|scale| *scale < SCALE);
+        let packet = Amount(plan.value.0.div_ceil(plan.parts.into()));
+        let is_inner = Amount::ZERO < packet && packet.total() < progress.unsent();
+        let Some(scale) = scale.filter(|_| is_inner && progress.is_quoted()) else { return plan };
+        let wanted =
+            plan.delivered.share(packet, plan.value, Round::Down).total().round_to(scale, Round::Down);
+        if wanted == Total::ZERO {
+            return plan;
+        }
+        let (value, proven) = (packet.total(), Some(&plan.path));
+        let exact = Some(Exact { wanted, most: value });
+        self.plan(cx, &Shipment { value, exact, proven, divisible: false, ..*shipment }).unwrap_or(plan)
     }
 }

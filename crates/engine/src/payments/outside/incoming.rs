@@ -6,21 +6,14 @@
 use data_encoding::BASE64URL_NOPAD;
 use tallow_ilp::stream::Keys;
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, WallTime, decode, encode, sha256};
 
 use super::{Invitations, StreamDetails};
 use crate::address::Address;
-use crate::business::{Id, Incoming, Invoice, InvoiceState, Opener, Unpayable};
+use crate::business::{Id, Incoming, Invoice, Opener, Unpayable};
 use crate::payments::Payments;
 use crate::request::Refusal;
-
-/// The last packet may bring one such part of the invoice's amount too much, since a sender rounds up to its own unit.
-const MAX_SURPLUS_PART: u128 = 10;
-/// A packet that leaves less than this, and less than one such part of itself, was meant to be the last. Fees would round so
-/// small a rest to nothing, and the invoice would never be paid. Declined, its sender corrects the rate and sends a little more.
-const CRUMB: Total = Total::unit(3);
-const CRUMB_PART: u64 = 100_000;
 
 /// A stored format, since payers keep the name: the method, the amount, the two times, the client and its metadata.
 type Sealed = (Method, Option<Total>, WallTime, u64, [u8; 12], String);
@@ -55,7 +48,7 @@ impl Invitations {
     /// A connection whose money goes to the invoice with this name.
     pub fn invite_to_invoice(&self, to: &Address, nonce: [u8; 16], name: &str) -> StreamDetails {
         let destination = format!("{}.{name}", self.invite(to, nonce).destination);
-        StreamDetails { secret: self.secret(&destination), destination }
+        StreamDetails { secret: self.secret(&destination), destination, bill: None }
     }
 
     /// No address has a space, so this is the secret of no connection.
@@ -77,8 +70,8 @@ impl Payments {
     ) -> Result<Box<Invoice>, Refusal> {
         let unknown = || Refusal::NotFound("there is no such incoming payment".into());
         match request {
-            Incoming::Keep(invoice) => {
-                self.dust.afford_invoice(cx.now.time)?;
+            Incoming::Keep { invoice, source } => {
+                self.dust.afford_invoice(cx.now.time, source, invoice.id)?;
                 invoice.archive(cx);
                 Ok(invoice)
             }
@@ -114,24 +107,5 @@ impl Payments {
         let mut invoice = Invoice::find(cx, account, id).or(sealed.map(Box::new))?;
         invoice.expire_by(cx.now.wall);
         Some(invoice)
-    }
-}
-
-impl Invoice {
-    /// What may still arrive.
-    pub(super) fn room(&self) -> Amount {
-        match self.state {
-            InvoiceState::Open => self.due().map_or(Amount::MAX, Total::saturating_amount),
-            _ => Amount::ZERO,
-        }
-    }
-
-    /// What the invoice needs of a packet that brings `arrived`, or `None` if that is too much or just too little.
-    pub(super) fn credit_for(&self, arrived: Amount) -> Option<Amount> {
-        let (room, surplus) = (self.room(), arrived.saturating_sub(self.room()));
-        let tolerated = self.amount.filter(|_| room > Amount::ZERO).unwrap_or_default().0 / MAX_SURPLUS_PART;
-        let rest = room.saturating_sub(arrived);
-        let leaves_crumb = rest > Amount::ZERO && rest.total() < CRUMB && rest.0 < arrived.0 / CRUMB_PART;
-        (surplus.total().0 <= tolerated && !leaves_crumb).then_some(arrived.min(room))
     }
 }

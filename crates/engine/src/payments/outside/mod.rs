@@ -6,10 +6,12 @@
 mod doubt;
 mod exact;
 mod incoming;
+mod misses;
 mod packets;
 mod receiver;
 mod sender;
 
 pub(super) use self::doubt::Connections;
+pub(super) use self::misses::Misses;
 pub use self::receiver::Invitations;
 pub use crate::payee::StreamDetails;

@@ -35,8 +35,7 @@ impl Outside {
         let frames = match self.stage {
             _ if attempt.value > Amount::ZERO => vec![money],
             Stage::Paying => vec![
-                // The empty address says that this end receives nothing.
-                Frame::ConnectionNewAddress { address: String::new() },
+                Frame::ConnectionNewAddress { address: progress.own_address().into() },
                 Frame::ConnectionMaxData { max_offset: 0 },
                 Frame::ConnectionAssetDetails {
                     code: progress.payment.order.from.asset().to_string(),
@@ -91,17 +90,17 @@ impl Outside {
 }
 
 impl Progress {
+    /// The empty address says that this end receives nothing. Receivers on interledger-rs cannot read a packet that has
+    /// it, so after a final Reject they get one that leads nowhere.
+    fn own_address(&self) -> &'static str {
+        let was_refused = self.payment.failure.as_ref().is_some_and(|it| it.code.starts_with('F'));
+        if was_refused { "private.send-only" } else { "" }
+    }
+
     /// What must still arrive for `sent` to reach this. It is counted over the whole payment, so no packet fails
     /// for rounding alone.
     pub(super) fn least_to_reach(&self, sent: Total) -> Total {
         self.least_delivered(sent).saturating_sub(self.payment.delivered)
-    }
-
-    /// A receiver that counts in cents rounds each packet down, so in its own asset only the last has a part of one.
-    pub(in crate::payments) fn in_whole_units(&self, step: Total, scale: u8) -> Total {
-        let is_same_asset = self.payment.outside_asset == Some(self.payment.order.from.asset());
-        let whole = step.round_to(scale.min(SCALE), Round::Down);
-        if is_same_asset && step < self.unsent() && whole > Total::ZERO { whole } else { step }
     }
 
     /// For the bundle whose first part is `sealed`.
@@ -164,13 +163,18 @@ impl Attempt {
 }
 
 /// The receiver's limit for the stream, and its total so far.
-pub(super) fn window(reply: &Packet) -> Option<(u64, u64)> {
+fn window(reply: &Packet) -> Option<(u64, u64)> {
     reply.frames.iter().find_map(|frame| match frame {
         Frame::StreamMaxMoney { stream: STREAM, receive_max, total_received } => {
             Some((*receive_max, *total_received))
         }
         _ => None,
     })
+}
+
+/// What the receiver would still take, in its own units.
+pub(super) fn room(reply: &Packet) -> Amount {
+    window(reply).map_or(Amount::MAX, |(limit, total)| Amount(limit.saturating_sub(total)))
 }
 
 pub(super) fn total(reply: &Packet) -> Option<u64> {

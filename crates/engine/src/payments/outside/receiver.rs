@@ -18,6 +18,7 @@ use crate::payments::Payments;
 use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
 use crate::switch::{Passage, Reception};
+use crate::upstream::Upstream;
 
 /// AES-GCM is safe for twice as many under one key, and both ends use it.
 const MAX_PACKETS: u64 = 1 << 31;
@@ -35,7 +36,7 @@ impl Invitations {
     /// Each `nonce` gives an address of its own.
     pub fn invite(&self, to: &Address, nonce: [u8; 16]) -> StreamDetails {
         let destination = format!("{to}.{INVITATION_MARK}{}", BASE64URL_NOPAD.encode(&nonce));
-        StreamDetails { secret: self.secret(&destination), destination }
+        StreamDetails { secret: self.secret(&destination), destination, bill: None }
     }
 
     pub(super) fn secret(&self, destination: &str) -> [u8; 32] {
@@ -70,20 +71,28 @@ impl Payments {
         let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
         let mut invoice = self.invoice_of(cx, &to, bundle.destination);
-        let credit = match &invoice {
-            Some(invoice) => invoice.as_ref().ok().and_then(|it| it.credit_for(amount)),
-            None => Some(amount),
+        let room_of = |invoice: &Option<Result<Box<Invoice>, Unpayable>>| {
+            invoice.as_ref().map_or(Amount::MAX, |it| it.as_ref().map_or(Amount::ZERO, |it| it.room()))
         };
+        let (credit, dust) = (amount.min(room_of(&invoice)), host.parts.settings.dust_of(to.method.asset()));
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
-        let is_taken = sha256(&preimage) == condition
-            && credit.is_some_and(|credit| credit.0 >= request.amount)
-            && violation.is_none()
-            && receipt.delivered + amount <= Total::MAX;
+        let is_sound = sha256(&preimage) == condition && amount.0 >= request.amount && violation.is_none();
+        let fits = credit.0 >= request.amount
+            && invoice
+                .as_ref()
+                .is_none_or(|it| it.as_ref().is_ok_and(|it| amount.total() <= it.largest_packet()));
+        // What others pay lowers the limit, but a sender may ignore a limit that falls (RFC 29, 4.4.4). It heeds an F08.
+        if is_sound && !fits && credit > Amount::ZERO && !closes(&request) {
+            return Err(Reject::too_large("", amount.0, credit.0).into());
+        }
+        let is_taken = is_sound
+            && fits
+            && receipt.delivered + amount <= Total::MAX
+            && invoice.iter().flatten().all(|invoice| self.misses.admit(key, invoice, amount, dust));
         let is_paid = is_taken && amount > Amount::ZERO;
         // A sender that counts in larger units must round its last packet up. All but a trace of that is the account's.
-        let dust = host.parts.settings.dust_of(to.method.asset());
         let (arrived, amount) =
-            (amount, credit.filter(|it| is_taken && amount.saturating_sub(*it) < dust).unwrap_or(amount));
+            (amount, if is_taken && amount.saturating_sub(credit) < dust { credit } else { amount });
         let is_withheld = host.withholds(&receipt, passage.upstream);
         if is_paid {
             self.check_ceiling(host, &to, amount)?;
@@ -92,17 +101,20 @@ impl Payments {
                 (receipt.delivered + amount, receipt.packets.saturating_add(1));
             if let Some(Ok(invoice)) = &mut invoice {
                 if invoice.opened_by.is_some() && invoice.received == Total::ZERO {
-                    self.dust.earn_invoice();
+                    self.dust.earn_invoice(invoice.id);
                 }
+                let is_last = invoice.is_left_a_crumb_by(amount);
                 invoice.receive(cx, Id { bytes: key }, amount.total(), is_withheld);
+                if is_last {
+                    invoice.forgive_rest(cx);
+                }
                 receipt.invoice = Some(invoice.id);
             }
         }
         // Deployed senders close with a packet that nothing fulfils.
         receipt.closed = (closes(&request) || violation.is_some()) && receipt.delivered > Total::ZERO;
-        let room =
-            invoice.as_ref().map_or(Amount::MAX, |it| it.as_ref().map_or(Amount::ZERO, |it| it.room()));
-        let ending = violation.or_else(|| end_of_invoice(invoice?, &receipt));
+        let (room, is_in_vain) = (room_of(&invoice), !is_paid && offers_money(&request));
+        let ending = violation.or_else(|| end_of_invoice(invoice?, &receipt, is_in_vain));
         let frames = reply_frames(&request, &receipt, room).chain(ending).collect();
         let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };
         let reply =
@@ -117,7 +129,9 @@ impl Payments {
             return Ok(Reception::Taken { preimages: vec![preimage], data: reply, surplus });
         }
         let reject = Reject { data: reply, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") };
-        if is_news { Ok(Reception::Declined(reject)) } else { Err(reject.into()) }
+        // This node's own payment reads a reply only in an outcome.
+        let is_own = matches!(passage.upstream, Upstream::Payment { .. });
+        if is_news || is_own { Ok(Reception::Declined(reject)) } else { Err(reject.into()) }
     }
 }
 
@@ -145,6 +159,10 @@ fn closes(request: &Packet) -> bool {
     request.frames.iter().any(|frame| matches!(frame, Frame::ConnectionClose { .. }))
 }
 
+fn offers_money(request: &Packet) -> bool {
+    request.frames.iter().any(|frame| matches!(frame, Frame::StreamMoney { .. }))
+}
+
 /// The frame that closes the connection, if the packet breaks a rule of STREAM.
 fn violation(request: &Packet) -> Option<Frame> {
     let in_frame = |frame: &Frame| match frame {
@@ -164,11 +182,17 @@ fn violation(request: &Packet) -> Option<Frame> {
     Some(Frame::ConnectionClose { code, message: message.into() })
 }
 
-/// Tells a sender why an invoice takes nothing. One that has helped to pay it is not told, or it would report a failure.
-fn end_of_invoice(invoice: Result<Box<Invoice>, Unpayable>, receipt: &Receipt) -> Option<Frame> {
+/// Tells a sender why an invoice takes nothing. One that has helped to pay it would report a failure, so it is told
+/// only if it goes on sending.
+fn end_of_invoice(
+    invoice: Result<Box<Invoice>, Unpayable>,
+    receipt: &Receipt,
+    is_in_vain: bool,
+) -> Option<Frame> {
     let why = invoice.and_then(|it| it.check_open()).err()?;
-    (why != Unpayable::Paid || receipt.delivered == Total::ZERO)
-        .then(|| Frame::ConnectionClose { code: ErrorCode::APPLICATION_ERROR, message: why.cause().into() })
+    let has_helped = why == Unpayable::Paid && receipt.delivered > Total::ZERO;
+    let code = if has_helped { ErrorCode::NO_ERROR } else { ErrorCode::APPLICATION_ERROR };
+    (!has_helped || is_in_vain).then(|| Frame::ConnectionClose { code, message: why.cause().into() })
 }
 
 /// The total is always given, so a sender that has lost an answer can learn what arrived.

@@ -130,7 +130,18 @@ impl Sending {
         if reply.is_some_and(|reply| self.is_ended_by(now, reply)) {
             return;
         }
-        let details = reply.and_then(packets::asset).filter(|(_, scale)| *scale <= MAX_SCALE);
+        let named = self.outside().details.bill;
+        let (said, named) =
+            (reply.and_then(packets::asset), named.as_ref().map(|it| (it.asset.as_str(), it.scale)));
+        if let Some(((code, scale), (asset, decimals))) =
+            said.zip(named).filter(|(said, named)| said != named)
+        {
+            let cause = format!(
+                "the receiver counts {code:.16?} to {scale} decimals, but its wallet names {asset:?} to {decimals}"
+            );
+            return self.stop(now, Code::F07_CANNOT_RECEIVE, cause);
+        }
+        let details = reply.and(said.or(named)).filter(|(_, scale)| *scale <= MAX_SCALE);
         let Some((asset, scale)) =
             details.and_then(|(code, scale)| Some((code.parse::<Name>().ok()?, scale)))
         else {
@@ -156,6 +167,7 @@ impl Sending {
         {
             self.fit_window(attempt, reply);
             self.progress.learn_rate(attempt, reply);
+            self.progress.waive_rest(attempt, reply, packets::room(reply));
         }
     }
 
@@ -173,6 +185,9 @@ impl Sending {
         payment.packets += 1;
         *told = payment.sent;
         (self.setbacks, self.window) = (0, Amount(self.window.0.saturating_mul(2)));
+        if self.progress.goal().is_some_and(|goal| self.progress.payment.delivered >= goal) {
+            self.progress.lower_minimum();
+        }
         if arrived < least {
             let cause = format!(
                 "the receiver accepted a packet with a minimum of {least}, and then reported {arrived}"
@@ -187,6 +202,7 @@ impl Sending {
         if self.is_ended_by(now, reply) {
             return;
         }
+        self.fit_window(attempt, reply);
         let arrived = self.outside().in_billionths(reply.amount);
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
         let keeps_rate =
@@ -207,18 +223,22 @@ impl Sending {
         if is_probe {
             return;
         }
-        self.fit_window(attempt, reply);
-        self.fail(now, None, Code::F07_CANNOT_RECEIVE, "the receiver takes no more");
+        if Amount(reply.amount) > packets::room(reply) && self.room == attempt.value && attempt.value.0 > 1 {
+            self.room.0 -= 1;
+        }
+        // It has not closed, so it may make room at any time (RFC 29, 4.4.4).
+        self.set_back(now, None, &Rejection::new(Code::F07_CANNOT_RECEIVE, "the receiver takes no more"));
     }
 
-    /// Keeps the next packet within the room that the receiver has advertised.
+    /// Keeps the next packet to the room that the receiver has advertised. Rounded up, so that it leaves no crumb.
     fn fit_window(&mut self, attempt: &Attempt, reply: &Packet) {
-        let room = packets::window(reply).map(|(limit, total)| Amount(limit.saturating_sub(total)).total());
-        let fits = room
-            .and_then(|room| attempt.value.total().scale(room, Amount(reply.amount).total(), Round::Down));
-        if let Some(fits) = fits.filter(|fits| fits.0 > self.progress.payment.order.amount.0 / DUST) {
-            self.window = self.window.min(fits.saturating_amount());
-        }
+        let fits = attempt.value.total().scale(
+            packets::room(reply).total(),
+            Amount(reply.amount).total(),
+            Round::Up,
+        );
+        let fits = fits.filter(|fits| fits.0 > self.progress.payment.order.amount.0 / DUST);
+        self.room = fits.map_or(Amount::MAX, Total::saturating_amount);
     }
 
     /// Stops the payment if the receiver has closed, or has changed what it counts in.

@@ -6,7 +6,7 @@ use crate::frame::Hop;
 use crate::frame::PacketId;
 use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
-use crate::payee::{Payee, StreamDetails};
+use crate::payee::{Bill, Payee, StreamDetails};
 use crate::store::{Attempt, Outside, Stage, Stripe};
 
 layout!(
@@ -67,6 +67,8 @@ layout!(
         attempt_log: Vec<LoggedAttempt>,
         #[since(2, false)]
         cancelled: bool,
+        #[since(3, order.exact().is_some() && order.to.address().is_none())]
+        is_for_due: bool,
     }
 );
 layout!(
@@ -176,6 +178,15 @@ layout!(
     struct StreamDetails {
         destination: String,
         secret: [u8; 32],
+        #[since(3, None)]
+        bill: Option<Bill>,
+    }
+);
+layout!(
+    struct Bill {
+        asset: Name,
+        scale: u8,
+        due: Option<Total>,
     }
 );
 layout!(

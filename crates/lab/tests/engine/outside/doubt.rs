@@ -52,7 +52,7 @@ impl World {
         };
         Request::PayOutside {
             order,
-            details: StreamDetails { destination, secret: SECRET }.into(),
+            details: StreamDetails::new(destination, SECRET).into(),
             wait: SECOND * 200,
         }
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tallow_engine::business::{self, Incoming, Invoice, InvoiceState, Opener};
 use tallow_engine::{Payment, Refusal, Reply};
+use tallow_ilp::{Reject, condition_of};
 use tallow_money::Total;
 use tallow_wire::WallTime;
 
@@ -145,10 +146,26 @@ fn a_sealed_name_holds_its_invoice_for_one_account_and_cannot_be_edited() {
     }
 }
 
+fn keep_for(rig: &mut Rig, source: u64, nonce: u8) -> Result<Invoice, Refusal> {
+    ask(rig, Incoming::Keep { invoice: opened(Some(1), nonce).0.into(), source })
+}
+
+#[test]
+fn a_few_strangers_cannot_keep_others_from_storing_invoices() {
+    let mut rig = Rig::line(3).start(1);
+    for source in 0..4 {
+        assert!(
+            (0..60).filter(|nonce| keep_for(&mut rig, source.into(), source * 60 + nonce).is_err()).count()
+                > 0
+        );
+    }
+    assert!(keep_for(&mut rig, 4, 255).is_ok());
+}
+
 #[test]
 fn strangers_store_only_so_many_invoices_that_nobody_pays() {
     let mut rig = Rig::line(3).start(1);
-    let keep = |rig: &mut Rig, nonce| ask(rig, Incoming::Keep(opened(Some(1), nonce).0.into()));
+    let keep = |rig: &mut Rig, nonce: u8| keep_for(rig, nonce.into(), nonce);
     assert_eq!((0..200).filter(|nonce| keep(&mut rig, *nonce).is_ok()).count(), 100);
     deliver(&mut rig, &opened(Some(1), 0).0.id.to_string(), 1, 1);
     assert!(keep(&mut rig, 200).is_ok());
@@ -209,4 +226,81 @@ fn an_exact_amount_arrives_though_its_estimate_falls_short_several_times() {
     let (mut rig, (_, name)) = (Rig::line(3).layer(1, move || Tamper(shave)).start(1), opened(Some(5), 1));
     let payment = deliver(&mut rig, &name, 1, 5);
     assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, Total::whole(5)), "{payment:?}");
+}
+
+#[test]
+fn a_payer_that_offers_more_than_an_invoice_lacks_sends_only_that() {
+    for most in [101, 109, 150, 300] {
+        let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(100), 1));
+        let usual =
+            Order::new(customer(), "key", Rig::method(), Payee::Outside("$a.example".into()), units(most));
+        let order = Order { mode: Mode::Auto, minimum: Minimum::Amount(Total::whole(100)), ..usual };
+        let details = invitations().invite_to_invoice(&Rig::address(PAYEE), [1; 16], &name).into();
+        let ticket = rig.send(0, Request::PayOutside { order, details, wait: SECOND * 60 });
+        let (payment, invoice) = (rig.payment(ticket), read(&mut rig, &name).unwrap());
+        let amount = Total::whole(100);
+        assert_eq!(
+            (invoice.state, invoice.received, payment.delivered),
+            (InvoiceState::Paid, amount, amount)
+        );
+    }
+}
+
+#[test]
+fn an_invoice_is_paid_from_its_own_node_and_a_refusal_there_has_its_reason() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(25), 1));
+    let [first, second] = [1, 2].map(|key| {
+        let (to, minimum) = (Payee::Outside("$a.example".into()), exactly(25));
+        let order = Order {
+            mode: Mode::Auto,
+            minimum,
+            ..Order::new(customer(), key.to_string(), Rig::method(), to, units(30))
+        };
+        let details = invitations().invite_to_invoice(&Rig::address(PAYEE), [key; 16], &name).into();
+        let ticket = rig.send(PAYEE, Request::PayOutside { order, details, wait: SECOND * 60 });
+        rig.payment(ticket)
+    });
+    assert_eq!((first.state, first.sent), (PaymentState::Complete, Total::whole(25)));
+    assert!(second.failure.unwrap().message.contains("already been paid"));
+}
+
+/// One packet from a client of the payee's node, with a minimum of 99%. Gives the reply, or the Reject that has none.
+fn offer(rig: &mut Rig, name: &str, connection: u8, amount: &str) -> Result<Packet, Reject> {
+    let StreamDetails { destination, secret, .. } =
+        invitations().invite_to_invoice(&Rig::address(PAYEE), [connection; 16], name);
+    let (keys, Amount(amount)) = (Keys::new(&secret), amount.parse().unwrap());
+    let frames = vec![stream::Frame::StreamMoney { stream: 1, shares: 1 }];
+    let data = keys.seal_packet(
+        [0; 12],
+        &Packet { kind: Kind::Prepare, sequence: 1, amount: amount / 100 * 99, frames },
+    );
+    let condition = condition_of(&keys.preimage(&data));
+    let prepare = Prepare { amount, expires_at_ms: u64::MAX >> 16, condition, destination, data };
+    match rig.ask(PAYEE, Request::Send { account: customer(), prepare }) {
+        Ok(Reply::Packet(Ok(fulfill))) => Ok(keys.open_packet(Kind::Fulfill, &fulfill.data).unwrap()),
+        Ok(Reply::Packet(Err(reject))) => keys.open_packet(Kind::Reject, &reject.data).ok_or(reject),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_packet_that_just_misses_an_invoices_amount_is_taken_when_it_comes_again() {
+    for (nonce, amount) in [(1, "49.999999975"), (2, "50.25")] {
+        let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), nonce));
+        let kinds = [(); 2].map(|()| offer(&mut rig, &name, 1, amount).unwrap().kind);
+        let invoice = read(&mut rig, &name).unwrap();
+        assert_eq!(kinds, [Kind::Reject, Kind::Fulfill]);
+        assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, amount.parse().unwrap()));
+    }
+}
+
+#[test]
+fn a_sender_that_shares_an_invoice_is_told_what_is_left_and_then_that_it_is_paid() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 1));
+    let closes =
+        |reply: Packet| reply.frames.iter().any(|it| matches!(it, stream::Frame::ConnectionClose { .. }));
+    assert!(!closes(offer(&mut rig, &name, 1, "30").unwrap()));
+    assert_eq!(offer(&mut rig, &name, 2, "30").unwrap_err().limit(), Some((units(30).0, units(20).0)));
+    assert!(!closes(offer(&mut rig, &name, 2, "20").unwrap()));
+    assert!(closes(offer(&mut rig, &name, 1, "20").unwrap()));
 }

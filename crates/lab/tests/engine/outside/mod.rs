@@ -1,5 +1,6 @@
 //! Plain STREAM, as outside senders and receivers speak it, through crashes and cheating hops.
 
+mod bills;
 mod doubt;
 mod invoices;
 mod receiving;
@@ -101,7 +102,7 @@ fn a_wrong_secret_costs_nothing() {
 #[test]
 fn no_packet_reaches_a_client_of_the_same_node_before_its_payment_is_durable() {
     let mut rig = Rig::line(2).start(3);
-    let details = StreamDetails { destination: format!("{}.client", Rig::address(0)), secret: [0; 32] };
+    let details = StreamDetails::new(format!("{}.client", Rig::address(0)), [0; 32]);
     let has_left = |rig: &Rig| rig.outputs.iter().any(|(_, output)| matches!(output, Output::Deliver { .. }));
     let mirrors = [Process::Mirror(0), Process::Mirror(1)];
     mirrors.iter().for_each(|mirror| rig.kill(*mirror, Disk::Kept));
@@ -116,7 +117,7 @@ fn no_packet_reaches_a_client_of_the_same_node_before_its_payment_is_durable() {
 #[test]
 fn a_receiver_that_takes_less_than_the_minimum_does_not_make_a_payment_complete() {
     let mut rig = Rig::line(2).start(4);
-    let details = StreamDetails { destination: format!("{}.client", Rig::address(0)), secret: [0; 32] };
+    let details = StreamDetails::new(format!("{}.client", Rig::address(0)), [0; 32]);
     let order = Order {
         mode: Mode::Streamed,
         minimum: Minimum::Amount(units(10).total()),

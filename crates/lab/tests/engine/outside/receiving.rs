@@ -23,7 +23,7 @@ fn exchange(
     frames: Vec<Frame>,
     is_fulfillable: bool,
 ) -> Packet {
-    let StreamDetails { destination, secret } = invitation(1);
+    let StreamDetails { destination, secret, .. } = invitation(1);
     let keys = Keys::new(&secret);
     let data = keys.seal_packet([0; 12], &Packet { kind: Kind::Prepare, sequence, amount: 0, frames });
     let condition = if is_fulfillable { condition_of(&keys.preimage(&data)) } else { [0; 32] };

@@ -55,7 +55,8 @@ pub async fn create(call: Call) -> Result<Response, Failure> {
     let mut invoice = Invoice::of_stranger(address, amount, (at, expires_at), opener);
     let mut name = call.api.invitations.seal(&mut invoice, random_bytes()).expect("it has an opener");
     if call.origin.incoming_payment(account, &name).len() > MAX_URL_BYTES {
-        name = call.ask(Incoming::Keep(invoice.clone().into())).await?.id.to_string();
+        let source = call.api.open_payments.limits.number_of(call.source);
+        name = call.ask(Incoming::Keep { invoice: invoice.clone().into(), source }).await?.id.to_string();
     }
     Ok(answer(StatusCode::CREATED, call.view(&grant, &invoice, &name)?))
 }

@@ -54,11 +54,15 @@ impl Limits {
         Ok(Fetch(self, source))
     }
 
+    pub(super) fn number_of(&self, source: Source) -> u64 {
+        self.hasher.hash_one(source)
+    }
+
     /// What one address is refused takes nothing from the others.
     fn charge(&self, source: Source, cost: u32) -> Result<MutexGuard<'_, State>, Failure> {
         let (now, mut state) = (Time(self.started.elapsed().as_micros() as u64), self.state());
         state.by_source.resize(BUCKETS, PER_SOURCE);
-        let bucket = self.hasher.hash_one(source) as usize % BUCKETS;
+        let bucket = self.number_of(source) as usize % BUCKETS;
         let fits = state.by_source[bucket].take(now, cost) && state.in_all.take(now, cost);
         fits.then_some(state).ok_or_else(|| Failure::new(Cause::Busy, "too many Open Payments requests"))
     }

@@ -169,6 +169,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         hops: 1,
         failure: None,
         outside_asset: None,
+        is_for_due: false,
         id: None,
         fee: Default::default(),
         attempt_log: Vec::new(),

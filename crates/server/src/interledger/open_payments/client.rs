@@ -12,14 +12,21 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use tallow_engine::StreamDetails;
-use tallow_money::Total;
+use tallow_money::{Name, Total};
+use tokio::time::sleep;
 
 use super::signature::{Jwk, sign};
 use super::{
-    INCOMING_PAYMENT, IncomingPayment, Money, NewIncomingPayment, PaymentMethod, WalletAddress, timestamp,
+    INCOMING_PAYMENT, IncomingPayment, Money, NewIncomingPayment, PaymentMethod, WalletAddress, bill,
+    timestamp,
 };
 use crate::clock::wall_time;
-use crate::interledger::pointer::{Resolver, read_answer, stream_details};
+use crate::config::random_bytes;
+use crate::interledger::pointer::{PointerError, Refused, Resolver, read_answer, stream_details};
+
+/// Between requests to complete an incoming payment. Each pause is one to two times this.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 /// What an incoming payment should say, if one has to be opened.
 pub struct Wish<'a> {
@@ -40,13 +47,6 @@ pub struct Payer<'a> {
     pub key: Ed25519KeyPair,
     /// Where this node serves that key, if it knows its public URL.
     pub url: Option<String>,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("it answers {status}{reason}")]
-struct Refused {
-    status: StatusCode,
-    reason: String,
 }
 
 impl Payer<'_> {
@@ -75,32 +75,43 @@ impl Payer<'_> {
         let url = self.url(from, &format!("{}/incoming-payments", resource_server.trim_end_matches('/')))?;
         let opened: IncomingPayment = self.call(Method::POST, url, Some(&token), Some(json!(new))).await?;
         let url = self.url(from, &format!("{}/complete", opened.id))?;
-        Ok(Some((details_of(opened)?, wish.amount.is_none().then_some(Opened { url, token }))))
+        let counted = &opened.received_amount.asset_code;
+        ensure!(
+            *counted == asset_code,
+            "it counts in {asset_code:.16?}, and its incoming payment in {counted:.16?}"
+        );
+        Ok(Some((details_of(opened, None)?, wish.amount.is_none().then_some(Opened { url, token }))))
     }
 
-    /// With what is still due, if the incoming payment has an amount.
-    pub async fn read(&self, url: &Url, auth_server: &str) -> anyhow::Result<(StreamDetails, Option<Total>)> {
+    pub async fn read(&self, url: &Url, auth_server: &str) -> anyhow::Result<StreamDetails> {
         let token = self.grant(url, auth_server, &["read-all"]).await?.context(
             "it gives this node no grant. An older server needs the node's api.public_url to be set",
         )?;
         let found: IncomingPayment = self.call(Method::GET, url.clone(), Some(&token), None).await?;
-        let received = found.received_amount.total()?;
-        let due = found
-            .incoming_amount
-            .as_ref()
-            .map(Money::total)
-            .transpose()?
-            .map(|it| it.saturating_sub(received));
+        let due = found.due()?;
         ensure!(!found.completed && due != Some(Total::ZERO), "the incoming payment is already complete");
         ensure!(
             found.expires_at.is_none_or(|at| at > timestamp(wall_time())),
             "the incoming payment has expired"
         );
-        Ok((details_of(found)?, due))
+        details_of(found, due)
     }
 
-    pub async fn complete(&self, Opened { url, token }: Opened) -> anyhow::Result<()> {
-        self.call::<IgnoredAny>(Method::POST, url, Some(&token), None).await.map(drop)
+    /// Asks until the server has agreed or has refused for good. The caller sets the time limit.
+    pub async fn complete(&self, account: Name, Opened { url, token }: Opened) -> Result<(), PointerError> {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let ask = |url| self.call::<IgnoredAny>(Method::POST, url, Some(&token), None);
+            match self.resolver.within_limits(account, url.as_str(), ask).await {
+                Ok(_) => return Ok(()),
+                Err(PointerError::Failed(error)) if is_final(&error) => {
+                    return Err(PointerError::Failed(error));
+                }
+                // At random, since those that were refused together would be again.
+                Err(_) => sleep(pause + pause * u32::from(random_bytes::<1>()[0]) / 256).await,
+            }
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
     }
 
     /// The node names itself by its key, so the server need not reach it. Older servers take only a URL.
@@ -117,11 +128,19 @@ impl Payer<'_> {
         for client in
             [json!({"jwk": Jwk::of(&self.key)})].into_iter().chain(self.url.as_deref().map(Value::from))
         {
+            let is_fetched = client.is_string();
             let body = json!({"access_token": {"access": access}, "client": client});
             match self.call(Method::POST, self.url(from, auth_server)?, None, Some(body)).await {
                 Ok(Grant { access_token }) => return Ok(access_token.map(|token| token.value)),
-                Err(error) if error.downcast_ref().is_some_and(Refused::is_for_good) => {}
-                Err(error) => return Err(error),
+                Err(error) => match Refused::status_of(&error) {
+                    Some(StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN) => {}
+                    // A server also says so if it has failed to fetch the key just then.
+                    Some(StatusCode::UNAUTHORIZED) if is_fetched => {
+                        return Err(error.context("it has not accepted the key at the node's api.public_url"));
+                    }
+                    Some(StatusCode::UNAUTHORIZED) => {}
+                    _ => return Err(error),
+                },
             }
         }
         Ok(None)
@@ -148,29 +167,23 @@ impl Payer<'_> {
         *request.body_mut() = body.map(|body| body.to_string().into());
         sign(&mut request, &self.key, wall_time())?;
         let response = self.resolver.client()?.execute(request).await?;
-        let (status, body) = (response.status(), read_answer(response).await?);
-        if !status.is_success() {
-            let said: Value = serde_json::from_slice(&body).unwrap_or_default();
-            let cut = |text: &str| format!(": {:?}", &text[..text.floor_char_boundary(200)]);
-            let reason = said["error"]["description"].as_str().map(cut).unwrap_or_default();
-            return Err(Refused { status, reason }.into());
-        }
-        serde_json::from_slice(&body).map_err(|_| anyhow!("the answer is not Open Payments"))
+        serde_json::from_slice(&read_answer(response).await?)
+            .map_err(|_| anyhow!("the answer is not Open Payments"))
     }
 }
 
-impl Refused {
-    fn is_for_good(&self) -> bool {
-        matches!(self.status, StatusCode::BAD_REQUEST | StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
-    }
+fn is_final(error: &anyhow::Error) -> bool {
+    Refused::status_of(error).is_some_and(|it| it.is_client_error() && it != StatusCode::REQUEST_TIMEOUT)
 }
 
-fn details_of(payment: IncomingPayment) -> anyhow::Result<StreamDetails> {
+fn details_of(payment: IncomingPayment, due: Option<Total>) -> anyhow::Result<StreamDetails> {
+    let Money { asset_code, asset_scale, .. } = &payment.received_amount;
+    let bill = Some(bill(asset_code, *asset_scale, due)?);
     let found = payment.methods.into_iter().flatten().find_map(|method| match method {
         PaymentMethod::Ilp { ilp_address, shared_secret } => {
             Some(stream_details(ilp_address, &shared_secret))
         }
         PaymentMethod::Other => None,
     });
-    found.context("the incoming payment cannot be paid over Interledger")?
+    Ok(StreamDetails { bill, ..found.context("the incoming payment cannot be paid over Interledger")?? })
 }

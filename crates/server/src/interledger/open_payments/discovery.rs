@@ -6,12 +6,12 @@ use reqwest::header::ACCEPT;
 use serde::Deserialize;
 use serde_json::Value;
 use tallow_engine::StreamDetails;
-use tallow_money::{Name, Total};
+use tallow_money::Name;
 
-use super::WalletAddress;
 use super::client::{Opened, Payer, Wish};
 use super::signature::Jwk;
-use crate::interledger::pointer::{PointerError, Resolver, SpspResponse, read_answer};
+use super::{WalletAddress, bill};
+use crate::interledger::pointer::{PointerError, Refused, Resolver, SpspResponse, read_answer};
 
 const JSON: &str = "application/json";
 
@@ -19,8 +19,6 @@ pub struct Resolved {
     /// The pointer's own URL, and then each that it was redirected to.
     pub urls: Vec<Url>,
     pub details: StreamDetails,
-    /// What an incoming payment still lacks, if it has an amount.
-    pub due: Option<Total>,
     pub opened: Option<Opened>,
 }
 
@@ -37,31 +35,44 @@ impl Payer<'_> {
     /// SPSP is asked for second. Rafiki answers it too, and then books the money where its wallet is not told of it.
     async fn discover(&self, url: Url, wish: &Wish<'_>) -> anyhow::Result<Resolved> {
         let (urls, response) = self.resolver.get(url.clone(), JSON).await?;
-        let body = if response.status().is_success() { read_answer(response).await.ok() } else { None };
-        let found: Value = body.and_then(|body| serde_json::from_slice(&body).ok()).unwrap_or_default();
+        let found: Value = match read_answer(response).await {
+            Ok(body) => serde_json::from_slice(&body).unwrap_or_default(),
+            Err(error) if rules_out_open_payments(&error) => Value::Null,
+            Err(error) => return Err(error),
+        };
         let (from, spsp) = (urls.last().unwrap_or(&url).clone(), SpspResponse::deserialize(&found).ok());
 
         // A server that gives both at once is a Tallow node, and SPSP takes two requests fewer.
         let needs_more = wish.amount.is_some() || !wish.memo.is_empty();
+        let mut named = None;
         if let Ok(wallet) = WalletAddress::deserialize(&found) {
+            named = Some(bill(&wallet.asset_code, wallet.asset_scale, None)?);
             if (spsp.is_none() || needs_more)
                 && let Some((details, opened)) = self.open(&from, wallet, wish).await?
             {
-                return Ok(Resolved { urls, details, due: None, opened });
+                return Ok(Resolved { urls, details, opened });
             }
         } else if let (Some(auth_server), true) =
             (found["authServer"].as_str(), found.get("assetCode").is_none())
         {
             ensure!(wish.memo.is_empty(), "an incoming payment takes no memo");
-            let (details, due) = self.read(&from, auth_server).await?;
-            return Ok(Resolved { urls, details, due, opened: None });
+            let details = self.read(&from, auth_server).await?;
+            return Ok(Resolved { urls, details, opened: None });
         }
-        ensure!(wish.memo.is_empty(), "only a wallet address that gives this node a grant takes a memo");
         let (urls, details) = match spsp {
             Some(spsp) => (urls, spsp.try_into()?),
             None => self.resolver.ask_spsp(url).await?,
         };
-        Ok(Resolved { urls, details, due: None, opened: None })
+        ensure!(wish.memo.is_empty(), "only a wallet address that gives this node a grant takes a memo");
+        Ok(Resolved { urls, details: StreamDetails { bill: named, ..details }, opened: None })
+    }
+}
+
+/// Whether the server has said that it has no JSON there, or has sent a whole web page. Any other trouble may pass.
+fn rules_out_open_payments(error: &anyhow::Error) -> bool {
+    match Refused::status_of(error) {
+        Some(status) => matches!(status.as_u16(), 400 | 404..=406 | 415),
+        None => !error.is::<reqwest::Error>(),
     }
 }
 

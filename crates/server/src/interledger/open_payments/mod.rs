@@ -4,14 +4,15 @@ mod client;
 mod discovery;
 pub(crate) mod signature;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
+use tallow_engine::Bill;
 use tallow_money::{Name, Round, SCALE, Total};
 use tallow_wire::WallTime;
 
-pub(crate) use self::client::{Payer, Wish};
+pub(crate) use self::client::{Opened, Payer, Wish};
 pub(crate) use self::discovery::Resolved;
 
 /// The only kind of access that needs no person's consent.
@@ -77,6 +78,24 @@ pub enum PaymentMethod {
     },
     #[serde(other)]
     Other,
+}
+
+impl IncomingPayment {
+    /// What it still lacks, if it has an amount.
+    fn due(&self) -> anyhow::Result<Option<Total>> {
+        let Some(amount) = &self.incoming_amount else { return Ok(None) };
+        ensure!(
+            amount.asset_code == self.received_amount.asset_code,
+            "the incoming payment names two assets"
+        );
+        Ok(Some(amount.total()?.saturating_sub(self.received_amount.total()?)))
+    }
+}
+
+fn bill(asset_code: &str, scale: u8, due: Option<Total>) -> anyhow::Result<Bill> {
+    let asset =
+        asset_code.parse().ok().with_context(|| format!("{asset_code:.16?} is no name for an asset"))?;
+    Ok(Bill { asset, scale, due })
 }
 
 impl Money {
