@@ -193,12 +193,14 @@ fn what_a_stream_brings_a_screened_account_pays_its_invoice_only_once_all_is_rel
 #[test]
 fn a_last_packet_that_is_rounded_up_is_all_the_accounts() {
     let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(19), 1));
-    let ticket = begin(&mut rig, &name, 1, 20, Minimum::Amount(units(1).total()));
-    let (payment, invoice) = (rig.payment(ticket), read(&mut rig, &name).unwrap());
-    let arrived = rig.lane(PAYEE, 1).counters.earned;
-    assert!(arrived > "19.001".parse().unwrap(), "{arrived}");
-    assert_eq!((invoice.state, invoice.received, payment.delivered), (InvoiceState::Paid, arrived, arrived));
-    assert_eq!(gain(&mut rig, PAYEE), arrived.0 as i128);
+    let [_, reply] = [(); 2].map(|()| offer(&mut rig, &name, 1, "19.1").unwrap());
+    let (invoice, arrived) = (read(&mut rig, &name).unwrap(), "19.1".parse::<Total>().unwrap());
+    assert_eq!(
+        (invoice.state, invoice.received, Amount(reply.amount).total()),
+        (InvoiceState::Paid, arrived, arrived)
+    );
+    // The account has paid itself, so the node has kept nothing.
+    assert_eq!(gain(&mut rig, PAYEE), 0);
 }
 
 #[test]
