@@ -2,7 +2,7 @@
 //!
 //! A grant brings a lane to the credit that the largest packet in use needs. A lane that has lacked that for a
 //! while goes first, if it would not get far ahead of its share. One whose share is too thin for that waits its
-//! turn, and is kept alive meanwhile with an ordinary packet's worth.
+//! turn, and is kept alive meanwhile with an ordinary packet's worth, until it is several packets ahead.
 
 use std::time::Duration;
 
@@ -11,20 +11,29 @@ use tallow_wire::Time;
 
 /// How long a lane lacks a large packet's credit before it may go first.
 const CRAMPED: Duration = Duration::from_secs(1);
-/// How long it lacks even an ordinary packet's before it goes first, whatever its share.
+/// How long it lacks even an ordinary packet's before it goes first, though that is more than its share.
 const DRY: Duration = Duration::from_millis(2400);
 /// How long it lacks a large packet's credit before other lanes' peers are asked to release some.
 const STALLED: Duration = Duration::from_millis(1800);
 /// After this many samples, the room left for packets larger than any seen is half of the lane's limit.
 const SAMPLES_TO_HALVE: u128 = 16;
+/// The largest packet is forgotten after this many samples, and at most as many again.
+const SAMPLES_REMEMBERED: u64 = 4096;
+/// A lane whose limit is above the others' is not expected to carry more than this many times the largest packet.
+const MAX_GROWTH: u128 = 16;
+/// Keeping a lane alive puts it at most this many large packets ahead of its share, or weights would not count.
+const MAX_LEAD: u128 = 4;
 
 /// What was sent on all the lanes of one method. One quiet lane's own packets are too few to judge by.
 #[derive(Default)]
 pub struct PacketSizes {
     value: Total,
     count: u64,
-    largest: Total,
+    /// Of the latest samples, and of those before.
+    largest: [Total; 2],
     samples: u64,
+    /// The lowest of the lanes' limits on a packet.
+    pub narrowest: Total,
 }
 
 /// The credit that most packets fit in, and that all of them do.
@@ -40,13 +49,24 @@ impl PacketSizes {
         let Some(mean) = value.0.checked_div(count.into()) else { return };
         self.value += value;
         self.count += count;
-        self.largest = self.largest.max(Total(mean));
+        self.largest[0] = self.largest[0].max(Total(mean));
         self.samples += 1;
+        if self.samples.is_multiple_of(SAMPLES_REMEMBERED) {
+            self.largest = [Total::ZERO, self.largest[0]];
+        }
+    }
+
+    /// Until a packet has passed, those that were refused are all there is to judge by.
+    pub fn note_refusal(&mut self, size: Total) {
+        if self.samples == 0 {
+            self.largest[0] = self.largest[0].max(size);
+        }
     }
 
     /// For a lane that takes packets of up to `limit`. A run of tiny ones does not make grants tiny.
     pub fn within(&self, limit: Total) -> Packets {
-        let (limit, seen) = (limit.0, self.largest.0);
+        let seen = self.largest[0].max(self.largest[1]).0;
+        let limit = if seen == 0 { limit.0 } else { limit.0.min(self.narrowest.0.max(seen * MAX_GROWTH)) };
         let unseen = limit / (1 + u128::from(self.samples) / SAMPLES_TO_HALVE);
         // An eighth more, since prices move and the packets of one payment are all alike.
         let large = (seen + seen / 8 + unseen).clamp(limit / 8, limit);
@@ -85,7 +105,7 @@ impl Need {
         now: Time,
         credit: Total,
         packets: Packets,
-        lead_after: impl FnOnce(Total) -> Total,
+        lead_after: impl Fn(Total) -> Total,
     ) -> (Total, Duration) {
         let overdue = |since: Option<Time>, wait| since.map_or(Duration::ZERO, |at| now.since(at + wait));
         let lack = packets.large.saturating_sub(credit);
@@ -97,10 +117,11 @@ impl Need {
         if lead_after(lack) <= leeway {
             return (lack.max(packets.ordinary), overdue(self.cramped_since, CRAMPED));
         }
-        match overdue(self.dry_since, DRY) {
-            Duration::ZERO => (lack.max(packets.ordinary), Duration::ZERO),
-            overdue => (packets.ordinary, overdue),
+        let overdue = overdue(self.dry_since, DRY);
+        if overdue.is_zero() || lead_after(packets.ordinary) > leeway + Total(packets.large.0 * MAX_LEAD) {
+            return (lack.max(packets.ordinary), Duration::ZERO);
         }
+        (packets.ordinary, overdue)
     }
 
     /// A grant ends the waits that it covers, however soon it is spent.

@@ -55,6 +55,10 @@ impl Funding {
                 && (owed_in_payouts == Total::ZERO
                     || (is_idle && !client.is_some_and(|it| it.has_planned()))),
         };
-        sheet.balanced()
+        let sheet = sheet.balanced();
+        // Parts of a cent cannot be withdrawn, but are no cause for alarm either.
+        let backing = holds.remainders.min(sheet.unbacked.unwrap_or_default());
+        BalanceSheet { in_holds: sheet.in_holds + backing, stranded: sheet.stranded - backing, ..sheet }
+            .balanced()
     }
 }

@@ -8,6 +8,10 @@ use tallow_wire::Time;
 const WINDOW: Duration = Duration::from_secs(5);
 /// A lane whose share buys this many large packets in that time can live on it.
 const AMPLE_PACKETS: u128 = 4;
+/// What was spent and what came in count half as much after this long.
+const FLOWS_HALF_LIFE: Duration = Duration::from_secs(30);
+/// An account pays its way while this much of what its lanes spend comes back.
+const PAYS_ITS_WAY: f64 = 0.95;
 
 #[derive(Default)]
 pub struct Supply {
@@ -15,6 +19,10 @@ pub struct Supply {
     granted: SlidingSum,
     /// Of all the lanes that last wanted money.
     weight: u64,
+    /// Since the shortage began.
+    spent: f64,
+    recouped: f64,
+    noted_at: Time,
 }
 
 /// Sums for two fixed windows. The earlier counts for as much of it as a sliding one would cover.
@@ -31,6 +39,22 @@ impl Supply {
         self.income.add(now, income);
         self.granted.add(now, granted);
         self.weight = weight;
+        let span = now.since(std::mem::replace(&mut self.noted_at, now));
+        let left = (-span.div_duration_f64(FLOWS_HALF_LIFE)).exp2();
+        (self.spent, self.recouped) = (self.spent * left, (self.recouped + income.0 as f64) * left);
+    }
+
+    pub fn note_spent(&mut self, amount: Total) {
+        self.spent += amount.0 as f64;
+    }
+
+    pub fn note_plenty(&mut self) {
+        (self.spent, self.recouped) = (0.0, 0.0);
+    }
+
+    /// Whether the lanes' money comes back as they spend it, as a relay's does. `on_its_way` has not been given out yet.
+    pub fn pays_its_way(&self, on_its_way: Total) -> bool {
+        self.recouped + on_its_way.0 as f64 >= self.spent * PAYS_ITS_WAY
     }
 
     pub fn income(&self, now: Time) -> Total {

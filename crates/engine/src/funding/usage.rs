@@ -65,6 +65,7 @@ pub struct Usage {
     told_loss: Total,
     /// Funded and not yet spent, as last seen.
     pub credit: Total,
+    pub uncaptured: Total,
     /// The lane's share of the capital, or its hold limit.
     pub target: Total,
     /// The credit that its last top-up gave it.
@@ -112,8 +113,8 @@ impl Usage {
         }
     }
 
-    /// Returns what the peer has released since the last look.
-    pub fn observe(&mut self, now: Time, lane: &Lane, sizes: &mut PacketSizes) -> Total {
+    /// Returns what the lane has sent since the last look, and what the peer has released.
+    pub fn observe(&mut self, now: Time, lane: &Lane, sizes: &mut PacketSizes) -> (Total, Total) {
         let counters = lane.counters();
         let sent = counters.owed - mem::replace(&mut self.owed, counters.owed);
         let received = counters.earned - mem::replace(&mut self.earned, counters.earned);
@@ -138,7 +139,7 @@ impl Usage {
         if self.postponed && received > Total::ZERO {
             self.release_to = Total::ZERO;
         }
-        released
+        (sent, released)
     }
 
     /// What the peer has asked for, or all that is unused once the lane is closed: a top-up may cross the closing.
@@ -257,18 +258,21 @@ impl Usage {
         now: Time,
         (key, allocator): (K, &Allocator<K>),
         lane: &Lane,
-        (want, decimals): (Total, u8),
+        (want, money, decimals): (Total, Total, u8),
         sizes: &PacketSizes,
     ) -> Claim<K> {
-        let largest = largest_packet(lane).round_to(decimals, Round::Up);
+        let packets = sizes.within(largest_packet(lane));
+        let largest = packets.large.round_to(decimals, Round::Up);
         let want = match self.is_idle(now) {
             true if self.credit >= largest => Total::ZERO,
             true => want.min(largest),
             false => want,
         };
         let lead_after = |grant| allocator.lead_after(key, grant);
-        let packets = sizes.within(largest_packet(lane));
         let (least, overdue) = self.need.least_grant(now, self.credit, packets, lead_after);
+        // Money that would make up a large packet is not left to wait for more, which may never come.
+        let lack = packets.large.saturating_sub(self.credit);
+        let least = if lack > Total::ZERO { least.min(lack.max(money)) } else { least };
         Claim { key, want, least: least.round_to(decimals, Round::Up), weight: self.weight(lane), overdue }
     }
 

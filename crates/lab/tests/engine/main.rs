@@ -6,6 +6,7 @@ mod attempts;
 mod choices;
 mod crowding;
 mod dust;
+mod endings;
 mod exact;
 mod income;
 mod makers;

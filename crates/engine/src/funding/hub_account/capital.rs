@@ -6,6 +6,7 @@ use tallow_wire::{Time, earliest};
 use super::{FIRST_RETRY, HubAccount, Row, TOP_UP_AFTER, is_low};
 use crate::books::{Books, Lane};
 use crate::funding::targets::{self, Demand, Tier};
+use crate::funding::usage::Usage;
 
 impl HubAccount {
     /// Each lane's demand on `sum`. No floor is under `least_floor`.
@@ -14,11 +15,11 @@ impl HubAccount {
         now: Time,
         books: &Books,
         sum: Total,
-        least_floor: impl Fn(&Lane) -> Total,
+        least_floor: impl Fn(&Lane, &Usage) -> Total,
     ) -> Vec<Demand> {
         let floor = targets::floor(sum, self.lanes().filter(|id| books[*id].open_limits().is_some()).count());
         let lanes = self.lanes.iter().map(|(id, usage)| (&books[*id], usage));
-        lanes.map(|(lane, usage)| usage.demand(now, lane, floor.max(least_floor(lane)))).collect()
+        lanes.map(|(lane, usage)| usage.demand(now, lane, floor.max(least_floor(lane, usage)))).collect()
     }
 
     /// Sets each lane's target, and says how much of the way there the capital lets it go now.
@@ -29,7 +30,7 @@ impl HubAccount {
             self.retry_after = if retrying { TOP_UP_AFTER.min(self.retry_after * 2) } else { FIRST_RETRY };
         }
         let capital = self.capital.unwrap_or(Total::MAX);
-        let mut demands = self.demands(now, books, capital, |_| Total::ZERO);
+        let mut demands = self.demands(now, books, capital, |_, _| Total::ZERO);
         let targets = targets::divide(capital, &demands);
 
         // The second division starts from what each lane really has, so it gives out only capital that is free.

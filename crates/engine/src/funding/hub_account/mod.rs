@@ -56,6 +56,8 @@ pub struct HubAccount {
     allocator: Allocator<Claimant>,
     /// What peers have released since the last batch.
     returned: Total,
+    /// Of all the lanes, as last seen.
+    uncaptured: Total,
     due: Option<Time>,
     /// When even small top-ups go, and refused ones are tried again.
     top_up_all_at: Option<Time>,
@@ -94,6 +96,7 @@ impl HubAccount {
             supply: Supply::default(),
             allocator: Allocator::default(),
             returned: Total::ZERO,
+            uncaptured: Total::ZERO,
             due: None,
             top_up_all_at: None,
             is_urgent: false,
@@ -169,9 +172,12 @@ impl HubAccount {
     pub fn review(&mut self, now: Time, id: LaneId, parts: &mut Parts<'_>) {
         let (lane, unit) = (&parts.books[id], Total::unit(self.decimals));
         let usage = self.lanes.entry(id).or_insert_with(|| Usage::new(lane));
-        let released = usage.observe(now, lane, &mut self.sizes);
+        let (sent, released) = usage.observe(now, lane, &mut self.sizes);
         usage.warn(lane, parts.events);
         self.returned += released;
+        self.supply.note_spent(sent);
+        self.uncaptured += lane.uncaptured();
+        self.uncaptured -= mem::replace(&mut usage.uncaptured, lane.uncaptured());
 
         let counters = lane.counters();
         let uncaptured = lane.uncaptured() >= unit;
@@ -201,11 +207,12 @@ impl HubAccount {
         let usage = self.lanes.entry(shortfall.lane).or_insert_with(|| Usage::new(lane));
         let is_own = shortfall.needed > Total::ZERO;
         let needed = if is_own { lane.credit_for(shortfall.needed, self.decimals) } else { Total::ZERO };
+        self.sizes.note_refusal(needed.min(largest_packet(lane)));
         usage.note_refusal(now, Shortfall { needed, ..shortfall });
         self.is_urgent |= is_own && !self.short && !usage.refused;
     }
 
-    /// While the account is short, a lane that cannot live on its share keeps a reserve.
+    /// While the account is short and its money drains away, a lane that cannot live on its share keeps a reserve.
     fn ration(&mut self, now: Time, id: LaneId, lane: &mut Lane) {
         let usage = self.lanes.get_mut(&id).expect("it has been reviewed");
         // A burst would be over before the next batch finds the account short.
@@ -214,7 +221,8 @@ impl HubAccount {
             return usage.stop_rationing(lane);
         }
         let large = self.sizes.within(largest_packet(lane)).large;
-        if self.supply.is_ample(now, usage.weight(lane), large) {
+        let on_its_way = self.uncaptured + self.balance.available;
+        if self.supply.pays_its_way(on_its_way) || self.supply.is_ample(now, usage.weight(lane), large) {
             usage.stop_rationing(lane);
         } else {
             self.due = earliest([self.due, usage.ration(now, lane, large)]);
@@ -249,6 +257,8 @@ impl HubAccount {
         let decay = Decay::after(now.since(mem::replace(&mut self.aged_at, now)));
         self.lanes.values_mut().for_each(|usage| usage.age(decay));
         self.due = None;
+        let limits = self.lanes().map(|id| largest_packet(&parts.books[id]));
+        self.sizes.narrowest = limits.filter(|limit| *limit > Total::ZERO).min().unwrap_or_default();
         self.collect(cx, parts.books, identity.settled_in_at, orders);
 
         let mut rows = self.wants(now, parts.books);

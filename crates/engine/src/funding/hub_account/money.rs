@@ -54,6 +54,7 @@ impl HubAccount {
         }
         if !self.short {
             self.allocator = Allocator::default();
+            self.supply.note_plenty();
             self.outbox.set_aside(payouts);
             rows.iter_mut().for_each(|row| row.grant = row.want);
             return None;
@@ -66,20 +67,31 @@ impl HubAccount {
         let for_payouts = to_pay.saturating_sub(expected).round_to(decimals, Round::Up);
         let sum = (money + in_holds).saturating_sub(for_payouts);
         let large = |lane: &Lane| self.sizes.within(largest_packet(lane)).large;
-        let mut demands = self.demands(now, books, sum, large);
+        // Idle lanes keep a large packet's credit only as far as half of the money, and one such packet, go round.
+        let idle = self.lanes.iter().filter(|(id, usage)| usage.is_idle(now) && books[**id].agreed).count();
+        let for_idle = |lane: &Lane| Total((sum.0 / 2 + large(lane).0) / idle.max(1) as u128);
+        let is_crowded_out = |lane: &Lane, usage: &Usage| usage.is_idle(now) && large(lane) > for_idle(lane);
+        let floor = |lane: &Lane, usage: &Usage| {
+            if is_crowded_out(lane, usage) { for_idle(lane) } else { large(lane) }
+        };
+        let mut demands = self.demands(now, books, sum, floor);
+        let is_refusing = self.lanes.values().any(|usage| usage.starved);
         for (demand, usage) in demands.iter_mut().zip(self.lanes.values()) {
+            if is_refusing && usage.is_idle(now) {
+                demand.levels[Tier::Spare as usize] = Total::ZERO;
+            }
             if demand.through(Tier::Customers) <= usage.credit + expected {
                 demand.levels[Tier::Customers as usize] = Total::ZERO;
             }
         }
-        // No lane is left without a large packet's credit only so that another has it.
+        // No lane is left without its floor only so that another has it.
         if for_payouts == Total::ZERO
             && demands.iter().all(|demand| demand.through(Tier::Customers) == Total::ZERO)
         {
-            for (demand, id) in demands.iter_mut().zip(self.lanes()) {
-                demand.held = demand
-                    .held
-                    .max(books[id].exposure().min(books[id].credit_for(large(&books[id]), decimals)));
+            for (demand, (id, usage)) in demands.iter_mut().zip(&self.lanes) {
+                let lane = &books[*id];
+                demand.held =
+                    demand.held.max(lane.exposure().min(lane.credit_for(floor(lane, usage), decimals)));
             }
         }
         let fair = targets::divide(sum, &demands);
@@ -91,7 +103,7 @@ impl HubAccount {
         (returned, money, lacking) = (returned - paid, money - paid, lacking - paid);
         for (((row, usage), demand), fair) in rows.iter_mut().zip(self.lanes.values()).zip(demands).zip(&fair)
         {
-            let stalls_at = usage.stalls_at();
+            let stalls_at = usage.stalls_at().filter(|_| !is_crowded_out(&books[row.id], usage));
             let alive =
                 if stalls_at.is_some_and(|at| at <= now) { large(&books[row.id]) } else { Total::ZERO };
             let lack = alive.max(demand.through(Tier::Customers)).min(*fair).saturating_sub(usage.credit);
@@ -108,12 +120,13 @@ impl HubAccount {
         // The rest is shared by weight. Payouts weigh as much as all the lanes together, so neither can starve the other.
         let claim = |(row, usage): (&Row, &Usage)| {
             let (turn, want) = ((Claimant::Lane(row.id), &self.allocator), row.want);
-            usage.claim(now, turn, &books[row.id], (want, decimals), &self.sizes)
+            usage.claim(now, turn, &books[row.id], (want, money, decimals), &self.sizes)
         };
-        let waiting = rows
-            .iter()
-            .zip(self.lanes.values())
-            .filter(|(row, _)| row.want > Total::ZERO && row.grant == Total::ZERO);
+        let lanes = || rows.iter().zip(self.lanes.values()).filter(|(row, _)| row.want > Total::ZERO);
+        let is_contended = lanes().any(|(_, usage)| !usage.is_idle(now) && !usage.refused);
+        let waiting = lanes().filter(|(row, usage)| {
+            row.grant == Total::ZERO && !(is_contended && is_crowded_out(&books[row.id], usage))
+        });
         let mut claims: Vec<_> = waiting.map(claim).collect();
         let weight = claims.iter().fold(0, |sum: u64, claim| sum.saturating_add(claim.weight));
         let want = payouts.saturating_sub(paid);

@@ -17,6 +17,8 @@ pub struct Holds {
     pub uncaptured: Total,
     pub stranded: Total,
     pub debts: Total,
+    /// The part of `stranded` that is only too small for the hub to move.
+    pub remainders: Total,
     /// The part of `prepaid` that connected peers can release, in the hub's units.
     pub releasable: Total,
     /// The same for `uncaptured`.
@@ -38,12 +40,14 @@ impl HubAccount {
             holds.debts += lane.debt();
             *(if lane.agreed { &mut holds.releasable } else { &mut holds.absent }) += movable(prepaid);
             holds.capturable += capturable;
+            let unspent = lane.exposure() - lane.loss();
             if lane.limits.is_some() {
                 holds.uncaptured += lane.uncaptured();
-                holds.recoverable += movable(lane.exposure() - lane.loss());
+                holds.recoverable += movable(unspent);
             } else {
                 holds.uncaptured += capturable;
                 holds.stranded += lane.uncaptured() - capturable;
+                holds.remainders += (lane.uncaptured() - capturable) + (unspent - movable(unspent));
             }
         }
         holds

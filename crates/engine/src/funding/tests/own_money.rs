@@ -115,4 +115,6 @@ fn parts_of_a_cent_that_no_hub_can_move_are_not_offered() {
     (0..3).for_each(|peer| world.change(peer, |books, id| books.set_limits(id, None)));
     world.run_with(20, &[0, 1, 2]);
     assert_eq!(world.sheet().equity, Some(usd("300")));
+    world.credit_customer("300.024");
+    assert_eq!(world.sheet().unbacked, Some(Total::ZERO));
 }

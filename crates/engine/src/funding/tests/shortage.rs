@@ -1,9 +1,13 @@
+use std::ops::Range;
+
 use tallow_ledger::Order;
 use tallow_money::Total;
 
 use super::world::*;
+use crate::books::Load;
 use crate::event::Event;
 use crate::history::PayoutState;
+use crate::settings::Limits;
 
 /// For each tenth of a second the node earns `income`, and each peer is offered a packet of 10.
 fn press(world: &mut World, peers: u8, income: &str, seconds: usize) {
@@ -193,4 +197,63 @@ fn a_node_that_starts_while_its_hub_is_down_relays_on_all_its_credit() {
     world.node.journal.commit();
     world.crash_node();
     assert_eq!(burst(&mut world, 0), 10);
+}
+
+/// For each tenth of a second, each `busy` lane relays a packet of `size` that peer 0 pays for. Gives the share that pass.
+fn circulate(world: &mut World, busy: Range<u8>, peers: u8, size: &str, seconds: usize) -> f64 {
+    let (mut passed, willing) = (0, Vec::from_iter(0..peers));
+    for _ in 0..seconds * 10 {
+        world.answer_asks(&willing);
+        for peer in busy.clone() {
+            // A node counts both lanes in one step.
+            if world.lane(peer).can_relay(Load::of(size.parse().unwrap(), 1)).is_ok() {
+                world.receive(0, size);
+            }
+            passed += u32::from(world.relay(peer, size));
+        }
+        world.run(0.1);
+    }
+    f64::from(passed) / (seconds * 10 * busy.len()) as f64
+}
+
+#[test]
+fn f1_idle_lanes_give_back_what_busy_ones_need() {
+    let mut world = World::new(200, "1500");
+    world.peer_funds(0, "9000");
+    world.run(1.0);
+    assert!(world.send(1, "10"));
+    circulate(&mut world, 190..200, 200, "1", 20);
+    assert_eq!(circulate(&mut world, 190..200, 200, "1", 20), 1.0);
+}
+
+#[test]
+fn f1_an_idle_lane_with_a_large_limit_takes_nothing_from_the_busy_ones() {
+    let mut world = World::new(5, "100");
+    world.peer_funds(0, "9000");
+    world.run(1.0);
+    circulate(&mut world, 1..5, 5, "1", 5);
+    world.add_lane(WALLET);
+    world.change(WALLET, |books, id| books.set_limits(id, Some(Limits::for_hold(usd("50000")))));
+    assert_eq!(circulate(&mut world, 1..5, 5, "1", 30), 1.0);
+}
+
+#[test]
+fn f1_a_relay_that_earns_back_what_it_spends_rations_nothing() {
+    let mut world = World::new(10, "600");
+    world.peer_funds(0, "9000");
+    world.run(1.0);
+    circulate(&mut world, 1..10, 10, "6", 2);
+    world.run(11.0);
+    assert_eq!(circulate(&mut world, 1..10, 10, "6", 10), 1.0);
+}
+
+#[test]
+fn f1_weights_count_when_the_income_cannot_keep_every_lane_alive() {
+    let mut world = World::new(20, "0");
+    (0..2).for_each(|core| world.change(core, |books, id| books[id].weight = 100));
+    let core = |world: &World| (world.hold(NODE, 0).funded + world.hold(NODE, 1).funded).to_f64();
+    press(&mut world, 20, "8", 40);
+    let before = core(&world);
+    press(&mut world, 20, "8", 40);
+    assert!(core(&world) - before > 0.85 * 3200.0, "{} of 3200", core(&world) - before);
 }
