@@ -273,6 +273,8 @@ impl Usage {
         // Money that would make up a large packet is not left to wait for more, which may never come.
         let lack = packets.large.saturating_sub(self.credit);
         let least = if lack > Total::ZERO { least.min(lack.max(money)) } else { least };
+        // Nothing is asked back for a lane that the hub has refused, until any grant shows that it now takes them.
+        let least = if self.refused { Total::ZERO } else { least };
         Claim { key, want, least: least.round_to(decimals, Round::Up), weight: self.weight(lane), overdue }
     }
 

@@ -26,8 +26,11 @@ impl HubAccount {
     pub(super) fn wants(&mut self, now: Time, books: &Books) -> Vec<Row> {
         let all = self.top_up_all_at.take_if(|at| *at <= now).is_some();
         if all {
-            let retrying = self.lanes.values().any(|usage| usage.refused);
+            let retrying =
+                self.lanes.iter().any(|(id, usage)| usage.refused && books[*id].room() > Total::ZERO);
             self.retry_after = if retrying { TOP_UP_AFTER.min(self.retry_after * 2) } else { FIRST_RETRY };
+            // There may be no money for this try, and so no refusal to call for the next.
+            self.top_up_all_at = retrying.then_some(now + self.retry_after);
         }
         let capital = self.capital.unwrap_or(Total::MAX);
         let mut demands = self.demands(now, books, capital, |_, _| Total::ZERO);

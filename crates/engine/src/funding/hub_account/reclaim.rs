@@ -64,7 +64,9 @@ impl HubAccount {
                 parts.books.note_withheld(cx, id, amount);
             }
         }
-        let owing = self.lanes.iter().filter(|(id, _)| overdue(&parts.books[**id]) >= Total::unit(decimals));
+        let owing = self.lanes.iter().filter(|(id, usage)| {
+            now < usage.next_ask() || overdue(&parts.books[**id]) >= Total::unit(decimals)
+        });
         self.due = earliest([self.due, owing.map(|(_, usage)| usage.next_ask()).min()]);
     }
 }
