@@ -61,8 +61,8 @@ async function pages() {
   const visit = (name) =>
     new Promise((resolve) => {
       const [began, main] = [performance.now(), document.getElementById(`${name}-page`)];
-      const shown = () => main.offsetHeight > 0 && resolve(performance.now() - began);
-      new MutationObserver(shown).observe(main, { attributeFilter: ["hidden"] });
+      const shown = () => main.querySelector("td")?.offsetHeight > 0 && resolve(performance.now() - began);
+      new MutationObserver(shown).observe(main, { childList: true, subtree: true });
       location.hash = name;
     });
   for (const name of ["overview", "peers", "funding", "prices"]) {

@@ -52,6 +52,30 @@ test("the map shows a payment's path and a node's fall, and leads to each consol
   await screenshot(page, "map-chosen");
 });
 
+test("while the mirrors hang, the map names them and counts no node as down", async (t) => {
+  start(TALLOW, ["up", "--dir", join(folder, "hung"), "--nodes", "4", "--hubs", "1"]);
+  t.after(() => tallow("down", "--dir", "hung"));
+  const { map, nodes, mirrors } = await eventually(() =>
+    JSON.parse(readFileSync(join(folder, "hung/net.json"))),
+  );
+  const page = await open(t, browser, map);
+  await shown(page, ".tile", /Nodes up4 of 4/);
+  const [{ name, api, admin_token: token }] = nodes;
+  const signal = (which) => mirrors.forEach(({ pid }) => process.kill(pid, which));
+  signal("SIGSTOP");
+  try {
+    // An idle node has nothing to record.
+    const change = { method: "PUT", headers: { authorization: `Bearer ${token}` }, body: '{"frozen":true}' };
+    void fetch(`${api}/v1/accounts/main/freeze`, change).catch(() => {});
+    await shown(page, ".tile", /Nodes up4 of 4\d can record nothing/);
+    await page.locator(`#map [href="#${name}"] circle`).last().click();
+    await shown(page, "#details", /mirrors/);
+    await screenshot(page, "map-mirrors");
+  } finally {
+    signal("SIGCONT");
+  }
+});
+
 test("a standby says what it is, and its primary says that it has one", async (t) => {
   const sizes = ["--nodes", "3", "--hubs", "1", "--set", 'network.standbys="all"'];
   start(TALLOW, ["up", "--dir", join(folder, "twins"), ...sizes]);

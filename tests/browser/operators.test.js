@@ -7,6 +7,7 @@ import { eventually } from "../interop/support/processes.js";
 import {
   assertFits,
   assertStaysText,
+  confirm,
   fill,
   goTo,
   HOSTILE,
@@ -32,8 +33,6 @@ async function pageOf(t, node, name, token = node.token, options = {}) {
   await goTo(page, name);
   return page;
 }
-/** @param {import("playwright-core").Page} page @param {string} verb */
-const confirm = (page, verb) => page.locator("dialog").getByRole("button", { name: verb }).click();
 /** @param {import("playwright-core").Page} page @param {string} id */
 const firstCells = (page, id) => page.locator(`${id} td:first-child`).allTextContents();
 const makersPeer = async (name) => (await maker.call("GET", "/v1/peers")).find((peer) => peer.name === name);

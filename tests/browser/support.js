@@ -11,8 +11,9 @@ export const TALLOW =
 /** Closes a script element, then runs code in two ways if anything takes it for markup. */
 export const HOSTILE = `</script><img src=x onerror="window.attacked=1"><script>window.attacked=1</script>`;
 
-export const launch = () =>
+export const launch = (options = {}) =>
   chromium.launch({
+    ...options,
     executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
     args: ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
   });
@@ -50,6 +51,38 @@ export const press = (page, name) => page.getByRole("button", { name }).click();
 /** @param {import("playwright-core").Page} page @param {Record<string, string>} values By the fields' names. */
 export async function fill(page, values) {
   for (const [name, value] of Object.entries(values)) await page.locator(`[name=${name}]`).fill(value);
+}
+
+/** @param {import("playwright-core").Page} page @param {string} verb */
+export const confirm = (page, verb) => page.locator("dialog").getByRole("button", { name: verb }).click();
+
+/** @param {import("playwright-core").Page} page @param {Record<string, string>} order By the fields' names. */
+export async function pay(page, order) {
+  await fill(page, order);
+  await press(page, "Get a quote");
+  await page.locator("#confirm").click();
+}
+
+/** @param {import("playwright-core").Locator} locator @returns {Promise<[number, number]>} */
+export async function centreOf(locator) {
+  const { x, y, width, height } = await locator.boundingBox();
+  return [x + width / 2, y + height / 2];
+}
+
+/** Stops a process, and gives the way to wake it. @param {import("node:test").TestContext} t @param {import("node:child_process").ChildProcess} child */
+export function hang(t, child) {
+  const wake = () => child.kill("SIGCONT");
+  t.after(wake);
+  child.kill("SIGSTOP");
+  return wake;
+}
+
+/** Holds back a page's requests, and gives the way to let them go. @param {import("playwright-core").Page} page @param {string | RegExp} pattern */
+export async function holdBack(page, pattern) {
+  let letGo;
+  const gate = new Promise((resolve) => (letGo = resolve));
+  await page.route(pattern, (route) => gate.then(() => route.continue()));
+  return letGo;
 }
 
 export const PHONE = { viewport: { width: 390, height: 800 } };

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { Mesh } from "../interop/support/mesh.js";
-import { goTo, launch, open, screenshot, shown, TALLOW } from "./support.js";
+import { goTo, hang, launch, open, screenshot, shown, TALLOW } from "./support.js";
 
 const mesh = new Mesh({ binary: TALLOW, mirrors: true });
 const browser = await launch();
@@ -16,14 +16,6 @@ async function overview(t) {
   await shown(page, ".tile", /Peers up2 of 2/);
   await page.locator("#problems p").first().waitFor({ state: "detached" });
   return page;
-}
-
-/** Gives the way to wake it. @param {import("node:test").TestContext} t @param {import("node:child_process").ChildProcess} child */
-function hang(t, child) {
-  const wake = () => child.kill("SIGCONT");
-  t.after(wake);
-  child.kill("SIGSTOP");
-  return wake;
 }
 
 test("a hung peer is named while it is still connected, and stays named", async (t) => {

@@ -6,6 +6,8 @@ use tallow_wire::{NodeId, WallTime};
 use utoipa::ToSchema;
 use utoipa::openapi::{RefOr, Schema};
 
+use crate::history::{Payment, PaymentState};
+
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +81,19 @@ impl Failure {
             "T01" | "R00" => "Pay under a new key once the receiver is reachable, or with a longer timeout.",
             code if code.starts_with(['T', 'R']) => "Pay again later, under a new key.",
             _ => "Show this payment to the node's operator.",
+        }
+    }
+}
+
+impl Payment {
+    /// What to do next. That of its failure is right only if nothing has arrived, and nothing may.
+    pub fn advice(&self) -> Option<&'static str> {
+        match self.state {
+            PaymentState::Complete => None,
+            PaymentState::Pending => Some("Do not pay again: it may still arrive."),
+            PaymentState::Abandoned => Some("Do not pay again until the receiver has said how much arrived."),
+            PaymentState::Partial => Some("Part has arrived, so pay only the rest, under a new key."),
+            PaymentState::Failed => self.failure.as_ref().map(Failure::advice),
         }
     }
 }

@@ -13,7 +13,7 @@ declare namespace Lab {
     links: Link[];
   }
 
-  type Link = { peer: number; up: boolean; sent_usd: number; exposure_usd: number; bound_usd: number };
+  type Link = { peer: number; up: boolean | null; sent_usd: number; exposure_usd: number; bound_usd: number };
 
   interface Report {
     offered: number;

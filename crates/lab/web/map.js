@@ -54,20 +54,37 @@ function layOut(nodes) {
   return { places, labels };
 }
 
+/** Each once. One is down if either end says so. @param {Lab.Node[]} nodes */
+const linksOf = (nodes) =>
+  nodes.flatMap(({ links }, index) =>
+    links
+      .filter(({ peer }) => peer > index)
+      .map(({ peer, up }) => {
+        const back = nodes[peer].links.find((link) => link.peer === index);
+        return {
+          index,
+          peer,
+          isDown: up === false || back?.up === false,
+          isKnown: (up ?? back?.up ?? null) !== null,
+        };
+      }),
+  );
+
+/** Whether its lanes could be read. @param {Lab.Node} node */
+const hasBooks = ({ status, links }) => !!status && links.every(({ up }) => up !== null);
+
 /** @param {Lab.Node[]} nodes @param {number[][]} places @param {number} chosen */
 function lines(nodes, places, chosen) {
   /** @param {number} from @param {number} to */
   const isLit = (from, to) => Date.now() - (crossedAt.get(`${from}-${to}`) ?? 0) < LIT_MS;
-  const links = nodes.flatMap((node, index) =>
-    node.links.filter(({ peer }) => peer > index).map((link) => ({ index, ...link })),
-  );
-  const drawn = links.map(({ index, peer, up }) => {
+  const links = linksOf(nodes);
+  const drawn = links.map(({ index, peer, isDown }) => {
     const [[x1, y1], [x2, y2]] = isLit(peer, index)
       ? [places[peer], places[index]]
       : [places[index], places[peer]];
     const states = {
       chosen: chosen === index || chosen === peer,
-      down: !up && nodes[index].console,
+      down: isDown,
       busy: isLit(index, peer) || isLit(peer, index),
     };
     return svg("line", {
@@ -108,15 +125,16 @@ function details({ name, id, home, maker, status, console, links }, nodes) {
   const rows = links
     .slice(0, ROWS)
     .map(({ peer, up, sent_usd, exposure_usd, bound_usd }) => [
-      [el(`i.dot.${!status ? "note" : up ? "good" : "bad"}`), nodeLink(nodes[peer])],
-      status && bar([exposure_usd / bound_usd, "accent"]),
-      status ? figure(sent_usd, 2) : money(null),
+      [el(`i.dot.${up === null ? "note" : up ? "good" : "bad"}`), nodeLink(nodes[peer])],
+      up !== null && bar([exposure_usd / bound_usd, "accent"]),
+      up !== null ? figure(sent_usd, 2) : money(null),
     ]);
   const state = status
     ? badge("up", "good")
     : badge(console ? "no answer" : "on another machine", console ? "bad" : "plain");
   return card(
     [name, state, maker && badge("maker", "plain"), el("span.note", home, " ", shortId(id))],
+    status?.problems.map((problem) => el("p.bad", problem)),
     console && el("p", elWith("a", { href: console, target: "_blank", rel: "noopener" }, "Open its console")),
     table(["Peer", "~Exposure, of its bound", ">Sent, USD"], rows, "No peers."),
     links.length > ROWS && el("p.empty", `and ${links.length - ROWS} more`),
@@ -146,8 +164,15 @@ function tiles(nodes, hubs) {
   const here = nodes.filter((node) => node.console);
   const [answering, ends] = [here.filter((node) => node.status), here.flatMap((node) => node.links)];
   const lost = hubs.filter(({ state }) => state !== "up");
-  const partly = answering.length < nodes.length && `at the ${answering.length} nodes that answer`;
-  const down = ends.filter(({ up }) => !up).length;
+  /** @param {Lab.Node[]} some */
+  const among = (some) => some.length < nodes.length && `at the ${some.length} nodes that answer`;
+  const [partly, links] = [among(answering), linksOf(nodes)];
+  const [down, unknown] = [links.filter(({ isDown }) => isDown), links.filter(({ isKnown }) => !isKnown)];
+  const doubts = [
+    down.length > 0 && `${down.length} down`,
+    unknown.length > 0 && `${unknown.length} unknown`,
+  ];
+  const stopped = answering.filter(({ status }) => status?.journal.stalled);
   const grown = nodes.map((node, index) =>
     before.nodes[index]?.status ? Math.max(0, packetsSent(node) - packetsSent(before.nodes[index])) : 0,
   );
@@ -155,8 +180,10 @@ function tiles(nodes, hubs) {
     tile(
       "Nodes up",
       `${answering.length} of ${here.length}`,
-      `${nodes.filter(({ maker }) => maker).length} make prices`,
-      answering.length < here.length ? "bad" : "plain",
+      stopped.length > 0
+        ? `${stopped.length} can record nothing: see their mirrors`
+        : `${nodes.filter(({ maker }) => maker).length} make prices`,
+      answering.length < here.length || stopped.length > 0 ? "bad" : "plain",
     ),
     tile(
       "Hubs up",
@@ -166,9 +193,9 @@ function tiles(nodes, hubs) {
     ),
     tile(
       "Links",
-      figure(sum(nodes.map(({ links }) => links.length)) / 2),
-      down ? `${Math.ceil(down / 2)} down` : "all up",
-      down ? "warn" : "plain",
+      figure(links.length),
+      doubts.filter(Boolean).join(", ") || "all up",
+      down.length > 0 ? "warn" : "plain",
     ),
     tile(
       "Packets over links",
@@ -183,7 +210,7 @@ function tiles(nodes, hubs) {
     tile(
       "In holds",
       `$${figure(sum(ends.map(({ exposure_usd }) => exposure_usd)))}`,
-      partly || "at the opening prices",
+      among(nodes.filter(hasBooks)) || "at the opening prices",
     ),
   ];
 }
@@ -192,7 +219,7 @@ function tiles(nodes, hubs) {
 function noteCrossings(nodes) {
   for (const [index, earlier] of before.nodes.entries()) {
     for (const [which, { peer, sent_usd }] of nodes[index].links.entries()) {
-      if (earlier.status && sent_usd > earlier.links[which].sent_usd)
+      if (hasBooks(earlier) && sent_usd > earlier.links[which].sent_usd)
         crossedAt.set(`${index}-${peer}`, Date.now());
     }
   }

@@ -32,12 +32,13 @@ pub const ICON: Asset = asset!("icon.svg");
 pub const DOM: Asset = asset!("dom.js");
 pub const FORMAT: Asset = asset!("format.js");
 pub const CLIENT: Asset = asset!("client.js");
+pub const SESSION: Asset = asset!("session.js");
 pub const PLOT: Asset = asset!("plot.js");
 pub const UPLOT: Asset = asset!("vendor/uplot.js");
 pub const UPLOT_STYLE: Asset = asset!("vendor/uplot.css");
 
 pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    let shared = [STYLE, ICON, DOM, FORMAT, CLIENT, PLOT, UPLOT, UPLOT_STYLE];
+    let shared = [STYLE, ICON, DOM, FORMAT, CLIENT, SESSION, PLOT, UPLOT, UPLOT_STYLE];
     let own = [
         asset!("index.html"),
         asset!("console.js"),
@@ -56,6 +57,7 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("funding.js"),
         asset!("prices.js"),
         asset!("pay.js"),
+        asset!("order.js"),
         asset!("outbox.js"),
     ];
     pages("console", shared.into_iter().chain(own))

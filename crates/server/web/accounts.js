@@ -28,12 +28,13 @@ async function read(prefix, after) {
 
 /** @param {Api.Account} account */
 function row({ name, closed, frozen, screened, balances, fee }) {
-  const held = balances.map(({ method, balance, overdrawn }) =>
+  const amounts = balances.map(({ method, balance, overdrawn, held }) =>
     el(
       "div",
       Number(overdrawn) > 0 ? el("span.bad", "−", money(overdrawn)) : money(balance),
       " ",
       el("span.note", method),
+      Number(held) > 0 && el("div.warn", money(held), " held for review"),
     ),
   );
   const fixed = Object.entries(fee?.fixed ?? {}).map(([method, amount]) => inFull(amount, method));
@@ -48,7 +49,7 @@ function row({ name, closed, frozen, screened, balances, fee }) {
       !closed && !frozen && !screened && badge("open", "good"),
     ],
     parts.join(" + ") || el("span.note", "none"),
-    held.length > 0 ? held : el("span.note", "nothing"),
+    amounts.length > 0 ? amounts : el("span.note", "nothing"),
     [
       button("View", "view", name, `View ${name}`),
       !closed && button(verb, "freeze", name, `${verb} ${name}`),
@@ -57,9 +58,15 @@ function row({ name, closed, frozen, screened, balances, fee }) {
   ];
 }
 
+/** Names are told apart by their case, which people do not remember. @param {string} prefix @param {string} [after] */
+async function find(prefix, after) {
+  const [found, lower] = [await read(prefix, after), prefix.toLowerCase()];
+  return found.length > 0 || lower === prefix ? found : read(lower, after);
+}
+
 export async function showAccounts() {
   const [prefix, after] = [search.value.trim(), earlier.at(-1)];
-  const [found] = await Promise.all([read(prefix, after), showReviews()]);
+  const [found] = await Promise.all([find(prefix, after), showReviews()]);
   if (prefix !== search.value.trim() || after !== earlier.at(-1)) return;
   listed = found.slice(0, ROWS);
   show(

@@ -133,8 +133,8 @@ declare namespace Api {
     from: string;
     to: string;
     amount: Amount;
-    quote?: string;
-    minimum?: Amount;
+    quote: string;
+    minimum: Amount;
     mode: string;
     memo: string;
   };
@@ -169,6 +169,8 @@ declare namespace Api {
     kind: string;
     reference: string;
     description: string;
+    counterparty: string;
+    fee: Amount;
     amount: Amount;
     balance: Amount | null;
   };
@@ -186,6 +188,8 @@ declare namespace Api {
     amount: Amount;
     at: number;
     state: string;
+    is_arriving: boolean;
+    deposit: object | null;
     memo: string;
     payer: Payer | null;
     return_address: string | null;

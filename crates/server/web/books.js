@@ -2,7 +2,7 @@
 
 import { call, refreshNow } from "./client.js";
 import { badge, byId, card, el, show, table } from "./dom.js";
-import { money, signed, toUnits, total } from "./format.js";
+import { money, periodInWords, signed, toUnits, total } from "./format.js";
 
 /** @param {string} heading @param {[string, Api.Amount | null][]} lines */
 function side(heading, lines) {
@@ -47,20 +47,22 @@ function sheetCard(sheet) {
 
 const chosen = /** @type {HTMLSelectElement} */ (byId("period"));
 
-/** By the reader's calendar. @param {string} name */
+/** By the reader's calendar. @param {string} name @returns {Record<string, string>} */
 function periodOf(name) {
   const now = new Date();
   /** @param {number} monthsAgo @param {number} day */
-  const start = (monthsAgo, day) => new Date(now.getFullYear(), now.getMonth() - monthsAgo, day).getTime();
-  if (name === "last") return `since=${start(1, 1)}&until=${start(0, 1)}`;
-  return `since=${start(0, name === "today" ? now.getDate() : 1)}`;
+  const start = (monthsAgo, day) =>
+    String(new Date(now.getFullYear(), now.getMonth() - monthsAgo, day).getTime());
+  if (name === "last") return { since: start(1, 1), until: start(0, 1) };
+  return { since: start(0, name === "today" ? now.getDate() : 1) };
 }
 
 export async function showBooks() {
+  const [name, period] = [chosen.value, periodOf(chosen.value)];
   /** @type {[Api.BalanceSheet[], { methods: Api.Income[] }]} */
   const [sheets, income] = await Promise.all([
     call("/v1/books"),
-    call(`/v1/income?${periodOf(chosen.value)}`),
+    call(`/v1/income?${new URLSearchParams(period)}`),
   ]);
   const rows = income.methods.map((it) => [
     it.method,
@@ -68,11 +70,15 @@ export async function showBooks() {
     el("b", signed(it.net_income)),
   ]);
   const heads = ["~Method", ">Customers' fees", ">Forwarding", ">Spread", ">Recovered", ">Losses", ">Net"];
-  show(byId("income"), table(heads, rows, "None in this period."));
+  if (name === chosen.value)
+    show(byId("income"), el("p.note", periodInWords(period)), table(heads, rows, "None in this period."));
   show(
     byId("sheets"),
     sheets.length > 0 ? sheets.map(sheetCard) : card("Books", el("p.empty", "No money at any hub yet.")),
   );
 }
 
-chosen.addEventListener("input", refreshNow);
+chosen.addEventListener("input", () => {
+  show(byId("income"));
+  refreshNow();
+});

@@ -1,14 +1,22 @@
-// Signing in, calling the server, and keeping a page fresh. The token lasts as long as the tab.
+// Calling the server, and keeping a page fresh.
 
 import { byId, show } from "./dom.js";
 import { when } from "./format.js";
+import {
+  askForToken,
+  customer,
+  isAccepted,
+  noteAccepted,
+  refuseToken,
+  startSession,
+  token,
+} from "./session.js";
 
-const TOKEN = `token for ${location.pathname}`;
-const ACCOUNT = `account for ${location.pathname}`;
 const REFRESH_MS = 1000;
 const READ_TIMEOUT_MS = 5000;
 /** The node answers within 40 s, even if the payment is still pending. */
 const WRITE_TIMEOUT_MS = 50_000;
+const PARSERS_WORDS = /^Failed to deserialize [^:]*: (\w+: )?| at line \d+ column \d+$/g;
 
 /** The server answered, and said no. */
 export class Refused extends Error {
@@ -19,22 +27,25 @@ export class Refused extends Error {
   }
 }
 
-/** The account whose own token is signed in. An operator has none. */
-export const customer = () => sessionStorage.getItem(ACCOUNT) || undefined;
-
 /** @param {string} account */
 export const accountPath = (account) => `/v1/accounts/${encodeURIComponent(account)}`;
 
 /** @param {string} path @param {object} [body] Makes it a change. @param {string} [method] @returns {Promise<any>} */
 export async function call(path, body, method = "POST") {
-  const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` };
+  // No header can carry anything else, and the browser's complaint would pass for a silent server.
+  if (!/^[ -~]+$/.test(token() ?? "")) throw new Refused(401, "that is not a token");
+  const headers = { authorization: `Bearer ${token()}` };
   const how = body
     ? { method, body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) }
     : { signal: AbortSignal.timeout(READ_TIMEOUT_MS) };
   const response = await fetch(`..${path}`, { headers, cache: "no-store", ...how });
-  if (response.ok) return response.status === 204 ? undefined : response.json();
+  if (response.ok) {
+    noteAccepted();
+    return response.status === 204 ? undefined : response.json();
+  }
   const answer = await response.json().catch(() => undefined);
-  throw new Refused(response.status, answer?.error?.message ?? `the server answered ${response.status}`);
+  const message = answer?.error?.message ?? `the server answered ${response.status}`;
+  throw new Refused(response.status, message.replace(PARSERS_WORDS, ""));
 }
 
 /** @param {unknown} error */
@@ -52,56 +63,29 @@ export function ignoreUnknownName(error) {
   if (!(error instanceof Refused && [400, 404].includes(error.status))) throw error;
 }
 
-/** @param {string} [complaint] */
-function signOut(complaint) {
-  sessionStorage.removeItem(TOKEN);
-  [byId("app").hidden, byId("sign-in").hidden] = [true, false];
-  show(byId("complaint"), complaint);
-  byId("token").focus();
-}
-
-/** Whether the page holds what some token has read. */
-let hasShown = false;
+/** When the last whole refresh began. A page is emptied as it opens, so nothing on screen is older. */
 let liveAt = 0;
 let wake = () => {};
 
 /** Refreshes without waiting for the next second. */
 export const refreshNow = () => wake();
 
-/** @param {string} token @param {string} account */
-function signIn(token, account) {
-  sessionStorage.setItem(TOKEN, token);
-  sessionStorage.setItem(ACCOUNT, account);
-  // Nothing that one token has read may be left for the next.
-  if (hasShown) location.reload();
-}
-
-/** A link may carry the token in its fragment, which no server sees. It is taken out of the address at once. */
-function takeTokenFromLink() {
-  const link = new URLSearchParams(location.hash.slice(1));
-  const token = link.get("token");
-  if (!token) return;
-  history.replaceState(null, "", location.pathname);
-  signIn(token, link.get("account") ?? "");
-}
-
 /** @param {() => Promise<void>} refresh */
 async function attempt(refresh) {
-  takeTokenFromLink();
-  if (!sessionStorage.getItem(TOKEN)) return byId("sign-in").hidden && signOut();
+  const began = Date.now();
   try {
     await refresh();
-    liveAt = Date.now();
+    liveAt = began;
     show(byId("trouble"));
   } catch (error) {
     // 400 and 404 are for a name that no account has.
-    const statuses = customer() && !liveAt ? [400, 401, 404] : [401];
-    if (error instanceof Refused && statuses.includes(error.status))
-      return signOut(`That token does not open ${customer() ? "that account" : "this page"}.`);
+    const statuses = customer() && !isAccepted() ? [400, 401, 404] : [401];
+    if (error instanceof Refused && statuses.includes(error.status)) return refuseToken();
+    if (!isAccepted()) return askForToken(`The token cannot be checked yet: ${explain(error)}.`);
     const age = liveAt ? ` What is shown may be as old as ${when(liveAt)}.` : "";
     show(byId("trouble"), `Not live: ${explain(error)}.${age}`);
   }
-  [byId("app").hidden, byId("sign-in").hidden, hasShown] = [false, true, true];
+  [byId("app").hidden, byId("sign-in").hidden] = [false, true];
 }
 
 /**
@@ -109,20 +93,7 @@ async function attempt(refresh) {
  * @param {() => Promise<void>} refresh
  */
 export async function keepFresh(refresh) {
-  const form = /** @type {HTMLFormElement} */ (byId("sign-in"));
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    const [token, account] = [byId("token"), byId("owner")].map(
-      (it) => /** @type {HTMLInputElement | null} */ (it)?.value.trim() ?? "",
-    );
-    form.reset();
-    signIn(token, account);
-    wake();
-  });
-  byId("sign-out").addEventListener("click", () => {
-    sessionStorage.removeItem(TOKEN);
-    location.reload();
-  });
+  startSession(refreshNow);
   addEventListener("hashchange", refreshNow);
   document.addEventListener("visibilitychange", refreshNow);
   for (;;) {
@@ -130,7 +101,7 @@ export async function keepFresh(refresh) {
       wake = () => resolve(undefined);
       setTimeout(resolve, REFRESH_MS);
     });
-    if (!document.hidden) await attempt(refresh);
+    if (token() && !document.hidden) await attempt(refresh);
     await woken;
   }
 }

@@ -2,7 +2,7 @@
 
 import { showAccounts } from "./accounts.js";
 import { showBooks } from "./books.js";
-import { accountPath, call, customer, explain, keepFresh, Refused } from "./client.js";
+import { accountPath, call, explain, keepFresh, Refused } from "./client.js";
 import { badge, byId, el, show } from "./dom.js";
 import { hubOf, nodeOf, shortId } from "./format.js";
 import { showFunding } from "./funding.js";
@@ -12,6 +12,7 @@ import { showOverview, showWithoutStatus } from "./overview.js";
 import { showAccount } from "./pay.js";
 import { showPeers } from "./peers.js";
 import { showPrices } from "./prices.js";
+import { customer } from "./session.js";
 import { noteTraffic } from "./traffic.js";
 
 const MAX_NAMED_PEERS = 3;
@@ -50,9 +51,19 @@ function identity({ id, hub_accounts: accounts, down_peers: peers, journal }) {
   ];
 }
 
-/** @param {string} open */
-function reveal(open) {
-  for (const page of Object.keys(PAGES)) byId(`${page}-page`).hidden = page !== open;
+function openPage() {
+  const asked = location.hash.slice(1);
+  return customer() ? "pay" : Object.hasOwn(PAGES, asked) ? asked : "overview";
+}
+
+/** A page opens without what it read when it was last open, which may be hours old. */
+function reveal() {
+  const open = openPage();
+  for (const page of Object.keys(PAGES)) {
+    const main = byId(`${page}-page`);
+    if (main.hidden && page === open) main.querySelectorAll("[data-read]").forEach((it) => show(it));
+    main.hidden = page !== open;
+  }
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#${open}` ? "page" : null;
   }
@@ -106,13 +117,14 @@ async function refreshCustomer(name) {
   await Promise.all([followOutbox(nodeOf(address)), showAccount()]);
 }
 
+addEventListener("hashchange", reveal);
+
 await keepFresh(async () => {
-  const [asked, name] = [location.hash.slice(1), customer()];
-  const open = name ? "pay" : Object.hasOwn(PAGES, asked) ? asked : "overview";
+  const name = customer();
+  reveal();
   try {
-    await (name ? refreshCustomer(name) : refreshOperator(open));
+    await (name ? refreshCustomer(name) : refreshOperator(openPage()));
   } finally {
     showOutbox();
-    reveal(open);
   }
 });

@@ -4,7 +4,7 @@ import { explain, refreshNow, refuseAmbiguous, Refused } from "./client.js";
 import { byId, el, elWith, show } from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
-/** @typedef {{ name: string, label: string, value: string, isOptional?: boolean }} Field */
+/** @typedef {{ name: string, label: string, value: string, isOptional?: boolean, isText?: boolean }} Field */
 
 const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
 
@@ -23,46 +23,66 @@ function open(title, content, action) {
   close.addEventListener("click", () => dialog.close());
   dialog.replaceChildren(form);
   dialog.showModal();
-  return /** @type {HTMLFormElement} */ (form);
+  // A question that takes another's place must not be answered by the same key.
+  if (action) /** @type {HTMLElement} */ (form.querySelector("input, button")).focus();
+  return { form: /** @type {HTMLFormElement} */ (form), close };
 }
+
+/** A change that has been sent cannot be called back, so its dialog stays until the answer has come. */
+const isSending = () => !!dialog.querySelector("form[aria-busy=true]");
+dialog.addEventListener("cancel", (event) => isSending() && event.preventDefault());
+// A browser lets a second Escape through.
+dialog.addEventListener("close", () => isSending() && dialog.isConnected && dialog.showModal());
 
 /** @param {string} title @param {Child[]} content */
 export const inform = (title, ...content) => void open(title, content);
 
 /**
  * Nothing changes until its button is pressed. It stays open until the node has confirmed the change.
- * @param {{ title: string, text: string, verb: string, fields?: Field[] }} question
+ * @param {{ title: string, text: string, verb: string, subject?: Child[], fields?: Field[] }} question
  * @param {(edits: Record<string, string>) => Promise<unknown>} change Gets the fields that were edited. It must be safe to repeat.
  */
-export function ask({ title, text, verb, fields = [] }, change) {
-  const inputs = fields.map(({ name, label, value, isOptional }) =>
-    el(
+export function ask({ title, text, verb, subject = [], fields = [] }, change) {
+  const inputs = fields.map(({ name, label, value, isOptional, isText }) => {
+    const inputmode = !isText && "decimal";
+    return el(
       "label",
       label,
-      elWith("input", { name, value, inputmode: "decimal", autocomplete: "off", required: !isOptional }),
-    ),
-  );
-  const complaint = elWith("p.bad", { role: "alert" });
-  const form = open(title, [el("p", text), ...inputs, complaint], el("button.primary", verb));
-  let [isSending, isInDoubt] = [false, false];
+      elWith("input", { name, value, inputmode, autocomplete: "off", required: !isOptional }),
+    );
+  });
+  const [news, action] = [elWith("p", { role: "alert" }), el("button.primary", verb)];
+  const { form, close } = open(title, [...subject, el("p", text), ...inputs, news], action);
+  /** @param {boolean} isBusy */
+  function setBusy(isBusy) {
+    [form.ariaBusy, close.hidden] = [String(isBusy), isBusy];
+    for (const control of form.elements) control.toggleAttribute("disabled", isBusy);
+  }
+  let isInDoubt = false;
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    if (isSending) return;
-    isSending = true;
+    const focused = document.activeElement;
     const typed = fields.map(({ name }) => [name, String(new FormData(form).get(name)).trim()]);
+    setBusy(true);
+    show(news, el("span.warn", "It has been sent, and cannot be called back. Waiting for the node…"));
     try {
       const edits = typed.filter(([, value], index) => value !== fields[index].value);
       edits.forEach(([, value]) => refuseAmbiguous(value));
       await change(Object.fromEntries(edits));
+      setBusy(false);
       if (form.isConnected) dialog.close();
     } catch (error) {
       // A refusal says nothing of an earlier try whose answer was lost.
       isInDoubt ||= !(error instanceof Refused && error.status < 500);
-      const cause = explain(error).replace(/ at line \d+ column \d+$/, "");
       const outcome = isInDoubt ? "It may have been done, and is safe to repeat" : "Nothing was changed";
-      show(complaint, error instanceof Unfinished ? error.message : `${outcome}: ${cause}.`);
+      show(
+        news,
+        el("span.bad", error instanceof Unfinished ? error.message : `${outcome}: ${explain(error)}.`),
+      );
+      if (isInDoubt) show(close, "Close");
+      setBusy(false);
+      if (focused instanceof HTMLElement) focused.focus();
     }
-    isSending = false;
     refreshNow();
   });
 }

@@ -41,8 +41,11 @@ export function elWith(tag, attributes, ...children) {
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+/** Signing out takes it out of the document, and late answers then draw where nobody sees. */
+const { body: root } = document;
+
 /** @param {string} id */
-export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+export const byId = (id) => /** @type {HTMLElement} */ (root.querySelector(`#${id}`));
 
 /**
  * Changes only what differs, so that a selection, a tooltip or a scroll position outlasts a refresh.
@@ -62,9 +65,38 @@ export function show(parent, ...children) {
 /** @param {HTMLButtonElement} button */
 const purposeOf = ({ name, value }) => `${name} ${value}`;
 
-/** @param {Element} parent @param {Node[]} wanted */
-function reconcile(parent, wanted) {
+/** The rows with buttons at which the pointer is aiming. @type {Element | null} */
+let aimedAt = null;
+for (const type of ["pointermove", "pointerdown"]) {
+  addEventListener(type, ({ target }) => {
+    aimedAt = target instanceof Element ? target.closest("tbody:has(button)") : null;
+  });
+}
+for (const type of ["click", "keydown", "input", "pointercancel"]) {
+  addEventListener(type, () => (aimedAt = null), { capture: true });
+}
+
+/** @param {Node} row */
+const subjectOf = (row) => /** @type {Element} */ (row).querySelector("button")?.value;
+
+/** Each row stays in its place, struck out if it has gone, and new ones come last. @param {Node[]} old @param {Node[]} wanted */
+function inOldPlaces(old, wanted) {
+  const rest = [...wanted];
+  const kept = old.map((row) => {
+    const index = rest.findIndex((it) => subjectOf(it) === subjectOf(row));
+    if (index >= 0) return rest.splice(index, 1)[0];
+    const gone = /** @type {Element} */ (row.cloneNode(true));
+    gone.classList.add("gone");
+    gone.querySelectorAll("button").forEach((it) => (it.disabled = true));
+    return gone;
+  });
+  return [...kept, ...rest];
+}
+
+/** @param {Element} parent @param {Node[]} latest */
+function reconcile(parent, latest) {
   const old = [...parent.childNodes];
+  const wanted = parent === aimedAt && parent.matches(":hover") ? inOldPlaces(old, latest) : latest;
   wanted.forEach((node, index) => (index < old.length ? patch(old[index], node) : parent.append(node)));
   old.slice(wanted.length).forEach((node) => node.remove());
 }
@@ -73,7 +105,9 @@ function reconcile(parent, wanted) {
 function patch(old, wanted) {
   if (old.isEqualNode(wanted)) return;
   const isElement = old instanceof HTMLElement || old instanceof SVGElement;
-  if (!isElement || !(wanted instanceof Element) || old.nodeName !== wanted.nodeName) {
+  // A press that began on a button must not end on one that does something else.
+  const isButton = old instanceof HTMLButtonElement;
+  if (!isElement || isButton || !(wanted instanceof Element) || old.nodeName !== wanted.nodeName) {
     return old.replaceWith(wanted);
   }
   for (const name of old.getAttributeNames()) {
@@ -116,6 +150,22 @@ export function onPress(parent, actions) {
     if (target instanceof HTMLButtonElement) actions[target.name]?.(target.value);
   });
 }
+
+/** @type {EventTarget | null} */
+let lastClicked = null;
+// The first click of a double click may open a dialog, close one or move a row, and so put another button under
+// the second.
+addEventListener(
+  "click",
+  (event) => {
+    const { target, detail: count } = event;
+    if (count < 2) lastClicked = target;
+    if (target === lastClicked || !(target instanceof HTMLButtonElement)) return;
+    event.preventDefault();
+    event.stopPropagation();
+  },
+  { capture: true },
+);
 
 /** Options are only added, so the choice never moves. @param {HTMLSelectElement} select @param {string[]} values */
 export function offer(select, values) {

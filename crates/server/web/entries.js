@@ -30,21 +30,33 @@ function attemptItem({ at, count, route, refused_by: by, code, message }) {
   return el("li", el("div.note", when(at), count > 1 && `, ${count} times`, hops), end);
 }
 
+/** What to do about one that fell short. The node's words are for programs, which have keys and modes. @param {Api.Payment} payment */
+export function adviceFor({ state, order, sent: paid, failure }) {
+  if (state === "abandoned") return "Do not pay again until the receiver has told you how much arrived.";
+  const rest = inFull(fromUnits(toUnits(order.amount) - toUnits(paid)), order.from);
+  if (state === "partial") return `Do not pay all of it again: only ${rest} is left to pay.`;
+  if (!failure?.advice?.includes(" key")) return failure?.advice ?? "";
+  if (failure.code === "F04") return "Get a new quote, and allow more under it if the price keeps moving.";
+  if (failure.code === "R01") return "Pay a larger amount.";
+  return "Get a new quote to try again, later or for less.";
+}
+
 /** @param {Api.Payment} payment @returns {Entry} */
-function sent({
-  order,
-  at,
-  id,
-  state,
-  sent,
-  delivered,
-  fee,
-  minimum,
-  in_doubt,
-  failure,
-  attempt_log: attempts = [],
-  outside_asset,
-}) {
+function sent(payment) {
+  const {
+    order,
+    at,
+    id,
+    state,
+    sent,
+    delivered,
+    fee,
+    minimum,
+    in_doubt,
+    failure,
+    attempt_log: attempts = [],
+    outside_asset,
+  } = payment;
   const [method, target] = [order.from, outside_asset ?? methodOf(order.to)];
   const hasPaid = state !== "pending" && Number(sent) > 0;
   const rate = Number(delivered) / (Number(sent) - Number(fee));
@@ -68,7 +80,7 @@ function sent({
       ["Minimum", minimum && inFull(minimum, target)],
       ["In doubt", Number(in_doubt) > 0 && inFull(in_doubt, method)],
       ["Why it stopped", failure && `${failure.message} (${failure.code} ${REJECTS[failure.code] ?? ""})`],
-      ["What to do", state !== "pending" && failure?.advice],
+      ["What to do", state !== "pending" && adviceFor(payment)],
       ["Attempts", attempts.length > 0 && el("ol", attempts.map(attemptItem))],
       ["Key", code(order.key)],
       ["Id", code(id)],
@@ -92,7 +104,7 @@ function received({ at, id, method, delivered, withheld = "0", memo, invoice, pa
     details: [
       ["Arrived", inFull(delivered, method)],
       ["Kept apart by screening", Number(withheld) > 0 && inFull(withheld, method)],
-      ["Payer, by its own word", payer && el("bdi", payerOf({ payer }))],
+      ["Payer, by its own word", payerOf({ payer })],
       ["Return address", code(from)],
       ["Invoice", code(invoice)],
       ["Id", code(id)],
@@ -146,11 +158,17 @@ function invoiced({ id, at, address, amount, received, state, reference, expires
   };
 }
 
-/** @param {{ payer: Api.Payer | null }} it */
-export const payerOf = ({ payer }) =>
-  Object.values(payer ?? {})
-    .filter(Boolean)
-    .join(", ");
+/** Each part is set apart, so that one which turns the direction of writing turns no other. @param {{ payer: Api.Payer | null }} it */
+export function payerOf({ payer }) {
+  const parts = Object.values(payer ?? {}).filter(Boolean);
+  return (
+    parts.length > 0 &&
+    el(
+      "span",
+      parts.flatMap((part, index) => [index > 0 && ", ", el("bdi", part)]),
+    )
+  );
+}
 
 /** Once it is released, its receipt has the money. @param {Api.Review} review @returns {Entry} */
 const reviewed = (review) => ({
@@ -164,7 +182,7 @@ const reviewed = (review) => ({
   text: review.memo,
   details: [
     ["Amount", inFull(review.amount, review.method)],
-    ["Payer, by its own word", payerOf(review) && el("bdi", payerOf(review))],
+    ["Payer, by its own word", payerOf(review)],
     ["Return address", code(review.return_address)],
     ["Id", code(review.id)],
   ],

@@ -57,6 +57,12 @@ export const nodeOf = (address) => address.split(".")[2];
 /** @param {string} address */
 export const methodOf = (address) => address.split(".").slice(3, 5).join("@");
 
+/** The home method first. @param {Api.Account} account */
+export const methodsOf = ({ address, balances }) => [
+  methodOf(address),
+  ...balances.map(({ method }) => method),
+];
+
 /** @param {string} amount */
 export function toUnits(amount) {
   const [whole, fraction = ""] = amount.split(".");
@@ -102,6 +108,14 @@ export function when(ms) {
   const [at, today] = [new Date(ms), new Date().toDateString()];
   const time = at.toLocaleTimeString("en-GB");
   return at.toDateString() === today ? time : `${at.toLocaleDateString("en-CA")} ${time}`;
+}
+
+/** A day begins at another moment in each time zone, and the command line's are in UTC. @param {Record<string, string>} period */
+export function periodInWords({ since, until }) {
+  /** @param {number} ms */
+  const day = (ms) => new Date(ms).toLocaleDateString("en-CA");
+  const [first, last] = [since ? day(Number(since)) : "the start", until ? day(Number(until) - 1) : "now"];
+  return `From ${first} to ${last}, in the time zone ${Intl.DateTimeFormat().resolvedOptions().timeZone}`;
 }
 
 /** The start of a key or a node's id. @param {string} id */

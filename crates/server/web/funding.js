@@ -106,7 +106,7 @@ export async function showFunding(status) {
   accounts = status.hub_accounts;
   const cards = accounts.map((account) => methodCard(account, peers, status));
   show(
-    byId("funding-page"),
+    byId("holdings"),
     cards.length > 0 ? cards : card("Funding", el("p.empty", "No money at any hub yet.")),
   );
 }
@@ -118,7 +118,8 @@ function changeCapital(method) {
     "The most that all peers together are prepaid. Leave it empty to fund each lane to its hold limit.";
   const fields = [{ name: "capital", label: `Capital, in ${assetOf(method)}`, value, isOptional: true }];
   ask({ title: `Capital in ${method}`, text, verb: "Save", fields }, async ({ capital }) => {
-    if (capital !== undefined) await call(`/v1/capital/${method}`, { capital }, capital ? "PUT" : "DELETE");
+    if (capital === undefined) return;
+    await call(`/v1/capital/${method}`, capital ? { capital } : {}, capital ? "PUT" : "DELETE");
   });
 }
 

@@ -2,12 +2,14 @@
 
 import { accountPath, call, explain } from "./client.js";
 import { inform } from "./dialog.js";
-import { badge, button, byId, el, facts, onPress, show, table } from "./dom.js";
+import { badge, button, byId, el, facts, offer, onPress, show, table } from "./dom.js";
 import { entriesOf } from "./entries.js";
-import { money, when } from "./format.js";
+import { methodsOf, money, when } from "./format.js";
 import { openStatement } from "./statement.js";
 
 const ROWS = 12;
+/** A search may cost the node much, so it rests this many times as long as it took before it is read again. */
+const REST = 10;
 
 /** @type {Record<string, import("./dom.js").Tone>} */
 const TONES = {
@@ -24,6 +26,7 @@ const TONES = {
 };
 
 const form = /** @type {HTMLFormElement} */ (byId("search"));
+const methods = /** @type {HTMLSelectElement} */ (byId("statement-method"));
 
 /**
  * What is asked for. Every change makes a new one, so that a late answer for the last can be told apart.
@@ -34,19 +37,55 @@ let view = { filter: {}, cursors: [] };
 let shown = [];
 /** @type {string | null} */
 let next = null;
+let rereadAt = 0;
 
-/** Only this page gains entries. The others are read once, since a search may cost the node much. */
+/** This page is cheap to read. */
 const isLatest = () => view.cursors.length === 0 && Object.keys(view.filter).length === 0;
+
+/** @param {(string | null)[]} texts @param {string} wanted */
+const mentions = (texts, wanted) => texts.some((text) => text?.toLowerCase().includes(wanted.toLowerCase()));
+
+/** A row names its receiver as "dora at east", of which the node knows only the account. @param {string} [search] */
+const accountIn = (search) => search?.match(/^([\w-]+) at \S/i)?.[1];
+
+/** @param {import("./entries.js").Entry} entry @param {string} search */
+const readsAs = ({ party, text }, search) =>
+  mentions([party instanceof Node ? party.textContent : null, text], search);
+
+/** No history has them yet, so they are searched here. @param {typeof view} asked @param {string} path */
+async function readPending({ filter: { search = "", state, since, until }, cursors }, path) {
+  /** @type {Api.Payment[]} */
+  const found = [];
+  /** @param {Api.Payment} it */
+  const matches = (it) =>
+    it.state === (state ?? it.state) &&
+    it.at >= Number(since ?? 0) &&
+    it.at < Number(until ?? Infinity) &&
+    (mentions([it.order.key, it.order.to, it.id], search) || readsAs(entriesOf({ sent: it })[0], search));
+  const limit = String(search || state || since || until ? 1000 : ROWS + 1);
+  for (let after = ""; cursors.length === 0 && found.length <= ROWS;) {
+    const page = await call(`${path}/payments?${new URLSearchParams({ limit, ...(after && { after }) })}`);
+    found.push(...page.payments.filter(matches));
+    if (!(after = page.next)) break;
+  }
+  return found;
+}
 
 /** The node may give a short page before the end. @param {typeof view} asked @param {string} path */
 async function readPage(asked, path) {
-  /** @type {Api.Activity[]} */
+  /** @type {import("./entries.js").Entry[]} */
   const entries = [];
+  const search = accountIn(asked.filter.search);
   let before = asked.cursors.at(-1) ?? null;
   do {
-    const query = { ...asked.filter, limit: String(ROWS - entries.length), ...(before && { before }) };
+    const limit = String(ROWS - entries.length);
+    const query = { ...asked.filter, ...(search && { search }), limit, ...(before && { before }) };
+    /** @type {{ entries: Api.Activity[], next: string | null }} */
     const page = await call(`${path}/history?${new URLSearchParams(query)}`);
-    entries.push(...page.entries);
+    // A key may have such words too, and the node has then found it by the first.
+    const isWanted = (/** @type {import("./entries.js").Entry} */ it) =>
+      !search || readsAs(it, asked.filter.search) || mentions([it.id], asked.filter.search);
+    entries.push(...page.entries.flatMap(entriesOf).filter(isWanted));
     before = page.next;
   } while (before && entries.length < ROWS && asked === view);
   return { entries, before };
@@ -70,12 +109,11 @@ async function draw() {
   const asked = view;
   if (!asked.account) return;
   const path = accountPath(asked.account);
-  /** @type {{ payments: Api.Payment[], next?: string }} */
-  const pending = isLatest() ? await call(`${path}/payments?limit=${ROWS}`) : { payments: [] };
+  const pending = await readPending(asked, path);
   const { entries, before } = await readPage(asked, path);
   if (asked !== view) return;
   // One that ended between the two answers is in both, and the later one is right.
-  const all = [...pending.payments.map((sent) => ({ sent })), ...entries].flatMap(entriesOf);
+  const all = [...pending.slice(0, ROWS).flatMap((sent) => entriesOf({ sent })), ...entries];
   [shown, next] = [[...new Map(all.map((entry) => [entry.id, entry])).values()], before];
   const page = asked.cursors.length + 1;
   const whenEmpty = page > 1 ? "Nothing older." : isLatest() ? "No payments yet." : "Nothing matches.";
@@ -84,7 +122,7 @@ async function draw() {
     table(["Time", "What", "State", "~Memo", ">Amount", ">"], shown.map(row), whenEmpty),
     el(
       "div.buttons",
-      pending.next && el("span.note", `Only the oldest ${ROWS} pending payments are listed.`),
+      pending.length > ROWS && el("span.note", `Only the oldest ${ROWS} pending payments are listed.`),
       (page > 1 || !!next) && [
         button("Newer", "newer", ""),
         el("span.note", `Page ${page}`),
@@ -97,24 +135,34 @@ async function draw() {
   }
 }
 
-/** @param {Partial<typeof view>} change */
-async function turnTo(change) {
-  const asked = (view = { ...view, ...change });
-  next = null;
+async function drawAside() {
+  const [asked, began] = [view, performance.now()];
+  rereadAt = Infinity;
   await draw().catch(
     (error) => asked === view && show(byId("history"), el("p.empty.bad", `Not read: ${explain(error)}.`)),
   );
+  if (asked === view) rereadAt = performance.now() + REST * (performance.now() - began);
 }
 
-/** @param {string | undefined} account */
+/** @param {Partial<typeof view>} change */
+function turnTo(change) {
+  [view, next] = [{ ...view, ...change }, null];
+  void drawAside();
+}
+
+/** @param {Api.Account | undefined} account */
 export async function showHistory(account) {
   form.hidden = !account;
-  if (account !== view.account) {
-    view = { account, filter: {}, cursors: [] };
+  if (account?.name !== view.account) {
+    view = { account: account?.name, filter: {}, cursors: [] };
     form.reset();
+    methods.replaceChildren();
     show(byId("history"));
   }
+  if (account) offer(methods, methodsOf(account));
+  const isEmptied = !byId("history").hasChildNodes() && rereadAt < Infinity;
   if (isLatest()) await draw();
+  else if (isEmptied || performance.now() > rereadAt) void drawAside();
 }
 
 /** Midnight, where the reader is. @param {string} day @param {number} later In days. */
@@ -132,16 +180,19 @@ const period = () => withoutBlanks({ since: midnight(typed("first"), 0), until: 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   show(byId("history"), el("p.empty", "Searching…"));
-  void turnTo({
+  turnTo({
     filter: withoutBlanks({ search: typed("text"), state: typed("state"), ...period() }),
     cursors: [],
   });
 });
 
+form.addEventListener("input", ({ target }) => {
+  if (target === form.elements.namedItem("text") && !typed("text") && view.filter.search)
+    form.requestSubmit();
+});
+
 onPress(form, {
-  statement: () =>
-    view.account &&
-    openStatement(view.account, /** @type {HTMLSelectElement} */ (byId("methods")).value, period()),
+  statement: () => view.account && openStatement(view.account, methods.value, period()),
 });
 
 onPress(byId("history"), {

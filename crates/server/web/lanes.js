@@ -33,14 +33,9 @@ export function laneLabel({ method, limits, agreed, exposure }) {
 
 /** Each counts only where those before it are equal. Whole percents keep rows in their places. @param {Api.Peer} peer @param {Api.Lane} lane */
 const urgency = (peer, lane) =>
-  [
-    shareOf(lane) >= NEAR && Math.round(100 * shareOf(lane)),
-    Number(lane.loss) > 0,
-    Math.round(100 * shareOf(lane)),
-    !peer.up,
-  ].map(Number);
+  [Math.round(100 * shareOf(lane)), Number(lane.loss) > 0, !peer.up].map(Number);
 
-/** Lanes near their bound, then losses, then the rest by their share. @param {Api.Peer[]} peers */
+/** Nearest their bound first. @param {Api.Peer[]} peers */
 export function lanesByUrgency(peers) {
   const lanes = peers.flatMap((peer) =>
     peer.lanes.map((lane) => ({ peer, lane, ranks: urgency(peer, lane) })),

@@ -1,8 +1,9 @@
 // One name for each node, on every page: the operator's name for a peer, and otherwise the start of its id.
 
-import { call, customer } from "./client.js";
+import { call } from "./client.js";
 import { badge, elWith } from "./dom.js";
 import { nodeOf, shortId } from "./format.js";
+import { customer } from "./session.js";
 
 /** How long names are reused by pages that need nothing else of the peers. */
 const FRESH_MS = 5000;

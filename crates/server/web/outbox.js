@@ -1,11 +1,13 @@
 // Payments that have left this browser, until their outcome has been seen.
 //
 // Each is written to local storage before it is sent. So its key outlives a lost answer, a reload and a closed tab,
-// and every tab shows it.
+// and every tab shows it. Signing out leaves little but the key, for which the node tells the rest to its owner.
 
-import { accountPath, call, customer, explain, Refused } from "./client.js";
-import { byId, card, el, elWith, show } from "./dom.js";
+import { accountPath, call, explain, Refused } from "./client.js";
+import { byId, card, el, elWith, onPress, show } from "./dom.js";
+import { adviceFor } from "./entries.js";
 import { inFull, methodOf, moneyIn, when } from "./format.js";
+import { customer, isAccepted } from "./session.js";
 
 const PREFIX = `payment from ${location.pathname} `;
 /** A request that the node has not seen may still be on its way. The node waits 30 s for a body. */
@@ -13,11 +15,14 @@ const IN_TRANSIT_MS = 35_000;
 
 /**
  * @typedef {object} Entry
+ * @property {string} key
  * @property {string} node The id of the node that it was sent to.
- * @property {string} account
- * @property {Api.NewPayment} order
  * @property {number} sentAt
+ * @property {string} account Empty once its customer has signed out.
+ * @property {number} [owner] Then the mark of that account.
+ * @property {Api.NewPayment} [order] It does not outlast a sign-out.
  * @property {Api.Payment} [payment] As the node last gave it.
+ * @property {string} [refusal] Why the node did not take it.
  * @property {boolean} [isLost] The node had no record of it, long after it was sent.
  * @property {string} [trouble] Why the last send had no outcome.
  */
@@ -26,39 +31,78 @@ const IN_TRANSIT_MS = 35_000;
 let node;
 /** The keys that this tab is sending now. @type {Set<string>} */
 const sending = new Set();
+/** Those that someone has seen wait, in any tab. Their cards stay to say how they ended. @type {Set<string>} */
+const watched = new Set();
+const otherTabs = new BroadcastChannel(PREFIX);
+otherTabs.addEventListener("message", ({ data: key }) => sending.has(key) && watched.add(key));
 
-/** @param {string} key @returns {Entry | null} */
-const load = (key) => JSON.parse(localStorage.getItem(PREFIX + key) ?? "null");
+/** @param {string} key @returns {Entry | undefined} */
+function load(key) {
+  const stored = localStorage.getItem(PREFIX + key);
+  return stored ? { ...JSON.parse(stored), key } : undefined;
+}
 /** @param {Entry} entry */
-const save = (entry) => localStorage.setItem(PREFIX + entry.order.key, JSON.stringify(entry));
+const save = (entry) => localStorage.setItem(PREFIX + entry.key, JSON.stringify(entry));
 /** @param {string} key */
 const forget = (key) => localStorage.removeItem(PREFIX + key);
 /** @param {Entry} entry */
 const pathOf = ({ account }) => `${accountPath(account)}/payments`;
+/** @param {Entry} entry */
+const orderOf = ({ order, payment }) => order ?? payment?.order;
 
 /** @param {Api.Payment | undefined} payment @returns {payment is Api.Payment} */
 const hasEnded = (payment) => !!payment && payment.state !== "pending" && !(Number(payment.in_doubt) > 0);
 
-function entries() {
-  const keys = Object.keys(localStorage).filter((name) => name.startsWith(PREFIX));
+/** @param {Entry} entry */
+const isOver = ({ payment, refusal }) => !!refusal || hasEnded(payment);
+
+function stored() {
+  const keys = isAccepted() ? Object.keys(localStorage).filter((name) => name.startsWith(PREFIX)) : [];
   return keys
+    .toSorted()
     .flatMap((name) => load(name.slice(PREFIX.length)) ?? [])
-    .filter((entry) => entry.node === (node ?? entry.node) && entry.account === (customer() ?? entry.account))
-    .toSorted((one, other) => one.order.key.localeCompare(other.order.key));
+    .filter((entry) => entry.node === (node ?? entry.node));
 }
 
-/** A late answer neither brings back what was dismissed nor undoes an outcome. @param {string} key @param {Partial<Entry>} news */
+const entries = () => stored().filter(({ account }) => account && account === (customer() ?? account));
+
+/** Enough to know an account again, and too little to spell its name. @param {string} key @param {string} account */
+const markOf = (key, account) =>
+  [...(key + account)].reduce((mark, letter) => (257 * mark + letter.charCodeAt(0)) % 1_000_003, 0);
+
+/** Takes up what this account left when it signed out. @param {string} account */
+function adopt(account) {
+  for (const { owner, ...entry } of stored()) {
+    if (owner === markOf(entry.key, account)) save({ ...entry, account });
+  }
+}
+
+addEventListener("signout", () => {
+  for (const { key, node: to, sentAt, account, refusal } of entries()) {
+    const whose = customer() ? { account: "", owner: markOf(key, account) } : { account };
+    if (refusal) forget(key);
+    else save({ key, node: to, sentAt, ...whose });
+  }
+});
+
+/**
+ * A late answer brings back neither what was dismissed nor what a sign-out removed, and undoes no outcome.
+ * @param {string} key @param {Partial<Entry>} news
+ */
 function update(key, news) {
   const entry = load(key);
-  if (entry && !hasEnded(entry.payment)) save({ ...entry, ...news });
+  if (entry?.account && isAccepted() && !isOver(entry)) save({ ...entry, ...news });
 }
 
-/** Whether a payment between these two has an outcome that nobody has seen. @param {string} account @param {string} to */
-export const isOutstanding = (account, to) =>
-  entries().some((entry) => entry.account === account && entry.order.to === to);
+/** Whether a payment that may be between these two has an outcome that nobody has seen. @param {string} account @param {string} to */
+export function isOutstanding(account, to) {
+  adopt(account);
+  return entries().some((entry) => entry.account === account && (orderOf(entry)?.to ?? to) === to);
+}
 
 /** @param {Api.Payment} payment */
-export function describe({ state, sent, delivered, in_doubt, failure, order }) {
+export function describe(payment) {
+  const { state, sent, delivered, in_doubt, failure, order } = payment;
   const [cost, arrived] = [inFull(sent, order.from), moneyIn(delivered, methodOf(order.to))];
   if (state === "complete") return el("span.good", `Paid ${cost}, and `, arrived, " arrived.");
   if (state === "pending") return el("span.warn", "It is still pending.");
@@ -69,13 +113,13 @@ export function describe({ state, sent, delivered, in_doubt, failure, order }) {
     Number(delivered) > 0 && [", and ", arrived, " arrived"],
     ".",
     Number(in_doubt) > 0 && [" Another ", moneyIn(in_doubt, order.from), " is in doubt."],
-    failure?.advice && ` ${failure.advice}`,
+    ` ${adviceFor(payment)}`,
   );
 }
 
 /** Gives the error, if there was one. @param {Entry} entry */
 async function post(entry) {
-  const { key } = entry.order;
+  const { key } = entry;
   sending.add(key);
   try {
     update(key, { payment: await call(pathOf(entry), entry.order) });
@@ -88,21 +132,25 @@ async function post(entry) {
 }
 
 /**
- * Gives the payment if it has ended, and throws if it was refused. Otherwise it stays on screen.
+ * Gives the payment if it has ended, and throws if it was refused. Its card stays unless the caller's word is the only
+ * one that anybody waits for.
  * @param {string} account @param {Api.NewPayment} order
  */
 export async function send(account, order) {
-  const entry = { node: node ?? "", account, order, sentAt: Date.now() };
+  const { key } = order;
+  const entry = { key, node: node ?? "", account, order, sentAt: Date.now() };
   try {
     save(entry);
   } catch {
     throw new Refused(0, "the browser cannot store the payment's key, so nothing was sent");
   }
   const error = await post(entry);
-  const payment = load(order.key)?.payment;
+  const payment = load(key)?.payment;
   // A browser may repeat a request by itself, and a busy node has not looked at the key.
   const isRefused = !payment && error instanceof Refused && error.status < 500 && error.status !== 429;
-  if (isRefused || hasEnded(payment)) forget(order.key);
+  if (isRefused) update(key, { refusal: explain(error) });
+  const isAwaitedElsewhere = watched.delete(key) || document.hidden || byId("pay-page").hidden;
+  if ((isRefused || hasEnded(payment)) && !isAwaitedElsewhere) forget(key);
   showOutbox();
   if (isRefused) throw error;
   if (hasEnded(payment)) return payment;
@@ -111,7 +159,7 @@ export async function send(account, order) {
 
 /** @param {Entry} entry */
 async function lookUp(entry) {
-  const [{ key }, askedAt] = [entry.order, Date.now()];
+  const [{ key }, askedAt] = [entry, Date.now()];
   try {
     update(key, { payment: await call(`${pathOf(entry)}/${encodeURIComponent(key)}`) });
   } catch (error) {
@@ -123,48 +171,78 @@ async function lookUp(entry) {
 /** Only reads. Nothing is sent again unless someone asks for that. @param {string} id The node's. */
 export async function followOutbox(id) {
   node = id;
-  const open = entries().filter(({ payment }) => !hasEnded(payment));
+  const own = customer();
+  if (own) adopt(own);
+  const open = entries().filter((entry) => !isOver(entry));
   await Promise.all(open.map(lookUp));
   showOutbox();
 }
 
 /** @param {Entry} entry */
-function entryCard({ account, order, sentAt, payment, isLost, trouble }) {
+function news({ key, order, payment, refusal, isLost, trouble }) {
+  if (payment) return describe(payment);
+  if (refusal) return el("span.bad", `It was refused, and nothing has been paid: ${refusal}.`);
+  if (sending.has(key)) return el("span.warn", "It is being sent.");
+  if (isLost) return el("span.warn", "The node has no record of it, so nothing has been paid.");
+  const repeat = order && " Sending it again cannot pay it twice.";
+  return el("span.warn", `The outcome is unknown${trouble ? `: ${trouble}` : ""}.`, repeat);
+}
+
+/** @param {Entry} entry */
+function entryCard(entry) {
+  const [{ key, account, sentAt, payment, refusal, isLost }, order] = [entry, orderOf(entry)];
   /** @param {string} text @param {string} action */
-  const button = (text, action) => elWith("button", { name: action, value: order.key }, text);
-  const isUnknown = !payment && !sending.has(order.key);
-  const unknown = isLost
-    ? "The node has no record of it, so nothing has been paid."
-    : `The outcome is unknown${trouble ? `: ${trouble}` : ""}. Sending it again cannot pay it twice.`;
+  const button = (text, action) => elWith("button", { name: action, value: key }, text);
+  const isUnknown = !payment && !refusal && !sending.has(key);
   return card(
-    [`Payment of ${inFull(order.amount, order.from)}`, el("span.note", `sent at ${when(sentAt)}`)],
-    el("p", `From ${account} in ${order.from} to `, el("code", order.to), " ", el("bdi.note", order.memo)),
-    el("p", "Key ", el("code", order.key)),
-    el("p", payment ? describe(payment) : el("span.warn", isUnknown ? unknown : "It is being sent.")),
-    isUnknown && !!node && button("Send again", "resend"),
+    [
+      order ? `Payment of ${inFull(order.amount, order.from)}` : "Payment",
+      el("span.note", `sent at ${when(sentAt)}`),
+    ],
+    el(
+      "p",
+      `From ${account}`,
+      order && [` in ${order.from} to `, el("code", order.to), " ", el("bdi.note", order.memo)],
+    ),
+    el("p", "Key ", el("code", key)),
+    el("p", news(entry)),
+    isUnknown && !!node && !!entry.order && button("Send again", "resend"),
     isUnknown && isLost && button("Discard", "discard"),
-    hasEnded(payment) && button("Dismiss", "dismiss"),
+    isOver(entry) && button("Dismiss", "dismiss"),
   );
 }
 
-export const showOutbox = () => show(byId("outbox"), entries().map(entryCard));
+export function showOutbox() {
+  const shown = entries();
+  show(byId("outbox"), shown.map(entryCard));
+  if (document.hidden) return;
+  for (const { key, payment } of shown.filter((entry) => !isOver(entry))) {
+    if (!sending.has(key)) otherTabs.postMessage(key);
+    else if (payment) watched.add(key);
+  }
+}
 
-byId("outbox").addEventListener("click", async ({ target }) => {
-  if (!(target instanceof HTMLButtonElement)) return;
-  const [action, key, entry] = [target.name, target.value, load(target.value)];
-  if (entry && action === "resend") {
+onPress(byId("outbox"), {
+  async resend(key) {
+    const entry = load(key);
+    if (!entry?.order) return;
     update(key, { sentAt: Date.now(), isLost: false });
     const answered = post(entry);
     showOutbox();
     await answered;
-  } else if (entry && action === "discard") {
-    await lookUp(entry);
+    showOutbox();
+  },
+  async discard(key) {
+    const entry = load(key);
+    if (entry) await lookUp(entry);
     const latest = load(key);
     if (latest?.isLost && !latest.payment) forget(key);
-  } else {
+    showOutbox();
+  },
+  dismiss(key) {
     forget(key);
-  }
-  showOutbox();
+    showOutbox();
+  },
 });
 
 addEventListener("storage", showOutbox);

@@ -1,22 +1,26 @@
 // Quote, then pay. The Pay button sends the order that the quote shows, and goes when the form no longer matches it.
 
-import {
-  accountPath,
-  call,
-  customer,
-  explain,
-  ignoreUnknownName,
-  refreshNow,
-  refuseAmbiguous,
-} from "./client.js";
+import { accountPath, call, explain, ignoreUnknownName, refreshNow, refuseAmbiguous } from "./client.js";
 import { badge, byId, el, facts, offer as offerOptions, show, table, tile } from "./dom.js";
-import { assetOf, fromUnits, inFull, methodOf, money, moneyIn, sixDigits, toUnits, when } from "./format.js";
+import {
+  assetOf,
+  fromUnits,
+  inFull,
+  methodOf,
+  methodsOf,
+  money,
+  moneyIn,
+  sixDigits,
+  toUnits,
+  when,
+} from "./format.js";
 import { showHistory } from "./history.js";
 import { nameOf, payee, readNames } from "./names.js";
+import { checkCanPay, checkTyped, explainNoQuote } from "./order.js";
 import { describe, isOutstanding, send, showOutbox } from "./outbox.js";
+import { customer } from "./session.js";
 
 const MILLION = 1_000_000n;
-const USUAL_SLIPPAGE = 10_000n;
 /** How long the list of accounts is reused. */
 const LIST_MS = 10_000;
 
@@ -47,40 +51,41 @@ function withdrawOffer() {
 const say = (text, tone) => show(byId("outcome"), el(`span.${tone}`, text));
 
 /** Another account starts at its home method. After that, options are only added, so the choice never moves. @param {string} name @param {Api.Account} account */
-function listMethods(name, { address, balances }) {
+function listMethods(name, account) {
   if (methodsOwner !== name) methods.replaceChildren();
   methodsOwner = name;
-  offerOptions(methods, [methodOf(address), ...balances.map(({ method }) => method)]);
+  offerOptions(methods, methodsOf(account));
 }
 
 async function quote() {
   const name = accountName();
-  if (methodsOwner !== name) listMethods(name, await call(accountPath(name)));
+  /** @type {Api.Account} */
+  const account = await call(accountPath(name));
+  listMethods(name, account);
   const [from, to, amount] = ["from", "to", "amount"].map((name) => field(name).value.trim());
   const [slippage, memo, asked] = [BigInt(field("slippage").value), field("memo").value, formValues()];
   const mode = "auto";
   refuseAmbiguous(amount);
+  checkTyped(to, memo);
+  const query = new URLSearchParams({ from, to, amount, mode });
   /** @type {Api.Quote} */
-  const quoted = await call(`${accountPath(name)}/quote?${new URLSearchParams({ from, to, amount, mode })}`);
+  const quoted = await call(`${accountPath(name)}/quote?${query}`).catch(explainNoQuote);
+  checkCanPay(account, quoted);
   const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
-  // Naming the quote holds the node to its fee too, but its minimum is for the usual slippage only.
-  const isUsual = slippage === USUAL_SLIPPAGE;
-  const minimum = isUsual
-    ? quoted.minimum
-    : fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
-  const terms = isUsual ? { quote: quoted.id } : { minimum };
+  const minimum = fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
+  // Naming the quote holds the node to its fee, and has it refuse the order once the quote has expired.
+  const terms = { quote: quoted.id, minimum };
   const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, mode, memo, ...terms };
   offer = { account: name, order, formValues: asked };
-  show(byId("quote"), quoteView(name, { ...quoted, minimum }, isUsual));
+  show(byId("quote"), quoteView(name, { ...quoted, minimum }));
   show(confirmation, `Pay ${inFull(order.amount, order.from)}`);
   confirmation.hidden = false;
 }
 
-/** @param {string} name @param {Api.Quote} quote @param {boolean} expires */
+/** @param {string} name @param {Api.Quote} quote */
 function quoteView(
   name,
   { from, to, amount, fee, rate, delivered, minimum, expires_at, needs_minimum, route },
-  expires,
 ) {
   const [sold, bought] = [assetOf(from), assetOf(methodOf(to))];
   const inverse =
@@ -97,7 +102,7 @@ function quoteView(
       ["You pay", inFull(amount, from)],
       ["Fee, included", Number(fee) > 0 ? moneyIn(fee, from) : "none"],
       ["Rate", [`1 ${sold} = ${sixDigits(Number(rate))} ${bought}`, inverse]],
-      ["Good until", expires && when(expires_at)],
+      ["Good until", when(expires_at)],
     ]),
     el(
       "p.note",
@@ -116,7 +121,9 @@ async function pay() {
   }
   const { account, order } = offer;
   if (isOutstanding(account, order.to)) {
+    withdrawOffer();
     showOutbox();
+    byId("outbox").scrollIntoView();
     return say(
       "Nothing was sent: an earlier payment to this receiver is shown above. Dismiss it once it has ended.",
       "warn",
@@ -144,6 +151,7 @@ async function locked(work, failure) {
 
 function noteEdit() {
   withdrawOffer();
+  show(byId("outcome"));
   chooser.value = accountName();
   if (methodsOwner === accountName()) return;
   methodsOwner = undefined;
@@ -182,19 +190,27 @@ async function listAccounts() {
 
 /** @param {Api.Account} account */
 function summary({ name, address, balances, frozen, closed }) {
-  const tiles = balances.map(({ method, balance, overdrawn, reserved, held }) =>
-    Number(overdrawn) > 0
-      ? tile(method, money(overdrawn), "overdrawn", "warn")
-      : tile(
-          method,
-          money(balance),
-          el(
-            "span",
-            money(reserved),
-            " reserved",
-            Number(held) > 0 && [", and ", money(held), " more held for review"],
+  const none = {
+    method: methodOf(address),
+    balance: "0.00",
+    overdrawn: "0.00",
+    reserved: "0.00",
+    held: "0.00",
+  };
+  const tiles = (balances.length > 0 ? balances : [none]).map(
+    ({ method, balance, overdrawn, reserved, held }) =>
+      Number(overdrawn) > 0
+        ? tile(method, money(overdrawn), "overdrawn", "warn")
+        : tile(
+            method,
+            money(balance),
+            el(
+              "span",
+              money(reserved),
+              " reserved",
+              Number(held) > 0 && [", and ", money(held), " more held for review"],
+            ),
           ),
-        ),
   );
   const states = [frozen && badge("frozen", "warn"), closed && badge("closed", "plain")];
   return [el("h2", `Account ${name}`, states, el("code.note", address)), el("div.tiles", tiles)];
@@ -217,5 +233,5 @@ export async function showAccount() {
     byId("balances"),
     account ? summary(account) : el("p.empty", "Name an account of this node to see its balances."),
   );
-  await showHistory(account?.name);
+  await showHistory(account);
 }

@@ -8,8 +8,9 @@ import { exposureBar, laneLabel, lanesByUrgency, NAMES, shareOf } from "./lanes.
 import { peerLabel, readPeers } from "./names.js";
 
 /** @typedef {import("./dom.js").Child} Child */
-/** @typedef {{ peer: Api.Peer, lane: Api.Lane }} Row For a peer's total, the lane is its most urgent. */
-/** @typedef {[head: string, cell: (row: Row) => Child | Child[], key?: (row: Row) => string | number]} Column */
+/** @typedef {{ peer: Api.Peer, lane: Api.Lane }} Row */
+/** @typedef {{ peer: Api.Peer, lane?: Api.Lane }} Total The lane is its most urgent, if it has any. */
+/** @template [R=Total] @typedef {[head: string, cell: (row: R) => Child | Child[], key?: (row: R) => string | number]} Column */
 /** @typedef {"exposure" | "bound" | "loss"} Figure */
 
 /** The filter finds the rest. */
@@ -49,7 +50,7 @@ const totalColumn = (head, what) => [
   ({ peer }) => valueOf(peer, what) ?? Number(total(peer.lanes.map((lane) => toUnits(lane[what])))),
 ];
 
-/** @param {string} head @param {(lane: Api.Lane) => string} read @returns {Column} */
+/** @param {string} head @param {(lane: Api.Lane) => string} read @returns {Column<Row>} */
 const laneColumn = (head, read) => [
   `>${head}`,
   ({ lane }) => money(read(lane)),
@@ -59,7 +60,7 @@ const laneColumn = (head, read) => [
 /** @param {Row} row */
 const inFlight = ({ lane }) => lane.flying_out.count + lane.flying_in.count;
 
-/** @param {Row} row */
+/** @param {Total} row */
 function freezeButton({ peer: { name, frozen } }) {
   const verb = frozen ? "Unfreeze" : "Freeze";
   return name && button(verb, "freeze", name, `${verb} ${name}`);
@@ -67,7 +68,7 @@ function freezeButton({ peer: { name, frozen } }) {
 
 /**
  * A table that its headings sort. Until one is pressed, the rows stay as they are given.
- * @param {string} id @param {Column[]} columns @param {number} limit
+ * @template R @param {string} id @param {Column<R>[]} columns @param {number} limit
  */
 function sortedTable(id, columns, limit) {
   let order = { by: "", isDescending: false };
@@ -79,7 +80,7 @@ function sortedTable(id, columns, limit) {
       draw();
     },
   });
-  /** @param {Row[]} rows @param {string} whenEmpty */
+  /** @param {R[]} rows @param {string} whenEmpty */
   return (rows, whenEmpty) => {
     const [key, sign] = [keyOf(order.by) ?? (() => 0), order.isDescending ? -1 : 1];
     const sorted = rows
@@ -108,7 +109,11 @@ const showTotals = sortedTable(
   "totals",
   [
     PEER,
-    ["~Most urgent lane", ({ lane }) => exposureBar(lane), ({ lane }) => shareOf(lane)],
+    [
+      "~Most urgent lane",
+      ({ lane }) => (lane ? exposureBar(lane) : el("span.note", "no lane")),
+      ({ lane }) => (lane ? shareOf(lane) : 0),
+    ],
     [">Lanes", ({ peer }) => peer.lanes.length, ({ peer }) => peer.lanes.length],
     totalColumn("Exposure", "exposure"),
     totalColumn("Bound", "bound"),
@@ -120,7 +125,7 @@ const showTotals = sortedTable(
 
 const showLanes = sortedTable(
   "lanes",
-  [
+  /** @type {Column<Row>[]} */ ([
     PEER,
     ["Method", ({ lane }) => laneLabel(lane), ({ lane }) => lane.method],
     ["~Of its bound", ({ lane }) => exposureBar(lane), ({ lane }) => shareOf(lane)],
@@ -139,7 +144,7 @@ const showLanes = sortedTable(
       ({ peer: { name }, lane: { method, limits } }) =>
         name && limits && button("Limits", "limits", `${name} ${method}`, `Limits of ${name} in ${method}`),
     ],
-  ],
+  ]),
   MAX_ROWS,
 );
 
@@ -149,8 +154,14 @@ function draw() {
     `${peer.name ?? peer.id} ${lane.method}`.toLowerCase().includes(wanted),
   );
   const whenEmpty = wanted ? "No lane matches." : "No lanes yet.";
+  const bare = known.peers.filter(
+    ({ name, lanes: own }) => own.length === 0 && name?.toLowerCase().includes(wanted),
+  );
   showTotals(
-    [...Map.groupBy(lanes, ({ peer }) => peer).values()].map(([first]) => first),
+    [
+      ...[...Map.groupBy(lanes, ({ peer }) => peer).values()].map(([first]) => first),
+      ...bare.map((peer) => ({ peer })),
+    ],
     whenEmpty,
   );
   showLanes(lanes, whenEmpty);
@@ -198,5 +209,5 @@ function changeLimits(nameAndMethod) {
   });
 }
 
-filter.addEventListener("input", () => known && draw());
+filter.addEventListener("input", () => byId("lanes").hasChildNodes() && draw());
 onPress(byId("peers-page"), { freeze, limits: changeLimits });

@@ -17,7 +17,10 @@ const price = (text) => elWith("span", { title: text }, sixDigits(Number(text)))
 
 /** @param {Api.Snapshot} snapshot */
 const age = ({ age_ms, left_ms }) =>
-  left_ms > 0 ? badge(`${duration(age_ms)} old`, "good") : badge(`expired, ${duration(age_ms)} old`, "bad");
+  el(
+    "span.ticking",
+    left_ms > 0 ? badge(`${duration(age_ms)} old`, "good") : badge(`expired, ${duration(age_ms)} old`, "bad"),
+  );
 
 /** A swap sells into one ladder's bids and buys from the other's asks. @param {Api.Snapshot} snapshot */
 function rateRow(snapshot) {
@@ -48,7 +51,7 @@ function showRates() {
     table(
       ["Maker", "~Age", ">Bid", ">Mid", ">Ask", ">Spread"],
       known.flatMap(rateRow),
-      "No maker that is held has both.",
+      base.value === counter.value ? "Choose two different currencies." : "No maker that is held has both.",
     ),
     el(
       "p.note",
@@ -97,7 +100,7 @@ function snapshotCard(snapshot) {
   const title = [
     el("span", "Ladders of ", nameOf(maker)),
     age(snapshot),
-    el("span.note", `in ${unit}`, left_ms > 0 && `, ${duration(left_ms)} left`),
+    el("span.note", `in ${unit}`, left_ms > 0 && el("span.ticking", `, ${duration(left_ms)} left`)),
   ];
   return card(title, el("div.books", ladders.map(book)));
 }
@@ -157,4 +160,4 @@ export async function showPrices({ feed_stalled: isStalled }) {
   );
 }
 
-byId("pair").addEventListener("input", showRates);
+byId("pair").addEventListener("input", () => byId("rates").hasChildNodes() && showRates());

@@ -1,8 +1,8 @@
 // What screening holds, and the operator's decision on each.
 
-import { accountPath, call } from "./client.js";
+import { accountPath, call, refreshNow, Refused } from "./client.js";
 import { ask, Unfinished } from "./dialog.js";
-import { badge, button, byId, card, el, onPress, show, table } from "./dom.js";
+import { badge, button, byId, card, el, facts, onPress, show, table } from "./dom.js";
 import { payerOf } from "./entries.js";
 import { inFull, money, when } from "./format.js";
 
@@ -10,6 +10,10 @@ const ROWS = 25;
 
 /** @type {Api.Review[]} */
 let listed = [];
+/** Where each page after the first began. @type {string[]} */
+let cursors = [];
+/** @type {string | null} */
+let next = null;
 
 /** @param {Api.Review} review */
 const idOf = ({ account, id }) => `${account} ${id}`;
@@ -17,8 +21,13 @@ const idOf = ({ account, id }) => `${account} ${id}`;
 /** @param {Api.Review} review */
 const row = (review) => [
   el("span.note", when(review.at)),
-  [review.account, review.state !== "held" && badge(review.state, "warn")],
-  el("bdi.memo", [payerOf(review), review.memo].filter(Boolean).join(": ")),
+  [
+    el("span", review.account),
+    review.state !== "held" && badge(review.state, "warn"),
+    review.is_arriving && badge("more may come", "warn"),
+  ],
+  el("span.memo", payerOf(review) || el("span.note", "not given")),
+  el("bdi.memo", review.memo),
   [money(review.amount), " ", el("span.note", review.method)],
   [
     review.state === "held" && button("Release", "release", idOf(review)),
@@ -27,31 +36,79 @@ const row = (review) => [
 ];
 
 export async function showReviews() {
-  /** @type {{ reviews: Api.Review[] }} */
-  const { reviews } = await call(`/v1/reviews?limit=${ROWS + 1}`);
-  listed = reviews.slice(0, ROWS);
+  const [asked, after] = [cursors, cursors.at(-1)];
+  /** @type {{ reviews: Api.Review[], next: string | null }} */
+  const page = await call(
+    `/v1/reviews?${new URLSearchParams({ limit: String(ROWS), ...(after && { after }) })}`,
+  );
+  if (asked !== cursors) return;
+  if (after && page.reviews.length === 0) return turnTo(cursors.slice(0, -1));
+  [listed, next] = [page.reviews, page.next];
   const title = [
     "Held for review",
-    el("span.note", reviews.length > ROWS ? `the oldest ${ROWS}` : "oldest first"),
+    el("span.note", "oldest first", (after || next) && `, page ${cursors.length + 1}`),
   ];
-  const heads = ["Time", "For", "~Payer and memo, by its own word", ">Amount", ">"];
-  show(byId("reviews"), listed.length > 0 && card(title, table(heads, listed.map(row), "")));
+  const heads = ["Time", "For", "~Payer, by its own word", "~Memo", ">Amount", ">"];
+  const pages = el(
+    "div.buttons",
+    after && button("Older", "older", ""),
+    next && button("Newer", "newer", ""),
+  );
+  show(byId("reviews"), listed.length > 0 && card(title, table(heads, listed.map(row), ""), pages));
 }
 
-/** @param {string} id @param {"release" | "return"} action */
-function decide(id, action) {
-  const review = listed.find((review) => idOf(review) === id);
-  if (!review) return;
-  const [verb, text] =
-    action === "release"
-      ? ["Release", `It goes into the balance of ${review.account}.`]
-      : [
-          "Return",
-          `It goes back to ${review.return_address ?? "its sender"}, and can no longer be released.`,
-        ];
-  ask({ title: `${verb} ${inFull(review.amount, review.method)}`, text, verb }, async () => {
+/** @param {string[]} path */
+function turnTo(path) {
+  [cursors, next] = [path, null];
+  refreshNow();
+}
+
+/** @param {Api.Review} review @param {"release" | "return"} action */
+function questionOf({ account, deposit, return_address: address }, action) {
+  if (action === "release") return { verb: "Release", text: `It goes into the balance of ${account}.` };
+  const text = `It goes back to ${deposit ? "its sender at the hub" : "this address"}, and can no longer be released.`;
+  const label = address ? "Return address" : "Return address, which the payer did not give";
+  return {
+    verb: "Return",
+    text,
+    fields: deposit ? [] : [{ name: "to", label, value: address ?? "", isText: true }],
+  };
+}
+
+/**
+ * The node is told the amount that the dialog names, and refuses any other.
+ * @param {Api.Review} review @param {"release" | "return"} action @param {string} [warning]
+ */
+function decide(review, action, warning) {
+  const { account, id, at, amount, method, memo, return_address: address } = review;
+  const [path, question] = [`${accountPath(account)}/reviews/${id}`, questionOf(review, action)];
+  const subject = [
+    warning && el("p.warn", warning),
+    facts([
+      ["For", account],
+      ["Payer, by its own word", payerOf(review) || "not given"],
+      ["Memo", memo && el("bdi", memo)],
+      ["Time", when(at)],
+      ["Id", el("code", id)],
+    ]),
+  ];
+  /** @param {unknown} error */
+  async function askAgainIfGrown(error) {
+    /** @type {Api.Review | false} */
+    const latest = error instanceof Refused && error.status < 500 && (await call(path).catch(() => false));
+    if (!latest || latest.state !== "held" || latest.amount === amount) throw error;
+    decide(
+      latest,
+      action,
+      `Nothing was changed: it was ${inFull(amount, method)}, and more has arrived since.`,
+    );
+    return {};
+  }
+  ask({ ...question, title: `${question.verb} ${inFull(amount, method)}`, subject }, async (edits) => {
+    const to = action === "return" && (edits.to ?? address);
+    const query = new URLSearchParams({ amount, ...(to && { to }) });
     /** @type {{ payment?: Api.Payment | null }} */
-    const { payment } = await call(`${accountPath(review.account)}/reviews/${review.id}/${action}`, {});
+    const { payment } = await call(`${path}/${action}?${query}`, {}).catch(askAgainIfGrown);
     if (payment && payment.state !== "complete") {
       throw new Unfinished(
         `The payment back is ${payment.state}${payment.failure ? `: ${payment.failure.message}` : ""}. It is safe to repeat.`,
@@ -60,4 +117,15 @@ function decide(id, action) {
   });
 }
 
-onPress(byId("reviews"), { release: (id) => decide(id, "release"), return: (id) => decide(id, "return") });
+/** @param {"release" | "return"} action */
+const deciding = (action) => (/** @type {string} */ id) => {
+  const review = listed.find((it) => idOf(it) === id);
+  if (review) decide(review, action);
+};
+
+onPress(byId("reviews"), {
+  release: deciding("release"),
+  return: deciding("return"),
+  newer: () => next && turnTo([...cursors, next]),
+  older: () => turnTo(cursors.slice(0, -1)),
+});

@@ -3,13 +3,18 @@
 import { accountPath, call, explain } from "./client.js";
 import { inform } from "./dialog.js";
 import { button, el, facts, onPress, show, table } from "./dom.js";
-import { signed, when } from "./format.js";
+import { exact, periodInWords, when } from "./format.js";
+import { payee } from "./names.js";
+
+/** Lines that were cut to cents would not add up. @param {Api.Amount | null} amount */
+const signed = (amount) => (amount === null ? "unknown" : amount.replace(/\d.*/, exact).replace("-", "−"));
 
 /** @param {Api.Line} line */
-const row = ({ at, kind, reference, description, amount, balance }) => [
+const row = ({ at, kind, reference, description, counterparty, fee, amount, balance }) => [
   el("span.note", when(at)),
-  kind,
+  el("span.memo", kind, " ", counterparty && el("span.note", payee(counterparty))),
   el("bdi.memo", description || reference),
+  Number(fee) > 0 && exact(fee),
   signed(amount),
   signed(balance),
 ];
@@ -33,7 +38,7 @@ export function openStatement(account, method, period) {
           ["Closing balance", signed(closing)],
         ]),
         table(
-          ["Time", "What", "~Memo", ">Amount", ">Balance"],
+          ["Time", "What", "~Memo", ">Fee, included", ">Amount", ">Balance"],
           [...pages.values()].flat().map(row),
           "Nothing moved.",
         ),
@@ -44,6 +49,6 @@ export function openStatement(account, method, period) {
     }
   }
   onPress(content, { older: read });
-  inform(`Statement of ${account} in ${method}`, content);
+  inform(`Statement of ${account} in ${method}`, el("p.note", periodInWords(period)), content);
   void read("");
 }

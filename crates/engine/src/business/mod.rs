@@ -121,11 +121,14 @@ pub enum Request {
     Release {
         account: Name,
         id: Id,
+        /// It is refused if the review holds another amount, as is a return.
+        amount: Option<Total>,
     },
     /// A deposit's answer is [`crate::Reply::Review`]. Anything else is answered as [`crate::Request::Pay`] is.
     Return {
         account: Name,
         id: Id,
+        amount: Option<Total>,
         to: Option<Address>,
         wait: Duration,
     },

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
+use super::screening::check_amount;
 use super::{Node, repeats};
 use crate::address::Address;
 use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request, Review};
@@ -57,10 +58,12 @@ impl Node {
             Request::Review { account, id } => {
                 Review::find(cx, account, id).map(|it| Reply::Review(it.into()))
             }
-            Request::Release { account, id } => {
+            Request::Release { account, id, amount } => {
+                check_amount(cx, account, id, amount)?;
                 self.release_review(cx, account, id).map(|it| Reply::Review(it.into()))
             }
-            Request::Return { account, id, to, wait } => {
+            Request::Return { account, id, amount, to, wait } => {
+                check_amount(cx, account, id, amount)?;
                 return self.return_review(cx, ticket, (account, id), to, wait);
             }
             Request::VoidInvoice { account, id } => Invoice::void(cx, account, id).map(Reply::Invoice),

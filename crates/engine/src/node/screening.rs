@@ -89,6 +89,20 @@ impl Node {
     }
 }
 
+/// A review grows while its payment arrives, and a decision holds only for the amount that was `seen`.
+pub(super) fn check_amount(
+    cx: &mut Context<'_>,
+    account: Name,
+    id: Id,
+    seen: Option<Total>,
+) -> Result<(), Refusal> {
+    let Some(seen) = seen else { return Ok(()) };
+    match Review::find(cx, account, id)?.amount {
+        amount if amount == seen => Ok(()),
+        amount => Err(Refusal::Invalid(format!("the review is of {amount}, and not of {seen}"))),
+    }
+}
+
 fn close(cx: &Context<'_>, review: &mut Review) -> Result<(), Refusal> {
     if std::mem::take(&mut review.is_arriving) && cx.now.wall < review.at + MAX_ARRIVING {
         return Err(Refusal::Busy("the payment is still arriving: ask again within a minute"));

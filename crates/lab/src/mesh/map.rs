@@ -11,9 +11,10 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
-use tallow_engine::{LaneView, PeerView, Status};
+use serde::de::DeserializeOwned;
+use tallow_engine::{LaneView, PeerView};
 use tallow_money::{Method, Name, Total};
-use tallow_server::api::bearer;
+use tallow_server::api::{Health, bearer};
 use tallow_server::{asset, web};
 use tallow_wire::{NodeId, TokenHash};
 use tokio::net::TcpListener;
@@ -38,7 +39,7 @@ struct MappedNode {
     /// A link that signs in. A node on another machine has none.
     console: Option<String>,
     /// `None` if it did not answer.
-    status: Option<Status>,
+    status: Option<Health>,
     links: Vec<MappedLink>,
 }
 
@@ -47,7 +48,8 @@ struct MappedNode {
 struct MappedLink {
     /// Its place in the list of nodes.
     peer: usize,
-    up: bool,
+    /// `None` if the node did not say.
+    up: Option<bool>,
     sent_usd: f64,
     exposure_usd: f64,
     bound_usd: f64,
@@ -63,6 +65,7 @@ pub async fn serve(mesh: Arc<Mesh>) -> anyhow::Result<String> {
         web::DOM,
         web::FORMAT,
         web::CLIENT,
+        web::SESSION,
         asset!("index.html"),
         asset!("map.js"),
         asset!("hubs.js"),
@@ -83,7 +86,10 @@ async fn map(State(mesh): State<Arc<Mesh>>, headers: HeaderMap) -> Result<Json<V
 
 async fn look_at(mesh: &Mesh, node: usize) -> MappedNode {
     let (plan, planned) = (&mesh.plan, &mesh.plan.nodes[node]);
-    let (status, peers) = views(mesh, node).await.unzip();
+    // A node whose mirrors hang still gives its status, but not its books.
+    let (status, peers) =
+        tokio::join!(ask(mesh, node, "/v1/status?probe=true"), ask::<Vec<PeerView>>(mesh, node, "/v1/peers"));
+    let has_answered = peers.is_some();
     let peers: HashMap<_, _> = peers.into_iter().flatten().map(|peer| (peer.id, peer)).collect();
     let link = |peer: usize| {
         let view = peers.get(&plan.nodes[peer].id);
@@ -95,7 +101,7 @@ async fn look_at(mesh: &Mesh, node: usize) -> MappedNode {
         };
         MappedLink {
             peer,
-            up: view.is_some_and(|view| view.up),
+            up: has_answered.then(|| view.is_some_and(|view| view.up)),
             sent_usd: usd(|lane| lane.counters.owed),
             exposure_usd: usd(|lane| lane.exposure),
             bound_usd: usd(|lane| lane.bound),
@@ -116,10 +122,6 @@ async fn look_at(mesh: &Mesh, node: usize) -> MappedNode {
     }
 }
 
-async fn views(mesh: &Mesh, node: usize) -> Option<(Status, Vec<PeerView>)> {
-    let api = mesh.apis.get(&node)?;
-    timeout(SLOWEST_NODE, async { tokio::try_join!(api.get("/v1/status?probe=true"), api.get("/v1/peers")) })
-        .await
-        .ok()?
-        .ok()
+async fn ask<T: DeserializeOwned>(mesh: &Mesh, node: usize, path: &str) -> Option<T> {
+    timeout(SLOWEST_NODE, mesh.apis.get(&node)?.get(path)).await.ok()?.ok()
 }

@@ -39,7 +39,12 @@ fn a_maker_at_a_limit_is_named_with_that_limit() {
     let second = try_to_pay(&mut rig);
     assert_failed(&second, "position limit");
     assert_eq!(second.attempt_log[0].refused_by, Some(Rig::address(1).node), "{second:?}");
-    assert!(second.failure.unwrap().advice().contains("Pay less"));
+    assert!(second.advice().unwrap().contains("Pay less"));
+    for (state, advice) in
+        [(PaymentState::Abandoned, "Do not pay again"), (PaymentState::Partial, "only the rest")]
+    {
+        assert!(Payment { state, ..second.clone() }.advice().unwrap().contains(advice));
+    }
     rig.ask(1, Request::Adjust(Adjustment::Pause)).unwrap();
     assert_failed(&try_to_pay(&mut rig), "paused");
 }

@@ -22,11 +22,11 @@ pub fn open_reviews(rig: &mut Rig, node: usize) -> Vec<Review> {
 }
 
 pub fn release(id: Id) -> Request {
-    business::Request::Release { account: customer(), id }.into()
+    business::Request::Release { account: customer(), id, amount: None }.into()
 }
 
 fn send_back(id: Id, to: Option<Address>) -> Request {
-    business::Request::Return { account: customer(), id, to, wait: SECOND * 60 }.into()
+    business::Request::Return { account: customer(), id, amount: None, to, wait: SECOND * 60 }.into()
 }
 
 fn refundable(rig: &mut Rig, to: usize, amount: u32) -> Order {
@@ -68,6 +68,22 @@ fn what_is_held_is_released_or_returned_once_whoever_crashes() {
 }
 
 #[test]
+fn a_decision_on_another_amount_is_refused() {
+    let mut rig = Rig::line(2).start(1);
+    screen(&mut rig, 1);
+    let order = refundable(&mut rig, 1, 20);
+    let (account, id) = (customer(), pay(&mut rig, 0, order).id.unwrap());
+    let amount = Some(Total::whole(19));
+    let back = business::Request::Return { account, id, amount, to: None, wait: SECOND };
+    for stale in [business::Request::Release { account, id, amount }, back] {
+        assert!(matches!(ask(&mut rig, 1, stale), Err(Refusal::Invalid(_))));
+    }
+    assert_eq!((open_reviews(&mut rig, 1)[0].state, gain(&mut rig, 1)), (ReviewState::Held, 0));
+    ask(&mut rig, 1, business::Request::Release { account, id, amount: Some(Total::whole(20)) }).unwrap();
+    assert_eq!(open_reviews(&mut rig, 1), []);
+}
+
+#[test]
 fn the_account_can_neither_spend_nor_refund_what_is_held() {
     let mut rig = Rig::line(2).start(1);
     screen(&mut rig, 1);
@@ -76,7 +92,7 @@ fn the_account_can_neither_spend_nor_refund_what_is_held() {
     assert!(matches!(rig.ask(1, refund(id)), Err(Refusal::NotFound(_))));
     let order = Order { amount: Rig::FUNDS + Total(1), ..rig.order(0, units(1)) };
     assert!(matches!(rig.ask(1, Request::Pay { order, wait: SECOND }), Err(Refusal::Insufficient { .. })));
-    let others = business::Request::Release { account: till(), id };
+    let others = business::Request::Release { account: till(), id, amount: None };
     assert!(matches!(ask(&mut rig, 1, others), Err(Refusal::NotFound(_))));
 
     // What it pays itself is not held, and the end of screening releases nothing.

@@ -61,7 +61,7 @@ pub struct NewPayment {
     /// Instead of a minimum: exactly what is to arrive, in the receiver's method.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deliver: Option<Total>,
-    /// Instead of a minimum: the `id` of a quote for this receiver and amount, whose fee and minimum then apply.
+    /// The `id` of a quote for this receiver and amount. Its fee then applies, and its minimum unless one is given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quote: Option<Box<QuoteId>>,
     /// The receiver's invoice, whose amount `deliver` must be.
@@ -189,7 +189,7 @@ impl NewPayment {
             self.minimum.map(Minimum::Amount),
             self.slippage_ppm.map(Minimum::Slippage),
             self.deliver.map(Minimum::Exact).filter(|exact| Some(*exact) != quoted),
-            quoted,
+            quoted.filter(|quoted| self.minimum.is_none() || matches!(quoted, Minimum::Exact(_))),
         ];
         let mut given = minimums.into_iter().flatten();
         let (minimum, None) = (given.next().unwrap_or(usual.minimum), given.next()) else {
@@ -218,7 +218,10 @@ impl NewPayment {
 impl From<Order> for NewPayment {
     fn from(order: Order) -> Self {
         let (minimum, slippage_ppm) = match order.minimum {
-            Minimum::Amount(amount) => (order.quote.is_none().then_some(amount), None),
+            Minimum::Amount(amount) => (
+                Some(amount).filter(|it| order.quote.as_ref().is_none_or(|quote| quote.minimum() != *it)),
+                None,
+            ),
             Minimum::Exact(_) => (None, None),
             Minimum::Slippage(slippage) => (None, Some(slippage)),
         };

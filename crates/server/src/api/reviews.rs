@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, Request, Review};
 use tallow_engine::{Address, Payment, PaymentState, Reply};
-use tallow_money::Name;
+use tallow_money::{Name, Total};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -56,6 +56,26 @@ pub struct Returning {
     pub wait_s: Option<u32>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Releasing {
+    /// What the decision was made on. It is refused if the review holds another amount.
+    amount: Option<Total>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct ReturningReview {
+    /// What the decision was made on. It is refused if the review holds another amount.
+    amount: Option<Total>,
+    /// In place of the return address.
+    to: Option<Address>,
+    /// How long to wait for the payment's end. Defaults to 40.
+    wait_s: Option<u32>,
+}
+
 /// Hold what arrives for an account until it is released or returned, or stop doing so
 #[utoipa::path(put, path = "/v1/accounts/{account}/screening", request_body = Screening, responses((status = NO_CONTENT)))]
 async fn screen(
@@ -92,13 +112,14 @@ async fn review(
 }
 
 /// Let the account have what is held. It happens once, however often it is asked for
-#[utoipa::path(post, path = "/v1/accounts/{account}/reviews/{id}/release", responses((status = OK, body = Review)))]
+#[utoipa::path(post, path = "/v1/accounts/{account}/reviews/{id}/release", params(Releasing), responses((status = OK, body = Review)))]
 async fn release(
     _: Operator,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
+    Query(Releasing { amount }): Query<Releasing>,
 ) -> Result<Json<Review>, ApiError> {
-    Ok(Json(*ask!(api, Request::Release { account, id }.into() => Review)))
+    Ok(Json(*ask!(api, Request::Release { account, id, amount }.into() => Review)))
 }
 
 /// Send back what is held
@@ -107,7 +128,7 @@ async fn release(
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/reviews/{id}/return",
-    params(Returning),
+    params(ReturningReview),
     responses(
         (status = OK, body = Return, description = "It is `returned`, or else `payment` says why not."),
         (status = ACCEPTED, body = Return, description = "The payment is durable, and still pending."),
@@ -117,9 +138,9 @@ async fn send_back(
     _: Operator,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
-    Query(Returning { to, wait_s }): Query<Returning>,
+    Query(ReturningReview { amount, to, wait_s }): Query<ReturningReview>,
 ) -> Result<(StatusCode, Json<Return>), ApiError> {
-    let request = Request::Return { account, id, to, wait: Wait { wait_s }.duration()? };
+    let request = Request::Return { account, id, amount, to, wait: Wait { wait_s }.duration()? };
     let payment =
         if let Reply::Payment(payment) = api.ask(request.into()).await? { Some(payment) } else { None };
     let is_pending = payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);

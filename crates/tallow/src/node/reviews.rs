@@ -3,6 +3,7 @@
 use clap::Subcommand;
 use tallow_engine::Address;
 use tallow_engine::business::{Id, Review};
+use tallow_money::Total;
 use tallow_server::api::{Return, ReviewPage};
 
 use super::remote::{Node, explain};
@@ -17,13 +18,21 @@ pub enum ReviewAction {
     /// Show one, with its payer
     Show { id: Id },
     /// Let the account have it
-    Release { id: Id },
+    Release {
+        id: Id,
+        /// Refuse unless exactly this much is held. A payment that is still arriving grows
+        #[arg(long)]
+        amount: Option<Total>,
+    },
     /// Send it back. If that fails, run it again
     Return {
         id: Id,
         /// In place of the payer's return address
         #[arg(long, value_name = "ADDRESS")]
         to: Option<Address>,
+        /// Refuse unless exactly this much is held
+        #[arg(long)]
+        amount: Option<Total>,
     },
 }
 
@@ -33,14 +42,22 @@ impl ReviewAction {
         let review: Review = match self {
             Self::List => return list(node).await,
             Self::Show { id } => node.get(&path(id, "")).await?,
-            Self::Release { id } => node.client.post(&path(id, "/release"), &()).await.map_err(explain)?,
-            Self::Return { id, to } => {
-                let query = to.map(|to| format!("?to={to}")).unwrap_or_default();
+            Self::Release { id, amount } => {
+                let query = query(amount, None);
+                node.client.post(&path(id, &format!("/release{query}")), &()).await.map_err(explain)?
+            }
+            Self::Return { id, to, amount } => {
+                let query = query(amount, to);
                 return send_back(node, &path(id, &format!("/return{query}"))).await;
             }
         };
         node.format.show(&review, describe)
     }
+}
+
+fn query(amount: Option<Total>, to: Option<Address>) -> String {
+    let given = [amount.map(|amount| format!("amount={amount}")), to.map(|to| format!("to={to}"))];
+    given.into_iter().flatten().zip(["?", "&"]).map(|(pair, mark)| format!("{mark}{pair}")).collect()
 }
 
 async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {

@@ -116,6 +116,6 @@ pub fn exit_for(state: PaymentState) -> Option<Exit> {
 
 pub fn failure(payment: &Payment) -> String {
     payment.failure.as_ref().map_or(String::new(), |failure| {
-        format!("{} ({}). {}", failure.message, failure.code, failure.advice())
+        format!("{} ({}). {}", failure.message, failure.code, payment.advice().unwrap_or_default())
     })
 }

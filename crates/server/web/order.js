@@ -1,0 +1,38 @@
+// What is wrong with an order, in the words of the form. The node checks all of it again.
+
+import { Refused } from "./client.js";
+import { inFull, toUnits } from "./format.js";
+
+const MAX_MEMO_BYTES = 256;
+const DESTINATION = /^(g\.tallow(\.[\w-]+){4}|[\w-]+@[\w-]+)$/;
+const CHECK_ADDRESS = "check the address, which has the form g.tallow.NODE.CURRENCY.HUB.ACCOUNT";
+
+/** @param {string} to @param {string} memo */
+export function checkTyped(to, memo) {
+  if (!DESTINATION.test(to)) throw new Refused(400, CHECK_ADDRESS);
+  if (new TextEncoder().encode(memo).length > MAX_MEMO_BYTES) {
+    const limit = `it holds ${MAX_MEMO_BYTES} plain letters, and fewer with accents or in other scripts`;
+    throw new Refused(400, `shorten the memo: ${limit}`);
+  }
+}
+
+/** The node's refusals of a quote speak of its own parts. @param {unknown} error @returns {never} */
+export function explainNoQuote(error) {
+  if (!(error instanceof Refused)) throw error;
+  /** @type {[string, string][]} */
+  const wordings = [
+    ["only a Tallow address", CHECK_ADDRESS],
+    ["no announced lanes", "nothing leads to that receiver, so check the address and its currency"],
+    ["too little room", "the network cannot carry that much now, so pay less"],
+  ];
+  const plain = wordings.find(([words]) => error.message.includes(words))?.[1];
+  throw new Refused(error.status, plain ?? error.message);
+}
+
+/** A quote is given whoever asks, and whatever the account holds. @param {Api.Account} account @param {Api.Quote} quote */
+export function checkCanPay({ frozen, balances }, { from, amount }) {
+  if (frozen) throw new Refused(403, "the account is frozen, so ask the node's operator");
+  const balance = balances.find(({ method }) => method === from)?.balance ?? "0.00";
+  if (toUnits(balance) < toUnits(amount))
+    throw new Refused(422, `the account has only ${inFull(balance, from)}`);
+}
