@@ -70,8 +70,10 @@ impl ReplyCache {
         self.fulfills.get(&id).map(|entry| (entry.frame.clone(), entry.durable_at))
     }
 
+    /// One from before a restart stays until it is swept. The next hop may not have been told to forget its own, and
+    /// would answer a replay as if it were a repeat.
     pub fn forget(&mut self, id: BundleId) {
-        if self.remove(id) {
+        if self.fulfills.get(&id).is_some_and(|entry| entry.charge > 0) && self.remove(id) {
             self.dropped.push(id);
         }
     }

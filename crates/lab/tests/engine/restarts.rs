@@ -178,16 +178,16 @@ impl Layer for Replayer {
 }
 
 #[test]
-fn a_replay_just_after_a_restart_costs_only_the_replayer() {
+fn a_replay_just_after_a_restart_counts_for_nothing() {
     let mut rig = Rig::line(3).layer(0, Replayer::default).start(4);
     let payment = rig.pay(0, 2, units(50));
     let (sent, delivered) = (payment.sent, payment.delivered);
     rig.kill(Process::Node(1), Disk::Kept);
     rig.heal(Process::Node(1));
-    rig.run_until(|rig| rig.hold(0, 1).captured == sent + sent);
+    rig.run(SECOND * 30);
 
-    // The relay has taken the replayer's money twice, and the receiver was paid once.
-    assert_eq!(rig.lane(1, 2).counters.owed, delivered + delivered);
+    assert_eq!(rig.hold(0, 1).captured, sent);
+    assert_eq!(rig.lane(1, 2).counters.owed, delivered);
     assert_eq!(rig.lane(2, 1).counters.earned, delivered);
     assert_eq!(gain(&mut rig, 2), delivered.0 as i128);
 
