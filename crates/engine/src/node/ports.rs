@@ -152,9 +152,7 @@ impl Port for PricesPort<'_, '_> {
 
 fn profile(books: &Books, settings: &Settings) -> Profile {
     let offers = books.iter().filter_map(|(_, lane)| {
-        lane.open_limits().map(|limits| {
-            Limits { cap_in: Some(lane.cap_in()), ..*limits }.offer(lane.peer.node_id(), lane.method)
-        })
+        lane.open_limits().map(|limits| limits.offer(lane.peer.node_id(), lane.method))
     });
     let converts = settings.maker.as_ref().map(|maker| Conversions {
         methods: maker.methods.iter().copied().collect(),
@@ -167,7 +165,7 @@ impl Limits {
     /// How a lane with these limits is announced.
     pub fn offer(&self, peer: NodeId, method: Method) -> Offer {
         let hint = |cap| largest_bundle(&Self { cap, ..*self }).saturating_amount();
-        let (largest_bundle, largest_bundle_in) = (hint(self.cap), hint(self.cap_in.unwrap_or(self.cap)));
+        let (largest_bundle, largest_bundle_in) = (hint(self.cap), hint(self.cap_in()));
         Offer { peer, method, largest_packet: self.largest_packet, largest_bundle, largest_bundle_in }
     }
 }

@@ -64,7 +64,7 @@ pub struct Limits {
     pub hold: Total,
     /// `C`: the value in flight to the peer.
     pub cap: Total,
-    /// The value in flight from the peer, which has prepaid it. Defaults to the sum of the node's caps in the method.
+    /// The value in flight from the peer, which has prepaid it. Defaults to `cap`.
     pub cap_in: Option<Total>,
     /// The packets in flight, each way.
     #[serde(default = "default_count")]
@@ -199,7 +199,11 @@ impl Limits {
     }
 
     pub fn bound(&self) -> Total {
-        self.hold + self.cap
+        self.hold + self.cap.max(self.cap_in())
+    }
+
+    pub fn cap_in(&self) -> Total {
+        self.cap_in.unwrap_or(self.cap)
     }
 }
 

@@ -72,13 +72,10 @@ fn measure(world: &World<'_>, boards: &[(NodeId, Board)], sender: usize) {
 /// As the node would announce them.
 fn offers(plan: &Plan, node: usize) -> Vec<Offer> {
     let settings = plan.node_settings(node, &|process| process.to_string(), "");
-    let lanes =
-        || settings.peers.values().flat_map(|peer| peer.lanes.iter().map(move |lane| (peer.key, lane)));
-    let offers = lanes().map(|(peer, (method, limits))| {
-        let caps_out =
-            lanes().filter(|(_, (other, _))| *other == method).map(|(_, (_, limits))| limits.cap).sum();
-        Limits { cap_in: limits.cap_in.or(Some(caps_out)), ..*limits }.offer(peer.node_id(), *method)
-    });
+    let offers = settings
+        .peers
+        .values()
+        .flat_map(|peer| peer.lanes.iter().map(|(method, limits)| limits.offer(peer.key.node_id(), *method)));
     offers.collect()
 }
 

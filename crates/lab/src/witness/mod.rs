@@ -69,12 +69,7 @@ impl Witness {
         for peer in settings.peers.values() {
             parties.insert(peer.key, Party::Peer(peers.len()));
             let places = peer.lanes.keys().copied().zip(lanes.len()..).collect();
-            lanes.extend(peer.lanes.iter().map(|(method, limits)| {
-                let caps = settings.peers.values().filter_map(|any| Some(any.lanes.get(method)?.cap));
-                let mut limits = *limits;
-                limits.cap_in.get_or_insert_with(|| caps.sum());
-                Lane::new(peer.key, *method, limits)
-            }));
+            lanes.extend(peer.lanes.iter().map(|(method, limits)| Lane::new(peer.key, *method, *limits)));
             peers.push(Peer {
                 honest: brief.is_honest(peer.key),
                 lanes: places,

@@ -42,8 +42,9 @@ fn a_customers_payment_takes_the_credit_that_lies_with_idle_peers() {
 }
 
 #[test]
-fn a_lane_takes_in_more_than_its_own_cap_unless_the_operator_says_otherwise() {
-    for (cap_in, state) in [(None, PaymentState::Complete), (Some(Total::whole(500)), PaymentState::Failed)] {
+fn a_lane_takes_in_no_more_than_its_own_cap_unless_the_operator_says_otherwise() {
+    for (cap_in, state) in [(None, PaymentState::Failed), (Some(Total::whole(1500)), PaymentState::Complete)]
+    {
         let mut layout = Layout::new(&[(0, 1), (1, 2), (1, 3)]);
         *limits(&mut layout, 0, 1) = Limits::for_hold(Total::whole(10_000));
         limits(&mut layout, 1, 0).cap_in = cap_in;
