@@ -11,6 +11,7 @@
 //! `Journal::flush` has committed.
 
 mod earnings;
+mod unpaid;
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -22,6 +23,7 @@ use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
+pub use self::unpaid::UnpaidPacket;
 use crate::business::{Earnings, Totals};
 use crate::settings::Limits;
 use crate::slots::Slots;
@@ -42,8 +44,6 @@ pub struct Lane {
     /// `None` once the lane is closed.
     pub limits: Option<Limits>,
     pub weight: u16,
-    /// The sum of the caps of the open lanes in its method.
-    caps_out: Total,
     /// The operator has stopped new packets and top-ups.
     pub frozen: bool,
     /// The peer has said, on its present connection, that it has the lane open at the same hub.
@@ -179,9 +179,9 @@ impl Lane {
         hold_in.funded.saturating_sub(released + earned + self.flying_in.value)
     }
 
-    /// What comes in is prepaid, so by default it is held only to what the node could have in flight onwards.
+    /// What comes in is prepaid, but after a crash it is collected only if the peer sends it again.
     pub fn cap_in(&self) -> Total {
-        self.limits.and_then(|limits| limits.cap_in).unwrap_or(self.caps_out)
+        self.limits.map_or(Total::ZERO, |limits| limits.cap_in())
     }
 
     /// Rule 3.
@@ -257,7 +257,6 @@ impl Books {
                 method,
                 limits: None,
                 weight: 1,
-                caps_out: Total::ZERO,
                 frozen: false,
                 agreed: false,
                 reserved: Total::ZERO,
@@ -286,14 +285,7 @@ impl Books {
     }
 
     pub(crate) fn set_limits(&mut self, id: LaneId, limits: Option<Limits>) {
-        if std::mem::replace(&mut self[id].limits, limits) == limits {
-            return;
-        }
-        let in_method = || self.iter().filter(|(_, lane)| lane.method == self[id].method);
-        let caps = in_method().filter_map(|(_, lane)| Some(lane.limits?.cap)).sum();
-        for other in Vec::from_iter(in_method().map(|(other, _)| other)) {
-            self[other].caps_out = caps;
-        }
+        self[id].limits = limits;
     }
 
     /// Asks funding to look at this lane.

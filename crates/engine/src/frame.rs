@@ -59,17 +59,18 @@ pub struct Bundle<'a> {
 /// What the last node does with a bundle that is for one of its ILP clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Handover {
-    /// Gives it to the client, and again only if the client has rejected it. After a restart it waits for the Fulfill.
+    /// Gives it to the client, and again only if the client has rejected it.
     #[default]
     Repeatable,
     /// Never gives it twice. The sender will ask the receiver whether it arrived.
     Once,
-    /// Credits the client without asking it, unless it has been paid for the `packet` that it carried.
+    /// Pays the client that carried `packet`, if it is still owed. `preimage` is either that, or the sender's
+    /// exchange key, from which the last node derives it.
     Owed { preimage: [u8; 32], packet: PacketId },
 }
 
 /// The start of a packet's condition.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PacketId([u8; 8]);
 
 impl PacketId {

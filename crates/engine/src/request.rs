@@ -12,6 +12,7 @@ use tallow_wire::{NodeId, PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
+use crate::books::UnpaidPacket;
 use crate::business::{self, BalanceSheet, Invoice, QuoteId, Tariff, Tokens};
 use crate::event::Event;
 use crate::frame::BundleId;
@@ -117,7 +118,7 @@ pub enum Request {
         account: Name,
         prepare: Prepare,
     },
-    /// The client's answer to an [`Output::Deliver`]. With no client connected, answer T01.
+    /// The client's answer to an [`Output::Deliver`]. With no client connected, answer T01. Refused if it is late.
     Answer {
         id: BundleId,
         answer: Result<Fulfill, Reject>,
@@ -127,6 +128,16 @@ pub enum Request {
     LateFulfill {
         account: Name,
         fulfill: Fulfill,
+    },
+    /// A page of them. Answers [`Reply::UnpaidPackets`].
+    UnpaidPackets {
+        after: Option<business::Id>,
+        limit: usize,
+    },
+    /// Takes one off that list, and credits its account if it `pays`.
+    SettlePacket {
+        id: business::Id,
+        pays: bool,
     },
 
     Business(business::Request),
@@ -194,6 +205,7 @@ pub enum Reply {
     Reviews(Vec<business::Review>),
     Payout(Box<PayoutView>),
     Packet(Result<Fulfill, Reject>),
+    UnpaidPackets(Vec<UnpaidPacket>),
     Status(Box<Status>),
     Peers(Vec<PeerView>),
     Prices(Box<PricesView>),

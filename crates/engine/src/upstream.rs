@@ -13,16 +13,12 @@ use crate::store::{LaneId, Party};
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Upstream {
     /// `conn` is the connection on which the peer last sent it.
-    Peer {
-        link: LinkId,
-        lane: LaneId,
-        conn: Conn,
-        id: BundleId,
-    },
+    Peer { link: LinkId, lane: LaneId, conn: Conn, id: BundleId },
     Client {
         account: Name,
         method: Method,
-        ticket: Ticket,
+        /// `None` after a restart, when nobody waits for the answer.
+        ticket: Option<Ticket>,
     },
     Payment {
         account: Name,

@@ -27,6 +27,9 @@ pub struct Status {
     pub known_nodes: usize,
     pub pending_payments: usize,
     pub pending_payouts: usize,
+    /// Packets that an ILP client may have taken without being paid.
+    #[serde(default)]
+    pub unpaid_packets: usize,
     pub bundles_in_flight: usize,
     pub commit_lag_us: u64,
     pub traffic: Traffic,
@@ -128,7 +131,7 @@ pub struct LaneView {
     pub limits: Option<Limits>,
     /// The peer is connected, and has said that it has the lane open at the same hub. Only then is it funded.
     pub agreed: bool,
-    /// The most that the peer can cost: the hold limit plus the cap. What was funded under a higher limit
+    /// The most that the peer can cost: the hold limit plus the larger cap. What was funded under a higher limit
     /// stays exposed until it is spent or released, and the bound shows that too.
     pub bound: Total,
     /// What the peer could take beyond what it is owed, with any top-up that the hub has yet to answer.

@@ -11,6 +11,7 @@ mod recovery;
 mod repeats;
 mod screening;
 mod switching;
+mod unpaid;
 mod views;
 
 use crate::gate::{Gate, Held};
@@ -270,12 +271,16 @@ impl Engine for Node {
                 self.on_client_prepare(cx, ticket, account, &prepare).map(later)
             }
             Request::Answer { id, answer } => {
-                self.with_switch(|switch, parts| switch.on_client_answer(cx, parts, id, &answer));
-                return self.gate.pass(Output::Reply(ticket, Ok(Reply::Done)));
+                let met = self.with_switch(|switch, parts| switch.on_client_answer(cx, parts, id, &answer));
+                return self.gate.output(cx, Output::Reply(ticket, met.map(|()| Reply::Done)));
             }
             Request::LateFulfill { account, fulfill } => self
                 .with_switch(|switch, parts| switch.on_late_fulfill(cx, parts, account, fulfill))
                 .map(done),
+            Request::UnpaidPackets { after, limit } => {
+                Ok(Some(Reply::UnpaidPackets(self.unpaid_packets(after, limit))))
+            }
+            Request::SettlePacket { id, pays } => self.settle_packet(cx, id, pays).map(done),
             Request::Drain => {
                 self.draining.get_or_insert_default().push(ticket);
                 Ok(None)
@@ -285,8 +290,7 @@ impl Engine for Node {
                 Ok(Some(self.payments.list(cx, account, after, limit)))
             }
             Request::Abandon { account, key, doubt } => self
-                .with_payments(|payments, host| payments.abandon(cx, host, account, &key, doubt))
-                .map(Some),
+                .with_payments(|payments, host| payments.abandon(cx, host, ticket, (account, &key), doubt)),
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)
             }
@@ -371,6 +375,7 @@ impl Machine for Node {
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
+        self.with_switch(|switch, parts| switch.revive(cx, parts));
         if self.announcer.last.is_some() {
             self.routes.note_restart(cx.now);
         }

@@ -48,14 +48,14 @@ impl Node {
             Record::Review(review) => self.accounts.reviews.replay(review),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
-            Record::Carried(packets) => self.switch.carried.replay(packets),
+            Record::Carried(_) => {}
+            Record::Handed(id, handed) => self.switch.handed.replay(id, handed.map(Cow::into_owned)),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
             Record::LowFee(fee) => self.payments.fees.replay(fee),
             Record::Change(change) => {
                 self.apply(change.into_owned());
-                self.switch.had_clients |= !self.settings.accounts.is_empty();
             }
             Record::Filed(change) => self.filed.apply(change.into_owned()),
             Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
@@ -92,7 +92,7 @@ impl Node {
             .map(|progress| Record::Payment(Cow::Borrowed(progress)))
             .for_each(&mut write);
         self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
-        self.switch.carried.checkpoint().into_iter().for_each(&mut write);
+        self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
         self.books
             .earned()

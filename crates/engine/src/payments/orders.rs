@@ -22,6 +22,8 @@ const MAX_PENDING: usize = 262_144;
 const MAX_PENDING_PER_ACCOUNT: usize = 65_536;
 /// Further callers hear "pending" at once.
 const MAX_WAITERS: usize = 16;
+/// How long the operator's charge waits for the connector to be paid, before it shows the payment as it stands.
+const CHARGE_WAIT: Duration = Duration::from_secs(5);
 const KIND: &str = "sent";
 
 impl Payments {
@@ -110,6 +112,7 @@ impl Payments {
         for key in keys {
             let mut sending = self.sending.remove(&key).expect("just listed");
             sending.recover(cx.now.time);
+            sending.rejoin(cx.now.time, host.switch, key);
             self.take_on(cx, host, key, &mut sending);
             self.park(key, sending, Some(cx.now.time));
         }
@@ -134,18 +137,18 @@ impl Payments {
     }
 
     /// Nothing more is sent, and the account gets back all that cannot have arrived. The rest stays reserved until
-    /// the receiver says what it took, or the operator settles it.
+    /// the receiver says what it took, or the operator settles it. `None` if the payment will answer.
     pub(crate) fn abandon(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
-        account: Name,
-        key: &str,
+        ticket: Ticket,
+        (account, key): (Name, &str),
         doubt: Doubt,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Option<Reply>, Refusal> {
         let entry = entry_key(KIND, account, key);
         let Some(sending) = self.sending.get(&entry) else {
-            return self.find(cx, account, key);
+            return self.find(cx, account, key).map(Some);
         };
         let is_flying = sending.progress.attempts.iter().any(|attempt| attempt.value > Amount::ZERO);
         if is_flying && doubt != Doubt::Reserve {
@@ -162,6 +165,12 @@ impl Payments {
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
+        } else if doubt == Doubt::Charge && sending.begin_reimbursing() {
+            self.publish_doubt(cx, host, entry, &mut sending);
+            sending.waiters.push((self.waits.set(cx.now.time + CHARGE_WAIT, (entry, ticket)), ticket));
+            self.sending.insert(entry, sending);
+            self.wake(cx.now.time, entry);
+            return Ok(None);
         } else if doubt != Doubt::Reserve {
             if doubt == Doubt::Charge {
                 self.charge_doubt(cx, host, &mut sending);
@@ -173,7 +182,7 @@ impl Payments {
             self.publish_doubt(cx, host, entry, &mut sending);
             self.sending.insert(entry, sending);
         }
-        self.find(cx, account, key)
+        self.find(cx, account, key).map(Some)
     }
 
     /// Marks the payment as abandoned, and gives its account back all that cannot have arrived.
@@ -253,6 +262,7 @@ impl Payments {
         mut sending: Box<Sending>,
         state: PaymentState,
     ) {
+        let state = if sending.progress.is_charged() { PaymentState::Abandoned } else { state };
         self.let_go(host, key, &mut sending);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");

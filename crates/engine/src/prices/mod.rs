@@ -152,6 +152,11 @@ impl Prices {
         fill.inspect_err(|why| *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1)
     }
 
+    /// For a fill of an earlier run that is still in flight.
+    pub fn reserve(&mut self, fill: Fill) {
+        self.maker.risk.reserve(&fill);
+    }
+
     pub fn cancel(&mut self, fill: Fill) {
         self.maker.cancel(&fill);
     }

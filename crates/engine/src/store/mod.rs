@@ -6,6 +6,7 @@
 #[macro_use]
 mod codec;
 mod closed;
+mod handed;
 mod invoices;
 mod layouts;
 mod memo;
@@ -19,6 +20,7 @@ mod spill;
 mod tests;
 
 pub(crate) use self::closed::ClosedAccounts;
+pub(crate) use self::handed::{Fate, Handed, Source};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};

@@ -22,7 +22,7 @@ pub(crate) struct Outside {
     pub total: Option<u64>,
     /// Another payment has used the connection while this one did.
     pub is_shared: bool,
-    /// The packet in doubt was rejected by a peer, so neither this node nor the mesh has paid for it.
+    /// Only version 2 went by this.
     pub is_unpaid: bool,
     /// What will have been sent when an exact amount has arrived, at the rate that the receiver last showed.
     pub cost: Option<Total>,
@@ -44,6 +44,7 @@ pub(crate) enum Stage {
     /// Its total does not show whether the packet arrived.
     Unanswerable,
     /// It brought this much, in the receiver's units. Its value now goes to the account that carried it.
+    /// Zero if only the operator says that it arrived.
     Reimbursing(u64),
     Closing,
     Closed,

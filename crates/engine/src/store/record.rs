@@ -9,8 +9,8 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
-use super::Outside;
 use super::codec::{read_whole, with_written};
+use super::{Handed, Outside};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
@@ -65,8 +65,10 @@ pub(crate) enum Record<'a> {
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),
     LowFee(LowFee),
-    /// Packets of payments for which a client here was paid.
+    /// Only version 2 wrote or used these.
     Carried(Vec<PacketId>),
+    /// A packet for an ILP client, by its outgoing id. `None` once nothing is owed for it.
+    Handed(BundleId, Option<Cow<'a, Handed>>),
 }
 
 /// The quarters of an hour for which totals are kept, numbered from 1970.

@@ -9,14 +9,14 @@ use tallow_wire::{Conn, encode, with_encoded};
 
 use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch, lesson};
 use crate::address::PREFIX;
-use crate::frame::{BundleId, Frame, Handover, PacketId, Proof, Rejection};
+use crate::frame::{BundleId, Frame, Proof, Rejection};
 use crate::gate::Held;
 use crate::link::LinkId;
 use crate::upstream::Upstream;
 
 use crate::request::{Output, Reply};
 use crate::routes;
-use crate::store::{KeptFulfill, Party, Record, Transfer};
+use crate::store::{Fate, KeptFulfill, Party, Record, Transfer};
 
 /// The value that the next hop counted and its proofs, or why it refused.
 type Answer<'a> = Result<(Amount, Vec<Proof<'a>>), Rejection>;
@@ -76,17 +76,14 @@ impl Switch {
                 }
                 // The next hop's word can only lower what it is owed.
                 let passage = Passage { given: flight.passage.given.min(counted), ..flight.passage };
+                if let Downstream::Client { account, method } = flight.downstream {
+                    parts.accounts.note_packet(cx.now.time, account, method);
+                    self.handed.pay(cx, id, passage.given);
+                }
                 let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
                 if let Downstream::Peer { link, lane } = flight.downstream {
                     parts.books[lane].packets_sent += flight.passage.parts as u64;
                     parts.gate.hold(durable_at, Held::Forget(link, id));
-                }
-                if let Downstream::Client { account, method } = flight.downstream {
-                    parts.accounts.note_packet(cx.now.time, account, method);
-                    let bundle = flight.bundle();
-                    if bundle.handover == Handover::Once && passage.given > Amount::ZERO {
-                        self.carried.note(cx, PacketId::of(&bundle.parts[0].condition));
-                    }
                 }
                 if let Some(path) = &flight.path {
                     let took = cx.now.time.since(flight.since);
@@ -118,12 +115,13 @@ impl Switch {
                 Rejection { distance: rejection.distance.saturating_add(1), ..rejection }
             }
         };
-        self.abort(cx, parts, flight, rejection);
+        self.abort(cx, parts, id, flight, rejection);
     }
 
     /// Ends the flights that are due. Of the others, it sends again those that were waiting for room.
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
         self.forget_late(cx);
+        self.handed.sweep(cx);
         while let Some((id, flight)) = self.flights.pop_expired(cx.now.time) {
             if let Downstream::Peer { link, .. } = flight.downstream
                 && !flight.held
@@ -132,7 +130,7 @@ impl Switch {
             }
             self.land(parts, cx.now.time, &flight);
             let rejection = self.counted(expired());
-            self.abort(cx, parts, flight, rejection);
+            self.abort(cx, parts, id, flight, rejection);
         }
         for link in Vec::from_iter(self.backlogs.keys().copied()) {
             self.send_backlog(cx, parts, link);
@@ -235,7 +233,13 @@ impl Switch {
             }
             Upstream::Client { ticket, .. } => {
                 let durable_at = record(cx, None);
-                parts.gate.reply(cx, ticket, Ok(Reply::Packet(Ok(Fulfill { preimage, data: data.into() }))));
+                if let Some(ticket) = ticket {
+                    parts.gate.reply(
+                        cx,
+                        ticket,
+                        Ok(Reply::Packet(Ok(Fulfill { preimage, data: data.into() }))),
+                    );
+                }
                 durable_at
             }
             Upstream::Payment { key, number, .. } => {
@@ -266,7 +270,8 @@ impl Switch {
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
-        Flight { passage, path, .. }: Flight,
+        id: BundleId,
+        Flight { passage, path, downstream, held, deadline, .. }: Flight,
         rejection: Rejection,
     ) {
         // A client's receiver turns its probes away, and that is no fault of the route.
@@ -276,6 +281,17 @@ impl Switch {
         }
         if let Some(fill) = passage.fill {
             parts.prices.cancel(fill);
+        }
+        if let Downstream::Client { .. } = downstream {
+            let is_unknown = matches!(
+                code,
+                Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR | Code::F05_WRONG_CONDITION
+            );
+            let fate = (!held).then_some(if is_unknown { Fate::Unknown } else { Fate::Rejected });
+            // Until then a restart would bring the flight back, and could charge for what was rejected.
+            if let Some(durable_at) = self.handed.end(cx, id, fate).filter(|_| cx.now.time < deadline) {
+                return parts.gate.hold(durable_at, Held::Reject(Box::new((passage.upstream, rejection))));
+            }
         }
         self.reject(cx, parts, passage.upstream, rejection);
     }
@@ -292,7 +308,8 @@ impl Switch {
         }
         match upstream {
             Upstream::Peer { link, conn, id, .. } => self.reject_peer(cx, parts, link, conn, id, rejection),
-            Upstream::Client { ticket, .. } => {
+            Upstream::Client { ticket: None, .. } => {}
+            Upstream::Client { ticket: Some(ticket), .. } => {
                 let reject = self.signed(parts, rejection).reject;
                 parts.gate.pass(Output::Reply(ticket, Ok(Reply::Packet(Err(reject)))));
             }

@@ -1,24 +1,23 @@
 //! Packets from and to an account's own ILP client. This node routes them, and the client retries them.
 
 use tallow_ilp::{Answer, Code, Prepare, Reject, address};
-use tallow_journal::Context;
+use tallow_journal::{Context, Position};
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{NodeId, WallTime, sha256};
+use tallow_wire::{NodeId, Time, WallTime};
 
-use super::Passage;
-use super::{Delivery, Downstream, Flight, MARGIN, Parts, Switch};
+use super::{Delivery, MARGIN, Parts, Passage, Switch};
 use crate::address::Address;
 use crate::books::{Full, Load};
-use crate::frame::{Bundle, BundleId, Handover, Hop, PacketId, Part, Proof, Rejection};
+use crate::frame::{Bundle, BundleId, Handover, Hop, Part, Proof, Rejection};
 use crate::request::{Output, Refusal, Ticket};
 use crate::routes::{NoRoute, Path, Want};
 use crate::settings::Gateway;
-use crate::store::Party;
+use crate::store::{Fate, Handed, Party};
 use crate::upstream::Upstream;
 
 /// The largest packet with which deployed senders probe a path. They go on until it passes or gets F08, so a T04
 /// would stop even a payment that the account can afford.
-const RATE_PROBE: Amount = Amount::whole(1_000);
+pub(super) const RATE_PROBE: Amount = Amount::whole(1_000);
 
 impl Switch {
     pub(crate) fn on_client_prepare<'b>(
@@ -30,7 +29,7 @@ impl Switch {
         prepare: &'b Prepare,
     ) -> Result<Option<Delivery<'b>>, Refusal> {
         let method = parts.account(name)?.method;
-        let upstream = Upstream::Client { account: name, method, ticket };
+        let upstream = Upstream::Client { account: name, method, ticket: Some(ticket) };
         Ok(self.admit_client(cx, parts, upstream, name, prepare).unwrap_or_else(|rejection| {
             self.refuse(cx, parts, upstream, rejection, None);
             None
@@ -211,10 +210,9 @@ impl Switch {
         parts: &mut Parts<'_>,
         delivery: BundleId,
         answer: &Answer,
-    ) {
-        if let Some(&id) = self.deliveries.get(&delivery) {
-            self.conclude_for_client(cx, parts, id, answer);
-        }
+    ) -> Result<(), Refusal> {
+        let id = *self.deliveries.get(&delivery).ok_or_else(not_awaited)?;
+        self.conclude_for_client(cx, parts, id, answer)
     }
 
     pub(super) fn conclude_for_client(
@@ -223,18 +221,20 @@ impl Switch {
         parts: &mut Parts<'_>,
         id: BundleId,
         answer: &Answer,
-    ) {
-        let awaited = |flight: &Flight| matches!(flight.downstream, Downstream::Client { .. });
-        if let Some(flight) = self.flights.remove_if(id, awaited) {
-            let answer = match answer {
-                Ok(fulfill) => {
-                    Ok((Amount::MAX, vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]))
-                }
-                Err(reject) => Err(reject.clone().into()),
-            };
-            self.conclude(cx, parts, id, flight, answer);
-        }
+    ) -> Result<(), Refusal> {
+        let flight =
+            self.flights.remove_if(id, |flight| cx.now.time <= flight.deadline).ok_or_else(not_awaited)?;
+        let answer = match answer {
+            Ok(fulfill) => Ok((Amount::MAX, vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }])),
+            Err(reject) => Err(reject.clone().into()),
+        };
+        self.conclude(cx, parts, id, flight, answer);
+        Ok(())
     }
+}
+
+pub(super) fn not_awaited() -> Refusal {
+    Refusal::Invalid("no Prepare is waiting for this answer".into())
 }
 
 /// The amount that an F08 names. A sender gives up on a limit of nothing, so then it is left to meet T04.
@@ -243,39 +243,37 @@ pub(super) fn passable(largest_packet: Amount, room: Total) -> Amount {
 }
 
 impl Switch {
-    /// For [`Handover::Owed`].
-    pub(super) fn credit_client(
+    /// A packet with money may leave only once this is durable.
+    pub(super) fn record_packet(
         &mut self,
         cx: &mut Context<'_>,
-        parts: &mut Parts<'_>,
-        passage: Passage,
-        (account, method): (Name, Method),
+        &Passage { upstream, taken, given, fill, .. }: &Passage,
+        account: Name,
         bundle: &Bundle<'_>,
-        (preimage, packet): ([u8; 32], PacketId),
-    ) -> Result<(), Rejection> {
-        if self.carried.contains(packet) {
-            return Err(Rejection::new(Code::F00_BAD_REQUEST, "the client has been paid for that packet"));
-        }
-        if !matches!(bundle.parts[..], [Part { condition, .. }] if condition == sha256(&preimage)) {
-            return Err(Rejection::new(Code::F05_WRONG_CONDITION, "the preimage does not fit"));
-        }
-        self.check_client_room(parts, account, passage.load_out())?;
-        self.fulfill(
-            cx,
-            parts,
-            passage,
-            Party::Account(account, method),
-            vec![Proof { preimage, data: &[] }],
-        );
-        Ok(())
+        deadline: Time,
+    ) -> Option<Position> {
+        (given > Amount::ZERO).then(|| {
+            let handed = Handed {
+                account,
+                method: bundle.method,
+                amount: given,
+                condition: bundle.parts[0].condition,
+                destination: bundle.destination.into(),
+                expires: cx.now.wall + deadline.since(cx.now.time),
+                is_once: bundle.handover == Handover::Once,
+                fate: Fate::Open { source: upstream.into(), taken, fill },
+            };
+            self.handed.open(cx, bundle.id, handed)
+        })
     }
 
     /// A client is given only what is one ILP packet. Between Tallow nodes, nothing reads the end of a destination.
-    pub(super) fn check_deliverable(&self, bundle: &Bundle<'_>) -> Result<(), Rejection> {
-        if bundle.resent && bundle.handover == Handover::Once && self.had_clients {
+    pub(super) fn check_deliverable(&self, account: Name, bundle: &Bundle<'_>) -> Result<(), Rejection> {
+        // A packet of nothing has no record, nor has one that an earlier release gave.
+        if bundle.resent || self.handed.knows(bundle.id, account, &bundle.parts[0].condition) {
             return Err(Rejection::new(
                 Code::R00_TRANSFER_TIMED_OUT,
-                "the packet may have been delivered before a restart",
+                "the packet may have been delivered before",
             ));
         }
         if bundle.parts.len() > 1 {

@@ -31,7 +31,7 @@ impl Conditions {
             && self.fingerprint(proofs.iter().map(|proof| sha256(&proof.preimage))) == wanted
     }
 
-    fn fingerprint(&self, conditions: impl Iterator<Item = [u8; 32]>) -> Fingerprint {
+    pub fn fingerprint(&self, conditions: impl Iterator<Item = [u8; 32]>) -> Fingerprint {
         let mut hasher = self.0;
         conditions.for_each(|condition| hasher.write(&condition));
         Fingerprint(hasher.finish128().as_u128())

@@ -2,7 +2,6 @@
 //!
 //! Nearly all are answered seconds before their deadlines, so none has a timer of its own until it is nearly due.
 
-use std::collections::HashSet;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
@@ -18,7 +17,6 @@ const NEARLY_DUE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(super) struct Flights {
-    pub handed: Handed,
     /// By outgoing id, which is a keyed hash already. Boxed, so that a busy node's table fits in the processor's cache.
     by_id: FxHashMap<BundleId, Box<Flight>>,
     expiries: Expiries,
@@ -29,26 +27,6 @@ struct Expiries {
     nearly_due: Timers<BundleId>,
     /// No flight without a timer expires before this.
     survey_at: Option<Time>,
-}
-
-/// The bundles that must reach a client only once, and have lately been given to one. A Reject is not kept, so a peer that
-/// lost one sends its bundle again, and the client may have delivered it all the same.
-#[derive(Debug, Default)]
-pub(super) struct Handed {
-    /// Two generations, each at least as long as a bundle can live.
-    newer: HashSet<BundleId>,
-    older: HashSet<BundleId>,
-    turns_at: Time,
-}
-
-impl Handed {
-    /// Returns whether the bundle is new.
-    pub fn insert(&mut self, now: Time, id: BundleId) -> bool {
-        if now >= self.turns_at {
-            (self.older, self.turns_at) = (std::mem::take(&mut self.newer), now + super::LONGEST_EXPIRY);
-        }
-        !self.older.contains(&id) && self.newer.insert(id)
-    }
 }
 
 impl Flights {

@@ -4,17 +4,19 @@ use std::time::Duration;
 
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Round};
+use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{Time, decode, encode};
 
 use super::admit::no_lane;
-use super::client::passable;
+use super::client::{RATE_PROBE, passable};
+use super::owed::Debt;
 use super::{
     Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Parts, Passage, Switch,
 };
 use crate::address::{Address, INVITATION_MARK, PAYMENT_MARK};
 use crate::books::{Books, Full, LaneId, Load};
 use crate::frame::{Bundle, BundleId, Frame, Handover, Rejection};
+use crate::gate::Held;
 use crate::link::{LinkId, Links};
 use crate::routes::Path;
 use crate::upstream::Upstream;
@@ -30,12 +32,34 @@ enum Next {
     Away(Downstream),
     /// This node's own STREAM receiver.
     Local(Address),
+    Owed(Debt),
 }
 
 impl Switch {
     /// Takes a bundle of `taken` that has its outgoing id, but is otherwise as it came in. On `Ok` the
     /// upstream party gets exactly one answer, for which a [`Delivery`] must be settled; on `Err` nothing has changed.
     pub(crate) fn forward<'b>(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        upstream: Upstream,
+        bundle: Bundle<'b>,
+        taken: Amount,
+    ) -> Result<Option<Delivery<'b>>, Rejection> {
+        let is_own_debt =
+            matches!((upstream, bundle.handover), (Upstream::Payment { .. }, Handover::Owed { .. }))
+                && bundle.route.is_empty();
+        match self.pass_on(cx, parts, upstream, bundle, taken) {
+            // This node is the last one, and answers its own payment as it would another's.
+            Err(rejection) if is_own_debt => {
+                self.reject(cx, parts, upstream, rejection);
+                Ok(None)
+            }
+            passed => passed,
+        }
+    }
+
+    fn pass_on<'b>(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
@@ -53,20 +77,19 @@ impl Switch {
 
         let passage =
             Passage { upstream, taken, given, parts: bundle.parts.len(), weight: bundle.weight(), fill };
-        let passed = check_amount(&passage, least).and_then(|()| {
-            let largest_in = bundle.largest_part();
-            bundle.convert(method, taken, given);
-            match next {
-                Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
-                Next::Away(Downstream::Client { account, method })
-                    if let Handover::Owed { preimage, packet } = bundle.handover =>
-                {
-                    self.credit_client(cx, parts, passage, (account, method), &bundle, (preimage, packet))
-                        .map(|()| None)
-                }
-                Next::Away(downstream) => {
-                    self.launch(cx, parts, passage, downstream, bundle, largest_in).map(|()| None)
-                }
+        let largest_in = bundle.largest_part();
+        bundle.convert(method, taken, given);
+        let checked = check_amount(&passage, least).and_then(|()| match next {
+            Next::Away(to) => self.check_packet_size(parts, to, largest_in, bundle.largest_part()),
+            Next::Local(_) | Next::Owed(_) => Ok(()),
+        });
+        // The next hop may have taken it at the price of the last run, so it is asked all the same.
+        let only_asks = bundle.resent && given < least && matches!(next, Next::Away(Downstream::Peer { .. }));
+        let passed = if only_asks { Ok(()) } else { checked }.and_then(|()| match next {
+            Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
+            Next::Owed(debt) => self.pay_debt(cx, parts, passage, debt).map(|()| None),
+            Next::Away(downstream) => {
+                self.launch(cx, parts, passage, downstream, bundle, only_asks).map(|()| None)
             }
         });
         if let (Err(_), Some(fill)) = (&passed, fill) {
@@ -86,6 +109,10 @@ impl Switch {
             let link = parts.links.find(hop.node).ok_or_else(no_lane)?;
             let lane = parts.links[link].lane(hop.method).ok_or_else(no_lane)?;
             return Ok((Next::Away(Downstream::Peer { link, lane }), hop.method, hop.least));
+        }
+        if let Handover::Owed { preimage: key, packet } = bundle.handover {
+            let debt = self.find_debt(parts, bundle, key, packet)?;
+            return Ok((Next::Owed(debt), debt.method, debt.least));
         }
         let unreachable = |cause| Rejection::new(Code::F02_UNREACHABLE, cause);
         let (account, method) = match Address::split(bundle.destination) {
@@ -114,7 +141,7 @@ impl Switch {
         passage: Passage,
         downstream: Downstream,
         mut bundle: Bundle<'_>,
-        largest_in: Amount,
+        only_asks: bool,
     ) -> Result<(), Rejection> {
         let (now, id) = (cx.now.time, bundle.id);
         let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
@@ -125,14 +152,12 @@ impl Switch {
         if deadline <= now + next_margin {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
         }
-        self.check_packet_size(parts, downstream, largest_in, bundle.largest_part())?;
         if self.flights.get(id).is_some() {
             return Err(Rejection::new(Code::T00_INTERNAL_ERROR, "two bundles drew the same id"));
         }
 
-        let held = matches!(passage.upstream, Upstream::Payment { .. });
+        let mut held = matches!(passage.upstream, Upstream::Payment { .. });
         let (conditions, is_repeat) = (self.conditions.of(&bundle), bundle.resent);
-        let mut delivered_before = None;
         let frame = match downstream {
             Downstream::Peer { link, lane } => {
                 if parts.links[link].is_barred(id) {
@@ -146,7 +171,8 @@ impl Switch {
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
                     parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
                 }
-                bundle.deadline = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
+                let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
+                bundle.deadline = if only_asks { PASSED } else { on_peer_clock };
                 let frame = encode(&Frame::Prepare(bundle));
                 if !held {
                     parts.links[link].send(cx, &frame);
@@ -154,16 +180,14 @@ impl Switch {
                 frame
             }
             Downstream::Client { account, .. } => {
-                self.check_deliverable(&bundle)?;
+                self.check_deliverable(account, &bundle)?;
                 self.check_client_room(parts, account, passage.load_out())?;
-                if bundle.handover == Handover::Once && !self.flights.handed.insert(now, id) {
-                    return Err(Rejection::new(
-                        Code::R00_TRANSFER_TIMED_OUT,
-                        "the packet was delivered before",
-                    ));
-                }
-                if bundle.resent && self.had_clients {
-                    delivered_before = Some((account, bundle.parts[0].condition));
+                // A payment lets its bundle leave after a later record of its own.
+                if let Some(durable_at) =
+                    self.record_packet(cx, &passage, account, &bundle, deadline).filter(|_| !held)
+                {
+                    parts.gate.hold(durable_at, Held::Launch(id));
+                    held = true;
                 }
                 encode(&Frame::Prepare(bundle))
             }
@@ -187,9 +211,7 @@ impl Switch {
                 path: None,
             },
         );
-        if let Some(key) = delivered_before {
-            self.await_late_fulfill(cx, parts, key, id);
-        } else if !held && matches!(downstream, Downstream::Client { .. }) {
+        if !held && matches!(downstream, Downstream::Client { .. }) {
             self.send_prepare(cx, parts, id, false);
         }
         Ok(())
@@ -210,7 +232,13 @@ impl Switch {
             }
             Downstream::Client { account: name, method } => {
                 let account = &parts.settings.accounts[&name];
-                (account.largest_packet, parts.accounts.room(name, account, method))
+                // Senders keep to the limit that they learn, and room comes back. But they need a probe to pass.
+                let room = if largest_out >= RATE_PROBE {
+                    parts.accounts.room(name, account, method)
+                } else {
+                    Total::MAX
+                };
+                (account.largest_packet, room)
             }
         };
         if largest_out > limit {
@@ -220,7 +248,7 @@ impl Switch {
         Ok(())
     }
 
-    fn take_off(&mut self, parts: &mut Parts<'_>, id: BundleId, flight: Flight) {
+    pub(super) fn take_off(&mut self, parts: &mut Parts<'_>, id: BundleId, flight: Flight) {
         let Flight { passage, downstream, .. } = &flight;
         if let Some(flying) = Self::flying_in(parts, passage.upstream) {
             flying.add(passage.load_in());
@@ -275,9 +303,9 @@ impl Switch {
         flight.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..flight.bundle() }));
     }
 
-    /// The payment behind this bundle is durable, so the bundle may leave.
+    /// What is journalled of this bundle is durable, so it may leave.
     pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
-        if let Some(flight) = self.flights.get_mut(id) {
+        if let Some(flight) = self.flights.get_mut(id).filter(|it| it.held && cx.now.time < it.deadline) {
             flight.held = false;
             self.send_prepare(cx, parts, id, false);
         }

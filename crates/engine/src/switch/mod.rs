@@ -1,20 +1,22 @@
 //! The switch: takes a bundle from one party, passes it to another, and counts both when it is fulfilled.
 //!
 //! A bundle in flight lives in memory only. After a crash its upstream peer sends it again, it gets the same
-//! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal.
+//! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal, and
+//! packets for ILP clients, which cannot tell a duplicate.
 //!
 //! It never calls the payments above it. A bundle for this node's receiver is returned as a [`Delivery`], and the
 //! answer to a payment's bundle waits as an [`Outcome`].
 
 mod admit;
 mod answer;
-mod carried;
 mod client;
 mod conditions;
 mod flights;
 mod forward;
+mod handed;
 mod late;
 mod outcome;
+mod owed;
 mod parts;
 mod shares;
 
@@ -30,9 +32,9 @@ use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
 
 use self::admit::Deferred;
 
-use self::carried::Carried;
 use self::conditions::{Conditions, Fingerprint};
 use self::flights::Flights;
+use self::handed::HandedPackets;
 use self::late::Late;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::parts::Parts;
@@ -108,14 +110,14 @@ struct Flight {
     downstream: Downstream,
     since: Time,
     deadline: Time,
-    /// The payment's record is not yet durable, so the bundle has not left.
+    /// Its payment's record or its own is not yet durable, so the bundle has not left.
     held: bool,
     /// An earlier copy may have left on another connection, or in another run.
     is_repeat: bool,
     /// The id under which a client was given it.
     delivery: Option<BundleId>,
     conditions: Fingerprint,
-    /// The outgoing Prepare, to send again.
+    /// The outgoing Prepare, to send again. A flight from before a restart has none.
     frame: Vec<u8>,
     /// The connection on which it last left, or by whose clock the frame's deadline is set.
     conn: Option<Conn>,
@@ -134,7 +136,8 @@ pub(crate) struct Switch {
     /// What each link has yet to send again on its new connection, oldest first.
     backlogs: BTreeMap<LinkId, VecDeque<BundleId>>,
     late: Late,
-    pub carried: Carried,
+    pub handed: HandedPackets,
+    key: SecretKey,
     outcomes: VecDeque<(EntryKey, u32, Outcome)>,
     traffic: Traffic,
     /// Keyed, so that no peer can aim an id at another's bundle.
@@ -142,8 +145,6 @@ pub(crate) struct Switch {
     /// Makes fresh ids differ from those of every other run.
     run: u128,
     fresh_ids: u64,
-    /// An earlier run had accounts, whose clients may have been given packets.
-    pub had_clients: bool,
 }
 
 impl Switch {
@@ -156,13 +157,13 @@ impl Switch {
             deferred: Deferred::default(),
             backlogs: BTreeMap::new(),
             late: Late::default(),
-            carried: Carried::default(),
+            handed: HandedPackets::default(),
+            key: key.clone(),
             outcomes: VecDeque::new(),
             traffic: Traffic::default(),
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),
             run: 0,
             fresh_ids: 0,
-            had_clients: false,
         }
     }
 
@@ -192,6 +193,10 @@ impl Switch {
 
     pub fn has_deferred(&self) -> bool {
         self.deferred.retry_at().is_some()
+    }
+
+    pub fn is_flying(&self, id: BundleId) -> bool {
+        self.flights.get(id).is_some()
     }
 
     pub fn in_flight(&self) -> usize {

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tallow_engine::Limits;
 use tallow_engine::prices::{Board, Ladder, Price, Shape, Sides};
 use tallow_engine::routes::{Demand, Offer, Outcome, Path};
 use tallow_lab::plan::Plan;

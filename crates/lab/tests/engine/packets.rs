@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tallow_engine::frame::{Bundle, BundleId, Frame};
+use tallow_engine::books::UnpaidPacket;
+use tallow_engine::frame::{Bundle, BundleId, Frame, Handover};
 use tallow_engine::{
     Event, LONGEST_EXPIRY, MARGIN, Order, Output, PaymentState, Refusal, Reply, Request, Ticket,
 };
@@ -45,7 +46,7 @@ fn delivery(rig: &mut Rig) -> (BundleId, Prepare) {
 }
 
 fn fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) {
-    rig.ask(node, Request::Answer { id, answer: Ok(Fulfill { preimage, data: b"thanks".into() }) }).unwrap();
+    _ = rig.ask(node, Request::Answer { id, answer: Ok(Fulfill { preimage, data: b"thanks".into() }) });
 }
 
 fn answer(rig: &mut Rig, ticket: Ticket) -> Answer {
@@ -316,7 +317,8 @@ fn a_packet_is_not_delivered_again_after_a_restart_and_its_late_fulfill_counts_o
         rig.kill(Process::Node(2), Disk::UnsyncedLost);
         rig.heal(Process::Node(2));
         rig.run(SECOND);
-        (0..2).for_each(|_| drop(fulfill_late(&mut rig, 2, preimage).unwrap()));
+        let taken = [(); 2].map(|()| fulfill_late(&mut rig, 2, preimage).is_ok());
+        assert_eq!(taken, [preimage == PREIMAGE, false]);
         rig.mesh.set_condition(Process::Node(1), Condition::default());
 
         let is_paid = preimage == PREIMAGE;
@@ -432,4 +434,87 @@ fn a_next_hops_late_reject_does_not_end_a_later_bundle_with_the_same_id() {
     }
     rig.run(SECOND);
     assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
+}
+
+fn restart(rig: &mut Rig, node: usize) {
+    rig.kill(Process::Node(node), Disk::UnsyncedLost);
+    rig.heal(Process::Node(node));
+    rig.run(SECOND);
+}
+
+pub fn unpaid(rig: &mut Rig, node: usize) -> Vec<UnpaidPacket> {
+    let Ok(Reply::UnpaidPackets(packets)) = rig.ask(node, Request::UnpaidPackets { after: None, limit: 10 })
+    else {
+        panic!("no list")
+    };
+    assert_eq!(status(rig, node).unpaid_packets, packets.len());
+    packets
+}
+
+#[test]
+fn a_fulfill_after_a_restart_counts_though_nobody_sends_the_packet_again() {
+    let mut rig = Rig::line(2).start(21);
+    send(&mut rig, 0, 1, units(50));
+    delivery(&mut rig);
+    pause(&mut rig, 0);
+    restart(&mut rig, 1);
+    fulfill_late(&mut rig, 1, PREIMAGE).unwrap();
+    assert_eq!((gain(&mut rig, 1), unpaid(&mut rig, 1)), (units(50).0.into(), Vec::new()));
+}
+
+#[test]
+fn a_packet_whose_answer_broke_is_not_given_again_when_a_relay_restarts() {
+    let mut rig = Rig::line(3).start(22);
+    let ticket = send(&mut rig, 0, 2, units(50));
+    let (id, _) = delivery(&mut rig);
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.send(2, Request::Answer { id, answer: Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")) });
+    rig.run(SECOND);
+    rig.heal(Process::Node(1));
+    assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
+    assert!(!has_delivery(&rig));
+}
+
+#[test]
+fn a_packet_whose_fulfill_was_lost_stays_listed_until_the_operator_settles_it() {
+    for pays in [true, false] {
+        let mut rig = Rig::line(2).start(23);
+        send(&mut rig, 0, 1, units(50));
+        delivery(&mut rig);
+        for _ in 0..2 {
+            restart(&mut rig, 1);
+            rig.run(SECOND * 100);
+        }
+        let [UnpaidPacket { id, amount, account, .. }] = unpaid(&mut rig, 1)[..] else { panic!("not one") };
+        assert_eq!((amount, account), (units(50), customer()));
+        let settled = [(); 2].map(|()| rig.ask(1, Request::SettlePacket { id, pays }).is_ok());
+        restart(&mut rig, 1);
+        let paid = if pays { units(50).0.into() } else { 0 };
+        assert_eq!((settled, gain(&mut rig, 1), unpaid(&mut rig, 1)), ([true, false], paid, Vec::new()));
+    }
+}
+
+#[test]
+fn a_packet_that_its_client_rejected_is_not_listed_and_no_restart_lets_it_be_fulfilled() {
+    let mut rig = Rig::line(2).start(24);
+    let ticket = send(&mut rig, 0, 1, units(50));
+    let (id, _) = delivery(&mut rig);
+    rig.send(1, Request::Answer { id, answer: Err(Reject::new(Code::F99_APPLICATION_ERROR, "", "")) });
+    answer(&mut rig, ticket).unwrap_err();
+    restart(&mut rig, 1);
+    assert!(fulfill_late(&mut rig, 1, PREIMAGE).is_err());
+    assert_eq!((gain(&mut rig, 1), unpaid(&mut rig, 1)), (0, Vec::new()));
+}
+
+#[test]
+fn no_account_is_reimbursed_for_a_packet_that_it_was_never_given() {
+    let pretend = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            bundle.handover = Handover::Owed { preimage: PREIMAGE, packet: Default::default() };
+        }
+        true
+    };
+    let mut rig = Rig::line(2).layer(0, move || Tamper(pretend)).start(25);
+    let ticket = send(&mut rig, 0, 1, Amount(1));
+    assert_eq!(refusal(&mut rig, ticket).code, Code::F00_BAD_REQUEST);
 }

@@ -35,6 +35,7 @@ mod staff;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod unpaid;
 mod unread;
 
 use std::net::TcpListener;
@@ -71,6 +72,7 @@ pub use search::Search;
 pub(crate) use settings::ApiSettings;
 pub use staff::{TokenTerms, TokenView};
 pub use statements::{Statement, TransactionPage};
+pub use unpaid::UnpaidPage;
 
 use crate::directory::Directory;
 use crate::events::Events;
@@ -161,6 +163,7 @@ fn recorded_routes() -> Routes {
         .merge(operator::routes())
         .merge(staff::routes())
         .merge(reviews::routes())
+        .merge(unpaid::routes())
         .merge(payments::routes())
         .merge(batch::routes())
         .merge(files::routes())

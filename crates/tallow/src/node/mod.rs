@@ -25,6 +25,7 @@ mod sheet;
 mod staff;
 mod statement;
 mod terms;
+mod unpaid;
 mod views;
 
 use clap::{Args, Subcommand};
@@ -99,6 +100,8 @@ pub enum NodeCommand {
     Routes(Remote),
     /// Add or remove a route to another Interledger network
     Route(Do<routes::RouteAction>),
+    /// List, pay or dismiss packets that ILP clients may have taken without being paid
+    Unpaid(Do<unpaid::UnpaidAction>),
     /// Print the books as CSV
     Export(At<export::Export>),
     /// Join another hub
@@ -158,6 +161,7 @@ impl NodeCommand {
             Self::Invoice(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Actions(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Review(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Unpaid(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Token(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::RetireHub(At { args, remote }) => remote.run(async |node| args.run(node).await),

@@ -17,6 +17,7 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
     let caught_up = mirrors.iter().filter(|mirror| mirror.connected && mirror.caught_up);
     let traffic = &status.traffic;
     let rejected: Vec<_> = traffic.rejected.iter().map(|(code, count)| format!("{count} {code}")).collect();
+    let pending = format!("{} payments, {} payouts", status.pending_payments, status.pending_payouts);
     let text = columns(
         [
             row!["Node", status.id],
@@ -27,7 +28,10 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
             row!["Known nodes", status.known_nodes],
             row![
                 "Pending",
-                format!("{} payments, {} payouts", status.pending_payments, status.pending_payouts)
+                match status.unpaid_packets {
+                    0 => pending,
+                    unpaid => format!("{pending}, {unpaid} unpaid packets (see `tallow unpaid list`)"),
+                }
             ],
             row![
                 "Payments",

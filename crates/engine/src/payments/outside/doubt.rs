@@ -10,8 +10,8 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_ilp::stream::Packet;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Name, Round, Total};
-use tallow_wire::{NodeId, Now, Time, sha256};
+use tallow_money::{Amount, Round, Total};
+use tallow_wire::{Now, Time, sha256};
 
 use super::packets;
 use crate::address::{Address, INVITATION_MARK};
@@ -19,13 +19,14 @@ use crate::frame::Rejection;
 use crate::history::Payment;
 use crate::payments::Payments;
 use crate::payments::Progress;
+use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
+use crate::payments::plan::Flight;
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::request::Refusal;
-use crate::settings::Gateway;
 use crate::store::{Outside, Stage};
-use crate::switch::LONGEST_EXPIRY;
+use crate::switch::{LONGEST_EXPIRY, Switch};
 
 /// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
 const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
@@ -33,8 +34,11 @@ const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
 /// A packet brings at most one such part more than was expected of it.
 const WINDFALL: u128 = 20;
 
-/// After these, the account that carried a packet bears its cost, as it would in any other network.
+/// After these, a reimbursement that is overdue is reported, and goes on being offered.
 const MAX_REIMBURSEMENT_TRIES: u32 = 12;
+
+/// In place of what a packet brought, when only the operator says that it arrived.
+const UNTOLD: u64 = 0;
 
 /// The payments that have not ended, by the hash of their receiver's address.
 #[derive(Debug, Default)]
@@ -62,12 +66,9 @@ impl Outside {
         sha256(self.details.destination.as_bytes())
     }
 
-    /// Whether another node's client has carried the packet in doubt for nothing.
-    fn owes_carrier(&self, own_id: NodeId) -> bool {
-        let is_invited = |(_, rest): (Address, &str)| rest.starts_with(INVITATION_MARK);
-        self.is_unpaid
-            && self.exit.0 != own_id
-            && !Address::split(&self.details.destination).is_some_and(is_invited)
+    /// Whether its packets reach the receiver through an account's ILP client, and not at a Tallow node's own receiver.
+    fn has_carrier(&self) -> bool {
+        !Address::split(&self.details.destination).is_some_and(|(_, rest)| rest.starts_with(INVITATION_MARK))
     }
 
     fn share(&mut self) {
@@ -106,13 +107,31 @@ impl Sending {
         let Progress { outside: Some(outside), attempts, reached, payment, .. } = &mut self.progress else {
             return;
         };
-        attempts.retain(|attempt| attempt.value > Amount::ZERO && !is_probing);
-        // Version 1 did not lower it after a Reject.
-        if outside.nonce.is_none() || is_probing {
+        attempts.retain(|attempt| attempt.value > Amount::ZERO);
+        if is_probing {
+            *reached = payment.sent;
+            return;
+        }
+        if outside.nonce.is_none() {
+            // Version 1 did not lower it after a Reject.
             *reached = attempts.first().map_or(payment.sent, Attempt::end);
         }
         if !attempts.is_empty() && !matches!(outside.stage, Stage::Reimbursing(_)) {
-            (outside.stage, outside.is_unpaid) = (Stage::Asking, false);
+            outside.stage = Stage::Asking;
+        }
+    }
+
+    /// At a start. The switch has brought back the flight of a packet that one of this node's own clients has.
+    pub(in crate::payments) fn rejoin(&mut self, now: Time, switch: &Switch, key: EntryKey) {
+        let Progress { outside: Some(outside), attempts, .. } = &self.progress else { return };
+        for &Attempt { number, .. } in attempts {
+            if switch.is_flying(switch.outgoing_id(key, number.into())) {
+                self.envelope = Some(Box::new((
+                    outside.details.destination.clone(),
+                    Envelope::new(outside.details.secret),
+                )));
+                self.flights.push(Flight { number, since: now, plan: None });
+            }
         }
     }
 
@@ -184,6 +203,7 @@ impl Payments {
         let now = cx.now.time;
         let Some(Outside { stage, total, .. }) = sending.progress.outside.as_deref() else { return true };
         let is_unanswerable = total.is_none() || *stage == Stage::Unanswerable;
+        let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
         match stage {
             Stage::Paying if sending.is_closing(now) && sending.progress.owes_close() => {
                 sending.outside().stage = Stage::Closing;
@@ -196,17 +216,16 @@ impl Payments {
             Stage::Checking if is_unanswerable || sending.is_closing(now) => {
                 self.dismiss_doubt(cx, host, sending)
             }
-            &Stage::Reimbursing(arrived) if sending.setbacks > MAX_REIMBURSEMENT_TRIES => {
-                self.settle_arrival(cx, host, sending, arrived);
-                return self.review_outside(cx, host, key, sending);
+            Stage::Reimbursing(_) if is_overdue && sending.setbacks > MAX_REIMBURSEMENT_TRIES => {
+                let cause = "a packet has arrived, and the connector that carried it cannot be paid yet";
+                self.report_doubt(cx, host, key, sending, cause);
             }
             Stage::Checking | Stage::Reimbursing(_) => {}
             Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
-                let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
-                if !sending.progress.is_abandoned() && (is_unanswerable || is_overdue) {
-                    sending.report_doubt(now);
-                    self.reserve_only_doubt(host, &mut sending.progress);
-                    self.publish_doubt(cx, host, key, sending);
+                if is_unanswerable || is_overdue {
+                    let cause =
+                        "the answer to a packet was lost, and the receiver has not said whether it arrived";
+                    self.report_doubt(cx, host, key, sending, cause);
                 }
                 if is_unanswerable {
                     self.give_up_place(sending);
@@ -215,6 +234,22 @@ impl Payments {
             }
         }
         true
+    }
+
+    fn report_doubt(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+        cause: &str,
+    ) {
+        if !sending.progress.is_abandoned() {
+            sending.progress.payment.failure = None;
+            sending.set_back(cx.now.time, None, &Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
+            self.reserve_only_doubt(host, &mut sending.progress);
+            self.publish_doubt(cx, host, key, sending);
+        }
     }
 
     /// The receiver has answered a question about its total.
@@ -228,8 +263,8 @@ impl Payments {
     ) {
         let asked_at = Now { time: since, wall: cx.now.wall - cx.now.time.since(since) };
         match sending.read_total(asked_at, reply) {
-            Finding::Arrived(arrived) if sending.outside().owes_carrier(host.parts.id) => {
-                (sending.outside().stage, sending.setbacks) = (Stage::Reimbursing(arrived), 0);
+            Finding::Arrived(arrived) if sending.outside().has_carrier() => {
+                sending.reimburse(arrived);
                 sending.record(cx);
             }
             Finding::Arrived(arrived) => self.settle_arrival(cx, host, sending, arrived),
@@ -247,20 +282,36 @@ impl Payments {
         }
     }
 
-    /// A reimbursement is never repeated once it may have got through.
+    /// The last node pays no more than its client is owed, so the money is offered until that node takes or refuses it.
     pub(super) fn absorb_reimbursement(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         sending: &mut Sending,
-        (attempt, is_repeat): (&Attempt, bool),
+        (attempt, _): (&Attempt, bool),
         rejection: Option<&Rejection>,
         arrived: u64,
     ) {
+        let is_final = |rejection: &Rejection| {
+            attempt.value > Amount::ZERO
+                && usize::from(rejection.distance) == attempt.route.len()
+                && matches!(
+                    rejection.reject.code,
+                    Code::F00_BAD_REQUEST
+                        | Code::F02_UNREACHABLE
+                        | Code::F05_WRONG_CONDITION
+                        | Code::F07_CANNOT_RECEIVE
+                )
+        };
         match rejection {
             None => _ = self.spend(host, sending, attempt.end()),
-            Some(rejection) if rejection.reject.code.is_temporary() && !is_repeat => sending.setbacks += 1,
-            Some(_) => return self.settle_arrival(cx, host, sending, arrived),
+            Some(rejection) if is_final(rejection) => return self.settle_arrival(cx, host, sending, arrived),
+            Some(rejection) => {
+                if rejection.reject.code == Code::F08_AMOUNT_TOO_LARGE && attempt.value > Amount::ZERO {
+                    sending.fit_packet(attempt.value, rejection);
+                }
+                sending.setbacks += 1;
+            }
         }
         if sending.progress.doubt() == Total::ZERO {
             self.settle_arrival(cx, host, sending, arrived);
@@ -278,8 +329,10 @@ impl Payments {
         arrived: u64,
     ) {
         self.charge_doubt(cx, host, sending);
-        let total = sending.outside().total.map(|known| known + arrived);
-        sending.count_packet(cx.now.time, Some(arrived), total);
+        if arrived != UNTOLD {
+            let total = sending.outside().total.map(|known| known + arrived);
+            sending.count_packet(cx.now.time, Some(arrived), total);
+        }
         sending.record(cx);
     }
 
@@ -295,7 +348,7 @@ impl Payments {
         sending.record(cx);
     }
 
-    /// The account pays for what was in doubt. If one of this node's own clients carried it, that one is paid.
+    /// The account pays for what was in doubt. The node keeps it, against what the packet cost in drift.
     pub(in crate::payments) fn charge_doubt(
         &mut self,
         cx: &mut Context<'_>,
@@ -303,31 +356,28 @@ impl Payments {
         sending: &mut Sending,
     ) {
         let amount = self.spend(host, sending, sending.progress.reached);
-        let Progress { payment, outside, .. } = &sending.progress;
-        let (account, method) = (payment.order.account, payment.order.from);
-        host.parts.accounts.charge(cx, account, method, amount);
-        let local = outside.as_ref().filter(|outside| outside.exit == (host.parts.id, method));
-        if let Some(carrier) = local.and_then(|outside| self.client_for(host, &outside.details.destination)) {
-            host.parts.accounts.credit(cx, carrier, method, amount);
-        } else {
-            host.parts.books.recover(cx, method, amount);
-        }
-    }
-
-    fn client_for(&self, host: &Host<'_>, destination: &str) -> Option<Name> {
-        match (Address::split(destination), host.parts.settings.gateway(destination)) {
-            (Some((address, rest)), _) => (!rest.starts_with(INVITATION_MARK)).then_some(address.account),
-            (None, Some(Gateway::Account(account))) => Some(account),
-            (None, _) => None,
-        }
+        let order = &sending.progress.payment.order;
+        host.parts.accounts.charge(cx, order.account, order.from, amount);
+        host.parts.books.recover(cx, order.from, amount);
     }
 }
 
 impl Sending {
-    fn report_doubt(&mut self, now: Time) {
-        self.progress.payment.failure = None;
-        let cause = "the answer to a packet was lost, and the receiver has not said whether it arrived";
-        self.set_back(now, None, &Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
+    /// The operator says that the packet in doubt arrived. Returns whether its carrier is now to be offered the money.
+    pub(in crate::payments) fn begin_reimbursing(&mut self) -> bool {
+        let is_owed = |it: &Outside| it.has_carrier() && !matches!(it.stage, Stage::Reimbursing(_));
+        let begins =
+            self.progress.doubt() > Total::ZERO && self.progress.outside.as_deref().is_some_and(is_owed);
+        if begins {
+            self.reimburse(UNTOLD);
+        }
+        begins
+    }
+
+    /// The packet's route did carry it, and another would bring the carrier less.
+    fn reimburse(&mut self, arrived: u64) {
+        (self.outside().stage, self.setbacks) = (Stage::Reimbursing(arrived), 0);
+        self.avoid.clear();
     }
 }
 
@@ -341,6 +391,12 @@ impl Progress {
             quoted => quoted,
         };
         expected.map_or(Total::MAX, |expected| Total(expected.0 + expected.0 / WINDFALL))
+    }
+
+    /// The operator has charged the packet in doubt, and its carrier has been offered the money.
+    pub(in crate::payments) fn is_charged(&self) -> bool {
+        self.doubt() == Total::ZERO
+            && self.outside.as_ref().is_some_and(|it| it.stage == Stage::Reimbursing(UNTOLD))
     }
 
     /// A connection from a pointer is the payment's own to close. One that the caller gave may be used again.
@@ -362,6 +418,7 @@ impl Progress {
         self.outside.as_ref().is_some_and(|outside| match outside.stage {
             Stage::Paying => self.doubt() > Total::ZERO || self.owes_close(),
             Stage::Closed => false,
+            Stage::Reimbursing(_) => !self.is_charged(),
             _ => true,
         })
     }

@@ -7,6 +7,7 @@
 mod books;
 mod business;
 mod funding;
+mod handed;
 mod history;
 mod payments;
 mod prices;
@@ -19,7 +20,9 @@ use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 
 use super::codec::{Reader, Stored};
-use super::{Counters, FundingRecord, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, Transfer};
+use super::{
+    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, Transfer,
+};
 use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
@@ -65,6 +68,7 @@ layout!(enum<'a> Record<'a> {
     31 => Periods(periods: Periods),
     32 => Review(review: Review),
     33 => Carried(packets: Vec<PacketId>),
+    40 => Handed(id: BundleId, handed: Option<Cow<'a, Handed>>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
 });

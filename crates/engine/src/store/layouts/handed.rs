@@ -1,0 +1,22 @@
+use super::*;
+use crate::prices::Fill;
+use crate::store::{Fate, Source};
+
+layout!(
+    struct Handed {
+        account: Name,
+        method: Method,
+        amount: Amount,
+        condition: [u8; 32],
+        destination: String,
+        expires: WallTime,
+        is_once: bool,
+        fate: Fate,
+    }
+);
+layout!(enum Fate { 0 => Open { source: Source, taken: Amount, fill: Option<Fill> }, 1 => Rejected, 2 => Unknown });
+layout!(enum Source {
+    0 => Peer { lane: LaneId, id: BundleId },
+    1 => Client { account: Name, method: Method },
+    2 => Payment { account: Name, method: Method, key: EntryKey, number: u32 },
+});
