@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_journal::{Checkpoint, Context, JournalStatus, Lookup, Machine};
 use tallow_money::{Name, Total};
-use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, Time};
+use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time};
 
 use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
 use crate::protocol::PROXY_PURPOSE;
@@ -58,6 +58,12 @@ impl Hub {
     /// With a name, the hub takes no money in an asset that is too long to make a method with it.
     pub fn named(self, name: Option<Name>) -> Self {
         Self { name, ..self }
+    }
+
+    /// With its own key, the hub gives its members the means to prove that it has gone back.
+    pub fn sealing(mut self, key: &SecretKey) -> Self {
+        self.sessions.marks.seal_with(key);
+        self
     }
 
     /// What the operator is told until the next call.
@@ -169,7 +175,13 @@ impl Hub {
             Request::Status | Request::DepositFor(_) | Request::HandOver { .. } if role != Role::Operator => {
                 Err(Refusal::NotAllowed)
             }
-            Request::Status | Request::Report(_) | Request::HandOver { .. } => Ok(()),
+            Request::Status | Request::Report(_) | Request::HandOver { .. } | Request::WentBack(_) => Ok(()),
+            Request::Batch { .. } | Request::DepositFor(_) if self.sessions.marks.went_back => {
+                Err(Refusal::Other {
+                    reason: "hub_went_back".parse().expect("it is a name"),
+                    temporary: true,
+                })
+            }
             // Only a connection's first change of caller costs anything, and no lag may leave a tool a stranger.
             Request::ActFor { key, .. } if *key == caller => Ok(()),
             Request::ActFor { .. } => {
@@ -251,6 +263,18 @@ impl Hub {
             Request::DepositFor(deposit) => {
                 self.deposit_for(cx, deposit).map_or_else(Reply::Refused, Reply::Deposited)
             }
+            Request::WentBack(mark) => {
+                let marks = &mut self.sessions.marks;
+                let stops = marks.proves_loss(mark) && !cx.journal.has_accepted_loss();
+                if stops && !std::mem::replace(&mut marks.went_back, true) {
+                    tracing::error!(
+                        member = %caller,
+                        "this hub lacks what it once confirmed, and moves no more money. Start it on its latest data, \
+                         or with accept_loss if that is gone"
+                    );
+                }
+                Reply::Done
+            }
             Request::Report(report) => {
                 self.sessions.note_report(conn, report);
                 Reply::Done
@@ -284,6 +308,7 @@ impl Machine for Hub {
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
+        self.sessions.marks.start(cx.now.wall, &self.ledger);
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
         self.halted = self.unfit_settings();
         self.start_operator(cx);

@@ -7,6 +7,7 @@ mod budgets;
 mod deposits;
 mod hub;
 mod ledger;
+mod marks;
 mod operators;
 mod orders;
 mod protocol;

@@ -9,6 +9,7 @@ use tallow_wire::PublicKey;
 
 use crate::hub::MAX_LAG;
 use crate::ledger::Change;
+use crate::marks::volume;
 use crate::sessions::Haste;
 use crate::store::{records, rows};
 use crate::{Hold, HoldId, Hub, Line, Movement, MovementKey, Order, Outcome, Posting, Refusal, Trace};
@@ -173,7 +174,17 @@ impl Hub {
     }
 
     pub(crate) fn write(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
+        let rise = match change {
+            Change::Post(Posting { from, to, .. }) => {
+                (u64::from(from.is_some()) + u64::from(to.is_some()), 0)
+            }
+            Change::Hold(id, to) => {
+                (0, volume(self.ledger.hold(&id).merged(to)) - volume(self.ledger.hold(&id)))
+            }
+            _ => (0, 0),
+        };
         self.ledger.apply(&change)?;
+        self.sessions.marks.raise(rise);
         records::append(cx, change);
         Ok(())
     }

@@ -228,6 +228,17 @@ pub enum Request {
     HandOver {
         instance: u8,
     },
+    /// The caller has found that the hub lacks something that it confirmed. If the mark proves a loss, the hub moves no
+    /// more money in this run.
+    WentBack(Mark),
+}
+
+/// The hub's sealed word of how far its ledger had got, on the disk, in the run that began at `run`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub run: WallTime,
+    pub height: (u64, u128),
+    pub seal: [u8; 32],
 }
 
 impl Request {
@@ -322,6 +333,8 @@ pub enum FromHub {
     Update(Update),
     /// The hub could not read a frame, and closes the connection.
     Unreadable(String),
+    /// Follows the updates that it covers.
+    Mark(Mark),
     /// Stands for any kind that only a newer hub knows.
     #[serde(other)]
     Unknown,

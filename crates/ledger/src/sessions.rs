@@ -12,6 +12,7 @@ use tallow_wire::{Conn, PublicKey, Time};
 
 use crate::budgets::{Allowance, Role};
 use crate::ledger::Ledger;
+use crate::marks::Marks;
 use crate::{DepositReport, Frame, FromHub, HoldId, MAX_WATCHED_PEERS, PAGE, Reply, Update};
 
 /// How long news that nobody waits for may wait for other news to ride with.
@@ -73,6 +74,7 @@ pub(crate) struct Sessions {
     /// In order of time. An entry is spent if its session's news has left since.
     lazy: VecDeque<(Time, Conn)>,
     gate: Gate<(Conn, Kind, Vec<u8>)>,
+    pub marks: Marks,
 }
 
 impl Subscriber {
@@ -227,6 +229,7 @@ impl Sessions {
             return;
         };
         let (key, news) = (*key, mem::take(&mut subscriber.news));
+        let mark = (!news.assets.is_empty()).then(|| self.marks.present()).flatten();
         let mut assets = news.assets.into_iter().peekable();
         let mut holds = news.holds.into_iter().peekable();
         while assets.peek().is_some() || holds.peek().is_some() {
@@ -236,6 +239,9 @@ impl Sessions {
                 last_line: ledger.account(key).map_or(0, |account| account.lines),
             };
             self.send_when_durable(cx, conn, Kind::Update, &FromHub::Update(update));
+        }
+        if let Some(mark) = mark {
+            self.send_when_durable(cx, conn, Kind::Answer, &FromHub::Mark(mark));
         }
     }
 

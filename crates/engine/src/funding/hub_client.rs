@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallow_journal::{Context, Position, Urgency};
 use tallow_ledger::{
-    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Movement, Order,
+    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement, Order,
     Outcome, PAGE, Posting, Refusal, Reply, Request, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE};
@@ -61,6 +61,10 @@ pub struct HubClient {
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,
     trust: Trust,
+    /// The hub's latest, with which the node can prove to it that it has gone back.
+    mark: Option<Mark>,
+    /// The last that came while the hub was unchecked.
+    unchecked_mark: Option<Mark>,
     told_went_back: bool,
     pub deposits: Deposits,
     /// Orders that did not fit the last batch.
@@ -89,6 +93,8 @@ impl HubClient {
             connection: None,
             subscribed: false,
             trust: Trust::Unchecked(BTreeMap::new()),
+            mark: None,
+            unchecked_mark: None,
             told_went_back: false,
             deposits: Deposits::default(),
             planned: VecDeque::new(),
@@ -172,6 +178,7 @@ impl HubClient {
         let was_up = self.is_up();
         (self.connection, self.trust, self.deposits) =
             (None, Trust::Unchecked(BTreeMap::new()), Deposits::default());
+        self.unchecked_mark = None;
         self.forget_plans(now, parts);
         if was_up {
             parts.events.push(Event::HubDown { hub: self.hub });
@@ -193,6 +200,10 @@ impl HubClient {
                 .ok_or_else(|| "it answered a request that was not made".into())
                 .and_then(|request| self.on_answer(cx, own, request, reply, parts)),
             Ok(FromHub::Unreadable(cause)) => Err(format!("it could not read our frame: {cause}")),
+            Ok(FromHub::Mark(mark)) => {
+                *(if self.is_up() { &mut self.mark } else { &mut self.unchecked_mark }) = Some(mark);
+                Ok(())
+            }
             Ok(FromHub::Unknown) => Ok(()),
             Err(error) => Err(error.to_string()),
         };
@@ -258,7 +269,8 @@ impl HubClient {
     ) -> Result<(), String> {
         let is_about_holds = matches!(request, Request::Batch { .. } | Request::Subscribe { .. });
         match (request, reply) {
-            (Request::Ping, Reply::Pong) | (Request::Report(_), Reply::Done | Reply::Refused(_)) => {}
+            (Request::Ping, Reply::Pong)
+            | (Request::Report(_) | Request::WentBack(_), Reply::Done | Reply::Refused(_)) => {}
             (Request::Subscribe { .. }, Reply::Subscribed(subscription)) => {
                 self.on_subscribed(cx, own, subscription, parts);
             }
@@ -346,6 +358,10 @@ impl HubClient {
                 rollback::lost(hub, own, &self.progress, parts.books, &subscription, &reported)
             {
                 self.trust = Trust::WentBack;
+                // Nodes that have lost nothing cannot tell, and would go on dealing with it.
+                if let Some((connection, mark)) = self.connection.as_mut().zip(self.mark) {
+                    connection.ask(cx, Channel::Orders, Request::WentBack(mark));
+                }
                 if !std::mem::replace(&mut self.told_went_back, true) {
                     tracing::error!(%hub, lost, "the hub has gone back, and counts as down until it has its latest data");
                     parts.events.push(Event::HubWentBack { hub });
@@ -353,6 +369,7 @@ impl HubClient {
                 return;
             }
             (self.trust, self.told_went_back) = (Trust::Sound, false);
+            self.mark = self.unchecked_mark.take().or(self.mark);
             (self.deposits.operator, self.deposits.owes_report) =
                 (Some(subscription.operator), self.progress.line > 0);
             reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));

@@ -71,7 +71,8 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(listener);
     let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), || serving)?;
-    let mut process = journalled(Hub::new(hub)?.named(config.name), key, &config, data.history()?);
+    let mut process =
+        journalled(Hub::new(hub)?.named(config.name).sealing(&key), key, &config, data.history()?);
     let mut permit = Permit::find(&config);
     driver.start(&mut process)?;
     loop {

@@ -148,6 +148,7 @@ fn new_hub() -> Hub {
         assets: [(method().asset(), 2), (long_asset(), 2)].into(),
     })
     .unwrap()
+    .sealing(&tallow_wire::SecretKey::from_seed([HUB; 32]))
 }
 
 impl World {
