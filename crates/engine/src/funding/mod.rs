@@ -66,6 +66,8 @@ pub(crate) struct Funding {
     asked_to_release: Vec<(LaneId, Total)>,
     /// Lanes whose loss may have changed, or may as packets in flight expire.
     drifting: BTreeSet<LaneId>,
+    /// Lanes that had credit before this start, and so may have carried packets that the node has forgotten.
+    resumed: BTreeSet<LaneId>,
     /// A primary that was replaced unawares finds its books old too. It cannot commit this far, and becomes a standby.
     halts_at: Option<Position>,
     is_halted: bool,
@@ -166,6 +168,8 @@ impl Funding {
         let Some(identity) = self.identity else { return };
         let now = cx.now.time;
         if !std::mem::replace(&mut self.has_seen_lanes, true) {
+            let funded = parts.books.iter().filter(|(_, lane)| lane.counters().ordered > Total::ZERO);
+            self.resumed = funded.map(|(id, _)| id).collect();
             let lanes: Vec<_> = parts.books.iter().map(|(id, _)| id).collect();
             lanes.into_iter().for_each(|id| parts.books.touch(id));
         }
@@ -178,10 +182,11 @@ impl Funding {
             self.drifting.extend((hold_out.captured > owed || drift > Total::ZERO).then_some(id));
             self.client(parts.books[id].method.hub()).review(now, id, parts);
         }
-        // Until then a peer may have captured for packets that the node has forgotten, and will count when they come again.
+        // Forgotten packets look like a loss until they have come again, and been counted.
         if now >= identity.settled_in_at {
-            self.drifting.retain(|id| parts.books.note_loss(cx, *id));
+            self.resumed.clear();
         }
+        self.drifting.retain(|id| self.resumed.contains(id) || parts.books.note_loss(cx, *id));
         while let Some((id, total)) = self.asked_to_release.pop() {
             let method = parts.books[id].method;
             self.client(method.hub())

@@ -165,9 +165,15 @@ impl Node {
         *self.periods.insert(periods)
     }
 
+    /// A maker sells nothing that has been spent or lost since it priced its ladders.
+    pub(super) fn recount_own_money(&mut self) {
+        self.prices.recount_funds(|method| self.funding.own_money(&self.books, &self.accounts, method));
+    }
+
     pub(super) fn audit(&mut self, cx: &mut Context<'_>) {
         self.current_period(cx);
         if self.auditor.is_due(cx.now.time) {
+            self.recount_own_money();
             let sheets = self.balance_sheets();
             self.auditor.audit(cx.now.time, &sheets, &mut self.events);
         }
@@ -190,6 +196,7 @@ impl Node {
                 self.funding.check_payout(new.account, new.method, new.amount)?;
                 self.check_equity(new.method, new.amount)?;
                 self.funding.queue_payout(cx, &new, None);
+                self.recount_own_money();
                 new
             }
         };

@@ -38,6 +38,7 @@ impl Node {
         }
         self.accounts.credit(cx, account, method, amount);
         self.auditor.hurry();
+        self.recount_own_money();
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
         Activity::Credit(credit.clone()).book(cx, entry, self.accounts.booking(account, method, amount));
         Ok(Reply::Credit(credit))

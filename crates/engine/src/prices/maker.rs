@@ -7,6 +7,7 @@ use tallow_journal::Urgency;
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{Now, SecretKey, Time};
 
+use super::Prices;
 use super::board::{Board, Ladder, Limit, MAX_PRICES, Refusal, Sides};
 use super::cache::Cache;
 use super::port::{Port, PriceEvent, Record};
@@ -156,7 +157,8 @@ impl Maker {
             read_at: mids.read_at,
             expires: (now.wall + mids.until.since(now.time)).min(mids.read_at + settings.validity()),
         };
-        let snapshot = Snapshot { head, board: board(settings, &mids, &self.risk, port) };
+        self.risk.funds = settings.methods.iter().map(|method| (*method, port.own_funds(*method))).collect();
+        let snapshot = Snapshot { head, board: board(settings, &mids, &self.risk) };
         self.used = vec![Sides::default(); snapshot.board.ladders.len()];
         let (bytes, until) = (snapshot.seal(&self.key), mids.until);
         self.current = Some(Held { bytes, snapshot, until, signed_until: until });
@@ -186,11 +188,13 @@ impl Maker {
             spread: snapshot.board.spread_of(&swap, taken),
         };
         self.risk.check(settings, &fill)?;
-        if swap.fits {
-            Ok((fill, swap.bid_ladder, swap.ask_ladder))
-        } else {
-            Err(snapshot.board.why_not(&swap))
+        if !swap.fits {
+            return Err(snapshot.board.why_not(&swap));
         }
+        if fill.given.total() > self.risk.payable(to) {
+            return Err(Refusal::NoFunds);
+        }
+        Ok((fill, swap.bid_ladder, swap.ask_ladder))
     }
 
     pub fn convert(&mut self, now: Now, from: Method, to: Method, taken: Amount) -> Result<Fill, Refusal> {
@@ -213,14 +217,21 @@ impl Maker {
     }
 }
 
+impl Prices {
+    /// Reads the node's own money again in each method that it sells, since its ladders may be older than a change.
+    pub fn recount_funds(&mut self, own_funds: impl Fn(Method) -> Total) {
+        self.maker.risk.funds.iter_mut().for_each(|(method, funds)| *funds = own_funds(*method));
+    }
+}
+
 type Priced = (Fill, usize, usize);
 
 /// Offers no more than the position limits allow and the maker can pay out.
-fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk, port: &impl Port) -> Board {
+fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk) -> Board {
     let ladder = |&method: &Method| {
         let mid = mids.prices.get(&method.asset()).copied();
         let room = risk.room(settings, method.asset());
-        let payable = port.own_funds(method).saturating_sub(risk.promised(method));
+        let payable = risk.payable(method);
         let stop = risk
             .is_over_budget(settings)
             .then_some(Limit::Loss)

@@ -77,6 +77,8 @@ pub(super) struct Risk {
     pending: BTreeMap<Name, InOut>,
     /// What those fills will pay out.
     promised: BTreeMap<Method, Total>,
+    /// The maker's own money when it last looked, less what fills have paid out since.
+    pub funds: BTreeMap<Method, Total>,
     /// Whether `positions` has changed in a way that replaying fills would not repeat.
     pub unsaved: bool,
 }
@@ -161,8 +163,9 @@ impl Risk {
         }
     }
 
-    pub fn promised(&self, method: Method) -> Total {
-        self.promised.get(&method).copied().unwrap_or_default()
+    pub fn payable(&self, method: Method) -> Total {
+        let of = |sums: &BTreeMap<Method, Total>| sums.get(&method).copied().unwrap_or_default();
+        of(&self.funds).saturating_sub(of(&self.promised))
     }
 
     pub fn is_over_budget(&self, settings: &MakerSettings) -> bool {
@@ -211,6 +214,7 @@ impl Risk {
 
     /// Both legs are booked at one value, so the spread shows as a gain when they are next valued.
     pub fn book(&mut self, fill: &Fill) {
+        self.funds.entry(fill.to).and_modify(|funds| *funds = funds.saturating_sub(fill.given.total()));
         for (method, amount, sign) in [(fill.from, fill.taken, 1), (fill.to, fill.given, -1)] {
             let held = self.positions.assets.entry(method.asset()).or_default();
             held.quantity += sign * i128::from(amount.0);

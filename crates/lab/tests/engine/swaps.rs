@@ -222,3 +222,19 @@ fn a_payment_gives_up_on_a_silent_makers_price_within_half_a_second() {
     let Ok(Reply::Payment(payment)) = rig.ask(0, Request::Pay { order, wait: SECOND / 2 }) else { panic!() };
     assert!(payment.failure.is_some(), "it has moved on to its next try");
 }
+
+#[test]
+fn a_maker_does_not_sell_what_it_has_withdrawn_or_credited_since_it_priced_its_ladders() {
+    let (key, method, amount) = (String::from("all"), euros(), Rig::FUNDS - Total::whole(10));
+    let credit = Request::Credit { account: customer(), key: key.clone(), method, amount };
+    let withdrawal =
+        tallow_engine::business::Request::WithdrawCapital { key, method, amount, to: None, memo: None };
+    for spending in [credit, Request::Business(withdrawal)] {
+        let mut rig = market(1);
+        price_the_euro_at(&mut rig, 1, "1.25");
+        rig.run(SECOND / 10);
+        rig.ask(1, spending).unwrap();
+        let order = in_euros(&mut rig, 2, units(100));
+        assert_eq!(pay(&mut rig, 1, order).state, PaymentState::Failed);
+    }
+}

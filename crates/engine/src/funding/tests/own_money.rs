@@ -14,7 +14,6 @@ fn restart(world: &mut World) {
 #[test]
 fn a_loss_stays_while_the_peer_has_yet_to_capture_what_it_has_earned_since() {
     let mut world = World::new(1, "1000");
-    world.run(15.0);
     world.order(0, Order::Capture { payer: key(NODE), asset: method().asset(), total: usd("40") }).unwrap();
     world.run(6.0);
     assert!(world.send(0, "45"));
