@@ -250,9 +250,8 @@ impl Payments {
         } else if sending.envelope.is_none() {
             sending.envelope = self.envelope_of(progress, &key).map(Box::new);
         }
-        let (destination, envelope) = sending.envelope.as_deref().ok_or_else(|| {
-            Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key")
-        })?;
+        let no_key = || Rejection::new(Code::F02_UNREACHABLE, "the receiver has announced no usable key");
+        let (destination, envelope) = sending.envelope.as_deref().ok_or_else(no_key)?;
 
         if progress.payment.id.is_none() {
             progress.payment.id =
@@ -264,7 +263,8 @@ impl Payments {
             condition: part.condition,
             data: &part.data,
         }));
-        let (handover, order) = (progress.handover(envelope, &mut parts[0]), &progress.payment.order);
+        let (handover, order) =
+            (progress.handover(host.switch, &mut parts[0]).ok_or_else(no_key)?, &progress.payment.order);
         let bundle = Bundle {
             id: bundle_id(host.switch, key, number),
             deadline,

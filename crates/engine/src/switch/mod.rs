@@ -37,6 +37,7 @@ use self::flights::Flights;
 use self::handed::HandedPackets;
 use self::late::Late;
 pub(crate) use self::outcome::{Outcome, lesson};
+pub(crate) use self::owed::owed_data;
 pub(crate) use self::parts::Parts;
 use self::shares::Shares;
 pub(crate) use self::shares::largest_bundle;

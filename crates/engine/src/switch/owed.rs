@@ -10,7 +10,7 @@ use tallow_money::{Amount, Method, Name};
 use tallow_wire::{ExchangeKey, encode, hmac, sha256};
 
 use super::{Parts, Passage, Switch};
-use crate::frame::{Bundle, BundleId, PacketId, Part, Proof, Rejection};
+use crate::frame::{Bundle, BundleId, Handover, PacketId, Part, Proof, Rejection};
 use crate::store::{Fate, Party};
 
 /// A packet that a bundle pays for.
@@ -25,7 +25,23 @@ pub(super) struct Debt {
     preimage: [u8; 32],
 }
 
+/// The data of such a bundle. `number` gives each a preimage of its own.
+pub(crate) fn owed_data(least: Amount, number: u32) -> Vec<u8> {
+    [&least.0.to_le_bytes()[..], &number.to_le_bytes()].concat()
+}
+
 impl Switch {
+    /// Gives the part a condition that only the node with the key `last` can fulfil.
+    pub(crate) fn seal_owed(
+        &self,
+        last: &ExchangeKey,
+        packet: PacketId,
+        part: &mut Part<'_>,
+    ) -> Option<Handover> {
+        part.condition = sha256(&self.owed_preimage(last, packet, part.data)?);
+        Some(Handover::Owed { preimage: self.key.exchange_key().0, packet })
+    }
+
     fn owed_preimage(&self, other: &ExchangeKey, packet: PacketId, data: &[u8]) -> Option<[u8; 32]> {
         Some(hmac(&self.key.agree(other)?, &encode(&("owed", packet, data))))
     }

@@ -288,7 +288,7 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         sending: &mut Sending,
-        (attempt, _): (&Attempt, bool),
+        attempt: &Attempt,
         rejection: Option<&Rejection>,
         arrived: u64,
     ) {

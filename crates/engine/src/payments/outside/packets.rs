@@ -7,13 +7,14 @@ use tallow_money::{Amount, Round, SCALE, Total};
 use tallow_wire::{Now, Time, hmac};
 
 use crate::frame::{Handover, PacketId, Part};
+use crate::order::DEFAULT_SLIPPAGE;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::plan::Plan;
 use crate::payments::progress::Attempt;
 use crate::store::{Outside, Stage};
-use crate::switch::Outcome;
 use crate::switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
+use crate::switch::{Outcome, Switch, owed_data};
 
 /// The one stream on which this node sends.
 const STREAM: u64 = 1;
@@ -31,6 +32,9 @@ impl Outside {
         envelope: &Envelope,
         attempt: &Attempt,
     ) -> Vec<u8> {
+        if matches!(self.stage, Stage::Reimbursing(_)) {
+            return owed_data(DEFAULT_SLIPPAGE.take_from(self.expected), attempt.number);
+        }
         let money = Frame::StreamMoney { stream: STREAM, shares: 1 };
         let frames = match self.stage {
             _ if attempt.value > Amount::ZERO => vec![money],
@@ -103,20 +107,24 @@ impl Progress {
         self.least_delivered(sent).saturating_sub(self.payment.delivered)
     }
 
-    /// For the bundle whose first part is `sealed`.
-    pub(in crate::payments) fn handover(&mut self, envelope: &Envelope, sealed: &mut Part<'_>) -> Handover {
+    /// For the bundle whose first part is `sealed`. `None` if it needs the last node's key, and that is not known.
+    pub(in crate::payments) fn handover(
+        &mut self,
+        switch: &Switch,
+        sealed: &mut Part<'_>,
+    ) -> Option<Handover> {
         if sealed.amount > Amount::ZERO && self.needs_rate() {
             // Nothing fulfils a probe, so it is never in doubt.
             sealed.condition = hmac(&sealed.condition, b"probe");
         }
-        let Some(outside) = &mut self.outside else { return Handover::Repeatable };
+        let Some(outside) = &mut self.outside else { return Some(Handover::Repeatable) };
         if let Stage::Reimbursing(_) = outside.stage {
-            return Handover::Owed { preimage: envelope.preimage(sealed.data), packet: outside.last_packet };
+            return switch.seal_owed(&self.receiver?, outside.last_packet, sealed);
         }
         if sealed.amount > Amount::ZERO {
             outside.last_packet = PacketId::of(&sealed.condition);
         }
-        Handover::Once
+        Some(Handover::Once)
     }
 
     /// Notes what a new attempt should bring to the last node.

@@ -73,14 +73,7 @@ impl Payments {
         match (outcome, &reply) {
             _ if stage == Stage::Closing => {}
             _ if let Stage::Reimbursing(arrived) = stage => {
-                self.absorb_reimbursement(
-                    cx,
-                    host,
-                    sending,
-                    (attempt, plan.is_none()),
-                    outcome.rejection(),
-                    arrived,
-                );
+                self.absorb_reimbursement(cx, host, sending, attempt, outcome.rejection(), arrived);
             }
             (Outcome::Fulfilled(_), _) if has_money => {
                 self.spend(host, sending, attempt.end());
@@ -98,12 +91,7 @@ impl Payments {
                     _ if !has_money => {}
                     _ if sending.progress.needs_rate() => self.dismiss_doubt(cx, host, sending),
                     Stage::Paying => self.dismiss_doubt(cx, host, sending),
-                    stage => {
-                        let outside = sending.outside();
-                        // A peer keeps its Fulfill until well after the expiry, but a later repeat proves nothing.
-                        let was_in_time = cx.now.wall - now.since(since) < outside.expires;
-                        (outside.stage, outside.is_unpaid) = (stage, was_in_time && rejection.distance > 0);
-                    }
+                    stage => sending.outside().stage = stage,
                 }
             }
             _ if stage == Stage::Paying => sending.greeted(now, reply.as_ref()),

@@ -2,11 +2,16 @@
 
 use std::collections::HashSet;
 
+use tallow_engine::frame::{Bundle, Handover, Proof};
 use tallow_engine::{Account, Change, Doubt, Payment, Reply};
 use tallow_ilp::{Answer, Code, Reject};
+use tallow_lab::layer::{Layer, Verdict, Wire};
+use tallow_lab::sim::Layout;
 use tallow_money::{Ppm, Total};
+use tallow_wire::{Conn, NetEvent, decode, encode};
 
 use super::*;
+use crate::packets::unpaid;
 
 const SECRET: [u8; 32] = [7; 32];
 const SENDER: Process = Process::Node(0);
@@ -36,7 +41,10 @@ struct World {
 
 impl World {
     fn new(exit: usize, counting: Counting) -> Self {
-        let mut layout = Rig::line(3);
+        Self::on(Rig::line(3), exit, counting)
+    }
+
+    fn on(mut layout: Layout, exit: usize, counting: Counting) -> Self {
         layout.settings[1].fee_ppm = Ppm(0);
         let (rig, conditions) = (layout.start(1), HashSet::new());
         Self { rig, exit, counting, received: 0, stream_total: None, conditions, closes: 0, scale: SCALE }
@@ -511,5 +519,127 @@ fn a_lost_probe_is_sent_again() {
         }
         let ticket = world.rig.send(0, request);
         assert_eq!((world.finish(ticket).state, world.received), (PaymentState::Complete, units(7).0));
+    }
+}
+
+impl World {
+    /// The connector delivers the packet, and its answer breaks.
+    fn lose_answer(&mut self) {
+        let (id, prepare) = self.hold_money();
+        self.receive(&prepare).unwrap();
+        self.answer(id, Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")));
+    }
+
+    fn assert_connector_paid(&mut self) {
+        let moved = i128::from(units(50).0);
+        assert_eq!([0, 2].map(|node| gain(&mut self.rig, node)), [-moved, moved]);
+        assert_eq!(unpaid(&mut self.rig, 2), []);
+    }
+}
+
+#[test]
+fn a_connector_is_paid_once_whichever_nodes_are_down_for_however_long() {
+    for (victims, down_s, answers) in (1..8).flat_map(|victims| {
+        [1, 17, 120]
+            .into_iter()
+            .flat_map(move |down_s| [false, true].map(|answers| (victims, down_s, answers)))
+    }) {
+        let mut world = World::new(2, Counting::Remembers);
+        world.rig.run(SECOND * 20);
+        let Request::PayOutside { order, details, wait } = world.request("key", None) else { unreachable!() };
+        world.rig.send(0, Request::PayOutside { order: Order { timeout_s: 600, ..order }, details, wait });
+        let (id, prepare) = world.hold_money();
+        let answer = world.receive(&prepare);
+        let victims = Vec::from_iter((0..3).rev().filter(|node| victims >> node & 1 == 1).map(Process::Node));
+        victims.iter().for_each(|victim| world.rig.kill(*victim, Disk::UnsyncedLost));
+        if answers && !victims.contains(&Process::Node(2)) {
+            world.answer(id, answer);
+        }
+        world.rig.run(SECOND * down_s);
+        for victim in victims {
+            world.rig.heal(victim);
+            world.rig.run(SECOND * 2);
+        }
+        world.assert_paid_once("key");
+        world.assert_connector_paid();
+    }
+}
+
+#[test]
+fn the_operators_charge_pays_the_connector() {
+    let mut world = World::new(2, Counting::Never);
+    world.pay("key");
+    world.lose_answer();
+    world.assert_in_doubt("key");
+    let charge = Request::Abandon { account: customer(), key: "key".into(), doubt: Doubt::Charge };
+    let ticket = world.rig.send(0, charge);
+    let Payment { state, sent, in_doubt, .. } = world.rig.payment(ticket);
+    assert_eq!((state, sent, in_doubt), (PaymentState::Abandoned, units(50).total(), Total::ZERO));
+    world.assert_connector_paid();
+}
+
+#[test]
+fn a_reimbursement_that_is_too_large_goes_in_pieces() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.pay("key");
+    world.lose_answer();
+    let limits = tallow_engine::Limits { largest_packet: units(20), ..world.rig.lane(1, 2).limits.unwrap() };
+    world.rig.send(1, Request::Change(Change::Lane(Process::Node(2).name(), Rig::method(), Some(limits))));
+    world.assert_paid_once("key");
+    world.assert_connector_paid();
+}
+
+/// A relay that fulfils the first reimbursement with what it can read in it, passes on a crumb of the second, and
+/// sends each packet for the connector once more under another id.
+#[derive(Default)]
+struct Thief {
+    reimbursements: u32,
+    copy: Option<(Conn, Vec<u8>)>,
+}
+
+impl Layer for Thief {
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        let NetEvent::Frame(conn, bytes) = event else { return Verdict::Pass };
+        match decode(bytes) {
+            Ok(Frame::Prepare(bundle @ Bundle { handover: Handover::Owed { preimage: key, .. }, .. })) => {
+                self.reimbursements += 1;
+                if self.reimbursements == 1 {
+                    let proofs = vec![Proof { preimage: key, data: &[] }];
+                    wire.net.send(conn, &encode(&Frame::Fulfill(bundle.id, bundle.parts[0].amount, proofs)));
+                    return Verdict::Drop;
+                }
+            }
+            Ok(Frame::Fulfill(..) | Frame::Reject(..)) => {
+                self.copy.take().inspect(|(conn, copy)| wire.net.send(*conn, copy));
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    }
+
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        let Ok(Frame::Prepare(mut bundle)) = decode(bytes) else { return Verdict::Pass };
+        if bundle.handover == Handover::Once && bundle.parts[0].amount > Amount::ZERO {
+            let copy = Bundle { id: BundleId(1), handover: Handover::Repeatable, ..bundle };
+            self.copy = Some((conn, encode(&Frame::Prepare(copy))));
+        } else if matches!(bundle.handover, Handover::Owed { .. }) && self.reimbursements == 2 {
+            bundle.parts[0].amount = units(1);
+            wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
+            return Verdict::Drop;
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn a_relay_can_neither_keep_a_reimbursement_nor_have_a_packet_given_again() {
+    for is_lost in [false, true] {
+        let mut world = World::on(Rig::line(3).layer(1, Thief::default), 2, Counting::Remembers);
+        world.pay("key");
+        if is_lost {
+            world.lose_answer();
+        }
+        world.assert_paid_once("key");
+        world.assert_connector_paid();
     }
 }
