@@ -150,12 +150,8 @@ impl Plan {
     /// A quote needs a second opinion, and each peer gives one at most. Where that leaves too few, it trusts all.
     fn trusted_makers(&self, node: usize) -> impl Iterator<Item = usize> {
         let makers = self.makers().len();
-        let has_few_opinions = match self.scenario.limits.sizing {
-            Sizing::Planned => makers <= FEW_MAKERS || self.nodes[node].peers.len() < FEW_MAKERS,
-            // An operator names them only where the guide says that it must.
-            Sizing::Operator => makers <= 2,
-        };
-        0..if has_few_opinions { makers } else { 0 }
+        let has_few_opinions = makers <= FEW_MAKERS || self.nodes[node].peers.len() < FEW_MAKERS;
+        0..if self.scenario.limits.sizing == Sizing::Planned && has_few_opinions { makers } else { 0 }
     }
 
     pub fn makers(&self) -> Range<usize> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tallow_engine::{AccountView, PaymentState, Refusal, Reply, Request, Ticket};
+use tallow_engine::{AccountView, Minimum, Order, PaymentState, Refusal, Reply, Request, Ticket, prices};
 use tallow_money::Total;
 
 use super::mesh::Mesh;
@@ -37,12 +37,17 @@ struct Customer {
     confirmed: VecDeque<(Payment, Box<tallow_engine::Payment>)>,
     /// The smallest payment that has got through, and so must get through again once the faults are over.
     proven: Option<Payment>,
+    /// What that payment delivered.
+    delivered: Total,
+    /// Its slippage was refused for want of a second opinion, in a network that may have none to give.
+    needs_minimum: bool,
 }
 
 #[derive(Clone)]
 enum Ask {
     Pay(Payment),
-    Probe(Payment),
+    /// With the minimum that it states, if it has no slippage.
+    Probe(Payment, Option<Total>),
     Repeat(Payment, Box<tallow_engine::Payment>),
     Operate(Box<Request>),
     Surplus,
@@ -86,7 +91,14 @@ impl<'a> Clients<'a> {
             if let Some(proven) =
                 self.customers[node].proven.filter(|_| self.customers[node].asked.is_empty())
             {
-                self.ask(mesh, node, Ask::Probe(Payment { number: FIRST_PROBE + self.issued, ..proven }));
+                let Customer { delivered, needs_minimum, .. } = self.customers[node];
+                // The market has moved since.
+                let minimum = needs_minimum.then_some(Total(delivered.0 / 2));
+                self.ask(
+                    mesh,
+                    node,
+                    Ask::Probe(Payment { number: FIRST_PROBE + self.issued, ..proven }, minimum),
+                );
             }
         }
     }
@@ -114,7 +126,7 @@ impl<'a> Clients<'a> {
         let asked = self.customers.iter_mut().flat_map(|customer| std::mem::take(&mut customer.asked));
         let mut unended = Vec::new();
         for (_, ask) in asked.collect::<Vec<_>>() {
-            if let Ask::Pay(payment) | Ask::Probe(payment) = ask {
+            if let Ask::Pay(payment) | Ask::Probe(payment, _) = ask {
                 self.evidence.add_doubt(self.plan, &payment);
                 unended.push(payment);
             }
@@ -149,9 +161,12 @@ impl<'a> Clients<'a> {
             (Ask::Pay(payment), Err(refusal)) => {
                 self.count(&payment, &Answer { at, code: Some(code_of(&refusal)), ..Answer::default() });
             }
-            (Ask::Probe(payment), Ok(Reply::Payment(told))) => {
+            (Ask::Probe(payment, _), Ok(Reply::Payment(told))) => {
                 tracing::debug!(?at, ?payment, ?told.failure, "a probe ended");
                 self.evidence.add_payment(self.plan, self.market, &payment, at, &told);
+                let unconfirmed = prices::Refusal::Unconfirmed.to_string();
+                self.customers[node].needs_minimum |= self.plan.makers().len() <= 2
+                    && told.failure.as_ref().is_some_and(|it| it.message == unconfirmed);
                 self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
             }
             (Ask::Repeat(_, before), Ok(Reply::Payment(told))) if told == before => {}
@@ -196,11 +211,11 @@ impl<'a> Clients<'a> {
         let fulfilled = payment.packets_in(told.sent);
         self.count(&payment, &Answer { at, fulfilled, code: Some(code), hops: told.hops.into(), cost_ppm });
 
-        let Customer { confirmed, proven, .. } = &mut self.customers[payment.sender];
+        let Customer { confirmed, proven, delivered, .. } = &mut self.customers[payment.sender];
         if told.state == PaymentState::Complete
             && proven.is_none_or(|other| payment.amount() < other.amount())
         {
-            *proven = Some(payment);
+            (*proven, *delivered) = (Some(payment), told.delivered);
         }
         if confirmed.len() == REPEATS {
             confirmed.pop_front();
@@ -225,7 +240,11 @@ impl<'a> Clients<'a> {
 impl Ask {
     fn request(&self, plan: &Plan, node: usize, ticket: Ticket) -> Request {
         match *self {
-            Self::Pay(payment) | Self::Probe(payment) | Self::Repeat(payment, _) => {
+            Self::Probe(payment, Some(minimum)) => Request::Pay {
+                order: Order { minimum: Minimum::Amount(minimum), ..payment.order(plan) },
+                wait: WAIT,
+            },
+            Self::Pay(payment) | Self::Probe(payment, None) | Self::Repeat(payment, _) => {
                 Request::Pay { order: payment.order(plan), wait: WAIT }
             }
             Self::Payout(_, amount) => Request::Payout {
