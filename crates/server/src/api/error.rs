@@ -88,7 +88,8 @@ impl From<Refusal> for ApiError {
 
 impl From<Unavailable> for ApiError {
     fn from(why: Unavailable) -> Self {
-        Self::new(if why == Unavailable::Busy { Cause::Busy } else { Cause::Unavailable }, why)
+        // Even a request that was turned away unread may repeat one that went through, so `busy` would say too much.
+        Self::new(Cause::Unavailable, why)
     }
 }
 

@@ -116,7 +116,10 @@ async fn an_accounts_batches_cannot_fill_the_queue_for_others() {
     };
     // The engine takes nothing, so the first outcome is a refusal for want of room.
     let mut floods = stream::select_all(futures_util::future::join_all([(); 8].map(|()| flood())).await);
-    assert!(String::from_utf8_lossy(&floods.next().await.unwrap().unwrap()).contains("busy"));
+    assert!(
+        String::from_utf8_lossy(&floods.next().await.unwrap().unwrap())
+            .contains("too many of your requests are waiting")
+    );
 
     let rent = rig.request(Verb::POST, "/v1/accounts/bruno/payments", BRUNO).body(line("rent")).send();
     let rent = tokio::spawn(rent);

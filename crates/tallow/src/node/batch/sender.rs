@@ -123,7 +123,7 @@ impl<'a> Sender<'a> {
             let answer = answer?;
             let result = match (answer.payment, answer.error) {
                 (Some(payment), _) => Ok(payment),
-                (None, Some(Problem { code: Cause::Busy, .. })) if may_retry => continue,
+                (None, Some(Problem { code: Cause::Busy | Cause::Unavailable, .. })) if may_retry => continue,
                 (None, Some(problem)) => Err(ClientError::Refused(problem)),
                 (None, None) => continue,
             };
