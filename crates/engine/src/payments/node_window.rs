@@ -13,8 +13,11 @@ use crate::switch::MAX_LAG;
 
 /// A commit that takes longer is late.
 const TARGET: Duration = Duration::from_micros(MAX_LAG.as_micros() as u64 * 3 / 4);
+/// The same while the window is turning payments away. With less margin, an overload swings in and out of refusals
+/// at the hops.
+const TARGET_WHEN_FULL: Duration = MAX_LAG.checked_div(2).unwrap();
 /// What is left of the window after each [`MAX_LAG`] of late commits.
-const KEPT: f32 = 0.8;
+const KEPT: f32 = 0.9;
 const MIN_SIZE: f32 = 2.0;
 
 #[derive(Debug, Default)]
@@ -51,7 +54,7 @@ impl NodeWindow {
     }
 
     fn adjust(&mut self, now: Time, took: Duration, has_ended: bool) {
-        let is_late = took > TARGET && self.is_starved;
+        let is_late = took > if self.was_full { TARGET_WHEN_FULL } else { TARGET } && self.is_starved;
         if is_late {
             // One late commit is a hiccup, however long it takes.
             if (self.was_late || self.size.is_some()) && now >= self.cut_at + MAX_LAG {
@@ -87,9 +90,9 @@ mod tests {
         window.adjust(at(0), ms(400), true);
         assert_eq!(window.size, None, "a hiccup");
         [0, 50, 130].into_iter().for_each(|millis| window.adjust(at(millis), ms(100), false));
-        assert_eq!((window.size, window.admits()), (Some(64.0), false));
+        assert_eq!((window.size, window.admits()), (Some(81.0), false));
         [200, 300].into_iter().for_each(|millis| window.adjust(at(millis), ms(50), true));
-        assert_eq!(window.size, Some(65.0), "it grows only while it is full");
+        assert_eq!(window.size, Some(82.0), "it grows only while it is full");
 
         window.is_starved = false;
         window.adjust(at(400), ms(5), true);
