@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
+use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Method, Name, Ppm, Total};
 
 use super::Payments;
 use super::host::Host;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState};
 use crate::history::{MAX_ARRIVING, OWN_ACCOUNT, Payment, Receipt, own_account};
-use crate::order::Mode;
+use crate::order::{DEFAULT_SLIPPAGE, Minimum, Mode};
 use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
+
+/// For a try after one that found every route too dear. It covers the highest fee that a relay may set.
+const WIDE_SLIPPAGE: Ppm = Ppm(100_000);
 
 impl Payments {
     /// Pays back all that has arrived, and that earlier tries have left. A refund's keys follow from the receipt.
@@ -62,10 +66,17 @@ impl Payments {
         // The number of a try, and what those before it sent. It spares each request a walk through them all.
         let shortcut = Memo::<(u64, Total)>::new(entry_key("tries", account, &key));
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
-        let (first, mut latest) = (number, None);
+        let (first, mut latest, mut minimum) = (number, None, Minimum::Slippage(DEFAULT_SLIPPAGE));
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
                 return Ok(it.order);
+            }
+            if it
+                .failure
+                .as_ref()
+                .is_some_and(|failure| failure.code == Code::F04_INSUFFICIENT_DESTINATION_AMOUNT.to_string())
+            {
+                minimum = Minimum::Slippage(WIDE_SLIPPAGE);
             }
             latest = Some((number, sent));
             (number, sent) = (number + 1, sent + it.sent);
@@ -73,7 +84,7 @@ impl Payments {
         let no_address = "the payer gave no return address: say where the money is to go";
         let to = to.ok_or_else(|| Refusal::Invalid(no_address.into()))?;
         let order = Order::new(account, format!("{key}:{number}"), method, to, amount - sent);
-        let order = Order { memo, mode: Mode::Auto, ..order };
+        let order = Order { memo, minimum, mode: Mode::Auto, ..order };
         order.check()?;
         self.check_capacity(host, account)?;
         if let Some(latest) = latest.filter(|(number, _)| *number > first) {

@@ -12,6 +12,8 @@ const DETOUR: Cost = 3 * HOP_PRICE;
 /// How many times further it goes when every path that is near has been refused. It then also keeps off the very
 /// lanes and conversions that were tried, whatever that costs.
 const WIDE: Cost = 16;
+/// Above what a path pays for having been tried in every lane.
+pub(super) const LAST_RESORT: Cost = 16 * NO_FIT;
 /// Only a payment's latest paths count.
 const MAX_AVOIDED: usize = 16;
 
@@ -24,6 +26,8 @@ pub(super) struct Detour {
     first_lanes: Vec<VertexIndex>,
     /// The lanes that were tried, and the ways into the converters.
     edges: FxHashSet<(VertexIndex, VertexIndex)>,
+    /// Where the first lanes lead that are kept off before all else.
+    pub barred: Vec<VertexIndex>,
     /// The ports at which all paths begin and end.
     ends: [VertexIndex; 2],
     pub is_wide: bool,
@@ -35,6 +39,7 @@ impl Detour {
         self.visits.resize(graph.nodes().len(), 0);
         self.first_lanes.clear();
         self.edges.clear();
+        self.barred.clear();
         (self.ends, self.is_wide) = (ends, false);
         tried.iter().rev().take(MAX_AVOIDED).for_each(|path| self.avoid(graph, path));
     }
@@ -70,6 +75,9 @@ impl Detour {
     }
 
     pub fn toll(&self, graph: &Graph, home: NodeIndex, hop: Hop) -> Cost {
+        if graph.owner(hop.from) == home && self.barred.contains(&hop.to) {
+            return LAST_RESORT;
+        }
         let again = if self.is_wide && self.edges.contains(&(hop.from, hop.to)) { NO_FIT } else { 0 };
         let times = match graph.owner(hop.from) {
             _ if self.first_lanes.is_empty() || !graph.is_lane(hop) => return again,

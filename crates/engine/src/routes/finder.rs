@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_money::Amount;
 use tallow_wire::{Budget, NodeId, Time};
 
-use super::detour::Detour;
+use super::detour::{Detour, LAST_RESORT};
 use super::effort::{Effort, Need};
 use super::forest::{Age, Forest, SizeClass};
 use super::graph::{Hop, NodeIndex, VertexIndex};
@@ -22,6 +22,8 @@ use crate::prices::Board;
 
 /// The most paths that one call offers to its caller.
 const MAX_OFFERS: usize = 8;
+/// Searches that only show that the detour must be wider.
+const WIDENINGS: usize = 2;
 /// A payment that has failed on this many paths has nothing more to hope for nearby.
 const MANY_PATHS: usize = 8;
 /// While paths are being found, a table that keeps changing is rebuilt into a graph only this often.
@@ -311,8 +313,11 @@ impl Finder {
         (self.detour.is_wide, self.is_cut_short) = (want.avoid.len() >= MANY_PATHS, false);
         // The best path, if the payment has failed on it before. It is offered only when no new one will do.
         let mut failed = None;
-        let (mut refused, mut why) = (Vec::new(), NoRoute::Refused);
-        for _ in 0..MAX_OFFERS {
+        let (mut refused, mut why) = (Vec::<Vec<Hop>>::new(), NoRoute::Refused);
+        for _ in 0..MAX_OFFERS + WIDENINGS {
+            if refused.len() == MAX_OFFERS {
+                break;
+            }
             let tried = if failed.is_some() { MANY_PATHS } else { want.avoid.len() + refused.len() };
             let Ok(found) = self.cheapest(now, goal, tried) else { break };
             let Some(mut hops) = found else {
@@ -328,6 +333,11 @@ impl Finder {
             }
             if refused.contains(&hops) {
                 if self.detour.widen() {
+                    continue;
+                }
+                // Each lane of a new path may have been part of an old one. Who confirms a price depends on the first.
+                if self.detour.barred.is_empty() && !hops.is_empty() {
+                    self.detour.barred.extend(refused.iter().filter_map(|hops| Some(hops.first()?.to)));
                     continue;
                 }
                 break;
@@ -388,7 +398,15 @@ impl Finder {
         let of_size = view.tolls(now, source, size.amount(), divisible);
         let (tree, age, work) = forest.tree(now, graph, source, size, (!view.is_hopeful).then_some(&of_size));
         let live = view.tolls(now, source, amount, divisible);
-        let shun = |hop| if shuns { shunned.toll(now, graph, hop) } else { 0 };
+        let shun = |hop| match shuns {
+            true => shunned.toll(now, graph, hop),
+            false
+                if !detour.barred.is_empty() && !graph.is_lane(hop) && shunned.toll(now, graph, hop) > 0 =>
+            {
+                LAST_RESORT / 2
+            }
+            false => 0,
+        };
         let tolls = |hop| add(live(hop), detour.toll(graph, home, hop) + shun(hop));
 
         // A plain tree knows nothing of the toll that even the widest last lane has.

@@ -113,13 +113,14 @@ impl Table {
         Admission::Contested
     }
 
-    /// Drops the nodes of least standing, until there is room.
+    /// Drops the nodes of least standing for their size, until there is room. Else a few large ones could fill it.
     pub fn prune(&mut self, standing: impl Fn(NodeId) -> u64) {
         let others = self.log.values().filter(|(_, held)| held.node != self.home);
         // Among equals the newest go first, so that a flood does not wash out what was here before it.
-        let mut order: Vec<_> = others.rev().map(|(_, held)| held.node).collect();
-        order.sort_by_cached_key(|node| standing(*node));
-        for node in order {
+        let mut order: Vec<_> =
+            others.rev().map(|(_, held)| (held.node, held.bytes().len() + ENTRY_BYTES)).collect();
+        order.sort_by_cached_key(|(node, bytes)| standing(*node) / *bytes as u64);
+        for (node, _) in order {
             if self.bytes <= self.capacity / 8 * 7 {
                 break;
             }

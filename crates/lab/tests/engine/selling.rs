@@ -297,3 +297,17 @@ fn no_packet_of_its_own_takes_an_account_round_a_freeze_or_a_fee() {
     ask(&mut rig, 0, business::Request::Freeze { account: customer(), frozen: true }).unwrap();
     assert!(refusal(&mut rig).contains("frozen"));
 }
+
+#[test]
+fn a_refund_that_finds_every_route_too_dear_goes_when_it_is_asked_for_again() {
+    let mut layout = Rig::line(3);
+    layout.settings[1].fee_ppm = Ppm(100_000);
+    let mut rig = layout.start(1);
+    let order = Order { minimum: Minimum::Amount(total("90")), refundable: true, ..rig.order(2, units(100)) };
+    let id = pay(&mut rig, 0, order).id.unwrap();
+    let delivered = [(); 3].map(|()| {
+        let ticket = rig.send(2, refund(id));
+        rig.payment(ticket).delivered
+    });
+    assert_eq!(delivered, [Total::ZERO, total("81"), total("81")]);
+}

@@ -67,3 +67,10 @@ fn a_maker_with_no_price_pays_through_another_maker_however_far_away() {
 fn a_snapshot_that_a_crash_caught_waiting_for_its_commit_may_be_taken_again() {
     assert_eq!(Draw::new(3107).run().report.audit.violations, [""; 0]);
 }
+
+#[test]
+fn every_node_pays_again_past_makers_with_no_price_and_prices_that_nobody_confirms() {
+    for seed in [901, 1393, 1993, 5637, 6497, 507_053, 511_209, 513_522, 7_310_331] {
+        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+    }
+}
