@@ -237,14 +237,11 @@ impl Accounts {
         balance
     }
 
-    /// A closed account that has moved to the disk shows zero in each method that it held.
-    pub fn view(&self, cx: &mut Context<'_>, account: Name, is_open: bool) -> Vec<BalanceView> {
+    /// An account that has moved to the disk shows zero in each method that it held, also once it is reopened.
+    pub fn view(&self, cx: &mut Context<'_>, account: Name) -> Vec<BalanceView> {
         let mut methods: BTreeSet<_> =
             self.balances_of(account).map(|(method, _)| method).chain(self.busy_methods(account)).collect();
-        if !is_open {
-            methods
-                .extend(ClosedAccounts::named_like(cx, account).methods.remove(&account).unwrap_or_default());
-        }
+        methods.extend(ClosedAccounts::named_like(cx, account).methods.remove(&account).unwrap_or_default());
         let view = |method| {
             let (balance, under_way) = (self.balance(account, method), self.under_way(account, method));
             let held = self.reviews.held(account, method);

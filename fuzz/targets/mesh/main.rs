@@ -156,7 +156,7 @@ fn request(at: Place, ask: Ask, wall: WallTime) -> Request {
         }
         Ask::Freeze(with, frozen) => Request::Freeze { peer: peer_name(with.node()), frozen },
         Ask::WriteOff(with, amount) => {
-            Request::WriteOff { peer: peer_name(with.node()), method: own, amount: amount.total() }
+            Request::WriteOff { key: None, peer: peer_name(with.node()), method: own, amount: amount.total() }
         }
         Ask::Drain => Request::Drain,
     }

@@ -90,7 +90,7 @@ impl Node {
 
     pub(super) fn account_view(&self, cx: &mut Context<'_>, name: Name) -> Result<AccountView, Refusal> {
         let account = self.account(name);
-        let (closed, balances) = (account.is_err(), self.accounts.view(cx, name, account.is_ok()));
+        let (closed, balances) = (account.is_err(), self.accounts.view(cx, name));
         let method = match account {
             Ok(account) => account.method,
             Err(_) if self.accounts.has_books(cx, name) => balances[0].method,

@@ -42,7 +42,7 @@ mod volley;
 
 use std::collections::BTreeMap;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 
 use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;
@@ -108,6 +108,8 @@ pub(crate) struct Payments {
     probes: HashMap<EntryKey, Probe>,
     invitations: Invitations,
     connections: Connections,
+    /// The receipts of the pending payments that are to their own accounts.
+    own_swaps: HashSet<EntryKey>,
     misses: Misses,
 }
 
@@ -139,6 +141,7 @@ impl Payments {
             probes: HashMap::new(),
             invitations: Invitations::new(key),
             connections: Connections::default(),
+            own_swaps: HashSet::default(),
             misses: Misses::default(),
         }
     }

@@ -11,6 +11,7 @@ use tallow_wire::WallTime;
 use super::Payments;
 use super::sending::Sending;
 use super::{PreparedOrder, Progress, StreamDetails};
+use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
 use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket};
@@ -101,9 +102,16 @@ impl Payments {
         *self.pending_by_account.entry(order.account).or_default() += 1;
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
+        self.own_swaps.extend(self.receipt_of_swap(order, &key));
         let timeout = Duration::from_secs(order.timeout_s.into());
         (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
         sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));
+    }
+
+    fn receipt_of_swap(&self, order: &Order, key: &EntryKey) -> Option<EntryKey> {
+        let to =
+            order.to.address().filter(|to| (to.node, to.account) == (self.secrets.home, order.account))?;
+        Some(Id::of_payment(to, &self.secrets.preparer.destination(to, key)).bytes)
     }
 
     /// Carries on with the payments that the journal left unfinished.
@@ -231,6 +239,9 @@ impl Payments {
         self.give_up_place(sending);
         self.connections.remove(&sending.progress, key);
         let Payment { order, at, .. } = &sending.progress.payment;
+        if let Some(receipt) = self.receipt_of_swap(order, &key) {
+            self.own_swaps.remove(&receipt);
+        }
         self.listed.remove(sending.spot, &PendingCursor(order.account, *at, key));
         let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
         under_way.reserved -= sending.progress.reserved();

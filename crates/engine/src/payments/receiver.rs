@@ -102,7 +102,7 @@ impl Payments {
             _ => take(&mut receipt, opened, credit, has_account),
         };
         let tally = tally_of(&receipt, verdict);
-        let is_withheld = host.withholds(&receipt, passage.upstream);
+        let is_withheld = host.withholds(&receipt, passage.upstream) && !self.own_swaps.contains(&key);
         let is_news = if verdict == Verdict::Taken {
             if let Err(rejection) = self.check_ceiling(host, to, credit) {
                 return Ok((full, Err(rejection.reject)));

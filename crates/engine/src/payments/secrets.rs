@@ -11,7 +11,7 @@ use super::prepared::{MAX_SECRETS, Preparer, Receiver};
 #[derive(Debug)]
 pub(super) struct Secrets {
     key: SecretKey,
-    home: NodeId,
+    pub home: NodeId,
     agreed: HashMap<ExchangeKey, [u8; 32]>,
     pub preparer: Preparer,
 }

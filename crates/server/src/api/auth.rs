@@ -9,7 +9,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method as Verb, header};
 use serde::Deserialize;
-use tallow_engine::{Account, Request};
+use tallow_engine::{Account, Request, own_account};
 use tallow_money::{Method, Name};
 use tallow_wire::TokenHash;
 
@@ -118,6 +118,16 @@ impl Customer {
 }
 
 impl Sender {
+    async fn admit(api: &Arc<Api>, request: &mut Parts) -> Result<Self, ApiError> {
+        let (name, caller, account) = admit_to_account(api, request).await?;
+        let home = match account {
+            Some(account) => account.method,
+            // Only the engine knows a closed account from one that never was.
+            None => ask!(api, Request::Account(name) => Account).address.method,
+        };
+        Ok(Self { name, home, caller })
+    }
+
     pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
         self.home = self.caller.renew(api, self.name)?.map_or(self.home, |account| account.method);
         Ok(())
@@ -163,20 +173,17 @@ impl FromRequestParts<Arc<Api>> for Customer {
 impl FromRequestParts<Arc<Api>> for Sender {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let (name, caller, account) = admit_to_account(api, request).await?;
-        let home = match account {
-            Some(account) => account.method,
-            // Only the engine knows a closed account from one that never was.
-            None => ask!(api, Request::Account(name) => Account).address.method,
-        };
-        Ok(Self { name, home, caller })
+        // Its money is on its way back to someone, and only the node itself sends it.
+        let own =
+            || ApiError::new(Cause::NotFound, format!("there is no open account named {}", own_account()));
+        Some(Self::admit(api, request).await?).filter(|it| it.name != own_account()).ok_or_else(own)
     }
 }
 
 impl FromRequestParts<Arc<Api>> for Viewer {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let Sender { name, caller, .. } = Sender::from_request_parts(request, api).await?;
+        let Sender { name, caller, .. } = Sender::admit(api, request).await?;
         Ok(Self { name, is_owner: matches!(caller, Caller::Owner(_)) })
     }
 }

@@ -185,8 +185,10 @@ impl Event {
         let body = match activity {
             Activity::Sent(payment) => Body::PaymentFinished(payment),
             // It added only to what screening holds, and the review has an event of its own.
-            Activity::Received(receipt) if receipt.withheld > Total::ZERO => return Ok(None),
-            Activity::Received(receipt) => Body::PaymentReceived(receipt),
+            Activity::Received(receipt) if receipt.withheld > Total::ZERO && !receipt.closed => {
+                return Ok(None);
+            }
+            Activity::Received(receipt) => Body::PaymentReceived(receipt.credited()),
             Activity::Credit(credit) => Body::Credit(credit),
             Activity::Reversal(credit) => Body::CreditReversed(credit),
             Activity::Fee(credit) => Body::Fee(credit),

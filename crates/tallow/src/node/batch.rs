@@ -65,11 +65,11 @@ pub async fn pay(
     let unpaid = || format!("nothing was paid from {}", file.display());
     let keys = Keys::new(batch_key, options.verbatim_keys);
     let sheet = Sheet::check(&bytes, &methods, keys, options.decimal).with_context(unpaid)?;
-    if let Some(batch_key) = batch_key {
+    if let Some(prefix) = batch_key.map(|key| format!("{key}/")) {
         // The node keeps the first run's, before any row is paid.
         let offered = (!options.dry_run).then(|| sheet.fingerprint.id());
         let first_run =
-            node.client.file_fingerprint(node.account, batch_key, offered).await.map_err(explain)?;
+            node.client.file_fingerprint(node.account, &prefix, offered).await.map_err(explain)?;
         first_run
             .map_or(Ok(()), |first_run| sheet.fingerprint.check_against(first_run))
             .with_context(unpaid)?;
