@@ -30,6 +30,8 @@ pub struct Mirrors {
     pub epoch: Option<Epoch>,
     /// Set once this run has chosen its log. See [`Standing::Doubted`].
     pub committed_to_log: bool,
+    /// Two mirrors were witnesses when it did, so the log cannot have gone back.
+    pub is_witnessed: bool,
     pub serves: bool,
     /// This run cannot commit, and a standby could. So it falls silent, to be replaced.
     pub gives_way: bool,

@@ -80,16 +80,15 @@ impl<M: Machine> Process<M> {
         self.is_ready().then(|| call(&mut self.machine, &mut context(io, &mut self.writer)))
     }
 
-    /// Replaces a mirror, or changes its address or the spares, while the process runs. The number of mirrors stays.
+    /// Changes the mirrors, their addresses or the spares while the process runs. Mirrors are swapped one at a time.
     pub fn set_mirrors(
         &mut self,
         io: &mut Io<'_>,
         mirrors: Vec<Endpoint>,
         spares: Vec<Endpoint>,
     ) -> Result<(), String> {
-        let is_new = |new: &&Endpoint| self.settings.mirrors.iter().all(|old| old.key != new.key);
-        if mirrors.len() != self.settings.mirrors.len() || mirrors.iter().filter(is_new).count() > 1 {
-            return Err("while a process runs, its mirrors can only be replaced, and one at a time".into());
+        if mirrors.is_empty() != self.settings.mirrors.is_empty() {
+            return Err("it takes a restart to gain the first mirrors, or to give up the last".into());
         }
         if let Some(Live { copies, .. }) = &mut self.live {
             copies.mirrors.set(io.net, &mirrors, &spares).map_err(|failure| failure.to_string())?;

@@ -158,6 +158,9 @@ impl<M: Machine> Startup<'_, M> {
             return Err(Failure::HistoryAhead);
         }
         (copies.mirrors.committed_to_log, copies.mirrors.has_list) = (true, true);
+        let conditions =
+            copies.mirrors.voters().filter_map(|link| link.granted().and(link.report())?.condition);
+        copies.mirrors.is_witnessed = conditions.filter(|it| it.is_witness).count() >= 2;
         copies.mirrors.release_spares(io.net);
         let restore =
             Restore::new(history.indexed(), copies.store.archive_end(copies.key), replayed.archive.settled);

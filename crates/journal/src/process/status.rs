@@ -21,6 +21,9 @@ pub struct JournalStatus {
     pub lag: Duration,
     /// Commits have stopped, so the process refuses new work.
     pub stalled: bool,
+    /// This run started from two mirrors that had not restarted, so its copies cannot have gone back together.
+    #[serde(default)]
+    pub is_witnessed: bool,
     /// The own disk lacks what is over a few seconds old.
     #[serde(default)]
     pub disk_is_behind: bool,
@@ -64,6 +67,7 @@ impl JournalStatus {
             commits: writer.commits as u64,
             lag: writer.waited(now),
             stalled: writer.is_stalled(now),
+            is_witnessed: mirrors.is_witnessed,
             disk_is_behind: matches!(stage, Stage::Ready(running) if !running.own_backlog.is_short(now)),
             spares: spares.filter(|link| link.listing.is_some()).map(status).collect(),
             mirrors: members,

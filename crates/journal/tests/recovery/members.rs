@@ -136,3 +136,16 @@ fn an_empty_instance_and_empty_mirrors_leave_the_journal_to_the_last_copy() {
     world.run(8 * SECOND);
     assert!(world.is_ready(1) && !world.is_ready(0));
 }
+
+#[test]
+fn one_reload_can_replace_both_mirrors_and_add_a_third() {
+    let mut world = pair(2, 2);
+    world.journals[0].settings.mirrors = (0..3).map(|_| world.add_mirror()).collect();
+    configure(&mut world, 0);
+    world.expect_progress();
+    assert_eq!(members(&world, 0), [2, 3, 4]);
+    (0..2).for_each(|mirror| world.kill_mirror(mirror));
+    world.kill(1);
+    restart_empty(&mut world);
+    world.expect_progress();
+}

@@ -2,23 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
+use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Refusal, Reply, Request, Status};
 use tallow_journal::JournalStatus;
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
-use super::{Api, ApiError, Cause, ask};
+use super::{Api, ApiError, Cause, Shared, ask};
 use crate::handle::{FromParty, Party, Unavailable};
 
 /// A journal that has committed nothing for this long has stalled.
 const STALL: Duration = Duration::from_secs(2);
 /// A request that changes something rides out a shorter stall, since giving up leaves its outcome unknown.
 const LONG_STALL: Duration = Duration::from_secs(30);
-/// How soon a question about the journal is put again, if earlier ones are still waiting.
-const ASK_AGAIN: Duration = Duration::from_millis(50);
+const MAY_BE_REPLACED: &str = "this instance cannot commit, so another may have taken over";
 
 /// What `/v1/status` answers.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -63,25 +64,28 @@ impl Api {
         match refusal {
             // So that a client goes to the successor, instead of giving up or trying here again.
             Refusal::Busy(_) if self.is_handing_over.load(Relaxed) => handing_over(),
+            // `busy` says that the key is free, which a primary that may have been replaced cannot know.
+            Refusal::Busy(_) if self.signs.has_standbys && self.signs.is_stalled.load(Relaxed) => {
+                ApiError::new(Cause::Unavailable, MAY_BE_REPLACED)
+            }
             refusal => refusal.into(),
         }
     }
 
-    /// A logic that does not answer says nothing good about its journal.
-    async fn journal_within(&self, patience: Duration) -> Result<JournalStatus, ApiError> {
-        let answer = async {
-            loop {
-                match self.journal.ask(()).await {
-                    Err(Unavailable::Busy) => sleep(ASK_AGAIN).await,
-                    answer => return answer,
-                }
-            }
-        };
-        Ok(timeout(patience, answer).await.map_err(|_| frozen())??)
+    /// Whether the node has caught up with its mirrors, can commit, and takes new work.
+    pub(super) async fn check_ready(&self) -> Result<(), ApiError> {
+        self.check_serves().await?;
+        self.draining().map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
     }
 
-    /// Whether the node has caught up with its mirrors, and can commit.
-    pub(super) async fn check_ready(&self) -> Result<(), ApiError> {
+    fn draining(&self) -> Option<String> {
+        self.signs
+            .is_draining
+            .load(Relaxed)
+            .then(|| "the node is draining, and takes no new work until its next start".into())
+    }
+
+    async fn check_serves(&self) -> Result<(), ApiError> {
         let journal = match timeout(STALL, self.journal.ask(())).await {
             Ok(Err(Unavailable::Busy)) | Err(_) => return Err(frozen()),
             Ok(journal) => journal?,
@@ -102,10 +106,21 @@ impl Api {
 
     /// For an answer that does not come from the engine. It fails at a primary that has been replaced unawares.
     pub(super) async fn check_current(&self) -> Result<(), ApiError> {
-        if self.journal_within(2 * STALL).await?.standby.is_some() {
-            self.ask(Request::Routes).await?;
+        if !self.signs.has_standbys {
+            return Ok(());
         }
-        Ok(())
+        // One question at a time answers all who came before it was put, so strangers cannot multiply them.
+        let came_at = Instant::now();
+        let check = async {
+            let mut current_at = self.current_at.lock().await;
+            if current_at.is_none_or(|at| at < came_at) {
+                let asked_at = Instant::now();
+                self.ask(Request::Routes).await?;
+                *current_at = Some(asked_at);
+            }
+            Ok(())
+        };
+        timeout(2 * STALL, check).await.map_err(|_| ApiError::new(Cause::Unavailable, MAY_BE_REPLACED))?
     }
 
     pub(super) async fn hand_over(&self, instance: u8) -> Result<(), ApiError> {
@@ -120,16 +135,17 @@ impl Api {
         Ok(self.handover.ask(()).await?)
     }
 
-    /// While nothing commits, its counts may include work that is not durable.
+    /// While nothing commits, its counts may include work that is not durable. With standbys they may be stale too,
+    /// so then there are only the problems.
     pub(super) async fn health(&self, request: Request) -> Result<Health, ApiError> {
         let durable = async {
-            self.check_ready().await?;
+            self.check_serves().await?;
             Ok::<_, ApiError>(*ask!(self, request => Status))
         };
-        let status = match durable.await {
-            Ok(status) => status,
+        let (status, is_durable) = match durable.await {
+            Ok(status) => (status, true),
             Err(error) if self.node.ready().is_err() => return Err(error),
-            Err(error) => self.status.ask(()).await?.ok_or(error)?,
+            Err(error) => (self.status.ask(()).await?.ok_or(error)?, false),
         };
         let journal = self.journal.ask(()).await?;
         let mirrors = journal.mirrors.iter().filter(|mirror| !mirror.connected || !mirror.caught_up);
@@ -150,16 +166,41 @@ impl Api {
         let feed =
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
         let problems = obstacle(&journal).into_iter().chain(disk).chain(mirrors).chain(standby).chain(hubs);
-        let problems = problems.chain(hung).chain(feed).collect();
+        let problems: Vec<_> = problems.chain(self.draining()).chain(hung).chain(feed).collect();
+        if self.signs.has_standbys && !is_durable {
+            return Err(ApiError::new(
+                Cause::Unavailable,
+                format!("{MAY_BE_REPLACED}: {}", problems.join("; ")),
+            ));
+        }
         Ok(Health { status, journal, problems })
     }
 
     async fn check_commits(&self, patience: Duration) -> Result<(), ApiError> {
-        let journal = self.journal_within(LONG_STALL).await?;
+        let answer = async {
+            loop {
+                match self.journal.ask(()).await {
+                    Err(Unavailable::Busy) => sleep(STALL / 4).await,
+                    answer => return answer,
+                }
+            }
+        };
+        // A round may be long, as with a large reload, so only a long silence shows that the logic has frozen.
+        let journal = timeout(LONG_STALL, answer).await.map_err(|_| frozen())??;
         self.was_stalled.store(journal.lag >= STALL, Relaxed);
         let cause = obstacle(&journal).filter(|_| journal.lag >= patience);
         cause.map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
     }
+}
+
+/// Tokens and accounts are looked up in the API's own memory, which is old at a primary that has been replaced.
+pub(super) async fn confirm_refusal(api: Shared, response: Response) -> Result<Response, ApiError> {
+    let is_refusal =
+        matches!(response.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_FOUND);
+    if is_refusal && api.node.ready().is_ok() {
+        api.check_current().await?;
+    }
+    Ok(response)
 }
 
 fn frozen() -> ApiError {

@@ -79,7 +79,7 @@ use crate::events::Events;
 use crate::interledger::Links;
 use crate::interledger::pointer::Resolver;
 use crate::storage::HistoryReader;
-use crate::{Handle, NodeAccess, NodeHandle, Round};
+use crate::{Handle, NodeAccess, NodeHandle, Round, Signs};
 
 /// What every route shares.
 pub(crate) struct Api {
@@ -89,6 +89,9 @@ pub(crate) struct Api {
     journal: Handle<(), JournalStatus>,
     status: Handle<(), Option<Status>>,
     handover: Handle<(), ()>,
+    signs: Arc<Signs>,
+    /// When the last question was put whose answer showed that no standby has taken over.
+    current_at: tokio::sync::Mutex<Option<std::time::Instant>>,
     is_handing_over: AtomicBool,
     was_stalled: AtomicBool,
     history: HistoryReader,
@@ -190,7 +193,7 @@ pub(crate) async fn serve(
     key: SecretKey,
     access: NodeAccess,
 ) -> anyhow::Result<()> {
-    let NodeAccess { node, journal, status, handover, events, history, rounds, inline } = access;
+    let NodeAccess { node, journal, status, handover, signs, events, history, rounds, inline } = access;
     let listener = listener::Listener::new(listener, settings.clone())?.with_inline(inline);
     let (id, invitations) = (key.public().node_id(), Invitations::new(&key));
     let (streams, directory): (_, Arc<Directory>) = Default::default();
@@ -203,6 +206,8 @@ pub(crate) async fn serve(
         journal,
         status,
         handover,
+        signs,
+        current_at: tokio::sync::Mutex::default(),
         is_handing_over: AtomicBool::new(false),
         was_stalled: AtomicBool::new(false),
         history,
@@ -229,6 +234,7 @@ pub(crate) async fn serve(
         .method_not_allowed_fallback(async || {
             ApiError::new(Cause::WrongMethod, "this route takes another method")
         })
+        .layer(axum::middleware::map_response_with_state(api.clone(), health::confirm_refusal))
         .with_state(api.clone());
     let (never, ()) = tokio::join!(listener.serve(router), api.follow(rounds));
     match never {}

@@ -1,6 +1,8 @@
 //! Where requests reach a node's logic, and its replies find those who asked.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 use std::vec;
 
@@ -35,10 +37,21 @@ pub struct NodeAccess {
     pub status: Handle<(), Option<Status>>,
     /// Makes the node drain, and come back as a standby.
     pub handover: Handle<(), ()>,
+    pub signs: Arc<Signs>,
     pub events: Events,
     pub history: HistoryReader,
     pub rounds: mpsc::UnboundedReceiver<Round>,
     pub inline: Arc<Host>,
+}
+
+/// What the API must know without asking the logic.
+#[derive(Default)]
+pub struct Signs {
+    pub has_standbys: bool,
+    /// The node has been told to drain, by anyone.
+    pub is_draining: AtomicBool,
+    /// Commits had stopped when requests were last taken in.
+    pub is_stalled: AtomicBool,
 }
 
 /// What one round gives the API. Passing it whole costs the logic one wake-up rather than one for each reply,
@@ -64,6 +77,7 @@ pub struct Dispatcher {
     journal: Inbox<(), JournalStatus>,
     status: Inbox<(), Option<Status>>,
     handover: Inbox<(), ()>,
+    signs: Arc<Signs>,
     rounds: mpsc::UnboundedSender<Round>,
     notices: Arc<Notices>,
     /// Empty between rounds, and kept for its room.
@@ -81,6 +95,7 @@ impl Dispatcher {
         inline: Inline,
         history: HistoryReader,
         key: &SecretKey,
+        has_standbys: bool,
     ) -> (Self, NodeAccess) {
         let (requests, journal) = (Inbox::new(inline.requests_waker()), Inbox::new(driver.waker()));
         let (status, handover) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
@@ -95,6 +110,7 @@ impl Dispatcher {
             journal: journal.handle(),
             status: status.handle(),
             handover: handover.handle(),
+            signs: Arc::new(Signs { has_standbys, ..Signs::default() }),
             events,
             history,
             rounds,
@@ -110,6 +126,7 @@ impl Dispatcher {
                 journal,
                 status,
                 handover,
+                signs: access.signs.clone(),
                 rounds: sender,
                 notices,
                 outputs,
@@ -171,6 +188,7 @@ impl Dispatcher {
         }
         let Ticket(before) = self.last_ticket;
         process.call(&mut driver.io(), |engine, cx| {
+            self.signs.is_stalled.store(cx.journal.is_stalled(cx.now.time), Relaxed);
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
             let (began, intake) = (Instant::now(), self.intake.allowance(cx.now.time));
             let asked = std::iter::from_fn(|| {
@@ -183,6 +201,9 @@ impl Dispatcher {
             });
             let asked = asked.map(|(request, caller)| (request, caller.map(Waiter::Caller)));
             for (request, waiter) in own.chain(asked) {
+                if matches!(request, Request::Drain) {
+                    self.signs.is_draining.store(true, Relaxed);
+                }
                 self.last_ticket.0 += 1;
                 self.waiting.extend(waiter.map(|waiter| (self.last_ticket, waiter)));
                 engine.request(cx, self.last_ticket, request);

@@ -25,7 +25,7 @@ use tallow_wire::{Now, SecretKey};
 use crate::api::{Monitor, Vitals};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
-pub use dispatcher::{NodeAccess, NodeHandle, Round};
+pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
 use instance::{Ending, accepts_loss, run_instance, standby_settings};

@@ -6,10 +6,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use tallow_engine::{Engine, Node};
-use tallow_journal::Service;
+use tallow_engine::{Engine, Node, Status};
+use tallow_journal::{JournalStatus, Service};
 use tallow_wire::Time;
+use tokio::sync::oneshot::error::RecvError;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
 
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
@@ -19,6 +21,7 @@ use super::priority::Priority;
 use super::reload::{Reloader, note_answers, note_baseline, poll_feeds};
 use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
+use crate::Handle;
 use crate::api::ApiSettings;
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
@@ -27,6 +30,9 @@ use crate::storage::{Baseline, DataFolder};
 
 /// A node that is told to stop waits no longer than this for its packets. It resumes the rest when it is back.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a node whose copies may have gone back waits for its hubs, before it serves without their word.
+const HUB_PATIENCE: Duration = Duration::from_secs(2);
+const HUB_POLL: Duration = Duration::from_millis(20);
 /// For the side thread to write the last replies.
 const LAST_REPLIES: Duration = Duration::from_millis(50);
 
@@ -58,7 +64,8 @@ fn serve_node<E: Engine>(
     let listener =
         TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
     let history = data.history()?;
-    let (mut dispatcher, access) = Dispatcher::new(&driver, inline, history.reader(), &key);
+    let (mut dispatcher, access) =
+        Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone(), access.node.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
     let first_answer = dispatcher.started();
@@ -73,6 +80,7 @@ fn serve_node<E: Engine>(
     let side = Side::<NodeConfig>::spawn(path, fixed, driver.waker(), move || async move {
         let reloads = note_answers(baseline.clone(), offers);
         let feed = poll_feeds(feed, access.node.clone());
+        let first_answer = hear_hubs(first_answer, access.journal.clone(), access.status.clone());
         let open =
             open_after(first_answer, access.node.clone(), webhooks, move || note_baseline(&baseline, &node));
         tokio::try_join!(open, reloads, feed, crate::api::serve(listener, api, key, access)).map(drop)
@@ -133,7 +141,7 @@ fn serve_node<E: Engine>(
 /// Outputs come in order, so the accounts that a node starts with come before its first answer. The API passes
 /// that answer on, and therefore knows every account before it serves a request.
 async fn open_after(
-    first_answer: oneshot::Receiver<Answer>,
+    first_answer: impl Future<Output = Result<Answer, RecvError>>,
     node: NodeHandle,
     webhooks: Webhooks,
     on_applied: impl FnOnce(),
@@ -144,4 +152,23 @@ async fn open_after(
         webhooks.start();
     }
     Ok(())
+}
+
+/// Copies that have restarted may have gone back together. Only a hub can show that, and it halts the node.
+async fn hear_hubs<T>(
+    started: impl Future<Output = T>,
+    journal: Handle<(), JournalStatus>,
+    status: Handle<(), Option<Status>>,
+) -> T {
+    let answer = started.await;
+    let all_up = async {
+        while !matches!(status.ask(()).await, Ok(Some(it)) if it.hub_accounts.iter().all(|account| account.hub_up))
+        {
+            sleep(HUB_POLL).await;
+        }
+    };
+    if !journal.ask(()).await.is_ok_and(|journal| journal.is_witnessed) {
+        timeout(HUB_PATIENCE, all_up).await.ok();
+    }
+    answer
 }

@@ -83,6 +83,7 @@ impl Rig {
         let access = NodeAccess {
             handover: Inbox::new(Waker::noop().clone()).handle(),
             node: requests.handle(),
+            signs: std::sync::Arc::default(),
             journal: Inbox::new(Waker::noop().clone()).handle(),
             status: Inbox::new(Waker::noop().clone()).handle(),
             events: Events::new(history.clone(), &key),
