@@ -12,7 +12,7 @@ import tomllib
 from decimal import Decimal
 
 from journal_rig import run
-from operators import need, within
+from operators import SetupError, need, within
 
 
 def case(net, control):
@@ -35,7 +35,12 @@ def case(net, control):
     for number, disk in enumerate(disks):
         shutil.rmtree(disk)
         shutil.copytree(net.folder / f"snapshot-{number}", disk)
-    a.start()
+    try:
+        a.start()
+    except SetupError:
+        if a.process.poll() is None or "these books are old" not in a.log.read_text():
+            raise
+        return False, "expected a halt; seen: a halt before it served"
     need("the hub", lambda: a.process.poll() is not None or a.get("/v1/books")[0]["reconciled"])
     if a.process.poll() is not None:
         return False, "expected a halt; seen: a halt"
