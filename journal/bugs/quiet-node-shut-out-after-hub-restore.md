@@ -5,5 +5,5 @@
 - **Cause:** Only nodes that lost something notice, and they told nobody.
 - **Fix:** The hub seals how far its ledger has got into its news. A node that finds a loss shows it the last such mark, and the hub then moves no money until it is started again.
 - **Test:** `funding/tests/rollback.rs`, and the script.
-- **Cost:** A small frame with each update. Orders that come before the first node with proof has connected are still carried out, and a node that has restarted since holds no mark.
+- **Cost:** A small frame with each update. Orders that come before the first node with proof has connected are still carried out.
 - **Tried first:** A node's bare word would let any member stop the hub, so the mark is sealed.

@@ -48,6 +48,8 @@ pub struct Lane {
     pub frozen: bool,
     /// The peer has said, on its present connection, that it has the lane open at the same hub.
     pub agreed: bool,
+    /// The peer has yet to answer a ping. Until it does, no other lane's floor goes into its hold.
+    pub is_doubted: bool,
     /// Credit that relayed packets must leave. Funding sets it while the hub account is short.
     pub reserved: Total,
     /// Fulfilled packets that this node has sent on it since the process started.
@@ -259,6 +261,7 @@ impl Books {
                 weight: 1,
                 frozen: false,
                 agreed: false,
+                is_doubted: false,
                 reserved: Total::ZERO,
                 packets_sent: 0,
                 peak_credit_in: Total::ZERO,
@@ -362,6 +365,11 @@ impl Books {
         let loss = self[id].loss();
         self.amend(cx, id, |counters| counters.drift = loss);
         self[id].counters.hold_out.captured > self[id].counters.owed + loss
+    }
+
+    /// A bundle that was sent again has been counted. If the peer had captured for it, that only looked like a loss.
+    pub(crate) fn note_repeat(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Amount) {
+        self.amend(cx, id, |counters| counters.drift = counters.drift.saturating_sub(amount.total()));
     }
 
     pub(crate) fn note_withheld(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {

@@ -47,6 +47,12 @@ impl Reviews {
         self.deposits.range((hub, Some(sender), 0)..=(hub, Some(sender), u64::MAX)).map(|(.., line)| *line)
     }
 
+    /// The same from every other sender.
+    pub fn other_held_lines(&self, hub: Name, sender: PublicKey) -> impl Iterator<Item = u64> {
+        let at_hub = self.deposits.range((hub, None, 0)..).take_while(move |(at, ..)| *at == hub);
+        at_hub.filter(move |(_, from, _)| *from != Some(sender)).map(|(.., line)| *line)
+    }
+
     /// Oldest first.
     pub fn page(&self, after: Option<ReviewCursor>, limit: usize) -> Vec<Review> {
         let rest = self.open.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));

@@ -56,11 +56,12 @@ impl Deposits {
     pub fn take_report<'a>(
         &mut self,
         read: u64,
-        outboxes: impl Iterator<Item = &'a Outbox>,
+        outboxes: impl Iterator<Item = &'a Outbox> + Clone,
         (hub, accounts): (Name, &Accounts),
     ) -> Option<DepositReport> {
         let operator = self.operator.filter(|_| std::mem::take(&mut self.owes_report))?;
-        let mut returning: Vec<_> = outboxes.flat_map(|outbox| outbox.lines_owed_to(operator)).collect();
+        let mut returning: Vec<_> =
+            outboxes.clone().flat_map(|outbox| outbox.lines_owed_to(operator)).collect();
         returning.sort_unstable();
         let mut held: Vec<_> = accounts.reviews.held_lines(hub, operator).take(PAGE + 1).collect();
         // A list that is cut short says nothing of the lines after it.
@@ -68,6 +69,10 @@ impl Deposits {
         let read = left_out.map_or(read, |first| first - 1);
         returning.truncate(PAGE);
         held.truncate(PAGE);
+        // The operator has had other keys, and may have a new one by now. So others' lines fill the room that is left.
+        let others = outboxes.flat_map(|outbox| outbox.lines_owed_to_others(operator));
+        returning.extend(others.take(PAGE - returning.len()));
+        held.extend(accounts.reviews.other_held_lines(hub, operator).take(PAGE - held.len()));
         Some(DepositReport { read, returning, held })
     }
 

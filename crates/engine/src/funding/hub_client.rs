@@ -61,8 +61,6 @@ pub struct HubClient {
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,
     trust: Trust,
-    /// The hub's latest, with which the node can prove to it that it has gone back.
-    mark: Option<Mark>,
     /// The last that came while the hub was unchecked.
     unchecked_mark: Option<Mark>,
     told_went_back: bool,
@@ -93,7 +91,6 @@ impl HubClient {
             connection: None,
             subscribed: false,
             trust: Trust::Unchecked(BTreeMap::new()),
-            mark: None,
             unchecked_mark: None,
             told_went_back: false,
             deposits: Deposits::default(),
@@ -156,9 +153,13 @@ impl HubClient {
         Ok(())
     }
 
-    pub fn on_shortfall(&mut self, now: Time, lane: &Lane, shortfall: Shortfall) {
+    pub fn on_shortfall(&mut self, now: Time, lane: &Lane, shortfall: Shortfall) -> bool {
         self.connection.iter_mut().for_each(HubConnection::suspect);
-        self.with_account(lane.method, |account| account.on_shortfall(now, lane, shortfall));
+        let mut may_take_floors = false;
+        self.with_account(lane.method, |account| {
+            may_take_floors = account.on_shortfall(now, lane, shortfall)
+        });
+        may_take_floors
     }
 
     pub fn review(&mut self, now: Time, id: LaneId, parts: &mut Parts<'_>) {
@@ -201,7 +202,7 @@ impl HubClient {
                 .and_then(|request| self.on_answer(cx, own, request, reply, parts)),
             Ok(FromHub::Unreadable(cause)) => Err(format!("it could not read our frame: {cause}")),
             Ok(FromHub::Mark(mark)) => {
-                *(if self.is_up() { &mut self.mark } else { &mut self.unchecked_mark }) = Some(mark);
+                *(if self.is_up() { &mut self.progress.mark } else { &mut self.unchecked_mark }) = Some(mark);
                 Ok(())
             }
             Ok(FromHub::Unknown) => Ok(()),
@@ -359,7 +360,7 @@ impl HubClient {
             {
                 self.trust = Trust::WentBack;
                 // Nodes that have lost nothing cannot tell, and would go on dealing with it.
-                if let Some((connection, mark)) = self.connection.as_mut().zip(self.mark) {
+                if let Some((connection, mark)) = self.connection.as_mut().zip(self.progress.mark) {
                     connection.ask(cx, Channel::Orders, Request::WentBack(mark));
                 }
                 if !std::mem::replace(&mut self.told_went_back, true) {
@@ -369,7 +370,7 @@ impl HubClient {
                 return;
             }
             (self.trust, self.told_went_back) = (Trust::Sound, false);
-            self.mark = self.unchecked_mark.take().or(self.mark);
+            self.progress.mark = self.unchecked_mark.take().or(self.progress.mark);
             (self.deposits.operator, self.deposits.owes_report) =
                 (Some(subscription.operator), self.progress.line > 0);
             reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
@@ -434,7 +435,7 @@ impl HubClient {
                 break;
             }
             (self.progress.line, self.progress.line_at) = (line.number, Some(line.at));
-            self.deposits.owes_report |= line.trace.is_some() && line.posting.from == self.deposits.operator;
+            self.deposits.owes_report |= line.trace.is_some() && line.posting.to == Some(own);
         }
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
         self.reconcile(cx, parts, |_| true);

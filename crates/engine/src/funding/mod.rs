@@ -66,8 +66,8 @@ pub(crate) struct Funding {
     asked_to_release: Vec<(LaneId, Total)>,
     /// Lanes whose loss may have changed, or may as packets in flight expire.
     drifting: BTreeSet<LaneId>,
-    /// Lanes that had credit before this start, and so may have carried packets that the node has forgotten.
-    resumed: BTreeSet<LaneId>,
+    /// Lanes whose peers must show that they are alive.
+    pub to_ping: Vec<LaneId>,
     /// A primary that was replaced unawares finds its books old too. It cannot commit this far, and becomes a standby.
     halts_at: Option<Position>,
     is_halted: bool,
@@ -168,25 +168,21 @@ impl Funding {
         let Some(identity) = self.identity else { return };
         let now = cx.now.time;
         if !std::mem::replace(&mut self.has_seen_lanes, true) {
-            let funded = parts.books.iter().filter(|(_, lane)| lane.counters().ordered > Total::ZERO);
-            self.resumed = funded.map(|(id, _)| id).collect();
             let lanes: Vec<_> = parts.books.iter().map(|(id, _)| id).collect();
             lanes.into_iter().for_each(|id| parts.books.touch(id));
         }
         while let Some(shortfall) = parts.books.pop_shortfall() {
             let lane = &parts.books[shortfall.lane];
-            self.client(lane.method.hub()).on_shortfall(now, lane, shortfall);
+            if self.client(lane.method.hub()).on_shortfall(now, lane, shortfall) {
+                self.to_ping.push(shortfall.lane);
+            }
         }
         while let Some(id) = parts.books.pop_changed() {
             let Counters { hold_out, owed, drift, .. } = *parts.books[id].counters();
             self.drifting.extend((hold_out.captured > owed || drift > Total::ZERO).then_some(id));
             self.client(parts.books[id].method.hub()).review(now, id, parts);
         }
-        // Forgotten packets look like a loss until they have come again, and been counted.
-        if now >= identity.settled_in_at {
-            self.resumed.clear();
-        }
-        self.drifting.retain(|id| self.resumed.contains(id) || parts.books.note_loss(cx, *id));
+        self.drifting.retain(|id| parts.books.note_loss(cx, *id));
         while let Some((id, total)) = self.asked_to_release.pop() {
             let method = parts.books[id].method;
             self.client(method.hub())
@@ -290,7 +286,9 @@ impl Funding {
 
     /// Whether the hub was ever sent an order, or has shown a statement.
     pub fn has_dealt_with(&self, hub: Name) -> bool {
-        self.hubs.get(&hub).is_some_and(|client| client.progress != HubProgress::default())
+        self.hubs
+            .get(&hub)
+            .is_some_and(|client| HubProgress { mark: None, ..client.progress } != HubProgress::default())
     }
 
     /// Whether the books show all that this node has ordered at the hub, with no order under way.

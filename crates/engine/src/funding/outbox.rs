@@ -103,6 +103,12 @@ impl Outbox {
         begun.chain(self.refunds.to(sender)).map(refunds::line_of)
     }
 
+    /// The same for every other sender.
+    pub fn lines_owed_to_others(&self, sender: PublicKey) -> impl Iterator<Item = u64> {
+        let begun = self.iter().filter(|payout| payout.is_refund());
+        begun.chain(self.refunds.iter()).filter(move |refund| refund.to != Some(sender)).map(refunds::line_of)
+    }
+
     pub fn checkpoint(&self, method: Method) -> impl Iterator<Item = Record> {
         let spill = (!self.spill.is_empty()).then_some(Record::Spill(method, self.spill));
         self.iter()

@@ -156,6 +156,10 @@ impl Usage {
         }
     }
 
+    pub fn wanted_by_customers(&self, now: Time) -> Total {
+        self.by_customers.at(now)
+    }
+
     pub fn age(&mut self, decay: Decay) {
         let (sent, both_ways) = mem::take(&mut self.fresh);
         self.outflow = self.outflow * decay.outflow + sent.0 as f64;
@@ -173,7 +177,8 @@ impl Usage {
         let traffic = self.by_anyone.at(now).max(lane.flying_out.value + Total(self.outflow as u128));
         let is_new = self.spare_from().is_none_or(|from| now < from);
         let spare = if is_new { floor + floor + Total(self.traffic as u128) } else { limits.hold };
-        let levels = [self.by_customers.at(now), floor, traffic, spare];
+        let by_customers = if lane.is_doubted { Total::ZERO } else { self.by_customers.at(now) };
+        let levels = [by_customers, floor, traffic, spare];
         let levels = levels.map(|level| if level > Total::ZERO { level + drift } else { level });
         Demand { held, levels, weight: self.weight(lane) }.at_most(limits.hold)
     }

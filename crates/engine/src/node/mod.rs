@@ -172,6 +172,7 @@ impl Node {
             }
             Frame::Pong(clock) => {
                 self.links.ponged(link, cx.now.time);
+                self.end_doubt(link);
                 self.read_clock(cx, link, clock);
             }
             _ if self.links[link].conn().is_none() => {

@@ -13,7 +13,7 @@ use crate::event::Event;
 use crate::frame::Frame;
 use crate::funding::{Funding, Parts};
 use crate::gate::Held;
-use crate::link::Links;
+use crate::link::{LinkId, Links};
 use crate::node::Node;
 use crate::prices::{self, Port, PriceEvent};
 use crate::routes::{Conversions, Offer, Profile, Routes, Want};
@@ -57,7 +57,21 @@ impl Node {
             let lane = &self.books[id];
             self.links.send_to(cx, lane.peer.node_id(), &Frame::Release(lane.method, total));
         }
+        for id in std::mem::take(&mut self.funding.to_ping) {
+            if !std::mem::replace(&mut self.books[id].is_doubted, true) {
+                let link = self.links.find_or_add(self.books[id].peer);
+                self.links.ping(cx, link);
+            }
+        }
         result
+    }
+
+    pub(super) fn end_doubt(&mut self, link: LinkId) {
+        for &(_, id) in &self.links[link].lanes {
+            if std::mem::take(&mut self.books[id].is_doubted) {
+                self.books.touch(id);
+            }
+        }
     }
 
     /// No path begins on a silent link, and no price is awaited from one. One that is only behind is left

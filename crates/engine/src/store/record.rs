@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
-use tallow_ledger::Hold;
+use tallow_ledger::{Hold, Mark};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
@@ -223,6 +223,8 @@ pub(crate) struct HubProgress {
     pub confirmed: u64,
     /// The hub's key when it was last retired. No other hub may take its name.
     pub retired_key: Option<PublicKey>,
+    /// The hub's latest, with which the node can prove to it that it has gone back.
+    pub mark: Option<Mark>,
 }
 
 impl<'a> Record<'a> {

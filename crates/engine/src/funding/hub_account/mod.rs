@@ -203,13 +203,16 @@ impl HubAccount {
         self.ration(now, id, &mut parts.books[id]);
     }
 
-    pub fn on_shortfall(&mut self, now: Time, lane: &Lane, shortfall: Shortfall) {
+    /// Returns whether it is a new claim on the other lanes' floors in the capital.
+    pub fn on_shortfall(&mut self, now: Time, lane: &Lane, shortfall: Shortfall) -> bool {
         let usage = self.lanes.entry(shortfall.lane).or_insert_with(|| Usage::new(lane));
         let is_own = shortfall.needed > Total::ZERO;
         let needed = if is_own { lane.credit_for(shortfall.needed, self.decimals) } else { Total::ZERO };
         self.sizes.note_refusal(needed.min(largest_packet(lane)));
+        let is_new = shortfall.for_customer && needed > usage.wanted_by_customers(now);
         usage.note_refusal(now, Shortfall { needed, ..shortfall });
         self.is_urgent |= is_own && !self.short && !usage.refused;
+        is_new && self.capital.is_some()
     }
 
     /// While the account is short and its money drains away, a lane that cannot live on its share keeps a reserve.

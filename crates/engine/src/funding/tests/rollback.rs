@@ -124,6 +124,8 @@ fn p7_a_hub_that_is_shown_to_have_gone_back_moves_nobodys_money_and_no_forged_ma
     world.run(1.0);
     let latest = std::mem::replace(&mut world.hub.journal, snapshot);
     world.crash_hub();
+    world.node.journal.commit();
+    world.crash_node();
     world.ask(0, Request::WentBack(Mark { run: WallTime(1), height: (u64::MAX, 0), seal: [0; 32] }));
     assert!(moves_money(&mut world));
     world.connect();

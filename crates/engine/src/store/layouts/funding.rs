@@ -1,3 +1,5 @@
+use tallow_ledger::Mark;
+
 use super::*;
 use crate::history::{Payout, PayoutState};
 use crate::store::{HubProgress, Spill};
@@ -26,6 +28,15 @@ layout!(
         confirmed: u64,
         #[since(2, None)]
         retired_key: Option<PublicKey>,
+        #[since(3, None)]
+        mark: Option<Mark>,
+    }
+);
+layout!(
+    struct Mark {
+        run: WallTime,
+        height: (u64, u128),
+        seal: [u8; 32],
     }
 );
 layout!(
