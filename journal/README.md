@@ -1,7 +1,7 @@
 # Journal
 
 Why Tallow is built as it is: each entry gives a problem, the options, what was measured and what failed. Figures are
-those of the commit that recorded them. The current ones are in [Performance](../docs/performance.md).
+those of the commit that recorded them. The current ones are in [Performance](../docs/performance.md). [Bugs](bugs) has a file for each bug that was fixed.
 
 | Entry | What it records |
 |---|---|
@@ -16,6 +16,8 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Damaged archives](damaged-archives.md) | Verifying, repairing and scrubbing archives, and a client's bytes that passed for a block |
 | [Mirrors' limits](mirror-limits.md) | Full mirrors, far mirrors, large logs, and reading the log before claiming it |
 | [Standbys](standbys.md) | Taking over by epochs, replacing a lost mirror, and the model that checks both |
+| [One bad copy](copies.md) | The rules by which a takeover trusts a mirror, and what each costs |
+| [Records of deliveries](delivery-records.md) | Journalling each packet that a client is given, and paying only against that |
 | [Formats](formats.md) | Changing what is stored and sent, while old folders still open |
 | [The config's baseline](config-baseline.md) | Telling an edit from a fresh or restored config |
 | [Restarts](restarts.md) | Starting quickly under load, a stall between rounds, and what resident memory is made of |

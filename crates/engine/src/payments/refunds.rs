@@ -33,8 +33,8 @@ impl Payments {
         if !receipt.closed && cx.now.wall < receipt.at + MAX_ARRIVING {
             return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
-        let (to, amount) = (to.or(receipt.return_address.map(|it| *it)), receipt.delivered);
-        let series = Series { account, key: format!("refund:{id}"), method: receipt.method, amount };
+        let Receipt { method, delivered: amount, return_address, .. } = receipt;
+        let series = Series { account, key: format!("refund:{id}"), method, amount, return_address };
         let order = self.next_try(cx, host, series, to, format!("refund of {id}"))?;
         self.pay(cx, host, ticket, order.into(), None, wait)
     }
@@ -48,8 +48,8 @@ impl Payments {
         to: Option<Address>,
     ) -> Result<Order, Refusal> {
         let Review { id, account, method, amount, .. } = *review;
-        let series = Series { account: own_account(), key: format!("return:{account}:{id}"), method, amount };
-        let to = to.or(review.return_address.as_deref().copied());
+        let (key, return_address) = (format!("return:{account}:{id}"), review.return_address.clone());
+        let series = Series { account: own_account(), key, method, amount, return_address };
         self.next_try(cx, host, series, to, format!("return of {id}"))
     }
 
@@ -59,7 +59,7 @@ impl Payments {
         &mut self,
         cx: &mut Context<'_>,
         host: &Host<'_>,
-        Series { account, key, method, amount }: Series,
+        Series { account, key, method, amount, return_address }: Series,
         to: Option<Address>,
         memo: String,
     ) -> Result<Order, Refusal> {
@@ -67,6 +67,7 @@ impl Payments {
         let shortcut = Memo::<(u64, Total)>::new(entry_key("tries", account, &key));
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
         let (first, mut latest, mut minimum) = (number, None, Minimum::Slippage(DEFAULT_SLIPPAGE));
+        let mut last = None;
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
                 return Ok(it.order);
@@ -79,10 +80,15 @@ impl Payments {
                 minimum = Minimum::Slippage(WIDE_SLIPPAGE);
             }
             latest = Some((number, sent));
-            (number, sent) = (number + 1, sent + it.sent);
+            (number, sent, last) = (number + 1, sent + it.sent, Some(it));
+        }
+        // What was written off may have arrived, so a mere repeat must not send it there again.
+        let is_elsewhere = |it: &Payment| to.is_some_and(|to| Some(&to) != it.order.to.address());
+        if let Some(last) = last.filter(|it| it.written_off > Total::ZERO && !is_elsewhere(it)) {
+            return Ok(last.order);
         }
         let no_address = "the payer gave no return address: say where the money is to go";
-        let to = to.ok_or_else(|| Refusal::Invalid(no_address.into()))?;
+        let to = to.or(return_address.map(|it| *it)).ok_or_else(|| Refusal::Invalid(no_address.into()))?;
         let order = Order::new(account, format!("{key}:{number}"), method, to, amount - sent);
         let order = Order { memo, minimum, mode: Mode::Auto, ..order };
         order.check()?;
@@ -100,6 +106,7 @@ struct Series {
     key: String,
     method: Method,
     amount: Total,
+    return_address: Option<Box<Address>>,
 }
 
 impl Host<'_> {

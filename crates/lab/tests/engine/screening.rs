@@ -197,6 +197,10 @@ fn an_abandoned_return_is_over_if_it_is_charged_and_can_be_made_again_if_it_is_w
         let Order { account, key, .. } = rig.payment(ticket).order;
         rig.ask(1, Request::Abandon { account, key, doubt }).unwrap();
         assert_eq!(open_reviews(&mut rig, 1).len(), usize::from(doubt == Doubt::WriteOff));
+        for to in [None, Some(Rig::address(0))] {
+            let repeat = rig.send(1, send_back(id, to));
+            assert_eq!(rig.payment(repeat).state, PaymentState::Abandoned);
+        }
 
         rig.ask(1, Request::Change(Change::Account(till(), Some(Account::new(Rig::method(), "till")))))
             .unwrap();
