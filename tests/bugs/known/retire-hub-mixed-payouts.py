@@ -24,7 +24,7 @@ def retire(net, answer):
 
     def pay_out(name):
         order = {"key": "home", "method": method, "amount": str(sums[name]), "to": b.key, "memo": name}
-        return must(a, "POST", f"/v1/accounts/{name}/payouts?wait_s=0", order)["state"]
+        return must(a, "POST", f"/v1/accounts/{name}/payouts", order)["state"]
 
     york.process.send_signal(signal.SIGSTOP)
     pay_out("amina")
