@@ -144,7 +144,8 @@ impl Mirrors {
     pub fn have_quorum(&self, heard: impl Fn(&Link) -> Option<Report>) -> bool {
         self.lists().all(|mut list| {
             let with_logs = list.clone().filter_map(&heard).filter(|it| it.durable.log.is_some()).count();
-            with_logs >= 2 || list.all(|link| heard(link).is_some() || self.is_given_up(link))
+            with_logs >= 2
+                || list.all(|link| heard(link).is_some() || self.is_given_up(link, |it| heard(it).is_some()))
         })
     }
 

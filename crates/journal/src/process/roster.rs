@@ -102,15 +102,16 @@ impl Mirrors {
 
     /// Whether a start takes this voter for a lost copy, and does not wait for it: it is silent, and the config has put
     /// a new mirror in its place, which answers. With standbys, another instance might still count on it.
-    pub fn is_given_up(&self, link: &Link) -> bool {
-        if self.has_standbys || !link.is_dropped_and_silent() {
+    pub fn is_given_up(&self, link: &Link, is_heard: impl Fn(&Link) -> bool) -> bool {
+        let is_gone = |link: &Link| link.listing.is_none() && !is_heard(link);
+        if self.has_standbys || !is_gone(link) {
             return false;
         }
         let is_new = |link: &&Link| {
             link.listing == Some(Listing::Mirror) && !link.seat.votes() && !self.roster.names(&link.endpoint)
         };
         let new = self.links.iter().filter(is_new).filter_map(Link::report).count();
-        self.voters().filter(|link| link.is_dropped_and_silent()).count() <= new
+        self.voters().filter(|link| is_gone(link)).count() <= new
     }
 
     pub fn cuts(&self) -> &[Cut] {

@@ -28,7 +28,7 @@ pub enum Lack {
     LastPrimary(u8),
     #[error("a copy of the journal: none has been found, and this is not its first start")]
     Journal,
-    #[error("spare {0} to be listed among the mirrors, since it holds the journal and they do not")]
+    #[error("spare {0} to be listed among the mirrors, since it holds more of the journal than they do")]
     Spare(PublicKey),
 }
 
@@ -60,6 +60,13 @@ pub fn judge(
         return may_begin(copies, settings);
     };
     if settings.accept_loss {
+        // The config names the mirrors anew, and the furthest log may be at a spare that replaced one.
+        let adopted = mirrors.voters().filter_map(|link| heard(link)?.durable.log).chain(own).max();
+        for link in mirrors.links.iter().filter(|link| !link.seat.votes()) {
+            if link.report().ok_or(Lack::Answers)?.durable.log.map(Mark::end) > adopted.map(Mark::end) {
+                return Err(Lack::Spare(link.endpoint.key));
+            }
+        }
         return Ok(());
     }
     // A first start waits for every copy, so once a batch exists, a copy without a log has lost it.

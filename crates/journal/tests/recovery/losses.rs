@@ -58,3 +58,20 @@ fn a_mirror_that_returns_gives_up_the_abandoned_history() {
         world.expect_progress();
     }
 }
+
+#[test]
+fn a_former_mirrors_log_is_not_taken_while_a_spare_has_a_later_one() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.journals[0].settings.spares = vec![world.add_mirror()];
+    configure(&mut world, 0);
+    world.kill_mirror(0);
+    world.run(8 * SECOND);
+    world.boot_mirror(0);
+    world.kill(0);
+    wipe_mirror(&mut world, 1);
+    world.mirrors[2].paused_until = world.now.time + SECOND;
+    world.journals[0].settings.accept_loss = true;
+    restart_empty(&mut world);
+    world.run(3 * SECOND);
+    assert!(world.status(0).waiting_for.is_some_and(|what| what.contains("to be listed among the mirrors")));
+}

@@ -149,3 +149,13 @@ fn one_reload_can_replace_both_mirrors_and_add_a_third() {
     restart_empty(&mut world);
     world.expect_progress();
 }
+
+#[test]
+fn a_stopped_process_takes_a_new_mirror_for_one_whose_disk_hangs() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.mirrors[0].disk_stuck_until = crate::FOR_EVER;
+    world.journals[0].settings.mirrors[0] = world.add_mirror();
+    restart(&mut world);
+    world.expect_progress();
+    assert_eq!(members(&world, 0), [1, 2]);
+}
