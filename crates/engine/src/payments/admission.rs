@@ -111,6 +111,14 @@ impl Payments {
         is_refused(now, line, sending) || (sending.progress.payment.attempts > 0 && is_crowded && !has_turn)
     }
 
+    /// Has the payments that wait for a lane look for a route again, since the lane is about to be forgotten.
+    pub(crate) fn leave_lane(&mut self, now: Time, lane: LaneId) {
+        while let Some((_, key)) = self.lines.get(&Bottleneck::Lane(lane)).and_then(Line::front) {
+            let sending = self.sending.remove(&key).expect("a payment that ends leaves its line");
+            self.park(key, sending, Some(now));
+        }
+    }
+
     /// The lanes of this node that are kept for payments ahead of this one.
     pub(super) fn taken_lanes(&self, sending: &Sending) -> Vec<LaneId> {
         let taken = |(bottleneck, line): (&Bottleneck, &Line)| match bottleneck {

@@ -68,3 +68,29 @@ fn peers_that_were_never_funded_leave_nothing_behind_and_lanes_keep_their_counte
         }
     }
 }
+
+#[test]
+fn payments_that_wait_for_a_removed_peers_lane_go_another_way() {
+    let mut layout = Layout::new(&[(0, 1), (1, 2), (0, 2)]);
+    for (node, peer) in [(0, 2), (2, 0)] {
+        layout.settings[node].peers.remove(&Process::Node(peer).name());
+    }
+    let mut rig = layout.start(1);
+    for (node, other) in [(0, 2), (2, 0)] {
+        let tallow_wire::Endpoint { key, address } = Rig::endpoint(Process::Node(other));
+        let lanes = [(Rig::method(), Limits { hold: Total::ZERO, ..Limits::for_hold(Rig::HOLD) })].into();
+        let peer = Peer { lanes, ..Peer::new(key, Some(address)) };
+        rig.ask(node, Request::Change(Change::Peer(Process::Node(other).name(), Some(peer)))).unwrap();
+    }
+    rig.run(SECOND * 5);
+    let orders = [(); 500].map(|()| rig.order(2, units(100)));
+    let tickets = orders.map(|order| rig.begin(0, order));
+    rig.run(SECOND / 5);
+    change(&mut rig, [remove(2)]);
+
+    let is_paid = |reply| matches!(reply, Ok(Reply::Payment(it)) if it.state == PaymentState::Complete);
+    let paid = tickets.into_iter().filter(|ticket| is_paid(rig.wait(*ticket))).count();
+    assert!(paid > 0 && gain(&mut rig, 0) == -(paid as i128) * i128::from(units(100).0), "{paid}");
+    rig.run(SECOND * 5);
+    assert_eq!(peers_in_memory(&mut rig), 1);
+}

@@ -114,6 +114,7 @@ impl Node {
         }
         for lane in blank {
             Record::LaneForgotten(lane).append(cx, Urgency::Soon);
+            self.payments.leave_lane(cx.now.time, lane);
             self.funding.forget(lane, self.books[lane].method);
             self.forget_lane(lane);
         }
