@@ -30,7 +30,7 @@ fn added(rig: &mut Rig) -> usize {
 #[test]
 fn other_requests_are_answered_while_it_is_under_way() {
     let (mut rig, _, file) = start(1);
-    let reload = rig.send(0, Request::Reload(Box::new(file)));
+    let reload = rig.send(0, Request::Reload(Box::new(file.into())));
     assert!(added(&mut rig) < ADDED);
     rig.wait(reload).unwrap();
     assert_eq!(added(&mut rig), ADDED);
@@ -40,7 +40,7 @@ fn other_requests_are_answered_while_it_is_under_way() {
 fn a_fault_in_its_last_edit_refuses_them_all() {
     let (mut rig, _, mut file) = start(2);
     file.accounts.insert(name(ADDED), Account { method: "USD@yrok".parse().unwrap(), ..terms() });
-    assert!(matches!(rig.ask(0, Request::Reload(Box::new(file))), Err(Refusal::Invalid(_))));
+    assert!(matches!(rig.ask(0, Request::Reload(Box::new(file.into()))), Err(Refusal::Invalid(_))));
     assert_eq!(added(&mut rig), 0);
 }
 
@@ -48,19 +48,19 @@ fn a_fault_in_its_last_edit_refuses_them_all() {
 fn a_second_reload_follows_the_first() {
     let (mut rig, mut second, first) = start(3);
     second.accounts.insert(name(ADDED - 1), terms());
-    let reloads = [first, second].map(|file| rig.send(0, Request::Reload(Box::new(file))));
+    let reloads = [first, second].map(|file| rig.send(0, Request::Reload(Box::new(file.into()))));
     reloads.into_iter().for_each(|reload| drop(rig.wait(reload).unwrap()));
     assert_eq!(added(&mut rig), 1);
 }
 
 #[test]
-fn a_command_that_comes_between_is_held_to_the_rules_too() {
+fn a_command_that_comes_between_waits_and_cannot_stop_it_half_way() {
     let (mut rig, _, file) = start(4);
-    let reload = rig.send(0, Request::Reload(Box::new(file)));
+    let reload = rig.send(0, Request::Reload(Box::new(file.into())));
     let twin = name(ADDED - 1).as_str().to_uppercase().parse().unwrap();
-    rig.ask(0, Request::Change(Change::Account(twin, Some(terms())))).unwrap();
+    let answer = rig.ask(0, Request::Change(Change::Account(twin, Some(terms()))));
 
-    let Err(Refusal::Invalid(cause)) = rig.wait(reload) else { panic!("a twin was opened") };
-    let made = added(&mut rig);
-    assert!(cause.starts_with(&format!("the first {made} edits")) && cause.contains("taken for"), "{cause}");
+    assert!(matches!(answer, Err(Refusal::Invalid(cause)) if cause.contains("taken for")));
+    rig.wait(reload).unwrap();
+    assert_eq!(added(&mut rig), ADDED);
 }
