@@ -46,7 +46,9 @@ pub use request::{
     Doubt, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Quote, QuoteTerms,
     QuotedHop, Refusal, Reply, Request, Ticket,
 };
-pub use settings::{Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings};
+pub use settings::{
+    Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings, SettingsFile, Stamps,
+};
 pub use store::HistoryRow;
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 pub use view::{

@@ -22,7 +22,7 @@ pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
 use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
-use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings};
+use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings, SettingsFile};
 use crate::view::{AccountView, PayoutView, PeerView, Status};
 
 pub const LONGEST_KEY: usize = 128;
@@ -148,7 +148,7 @@ pub enum Request {
     /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.
     Reopen(Name, Account),
     /// Applies what was edited in the settings file since it was last read.
-    Reload(Box<Settings>),
+    Reload(Box<SettingsFile>),
     Freeze {
         peer: Name,
         frozen: bool,
@@ -212,6 +212,7 @@ pub enum Reply {
     Account(AccountView),
     Accounts(Vec<AccountView>),
     Settings(Box<Settings>),
+    Terms(Box<Account>),
     Routes(BTreeMap<String, Gateway>),
     Bookmarks(BTreeMap<String, String>),
 }

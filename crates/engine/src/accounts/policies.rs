@@ -13,6 +13,10 @@ use crate::store::Record;
 pub(crate) struct Policies(OrdMap<Name, Policy>);
 
 impl Policies {
+    pub fn has(&self, account: Name) -> bool {
+        self.0.contains_key(&account)
+    }
+
     pub fn is_frozen(&self, account: Name) -> bool {
         self.0.get(&account).is_some_and(|policy| policy.frozen)
     }

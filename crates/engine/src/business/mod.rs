@@ -182,6 +182,17 @@ pub enum Request {
         account: Name,
         id: Id,
     },
+    /// Opens an account, or changes its terms. Answers [`Reply::Terms`](crate::Reply::Terms).
+    SetAccount {
+        account: Name,
+        terms: crate::Account,
+        keep: Keep,
+    },
+    /// The same, for its token alone.
+    ReplaceToken {
+        account: Name,
+        token: tallow_wire::TokenHash,
+    },
     /// [`crate::Output::Tokens`] follows.
     SetToken {
         name: Name,
@@ -214,6 +225,15 @@ pub enum Request {
         to: Option<Address>,
         wait: Duration,
     },
+}
+
+/// What an account has already, and keeps whatever its new terms say.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Keep {
+    pub token: bool,
+    pub connector_token: bool,
+    /// The balances and history of a closed account of that name, which is refused otherwise.
+    pub past: bool,
 }
 
 impl Request {

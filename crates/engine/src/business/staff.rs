@@ -16,7 +16,11 @@ pub struct NamedToken {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Tokens(BTreeMap<Name, NamedToken>);
+pub struct Tokens {
+    named: BTreeMap<Name, NamedToken>,
+    /// The admin and read tokens that configs have had, each hashed with its role. They open nothing.
+    pub revoked: Vec<TokenHash>,
+}
 
 /// A request to change something, recorded before it is carried out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -39,24 +43,25 @@ impl Action {
 
 impl Tokens {
     pub fn iter(&self) -> impl Iterator<Item = (Name, NamedToken)> {
-        self.0.iter().map(|(name, token)| (*name, *token))
+        self.named.iter().map(|(name, token)| (*name, *token))
     }
 
     pub(crate) fn check_room(&self, name: Name) -> Result<(), String> {
-        if self.0.contains_key(&name) {
+        if self.named.contains_key(&name) {
             return Ok(());
         }
         // Revoking one would leave the other working.
-        if let Some(twin) = self.0.keys().find(|known| known.as_str().eq_ignore_ascii_case(name.as_str())) {
+        if let Some(twin) = self.named.keys().find(|known| known.as_str().eq_ignore_ascii_case(name.as_str()))
+        {
             return Err(format!("token {name} would be taken for {twin}: choose another name"));
         }
-        let is_full = self.0.len() >= MAX_TOKENS;
+        let is_full = self.named.len() >= MAX_TOKENS;
         if is_full { Err(format!("a node has at most {MAX_TOKENS} named tokens")) } else { Ok(()) }
     }
 
     pub(crate) fn replay(&mut self, name: Name, token: Option<NamedToken>) {
-        self.0.remove(&name);
-        self.0.extend(token.map(|token| (name, token)));
+        self.named.remove(&name);
+        self.named.extend(token.map(|token| (name, token)));
     }
 }
 

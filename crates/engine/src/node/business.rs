@@ -114,6 +114,8 @@ impl Node {
             Request::Fingerprint { account, key, offered } => {
                 repeats::fingerprint(cx, account, &key, offered).map(Reply::Fingerprint)
             }
+            Request::SetAccount { account, terms, keep } => self.set_account(cx, account, terms, keep),
+            Request::ReplaceToken { account, token } => self.replace_token(cx, account, token),
             Request::SetToken { name, token } => {
                 if token.is_some() {
                     self.tokens.check_room(name).map_err(Refusal::Invalid)?;

@@ -18,7 +18,7 @@ use crate::gate::{Gate, Held};
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
-use self::operator::{Reloads, RemovedPeers};
+use self::operator::{Reloads, RemovedPeers, Unapplied};
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::bookmarks::Bookmarks;
@@ -32,7 +32,7 @@ use crate::payments::Payments;
 use crate::prices::Prices;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::routes::Routes;
-use crate::settings::Settings;
+use crate::settings::{Settings, SettingsFile};
 use crate::store::{Periods, Record};
 use crate::switch::Switch;
 
@@ -71,8 +71,7 @@ pub struct Node {
     settings: Settings,
     /// The settings file as it was last applied, and as it is at this start.
     filed: Settings,
-    unapplied: Option<Settings>,
-    baseline: Option<Settings>,
+    unapplied: Option<Unapplied>,
     reloads: Reloads,
 
     books: Books,
@@ -100,20 +99,20 @@ pub struct Node {
 }
 
 impl Node {
-    /// `settings` are the file's. What was edited since the journal last saw them is applied at start.
-    pub fn new(key: SecretKey, settings: Settings) -> Result<Self, String> {
-        settings.check()?;
-        Ok(Self::blank(key, Some(settings)))
+    /// What was edited in the file since the journal last saw it is applied at start.
+    pub fn new(key: SecretKey, file: impl Into<SettingsFile>) -> Result<Self, String> {
+        let file = file.into();
+        file.settings.check()?;
+        Ok(Self::blank(key, Some(Unapplied::new(file))))
     }
 
-    fn blank(key: SecretKey, unapplied: Option<Settings>) -> Self {
+    fn blank(key: SecretKey, unapplied: Option<Unapplied>) -> Self {
         Self {
             key: key.public(),
             id: key.public().node_id(),
             settings: Settings::default(),
             filed: Settings::default(),
             unapplied,
-            baseline: None,
             reloads: Reloads::default(),
             books: Books::default(),
             accounts: Accounts::default(),
@@ -136,11 +135,6 @@ impl Node {
             halted: None,
             secret: key,
         }
-    }
-
-    /// Names the version from which the file was edited, in case that is not the one that the journal last read.
-    pub fn with_baseline(self, baseline: Option<Settings>) -> Self {
-        Self { baseline, ..self }
     }
 
     pub fn books(&self) -> &Books {
@@ -249,6 +243,7 @@ impl Engine for Node {
 
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, request: Request) {
         self.with_payments(|payments, host| payments.absorb_waiting(cx, host));
+        let Some(request) = self.reloads.let_pass(ticket, request) else { return };
         // `None`: the part that took the request will answer it.
         let later = |()| None;
         let reply = match request {
@@ -305,7 +300,7 @@ impl Engine for Node {
             }
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
-            Request::Reload(settings) => return self.begin_reload(cx, ticket, settings),
+            Request::Reload(file) => return self.begin_reload(cx, ticket, *file),
             Request::Freeze { peer, frozen } => self.freeze(cx, peer, frozen).map(done),
             Request::WriteOff { key, peer, method, amount } => {
                 self.write_off(cx, key, peer, method, amount).map(done)
@@ -359,7 +354,7 @@ impl Machine for Node {
     }
 
     fn forget(&mut self) -> bool {
-        *self = Self::blank(self.secret.clone(), self.unapplied.take()).with_baseline(self.baseline.take());
+        *self = Self::blank(self.secret.clone(), self.unapplied.take());
         true
     }
 
@@ -373,6 +368,7 @@ impl Machine for Node {
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
+        let is_of_first_format = self.is_of_first_format();
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
@@ -386,13 +382,7 @@ impl Machine for Node {
         self.gate.pass(Output::Tokens(self.tokens.clone()));
         self.gate.pass(Output::Preparer(self.payments.preparer()));
         self.connect_all(cx);
-        if let Some(file) = self.unapplied.take() {
-            self.baseline.take().into_iter().for_each(|baseline| self.rebase_file(cx, &file, baseline));
-            self.halted = self
-                .reload(cx, &file)
-                .err()
-                .map(|refusal| format!("the settings file cannot be applied: {refusal}"));
-        }
+        self.apply_file(cx, is_of_first_format);
         self.with_payments(|payments, host| payments.resume(cx, host));
     }
 

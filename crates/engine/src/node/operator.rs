@@ -5,6 +5,9 @@ mod reload;
 mod removed;
 mod retired;
 mod rules;
+mod start;
+mod terms;
+mod traces;
 
 use std::borrow::Cow;
 
@@ -15,6 +18,7 @@ use tallow_wire::{Endpoint, PublicKey};
 
 pub(crate) use self::reload::Reloads;
 pub(crate) use self::removed::RemovedPeers;
+pub(crate) use self::start::Unapplied;
 use crate::books::{Lane, LaneId};
 use crate::history::own_account;
 use crate::node::Node;
@@ -115,6 +119,7 @@ impl Node {
             self.make(cx, Change::Route(prefix, None));
         }
         Record::Change(Cow::Borrowed(&change)).append(cx, Urgency::Now);
+        self.leave_traces(cx, &change);
         let mut removed = None;
         match &change {
             Change::Hub(name, hub) => self.funding.set_hub(cx, *name, hub.as_ref()),

@@ -74,6 +74,19 @@ impl Settings {
         }
         edit
     }
+
+    /// An edit of any part of a peer that a command has removed brings back its whole entry.
+    pub(crate) fn widen_edit(&self, filed: &Self, edit: Change) -> Change {
+        let (Change::Peer(name, Some(_)) | Change::Lane(name, _, Some(_))) = edit else { return edit };
+        let Some(mut peer) = filed.peers.get(&name).filter(|_| !self.peers.contains_key(&name)).cloned()
+        else {
+            return edit;
+        };
+        peer.lanes.retain(|method, _| self.hubs.contains_key(&method.hub()));
+        let mut alone = Self { peers: [(name, peer)].into(), ..Self::default() };
+        alone.apply(edit);
+        Change::Peer(name, alone.peers.remove(&name))
+    }
 }
 
 impl Peer {

@@ -3,6 +3,7 @@
 mod accounts;
 mod check;
 mod edits;
+mod stamps;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,8 @@ use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
 use utoipa::ToSchema;
 
 pub use self::accounts::OpenAccounts;
+pub use self::stamps::{SettingsFile, Stamps};
+pub(crate) use self::stamps::{Stamp, Version};
 pub(crate) use self::twins::{twins, twins_in};
 use crate::prices::MakerSettings;
 

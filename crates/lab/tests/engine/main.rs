@@ -8,6 +8,7 @@ mod crowding;
 mod dust;
 mod endings;
 mod exact;
+mod filing;
 mod income;
 mod makers;
 mod newer_peers;

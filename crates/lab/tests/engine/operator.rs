@@ -48,7 +48,7 @@ fn an_edit_to_the_file_undoes_no_other_field_that_a_command_has_changed() {
     for count in [7, 8] {
         file.peers.get_mut(&PEER.name()).unwrap().lanes.get_mut(&Rig::method()).unwrap().count = count;
         file.accounts.insert(customer(), Account { count, ..file.accounts[&customer()].clone() });
-        rig.ask(0, Request::Reload(Box::new(file.clone()))).unwrap();
+        rig.ask(0, Request::Reload(Box::new(file.clone().into()))).unwrap();
 
         let Ok(Reply::Settings(live)) = rig.ask(0, Request::Settings) else { panic!("no settings") };
         assert_eq!(rig.lane(0, 1).limits, Some(Limits { count, ..lower }));
@@ -116,7 +116,7 @@ fn a_file_with_one_bad_edit_changes_nothing() {
     lanes.insert(Rig::method(), Limits::for_hold(Total::whole(5)));
     lanes.insert("USD@nowhere".parse().unwrap(), Limits::for_hold(Rig::HOLD));
 
-    let refusal = rig.ask(0, Request::Reload(Box::new(file))).unwrap_err();
+    let refusal = rig.ask(0, Request::Reload(Box::new(file.into()))).unwrap_err();
     assert!(refusal.to_string().contains("no hub named nowhere"), "{refusal}");
     assert_eq!(rig.lane(0, 1).limits, Some(Limits::for_hold(Rig::HOLD)));
 }

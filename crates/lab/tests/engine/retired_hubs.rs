@@ -63,7 +63,7 @@ fn a_retired_hub_carries_nothing_more_and_only_it_can_have_its_name_again() {
         file.hubs.clear();
         file.accounts.remove(&customer());
         file.peers.values_mut().for_each(|peer| peer.lanes.clear());
-        rig.ask(0, Request::Reload(Box::new(file))).expect("the file can be tidied");
+        rig.ask(0, Request::Reload(Box::new(file.into()))).expect("the file can be tidied");
 
         let namesake = Endpoint { key: Rig::endpoint(Process::Node(9)).key, ..Rig::endpoint(HUB) };
         assert!(rig.ask(0, Request::Change(Change::Hub(hub, Some(namesake)))).is_err());

@@ -3,15 +3,16 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::{self, Keep};
 use tallow_engine::{Account, AccountView, Address, Change, Credit, Interledger, PayoutView, Request};
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, TokenHash};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::{Operator, Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
-use super::{ApiError, Routes, Shared, ask};
+use super::{Api, ApiError, Routes, Shared, ask};
 use crate::config::Token;
 
 /// Stands for `interledger.token` when settings are shown, and keeps that token when they are sent back.
@@ -21,6 +22,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(accounts))
         .routes(routes!(account, set_account, remove_account))
+        .routes(routes!(replace_token))
         .routes(routes!(credit))
         .routes(routes!(payout))
         .routes(routes!(withdraw))
@@ -112,16 +114,13 @@ impl AccountTerms {
         }
     }
 
-    /// The account, and its token if that is new.
-    fn apply(mut self, known: Option<&Account>) -> (Account, Option<Token>) {
-        if self.interledger.token.as_deref() == Some(HIDDEN) {
-            self.interledger.token = known.and_then(|known| known.interledger.token.clone());
-        }
-        let kept = known.filter(|_| self.token.is_none()).map(|known| known.token_sha256);
+    /// With the token that the account gets, unless it keeps its own.
+    fn into_request(self, account: Name) -> (Request, Token) {
+        let connector_token = self.interledger.token.as_deref() == Some(HIDDEN);
+        let keep = Keep { token: self.token.is_none(), connector_token, past: self.reopen };
         let token = self.token.unwrap_or_else(Token::random);
         let usual = Account::new(self.method, token.as_str());
-        let account = Account {
-            token_sha256: kept.unwrap_or(usual.token_sha256),
+        let terms = Account {
             overdraft: self.overdraft.unwrap_or(usual.overdraft),
             ceiling: self.ceiling,
             largest_packet: self.largest_packet.unwrap_or(usual.largest_packet),
@@ -129,7 +128,7 @@ impl AccountTerms {
             interledger: self.interledger.into(),
             ..usual
         };
-        (account, kept.is_none().then_some(token))
+        (business::Request::SetAccount { account, terms, keep }.into(), token)
     }
 }
 
@@ -163,17 +162,31 @@ async fn set_account(
     Path(name): Path<Name>,
     Json(terms): Json<AccountTerms>,
 ) -> Result<Json<OpenedAccount>, ApiError> {
-    api.node.ready()?;
-    let reopens = terms.reopen;
-    let (account, token) = terms.apply(api.directory.get(name).as_deref());
-    let address = Address { node: api.id, method: account.method, account: name };
-    let request = if reopens {
-        Request::Reopen(name, account)
-    } else {
-        Request::Change(Change::Account(name, Some(account)))
-    };
-    api.order(request).await?;
-    Ok(Json(OpenedAccount { address, token }))
+    let (request, token) = terms.into_request(name);
+    set_terms(&api, name, request, token).await
+}
+
+/// Replace an account's token by a random one, and change nothing else
+#[utoipa::path(post, path = "/v1/accounts/{account}/token", responses((status = OK, body = OpenedAccount)))]
+async fn replace_token(
+    _: Operator,
+    State(api): Shared,
+    Path(account): Path<Name>,
+) -> Result<Json<OpenedAccount>, ApiError> {
+    let token = Token::random();
+    let request = business::Request::ReplaceToken { account, token: TokenHash::of(token.as_str()) };
+    set_terms(&api, account, request.into(), token).await
+}
+
+async fn set_terms(
+    api: &Api,
+    account: Name,
+    request: Request,
+    token: Token,
+) -> Result<Json<OpenedAccount>, ApiError> {
+    let terms = ask!(api, request => Terms);
+    let token = (terms.token_sha256 == TokenHash::of(token.as_str())).then_some(token);
+    Ok(Json(OpenedAccount { address: Address { node: api.id, method: terms.method, account }, token }))
 }
 
 /// Close an account. Nothing more leaves it, and it stays listed while it holds money

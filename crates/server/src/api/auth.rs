@@ -16,6 +16,7 @@ use tallow_wire::TokenHash;
 use super::extract::Path;
 use super::places::Holder;
 use super::{Api, ApiError, Cause, ask};
+use crate::config::hash_with_role;
 
 /// The node's operator.
 pub struct Operator {
@@ -88,10 +89,20 @@ impl Operator {
 
     fn identify(api: &Api, token: &str, only_reads: bool) -> Result<Option<Name>, ApiError> {
         let config = &api.settings.borrow().config;
-        let (name, is_reader) = if config.admin_token.matches(token) {
-            (None, false)
-        } else if config.read_token.as_ref().is_some_and(|read| read.matches(token)) {
-            (None, true)
+        let is_admin = config.admin_token.matches(token);
+        let (name, is_reader) = if is_admin || config.read_token.as_ref().is_some_and(|it| it.matches(token))
+        {
+            // Only a node that is ready knows which tokens are revoked.
+            if !only_reads {
+                api.node.ready()?;
+            }
+            if api.tokens.borrow().revoked.contains(&hash_with_role(is_admin, token)) {
+                return Err(ApiError::new(
+                    Cause::Unauthorized,
+                    "this token was replaced: put a new one in the config",
+                ));
+            }
+            (None, !is_admin)
         } else {
             // Until the node is ready it has no named tokens, and a good one would look bad.
             api.node.ready()?;

@@ -149,7 +149,8 @@ async fn show(path: &str, body: Body) -> Result<(String, Body), ApiError> {
 fn queue_of(path: &str) -> Option<Party> {
     match path.split('/').collect::<Vec<_>>()[2..] {
         ["accounts", account, "payments"] => account.parse().ok().map(Party::Account),
-        ["accounts", _] | ["accounts", _, "credits" | "fee" | "freeze" | "screening" | "reviews", ..] => {
+        ["accounts", _]
+        | ["accounts", _, "credits" | "token" | "fee" | "freeze" | "screening" | "reviews", ..] => {
             Some(Party::Operator)
         }
         ["accounts" | "routes", ..] => None,

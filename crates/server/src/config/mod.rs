@@ -26,7 +26,7 @@ pub use fault::Fault;
 pub use fixed::Fixed;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
 pub use text::read_text;
-pub use token::Token;
+pub use token::{Token, hash_with_role};
 
 use crate::events::Cursor;
 

@@ -5,7 +5,7 @@ use std::fmt;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
-use tallow_wire::sha256;
+use tallow_wire::{TokenHash, sha256};
 
 use super::random_bytes;
 
@@ -29,6 +29,11 @@ impl Token {
     pub fn matches(&self, offered: &str) -> bool {
         verify_slices_are_equal(&sha256(self.0.as_bytes()), &sha256(offered.as_bytes())).is_ok()
     }
+}
+
+/// What a node remembers of a config's token. An admin token that became the read token is revoked as the first.
+pub fn hash_with_role(is_admin: bool, token: &str) -> TokenHash {
+    TokenHash::of(&format!("{} {token}", if is_admin { "admin" } else { "read" }))
 }
 
 impl TryFrom<String> for Token {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use std::vec;
 
 use rustc_hash::FxHashMap;
-use tallow_engine::{Engine, Output, Refusal, Reply, Request, Settings, Status, Ticket};
+use tallow_engine::{Engine, Output, Refusal, Reply, Request, Status, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
 use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
@@ -148,10 +148,6 @@ impl Dispatcher {
 
     pub fn drain(&mut self) -> oneshot::Receiver<Answer> {
         self.ask_for_loop(Request::Drain)
-    }
-
-    pub fn reload(&mut self, settings: Settings) -> oneshot::Receiver<Answer> {
-        self.ask_for_loop(Request::Reload(Box::new(settings)))
     }
 
     pub fn ask_for_loop(&mut self, request: Request) -> oneshot::Receiver<Answer> {

@@ -6,6 +6,7 @@
 mod cpus;
 mod dispatcher;
 mod driver;
+mod filing;
 mod instance;
 mod node;
 pub mod pacing;

@@ -15,10 +15,11 @@ use tokio::time::{sleep, timeout};
 
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
+use super::filing::Filing;
 use super::instance::{Ending, run_instance};
 use super::permit::Permit;
 use super::priority::Priority;
-use super::reload::{Reloader, note_answers, note_baseline, poll_feeds};
+use super::reload::{Reloader, poll_feeds};
 use super::side::{Side, Signal};
 use super::{Harness, journalled, set_mirrors};
 use crate::Handle;
@@ -26,7 +27,7 @@ use crate::api::ApiSettings;
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
 use crate::inline::Inline;
-use crate::storage::{Baseline, DataFolder};
+use crate::storage::DataFolder;
 
 /// A node that is told to stop waits no longer than this for its packets. It resumes the rest when it is back.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,11 +54,11 @@ fn serve_node<E: Engine>(
     harness: &dyn Harness,
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
 ) -> anyhow::Result<Ending> {
-    let (fixed, NodeConfig { process: config, api, feed, webhooks, node }) = (config.fixed(), config);
-    let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
-    let baseline = Baseline::at(&config.data)?;
-    let engine = Node::new(key.clone(), node.clone()).map_err(anyhow::Error::msg)?;
-    let engine = wrap(engine.with_baseline(baseline.read(&data, &node)?))?;
+    let (key, data) = (read_key(&config.process.key_file)?, DataFolder::lock(&config.process.data)?);
+    let (filing, file) = Filing::open(path, &config);
+    let (fixed, NodeConfig { process: config, api, feed, webhooks, node: _ }) = (config.fixed(), config);
+    let (engine, at_start) = (Node::new(key.clone(), file).map_err(anyhow::Error::msg)?, filing.clone());
+    let engine = wrap(engine.rereading(Box::new(|| at_start.at_start())))?;
     let mut sockets = open_sockets(&key, config.listen)?;
     let inline = Inline::new(&mut sockets)?;
     let mut driver = Driver::on(sockets, &data, config.longest_round(), harness);
@@ -69,20 +70,19 @@ fn serve_node<E: Engine>(
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone(), access.node.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
     let first_answer = dispatcher.started();
-    let (offered, offers) = mpsc::unbounded_channel();
+    let (to_file, configs) = mpsc::unbounded_channel();
     let mut reloader = Reloader {
         api: watch::Sender::new(ApiSettings::load(api)?),
         feed: watch::Sender::new(feed),
         webhooks: webhooks.clone(),
-        offered,
+        to_file,
     };
     let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
     let side = Side::<NodeConfig>::spawn(path, fixed, driver.waker(), move || async move {
-        let reloads = note_answers(baseline.clone(), offers);
+        let reloads = filing.run(configs, access.node.clone());
         let feed = poll_feeds(feed, access.node.clone());
         let first_answer = hear_hubs(first_answer, access.journal.clone(), access.status.clone());
-        let open =
-            open_after(first_answer, access.node.clone(), webhooks, move || note_baseline(&baseline, &node));
+        let open = open_after(first_answer, access.node.clone(), webhooks);
         tokio::try_join!(open, reloads, feed, crate::api::serve(listener, api, key, access)).map(drop)
     })?;
 
@@ -144,10 +144,8 @@ async fn open_after(
     first_answer: impl Future<Output = Result<Answer, RecvError>>,
     node: NodeHandle,
     webhooks: Webhooks,
-    on_applied: impl FnOnce(),
 ) -> anyhow::Result<()> {
     if first_answer.await.is_ok() {
-        on_applied();
         node.open();
         webhooks.start();
     }

@@ -1,32 +1,27 @@
 //! Puts a node's config in force again, after SIGHUP.
 
 use serde_json::json;
-use tallow_engine::{Settings, business};
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::spawn_blocking;
+use tallow_engine::business;
+use tokio::sync::{mpsc, watch};
 
 use super::NodeHandle;
-use super::dispatcher::{Answer, Dispatcher};
+use super::dispatcher::Dispatcher;
 use crate::api::ApiSettings;
 use crate::config::{FeedConfig, NodeConfig, random_bytes};
 use crate::events::Webhooks;
 use crate::feed::poll;
-use crate::storage::Baseline;
-
-/// A version of `[node]`, and the engine's answer, which comes once the edits are durable.
-type Offer = (Settings, oneshot::Receiver<Answer>);
 
 pub struct Reloader {
     pub api: watch::Sender<ApiSettings>,
     pub feed: watch::Sender<Option<FeedConfig>>,
     pub webhooks: Webhooks,
-    pub offered: mpsc::UnboundedSender<Offer>,
+    pub to_file: mpsc::UnboundedSender<NodeConfig>,
 }
 
 impl Reloader {
     /// Credentials do not wait for the journal, nor share the fate of other edits: one may have leaked.
     pub fn reload(&mut self, dispatcher: &mut Dispatcher, config: NodeConfig) {
-        let NodeConfig { api, feed, webhooks, node, process: _ } = config;
+        let (api, feed, webhooks) = (config.api.clone(), config.feed.clone(), config.webhooks.clone());
         let api_changed = json!(self.api.borrow().config) != json!(api);
         self.api.send_modify(|settings| settings.reload(api));
         let feed_changed = self.feed.send_if_modified(|old| std::mem::replace(old, feed) != *old);
@@ -41,33 +36,7 @@ impl Reloader {
             Ok(()) => tracing::info!("the webhooks are in force"),
             Err(error) => tracing::error!("the webhooks stay as they were: {error:#}"),
         }
-        self.offered.send((node.clone(), dispatcher.reload(node))).ok();
-    }
-}
-
-/// Writing the baseline takes a sync, and freeing a large version takes time, so neither is left to the logic.
-pub async fn note_answers(
-    baseline: Baseline,
-    mut offered: mpsc::UnboundedReceiver<Offer>,
-) -> anyhow::Result<()> {
-    while let Some((settings, answer)) = offered.recv().await {
-        let (Ok(answer), baseline) = (answer.await, baseline.clone()) else { break };
-        let note = move || match answer {
-            Ok(_) => {
-                note_baseline(&baseline, &settings);
-                tracing::info!("the edited settings under [node] are in force");
-            }
-            Err(refusal) => tracing::error!(%refusal, "the edited settings under [node] were refused"),
-        };
-        spawn_blocking(note).await?;
-    }
-    Ok(())
-}
-
-/// A baseline that stays behind matters only if the file is edited again before a start, so the node goes on.
-pub fn note_baseline(baseline: &Baseline, settings: &Settings) {
-    if let Err(error) = baseline.write(settings) {
-        tracing::error!("{error:#}");
+        self.to_file.send(config).ok();
     }
 }
 

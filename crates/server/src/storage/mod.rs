@@ -1,9 +1,9 @@
 //! A process's data folder: the files under its journal, and the index of its history.
 
-mod baseline;
 mod disk;
 mod files;
 mod history;
+mod stamps;
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 
-pub use baseline::Baseline;
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
 pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch};
+pub use stamps::StampFile;
 
 /// Present while the process that has the folder drains, so that its successor waits for it.
 const STOPPING: &str = "stopping";

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use clap::{Args, Subcommand};
 use futures_util::{Stream, stream};
 use serde::Serialize;
@@ -84,20 +84,8 @@ impl AccountAction {
                 (name, AccountTerms { reopen, interledger, ..AccountTerms::new(node.method(asset).await?) })
             }
             Self::Token { name } => {
-                let known = terms_of(node, name)
-                    .await?
-                    .with_context(|| format!("there is no account named {name}"))?;
-                let terms = AccountTerms {
-                    token: Some(Token::random()),
-                    overdraft: Some(known.overdraft),
-                    ceiling: known.ceiling,
-                    largest_packet: Some(known.largest_packet),
-                    count: Some(known.count),
-                    method: known.method,
-                    interledger: (*known.interledger).clone(),
-                    reopen: false,
-                };
-                (name, terms)
+                let path = format!("/v1/accounts/{name}/token");
+                return show_opened(node, &node.client.post(&path, &()).await.map_err(explain)?);
             }
             Self::Fee(fee) => return fee.run(node).await,
             Self::Freeze { name } => return freeze(node, name, true).await,
@@ -109,10 +97,14 @@ impl AccountAction {
             }
         };
         let opened = node.client.put(&format!("/v1/accounts/{name}"), &terms).await.map_err(explain)?;
-        node.format.show(&opened, |OpenedAccount { address, token }| {
-            columns([row!["Address", address], row!["Token", or_dash(token.as_ref().map(Token::as_str))]])
-        })
+        show_opened(node, &opened)
     }
+}
+
+fn show_opened(node: &Node, opened: &OpenedAccount) -> anyhow::Result<()> {
+    node.format.show(opened, |OpenedAccount { address, token }| {
+        columns([row!["Address", address], row!["Token", or_dash(token.as_ref().map(Token::as_str))]])
+    })
 }
 
 /// None unless the account is open.

@@ -15,7 +15,7 @@ use tallow_money::{Method, Name};
 use tallow_server::config::{
     Config, HubConfig, NodeConfig, Token, random_bytes, read_key, write_key, write_private,
 };
-use tallow_server::storage::Baseline;
+use tallow_server::storage::StampFile;
 use tallow_wire::{PublicKey, SecretKey, TokenHash};
 
 use crate::output::{Format, columns, print, row};
@@ -123,8 +123,7 @@ impl InitNode {
             )
         })?;
         if is_recovery {
-            let NodeConfig { process, node, .. } = NodeConfig::read(&config)?;
-            Baseline::at(&process.data)?.write(&node)?;
+            StampFile::clear(&NodeConfig::read(&config)?.process.data)?;
         }
         let invite = invite_in(&config)?;
         let address = Address { node: invite.endpoint.key.node_id(), method, account: OWN_ACCOUNT.parse()? };

@@ -200,7 +200,7 @@ fn a_named_token_signs_its_changes_and_stops_when_it_is_revoked() {
         Vec::from_iter(actions.as_array().unwrap().iter().map(summary)),
         [
             "null DELETE /v1/tokens/carol null",
-            "carol PUT /v1/accounts/amina null",
+            "carol POST /v1/accounts/amina/token null",
             "auditor PUT /v1/accounts/amina/freeze 403",
             "carol PUT /v1/tokens/spare 403",
             "carol POST /v1/accounts/amina/credits/other/reversal 404",

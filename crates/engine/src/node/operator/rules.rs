@@ -5,6 +5,7 @@
 use tallow_journal::Context;
 use tallow_money::{Method, Name};
 
+use super::traces::Trace;
 use crate::node::Node;
 use crate::request::Refusal;
 use crate::settings::{Change, Settings, twins, twins_in};
@@ -19,7 +20,7 @@ impl Node {
     ) -> Result<(), Refusal> {
         match change {
             Change::Account(name, Some(_))
-                if !settings.accounts.contains_key(name) && self.accounts.has_books(cx, *name) =>
+                if !settings.accounts.contains_key(name) && self.was_closed(cx, *name) =>
             {
                 Err(Refusal::Invalid(format!(
                     "a closed account named {name} still has its balances and history: \
@@ -28,6 +29,13 @@ impl Node {
             }
             _ => Ok(()),
         }
+    }
+
+    /// For a name that is not open. An account with no money may still have invoices, a freeze or a fee.
+    pub(super) fn was_closed(&self, cx: &mut Context<'_>, name: Name) -> bool {
+        Trace::Closed(name).is_there(cx)
+            || self.accounts.has_books(cx, name)
+            || self.accounts.policies.has(name)
     }
 
     pub(super) fn check_new_name(

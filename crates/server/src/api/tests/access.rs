@@ -5,7 +5,8 @@ use super::*;
 
 const PUBLIC: [&str; 5] = ["/health", "/ready", "/v1/openapi.json", "/pay/{account}", "/.well-known/pay"];
 /// The routes under an account that its own token does not open.
-const OPERATOR_ONLY: [&str; 11] = [
+const OPERATOR_ONLY: [&str; 12] = [
+    "/token",
     "/screening",
     "/release",
     "/return",
