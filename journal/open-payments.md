@@ -16,7 +16,7 @@ Anyone may open one, and the history keeps each row for good.
 | **Sealed into its URL and its ILP address** | Write nothing | Yes |
 
 Rafiki keeps a receiver's URL in a column of 255 characters, which leaves about 80 bytes for metadata. One with more is stored, from an allowance
-of its own: at most 1,440 unpaid rows a day, and 100 at each start. A flood can use that up, and then only long metadata is refused.
+of its own: at most 1,440 unpaid rows a day, and 100 at each start. A flood from many addresses can use that up, and then only long metadata is refused.
 
 ## Other choices
 

@@ -189,10 +189,15 @@ fn end_of_invoice(
     receipt: &Receipt,
     is_in_vain: bool,
 ) -> Option<Frame> {
+    let has_rest = invoice.as_ref().is_ok_and(|it| it.due() > Some(Total::ZERO));
     let why = invoice.and_then(|it| it.check_open()).err()?;
-    let has_helped = why == Unpayable::Paid && receipt.delivered > Total::ZERO;
-    let code = if has_helped { ErrorCode::NO_ERROR } else { ErrorCode::APPLICATION_ERROR };
-    (!has_helped || is_in_vain).then(|| Frame::ConnectionClose { code, message: why.cause().into() })
+    let close = |code| Frame::ConnectionClose { code, message: why.cause().into() };
+    if why != Unpayable::Paid || receipt.delivered == Total::ZERO || is_in_vain {
+        // After a close with no error, `ilp-protocol-stream` first sends all that it still has.
+        return Some(close(ErrorCode::APPLICATION_ERROR));
+    }
+    // The sender would offer the crumb that was forgiven, and a packet so small may not get this far.
+    has_rest.then(|| close(ErrorCode::NO_ERROR))
 }
 
 /// The total is always given, so a sender that has lost an answer can learn what arrived.

@@ -305,4 +305,7 @@ fn a_sender_that_shares_an_invoice_is_told_what_is_left_and_then_that_it_is_paid
     assert_eq!(offer(&mut rig, &name, 2, "30").unwrap_err().limit(), Some((units(30).0, units(20).0)));
     assert!(!closes(offer(&mut rig, &name, 2, "20").unwrap()));
     assert!(closes(offer(&mut rig, &name, 1, "20").unwrap()));
+
+    let (_, name) = opened(Some(50), 2);
+    assert_eq!([(); 2].map(|()| closes(offer(&mut rig, &name, 1, "49.999999975").unwrap())), [false, true]);
 }
