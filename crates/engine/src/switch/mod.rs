@@ -56,12 +56,12 @@ pub const MARGIN: Duration = Duration::from_millis(500);
 /// No bundle stays in flight for longer, whatever its sender asks.
 pub const LONGEST_EXPIRY: Duration = Duration::from_secs(15);
 /// A bundle that converts is a free option to whoever holds it.
-pub const LONGEST_SWAP_EXPIRY: Duration = Duration::from_secs(6);
+pub const LONGEST_SWAP_EXPIRY: Duration = Duration::from_millis(6_500);
 /// With commits slower than this, a Fulfill at the last instant could miss its deadline upstream.
 pub(crate) const MAX_LAG: Duration = MARGIN.checked_div(4).unwrap();
 
 const _: () = assert!(
-    LONGEST_SWAP_EXPIRY.as_millis() >= MARGIN.as_millis() * crate::frame::MAX_HOPS as u128,
+    LONGEST_SWAP_EXPIRY.as_millis() > MARGIN.as_millis() * crate::frame::MAX_HOPS as u128,
     "a swap must be able to cross the longest route"
 );
 
