@@ -97,11 +97,11 @@ test("a connection needs its own account's token, and ends when that is replaced
   }
 
   const plugin = await overBtp(t, frank.btp);
+  const closed = once(plugin, "disconnect");
   await west.call("PUT", "/v1/accounts/frank", { method: USD, token: "another-long-token" });
   const sent = await sendPrepare(await overBtp(t, grace.btp), { amount: "0", destination: frank.address });
   assert.match(sent.message, /not connected/, "the old token gets no more packets");
-  const answered = configOf(plugin).then(() => "answered");
-  assert.equal(await Promise.race([answered, once(plugin, "disconnect").then(() => "closed")]), "closed");
+  await closed;
 });
 
 test("unreadable frames are ignored, and one that is too large closes only its own connection", async (t) => {
