@@ -41,7 +41,7 @@ test("a changed limit keeps the others, and a lane at 97% comes before those at 
   const page = await pageOf(t, maker, "Peers");
   await shown(page, "#lanes tr", /east.*6\d%/);
   await press(page, "Limits of west");
-  const meanwhile = { hold: "10000.00", cap: "5000", cap_in: "4000.00", count: 77, largest_packet: "90.00" };
+  const meanwhile = { hold: "10000.00", cap: "5000", cap_in: "250.00", count: 77, largest_packet: "90.00" };
   await maker.call("PUT", `/v1/peers/west/lanes/${USD}`, meanwhile);
   await fill(page, { cap: "lots" });
   await confirm(page, "Save");
