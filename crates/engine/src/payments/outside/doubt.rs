@@ -80,8 +80,9 @@ impl Outside {
         let is_from_outside = usize::from(rejection.distance) > attempt.route.len();
         match rejection.reject.code {
             Code::R00_TRANSFER_TIMED_OUT => Stage::Asking,
-            // A node of the mesh says this only of a packet that went no further.
-            Code::T00_INTERNAL_ERROR if is_from_outside => Stage::Asking,
+            // A node of the mesh says this only of a packet that went no further. But the distance is hearsay, so
+            // a receiver that can be asked is.
+            Code::T00_INTERNAL_ERROR if is_from_outside || self.total.is_some() => Stage::Asking,
             Code::F08_AMOUNT_TOO_LARGE => Stage::Paying,
             code if self.total.is_some() && (is_from_outside || code == Code::F05_WRONG_CONDITION) => {
                 Stage::Checking
