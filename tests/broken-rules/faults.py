@@ -32,7 +32,8 @@ FAULTS = {
     "capture-unearned": Fault("rule 5"),
     "release-what-is-in-use": Fault("rule 3", RELEASES),
     "release-before-journalling": Fault("rule 3", RELEASES),
-    "ignore-the-minimum": Fault("P3"),
+    # A sender reports at least the minimum that a Fulfill proves, so the shortfall shows in the receiver's balance.
+    "ignore-the-minimum": Fault("too little"),
     "relays-give-more-than-they-take": Fault("flow", CALM),
     "makers-give-more-than-they-take": Fault("flow", CALM),
     "receivers-credit-more-than-came": Fault("flow", CALM),
