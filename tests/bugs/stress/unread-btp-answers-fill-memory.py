@@ -68,7 +68,7 @@ def main():
                 line.sendall(b"".join(message(6, os.urandom(4), (b"ilp", prepare)) for _ in range(250)))
                 sent += 250
             within(2, lambda: len(rejected) >= sent)
-        if len(rejected) < 20_000:
+        if len(rejected) < 750:  # So many fill what an account may leave unread.
             raise SetupError(f"only {len(rejected)} packets went round")
         peak = resident_mib(node.process)
         for line in lines:
@@ -79,7 +79,7 @@ def main():
         print(
             f"expected memory to stay flat; saw {before} MiB before, {peak} after {len(rejected)} packets, and {after} 45 s after the last connection closed"
         )
-        return int(after > before + 400)
+        return int(max(peak, after) > before + 400)
 
 
 if __name__ == "__main__":
