@@ -134,7 +134,7 @@ impl Lane {
 
     /// Rule 1: the highest total to which `hold_out` may be funded. Nothing that the peer captures raises it.
     pub fn fund_limit(&self) -> Total {
-        self.counters.owed + self.hold_limit() + self.counters.hold_out.released
+        (self.counters.owed + self.hold_limit() + self.counters.hold_out.released).min(Total::MAX)
     }
 
     /// `H`, or zero while the lane may not be funded.

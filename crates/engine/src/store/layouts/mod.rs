@@ -28,20 +28,18 @@ use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change};
 
-scalars!(
-    Amount,
-    Total,
-    Ppm,
-    Name,
-    Method,
-    WallTime,
-    PublicKey,
-    ExchangeKey,
-    NodeId,
-    TokenHash,
-    BundleId,
-    PacketId
-);
+scalars!(Amount, Ppm, Name, Method, WallTime, PublicKey, ExchangeKey, NodeId, TokenHash, BundleId, PacketId);
+
+/// The limit on what comes in does not apply: a counter that was written must be read.
+impl Stored<'_> for Total {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.0.write(out);
+    }
+
+    fn read(from: &mut Reader<'_>) -> Result<Self, Malformed> {
+        u128::read(from).map(Self)
+    }
+}
 
 layout!(enum<'a> Record<'a> {
     0 => Fulfilled(transfer: Transfer, kept: Option<KeptFulfill<'a>>),
