@@ -11,7 +11,8 @@ use tallow_ilp::{Code, Prepare};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
-use super::{MAX_UNWRITTEN, message};
+use super::MAX_UNWRITTEN;
+use super::meter::Meter;
 use crate::config::random_bytes;
 use crate::interledger::links::Unsent;
 use crate::interledger::open_requests::OpenRequests;
@@ -42,27 +43,32 @@ pub struct Link {
     last_request: u32,
     pub(super) open: OpenRequests<u32>,
     late: VecDeque<LateResponse>,
+    pub(super) unwritten: Meter,
+    /// Responses that are kept for another connection.
+    pub(super) kept: Meter,
 }
 
 impl Default for Link {
     fn default() -> Self {
         // A client may still answer what the node asked before it restarted.
         let last_request = u32::from_le_bytes(random_bytes());
-        Self { connections: Vec::new(), last_request, open: OpenRequests::default(), late: VecDeque::new() }
+        let (connections, open, late, unwritten, kept) = Default::default();
+        Self { connections, last_request, open, late, unwritten, kept }
     }
 }
 
 impl Link {
     /// `None` if no client is connected.
     pub fn send(&mut self, prepare: &Prepare, bundle: Option<BundleId>) -> Option<Result<(), Unsent>> {
-        let Ok(room) = self.connections.last()?.outbox.try_reserve() else {
+        let room = self.connections.last()?.outbox.try_reserve().ok();
+        let Some(room) = room.filter(|_| !self.unwritten.is_spent()) else {
             return Some(Err((Code::T02_PEER_BUSY, "the account's ILP client is not keeping up")));
         };
         self.last_request = self.last_request.wrapping_add(1);
         if let Some(bundle) = bundle {
             self.open.insert(self.last_request, bundle, prepare.expires_at_ms);
         }
-        room.send(message(&Packet::ilp(self.last_request, Call::Message, &prepare.encode())));
+        room.send(self.unwritten.message(&Packet::ilp(self.last_request, Call::Message, &prepare.encode())));
         Some(Ok(()))
     }
 
@@ -93,6 +99,10 @@ impl Link {
         if let Some(newest) = self.connections.last() {
             newest.has_late_responses.notify_one();
         }
+    }
+
+    pub(super) fn drop_stale_responses(&mut self) {
+        self.late.retain(|late| late.ready_at.elapsed() < MAX_RESPONSE_AGE);
     }
 
     pub(super) fn take_late_responses(&mut self, connection: &Connection) -> VecDeque<LateResponse> {

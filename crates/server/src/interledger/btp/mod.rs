@@ -3,6 +3,7 @@
 //! A request outlives its connection. A client that reconnects can answer it, or be answered, on the new one.
 
 mod link;
+mod meter;
 
 use std::collections::{HashSet, VecDeque};
 use std::convert::Infallible;
@@ -16,7 +17,7 @@ use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tallow_engine::{Account, Refusal, Reply, Request};
 use tallow_ilp::btp::{Call, Packet};
-use tallow_ilp::{Answer, Code, decode_answer, encode_answer, timestamp};
+use tallow_ilp::{Answer, Code, Fulfill, Reject, decode_answer, encode_answer, timestamp};
 use tallow_money::Name;
 use tallow_wire::TokenHash;
 use tokio::sync::{Notify, mpsc};
@@ -25,6 +26,7 @@ use tokio::time::{Instant, interval_at, timeout};
 
 pub(super) use self::link::Link;
 use self::link::{Connection, LateResponse, MAX_RESPONSE_AGE};
+use self::meter::Meter;
 use super::{Intake, Links, broadcast};
 use crate::clock::wall_time;
 use crate::{Labelled, Unavailable};
@@ -64,7 +66,7 @@ pub fn accept(links: Arc<Links>, name: Name, upgrade: WebSocketUpgrade, slot: im
 }
 
 async fn run(
-    links: &Links,
+    links: &Arc<Links>,
     name: Name,
     mut socket: WebSocket,
     slot: impl Slot,
@@ -83,7 +85,10 @@ async fn run(
         has_late_responses: Notify::new(),
         is_dismissed: Notify::new(),
     });
-    links.with(name, |link| link.btp.connect(connection.clone()));
+    let (meter, kept) = links.with(name, |link| {
+        link.btp.connect(connection.clone());
+        (link.btp.unwritten.clone(), link.btp.kept.clone())
+    });
     broadcast::greet(links, name);
 
     let (sink, source) = socket.split();
@@ -95,6 +100,9 @@ async fn run(
         open: FuturesUnordered::new(),
         unconfirmed: VecDeque::new(),
         checking: None,
+        waiting: VecDeque::new(),
+        meter,
+        kept,
     };
     let ended = tokio::select! {
         ended = reader.run(source) => ended,
@@ -109,12 +117,18 @@ async fn run(
     while let Ok(message) = unwritten.try_recv() {
         reader.take_back(message);
     }
+    std::mem::take(&mut reader.waiting).into_iter().for_each(|message| reader.take_back(message));
     reader.hand_on_unconfirmed();
     while let Some((request, reply)) = reader.open.next().await {
         if let Ok(answer) = links.answer_of(reply) {
-            reader.respond_later(request, response(request, &answer));
+            reader.respond_later(request, response(&reader.kept, request, &answer));
         }
     }
+    let links = links.clone();
+    tokio::spawn(async move {
+        tokio::time::sleep(MAX_RESPONSE_AGE).await;
+        links.with(name, |link| link.btp.drop_stale_responses());
+    });
     ended
 }
 
@@ -160,8 +174,16 @@ fn message(packet: &Packet<'_>) -> Message {
     Message::binary(packet.encode())
 }
 
-fn response(request: u32, answer: &Answer) -> Message {
-    message(&Packet::ilp(request, Call::Response, &encode_answer(answer)))
+/// What says whether money moved always goes.
+fn response(meter: &Meter, request: u32, answer: &Answer) -> Message {
+    let encoded = match answer {
+        Ok(fulfill) if meter.is_spent() => {
+            encode_answer(&Ok(Fulfill { data: Default::default(), ..*fulfill }))
+        }
+        Err(reject) if meter.is_spent() => encode_answer(&Err(Reject::new(reject.code, "", ""))),
+        whole => encode_answer(whole),
+    };
+    meter.message(&Packet::ilp(request, Call::Response, &encoded))
 }
 
 fn error(request: u32, (code, name): ErrorKind, why: &str) -> Message {
@@ -181,6 +203,10 @@ struct Reader<'a> {
     unconfirmed: VecDeque<LateResponse>,
     /// When the ping left whose pong confirms those before it.
     checking: Option<Instant>,
+    /// For room in the outbox.
+    waiting: VecDeque<Message>,
+    meter: Meter,
+    kept: Meter,
 }
 
 impl Reader<'_> {
@@ -199,7 +225,10 @@ impl Reader<'_> {
                     burst.iter().for_each(|message| self.confirm(message));
                     self.read(burst).await?;
                 }
-                Some(first) = self.open.next() => self.pass_replies(first).await?,
+                Some(first) = self.open.next() => {
+                    self.take_replies(first);
+                    self.flush().await?;
+                }
                 () = self.connection.has_late_responses.notified() => self.pass_late_responses().await?,
                 _ = checks.tick(), if !self.unconfirmed.is_empty() => self.check().await?,
                 _ = pings.tick() => {
@@ -288,11 +317,17 @@ impl Reader<'_> {
         for packet in packets {
             let prepare = packet.ilp_packet().filter(|_| packet.call == Call::Message);
             match prepare.map(|prepare| self.links.take_in(self.name, account, prepare)) {
+                Some(Intake::Forward(_)) if self.meter.is_spent() => {
+                    let unread = Err(self.links.reject(Code::T05_RATE_LIMITED, "too much waits to be read"));
+                    self.write(response(&self.meter, packet.request, &unread)).await?;
+                }
                 Some(Intake::Forward(prepare)) => {
                     numbers.push(packet.request);
                     forwards.push(Request::Send { account: self.name, prepare });
                 }
-                Some(Intake::Answered(answer)) => self.write(response(packet.request, &answer)).await?,
+                Some(Intake::Answered(answer)) => {
+                    self.write(response(&self.meter, packet.request, &answer)).await?
+                }
                 None => {
                     let why =
                         "only a Message whose first sub-protocol is ilp is taken, and no name may repeat";
@@ -307,31 +342,26 @@ impl Reader<'_> {
             Err(why) => {
                 for request in numbers {
                     let untaken = Err(self.links.reject(Code::T03_CONNECTOR_BUSY, why));
-                    self.write(response(request, &untaken)).await?;
+                    self.write(response(&self.meter, request, &untaken)).await?;
                 }
             }
         }
         Ok(())
     }
 
-    async fn pass_replies(
-        &mut self,
-        first: (u32, Result<Result<Reply, Refusal>, Unavailable>),
-    ) -> anyhow::Result<()> {
+    fn take_replies(&mut self, first: (u32, Result<Result<Reply, Refusal>, Unavailable>)) {
         let mut ready = Some(first);
         while let Some((request, reply)) = ready {
             ready = self.open.next().now_or_never().flatten();
             let Ok(answer) = self.links.answer_of(reply) else { continue };
-            let message = response(request, &answer);
             if answer.is_ok() {
-                if self.unconfirmed.len() == MAX_UNWRITTEN {
+                if self.unconfirmed.len() == MAX_UNWRITTEN || self.kept.is_overrun() {
                     self.unconfirmed.pop_front();
                 }
-                self.unconfirmed.push_back(self.late(request, message.clone()));
+                self.unconfirmed.push_back(self.late(request, response(&self.kept, request, &answer)));
             }
-            self.write(message).await?;
+            self.waiting.push_back(response(&self.meter, request, &answer));
         }
-        Ok(())
     }
 
     async fn pass_late_responses(&mut self) -> anyhow::Result<()> {
@@ -345,9 +375,24 @@ impl Reader<'_> {
         Ok(())
     }
 
-    async fn write(&self, message: Message) -> anyhow::Result<()> {
-        // Yielding here would split one round's answers over many writes.
-        Ok(unconstrained(self.connection.outbox.send(message)).await?)
+    async fn write(&mut self, message: Message) -> anyhow::Result<()> {
+        self.waiting.push_back(message);
+        self.flush().await
+    }
+
+    /// Replies are taken meanwhile, since they are metered only from then on.
+    async fn flush(&mut self) -> anyhow::Result<()> {
+        let outbox = &self.connection.outbox;
+        while !self.waiting.is_empty() {
+            anyhow::ensure!(!self.meter.is_overrun(), "the account's clients are not reading");
+            tokio::select! {
+                biased;
+                // Yielding here would split one round's answers over many writes.
+                room = unconstrained(outbox.reserve()) => room?.send(self.waiting.pop_front().expect("one waits")),
+                Some(first) = self.open.next() => self.take_replies(first),
+            }
+        }
+        Ok(())
     }
 
     /// For what the connection ended without writing. A Prepare that never left need not wait for its expiry.
