@@ -1,6 +1,6 @@
 //! Why a payment fell short, what it tried, and what its owner can do next.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tallow_money::Method;
 use tallow_wire::{NodeId, WallTime};
 use utoipa::ToSchema;
@@ -95,6 +95,29 @@ impl Payment {
             PaymentState::Partial => Some("Part has arrived, so pay only the rest, under a new key."),
             PaymentState::Failed => self.failure.as_ref().map(Failure::advice),
         }
+    }
+}
+
+impl Serialize for Payment {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Advised<'a> {
+            #[serde(flatten, with = "Payment")]
+            payment: &'a Payment,
+            failure: AdvisedFailure,
+        }
+
+        let Some(Failure { code, message }) = self.failure.clone() else {
+            return Self::serialize(self, serializer);
+        };
+        let failure = AdvisedFailure { code, message, advice: self.advice().unwrap_or_default() };
+        Advised { payment: self, failure }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Payment {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer)
     }
 }
 

@@ -37,6 +37,7 @@ pub enum Activity {
 
 /// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Payment {
     pub order: Order,
     pub at: WallTime,
@@ -58,6 +59,8 @@ pub struct Payment {
     /// The links that the last bundle's route crossed.
     pub hops: u8,
     /// Why the last attempt failed, unless the payment is complete.
+    // `Serialize for Payment` writes it, since its advice depends on the state.
+    #[serde(skip_serializing_if = "Option::is_some")]
     pub failure: Option<Failure>,
     /// What an outside receiver counts in, by its own word.
     pub outside_asset: Option<Name>,

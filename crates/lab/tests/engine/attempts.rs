@@ -40,10 +40,18 @@ fn a_maker_at_a_limit_is_named_with_that_limit() {
     assert_failed(&second, "position limit");
     assert_eq!(second.attempt_log[0].refused_by, Some(Rig::address(1).node), "{second:?}");
     assert!(second.advice().unwrap().contains("Pay less"));
-    for (state, advice) in
-        [(PaymentState::Abandoned, "Do not pay again"), (PaymentState::Partial, "only the rest")]
-    {
-        assert!(Payment { state, ..second.clone() }.advice().unwrap().contains(advice));
+    for (state, advice) in [
+        (PaymentState::Failed, "Pay less"),
+        (PaymentState::Pending, "Do not pay again"),
+        (PaymentState::Abandoned, "Do not pay again"),
+        (PaymentState::Partial, "only the rest"),
+    ] {
+        let payment = Payment { state, ..second.clone() };
+        assert!(payment.advice().unwrap().contains(advice));
+        let text = serde_json::to_string(&payment).unwrap();
+        let shown: serde_json::Value = serde_json::from_str(&text).unwrap();
+        assert_eq!(shown["failure"]["advice"].as_str(), payment.advice());
+        assert_eq!(serde_json::from_str::<Payment>(&text).unwrap().failure, payment.failure);
     }
     rig.ask(1, Request::Adjust(Adjustment::Pause)).unwrap();
     assert_failed(&try_to_pay(&mut rig), "paused");
