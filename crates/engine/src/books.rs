@@ -388,7 +388,15 @@ impl Books {
 
     /// The same for the hold that the peer pays into.
     pub(crate) fn observe_in(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
-        self.amend(cx, id, |counters| counters.hold_in = counters.hold_in.merged(hold));
+        let has_lost = cx.journal.has_accepted_loss();
+        self.amend(cx, id, |counters| {
+            counters.hold_in = counters.hold_in.merged(hold);
+            // The books that were lost had earned and given up at least what the hub was asked to move.
+            if has_lost {
+                counters.earned = counters.earned.max(counters.hold_in.captured);
+                counters.released = counters.released.max(counters.hold_in.released);
+            }
+        });
         let lane = &mut self[id];
         lane.peak_credit_in = lane.peak_credit_in.max(lane.unused() + lane.flying_in.value);
     }

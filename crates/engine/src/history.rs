@@ -132,6 +132,9 @@ pub struct Receipt {
     /// The part of `delivered` that screening holds or has returned, if that began while the payment was arriving.
     #[serde(default)]
     pub withheld: Total,
+    /// What an outside sender is told that its connection has brought. Only that sender's close restarts it.
+    #[serde(skip)]
+    pub(crate) stream_total: Total,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -41,6 +41,8 @@ impl<Q, R> Queue<Q, R> {
 struct Shared<Q, R> {
     queue: Mutex<Queue<Q, R>>,
     waker: Waker,
+    /// Each copy stands for a reply that has yet to be passed on.
+    lingering: Arc<()>,
 }
 
 impl<Q, R> Shared<Q, R> {
@@ -148,6 +150,15 @@ impl<Q: FromParty, R> Handle<Q, R> {
         Pending(receiver).await
     }
 
+    /// A clean stop waits until this is dropped.
+    pub(crate) fn linger(&self) -> Arc<()> {
+        self.0.lingering.clone()
+    }
+
+    pub(crate) fn is_lingering(&self) -> bool {
+        Arc::strong_count(&self.0.lingering) > 1
+    }
+
     /// Ends the start, and with it the refusals.
     pub(crate) fn open(&self) {
         self.0.queue().closed.take_if(|why| *why == Unavailable::Starting);
@@ -179,7 +190,7 @@ pub struct Inbox<Q, R>(Arc<Shared<Q, R>>);
 impl<Q, R> Inbox<Q, R> {
     pub fn new(waker: Waker) -> Self {
         let queue = Queue::closed(Unavailable::Starting);
-        Self(Arc::new(Shared { queue: Mutex::new(queue), waker }))
+        Self(Arc::new(Shared { queue: Mutex::new(queue), waker, lingering: Arc::default() }))
     }
 
     pub fn handle(&self) -> Handle<Q, R> {

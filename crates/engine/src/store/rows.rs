@@ -88,6 +88,7 @@ impl Receipt {
                 withheld: Total::ZERO,
                 memo,
                 volley: (0, 0),
+                stream_total: Total::ZERO,
             },
         )
     }

@@ -110,8 +110,11 @@ impl Callback {
         let Ok(slot) = links.with(name, |link| link.http.callbacks.clone().try_acquire_owned()) else {
             return false;
         };
+        let lingering = links.node.linger();
         tokio::spawn(async move {
             let Ok(answer) = answer(&links, name, &account, &packet).await else { return };
+            // The client has been charged for a Fulfill, and needs it to claim the money in turn.
+            let _lingering = answer.is_ok().then_some(lingering);
             if timeout(CALLBACK_PATIENCE, self.post(&links, &account, encode_answer(&answer))).await
                 != Ok(true)
             {

@@ -29,8 +29,8 @@ use crate::events::Webhooks;
 use crate::inline::Inline;
 use crate::storage::DataFolder;
 
-/// A node that is told to stop waits no longer than this for its packets. It resumes the rest when it is back.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that is told to stop waits no longer than this for its packets, by when all have expired.
+const DRAIN_TIMEOUT: Duration = tallow_engine::LONGEST_EXPIRY.saturating_add(Duration::from_secs(1));
 /// How long a node whose copies may have gone back waits for its hubs, before it serves without their word.
 const HUB_PATIENCE: Duration = Duration::from_secs(2);
 const HUB_POLL: Duration = Duration::from_millis(20);
@@ -69,6 +69,7 @@ fn serve_node<E: Engine>(
         Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone(), access.node.clone())?;
     let mut process = journalled(engine, key.clone(), &config, history);
+    let handle = access.node.clone();
     let first_answer = dispatcher.started();
     let (to_file, configs) = mpsc::unbounded_channel();
     let mut reloader = Reloader {
@@ -103,7 +104,7 @@ fn serve_node<E: Engine>(
             driver.receive(&mut process, at_once.or(drain.as_ref().map(|(deadline, _)| *deadline)))?;
         match if driver.was_called() { side.signal()? } else { None } {
             Some(Signal::Stop) if drain.is_some() || !process.is_ready() => {
-                ending = Ending::Stopped;
+                (ending, drain) = (Ending::Stopped, None);
                 break;
             }
             Some(Signal::Stop) => {
@@ -133,6 +134,12 @@ fn serve_node<E: Engine>(
     }
     drop(dispatcher);
     thread::sleep(LAST_REPLIES);
+    while handle.is_lingering()
+        && drain.as_ref().is_some_and(|(deadline, _)| driver.now().time < *deadline)
+        && !matches!(side.signal()?, Some(Signal::Stop))
+    {
+        thread::sleep(LAST_REPLIES);
+    }
     tracing::info!("stopped");
     data.hold_until_exit();
     Ok(ending)

@@ -99,6 +99,7 @@ impl Payments {
             self.afford_receipt(cx, host, &passage, to.method)?;
             (receipt.delivered, receipt.packets) =
                 (receipt.delivered + amount, receipt.packets.saturating_add(1));
+            receipt.stream_total = (receipt.stream_total + amount).min(Total::MAX);
             if let Some(Ok(invoice)) = &mut invoice {
                 if invoice.opened_by.is_some() && invoice.received == Total::ZERO {
                     self.dust.earn_invoice(invoice.id);
@@ -119,6 +120,9 @@ impl Payments {
         let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };
         let reply =
             envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames });
+        if receipt.closed {
+            receipt.stream_total = Total::ZERO;
+        }
         let is_news = is_paid || receipt.closed;
         if is_news {
             host.book_receipt(cx, (key, receipt), if is_paid { amount } else { Amount::ZERO }, is_withheld);
@@ -140,18 +144,20 @@ fn open_receipt(cx: &mut Context<'_>, to: &Address, destination: &str) -> (Entry
     let mut found = Receipt::open(cx, to, destination);
     let mut nth = |number: u64| Receipt::open(cx, to, &format!("{destination} {number}"));
     // Doubling and then halving, since an address may have been paid thousands of times.
-    let (mut closed, mut open) = (0, 0);
+    let (mut closed, mut open, mut carried) = (0, 0, Total::ZERO);
     while found.1.closed {
-        (closed, open) = (open, 2 * open + 1);
+        (closed, open, carried) = (open, 2 * open + 1, found.1.stream_total);
         found = nth(open);
     }
     while closed + 1 < open {
         let middle = closed.midpoint(open);
         match nth(middle) {
-            (_, Receipt { closed: true, .. }) => closed = middle,
+            (_, Receipt { closed: true, stream_total, .. }) => (closed, carried) = (middle, stream_total),
             earlier => (found, open) = (earlier, middle),
         }
     }
+    // A review's decision closes a receipt under its sender, which may yet ask what has arrived.
+    found.1.stream_total = found.1.stream_total.max(carried);
     found
 }
 
@@ -211,7 +217,7 @@ fn reply_frames(request: &Packet, receipt: &Receipt, room: Amount) -> impl Itera
             Frame::ConnectionMaxStreamId { max_stream: MAX_STREAM },
         ]
     });
-    let total_received = receipt.delivered.saturating_amount().0;
+    let total_received = receipt.stream_total.saturating_amount().0;
     greeting.into_iter().flatten().chain([Frame::StreamMaxMoney {
         stream: 1,
         receive_max: total_received.saturating_add(room.0),

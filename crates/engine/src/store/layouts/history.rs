@@ -65,6 +65,8 @@ layout!(
         payer: Option<Box<Payer>>,
         #[since(2, Total::ZERO)]
         withheld: Total,
+        #[since(3, if closed { Total::ZERO } else { delivered })]
+        stream_total: Total,
     }
 );
 layout!(
