@@ -71,10 +71,12 @@ fn history(world: &World, operator: &str, account: &str) -> Vec<Value> {
     }
 }
 
-/// This version may show further fields.
+/// This version may show further fields, and give other advice, which is never stored.
 fn covers(new: &Value, old: &Value) -> bool {
     match (new, old) {
-        (Value::Object(_), Value::Object(old)) => old.iter().all(|(key, old)| covers(&new[key], old)),
+        (Value::Object(_), Value::Object(old)) => {
+            old.iter().all(|(key, old)| key == "advice" || covers(&new[key], old))
+        }
         (Value::Array(new), Value::Array(old)) => {
             new.len() == old.len() && new.iter().zip(old).all(|(new, old)| covers(new, old))
         }
