@@ -1,0 +1,79 @@
+"""A hub whose loss was accepted is stopped for every member again at its next plain restart.
+
+The hub goes back for good, and loses five deposits to a. Its operator starts it once with accept_loss, as its log says,
+and c and d pay again. The setting is removed after that start, as the guide says. At the next restart a shows the same
+mark, and the hub refuses every order. With --control there is no further restart.
+"""
+
+import shutil
+import signal
+import sys
+import time
+import tomllib
+
+from operators import SetupError, need, network, within
+
+CONTROL = "--control" in sys.argv
+
+
+def swap(net, hub, keep_as, take):
+    """Stops the hub and its mirrors, puts their data aside, and starts them on another copy."""
+    copies = [hub.folder / "data"]
+    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
+        settings = tomllib.loads(config.read_text())
+        copies.append(config.parent / settings.get("process", settings)["data"])
+    hub.stop(signal.SIGTERM)
+    hub.stop_mirrors()
+    for number, folder in enumerate(copies):
+        shutil.move(folder, net.folder / f"{keep_as}{number}")
+        shutil.copytree(net.folder / f"{take}{number}", folder)
+    hub.start()
+
+
+def has_hub(node):
+    return node.get("/v1/status")["hub_accounts"][0]["hub_up"]
+
+
+def payout(node, to, key, amount="10"):
+    order = {"key": key, "amount": amount, "to": to.key, "memo": "main"}
+    return node.api("POST", "/v1/accounts/main/payouts", order)[1]
+
+
+def is_paid(node, to, key, seconds):
+    return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
+
+
+def main() -> int:
+    with network() as net:
+        hub = net.hub("york", "USD:2")
+        a, c, d = [net.node(name, hub, "1000 USD") for name in "acd"]
+        swap(net, hub, "snapshot", "snapshot")
+        need("the hub", lambda: all(map(has_hub, (a, c, d))))
+        for _ in range(5):
+            hub.deposit(a, "5 USD")
+        swap(net, hub, "latest", "snapshot")
+        need("a to notice", lambda: "gone back" in a.log.read_text())
+        hub.stop(signal.SIGTERM)
+        plain = hub.config.read_text()
+        if "[process]\n" not in plain:
+            raise SetupError("the config has no [process]")
+        hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+        hub.start()
+        if not is_paid(c, d, "first", 20):
+            raise SetupError("no payout under accept_loss")
+        hub.config.write_text(plain)
+        if not CONTROL:
+            hub.stop(signal.SIGTERM)
+            hub.start()
+        time.sleep(8)
+        paid, last = is_paid(c, d, "second", 20), payout(c, d, "second")
+        print(f"expected c's next payout paid; it is {last['state']} (waits_for {last.get('waits_for')})")
+        return 0 if paid else 1
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except SetupError as error:
+        print(f"set-up failed: {error}")
+        sys.exit(2)
