@@ -4,7 +4,7 @@ A second reader, who wrote none of them, judged each by reading. Those marked ea
 
 
 From diffs and code only. Nothing was built or run. "Could hide" means that the check would pass such a fault, not that the fault exists.
-A star marks a change that no author's "Changed checks" listed at 18:35.
+A star marks a change that its author had not pointed out.
 
 ## Eased
 
