@@ -86,10 +86,10 @@ PATCHES = [
     (
         "books.rs",
         "self.counters.owed + self.hold_limit() + self.counters.hold_out.released",
-        """let (mut base, hold_limit) = (self.counters.owed, self.hold_limit());
+        """{ let (mut base, hold_limit) = (self.counters.owed, self.hold_limit());
         if crate::broken("fund-over-the-limit") { base += Total(hold_limit.0 / 10); }
         if crate::broken("top-up-by-captured") { base = self.counters.hold_out.captured; }
-        base + hold_limit + self.counters.hold_out.released""",
+        base + hold_limit + self.counters.hold_out.released }""",
     ),
     (
         "books.rs",
