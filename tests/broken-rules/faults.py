@@ -125,7 +125,7 @@ PATCHES = [
     (
         "switch/answer.rs",
         "if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs)",
-        """$0 || crate::broken("count-a-wrong-preimage")""",
+        """$0 || (proofs.len() == flight.passage.parts && crate::broken("count-a-wrong-preimage"))""",
     ),
     (
         "switch/answer.rs",
