@@ -52,6 +52,6 @@ pub use settings::{
 pub use store::HistoryRow;
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 pub use view::{
-    AccountView, BalanceView, CodeCounts, HubAccountView, LaneView, PayoutView, PayoutWait, PeerView, Status,
-    Traffic,
+    AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, PayoutView, PayoutWait,
+    PeerView, Status, Traffic,
 };

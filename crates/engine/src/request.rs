@@ -16,14 +16,14 @@ use crate::books::UnpaidPacket;
 use crate::business::{self, BalanceSheet, Invoice, QuoteId, Tariff, Tokens};
 use crate::event::Event;
 use crate::frame::BundleId;
-use crate::history::{Credit, Payment, Receipt};
+use crate::history::{Payment, Receipt};
 use crate::order::DEFAULT_SLIPPAGE;
 pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
 use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
 use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings, SettingsFile};
-use crate::view::{AccountView, PayoutView, PeerView, Status};
+use crate::view::{AccountView, CreditView, PayoutView, PeerView, Status};
 
 pub const LONGEST_KEY: usize = 128;
 pub const LONGEST_MEMO: usize = 256;
@@ -194,7 +194,7 @@ pub enum Reply {
     Payment(Box<Payment>),
     /// With the cursor of the next page, if there is one.
     Pending(Vec<Payment>, Option<PendingCursor>),
-    Credit(Credit),
+    Credit(CreditView),
     Books(Vec<BalanceSheet>),
     Income(business::IncomeStatement),
     Balance(Signed),

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use crate::address::Address;
 use crate::books::{Counters, Lane, Load};
 use crate::business::FeeSchedule;
-use crate::history::Payout;
+use crate::history::{Credit, Payout};
 
 use crate::settings::Limits;
 
@@ -36,8 +36,9 @@ pub struct Status {
     pub hub_accounts: Vec<HubAccountView>,
     /// Peers that have no connection.
     pub down_peers: Vec<Name>,
-    /// Peers and hubs that are connected, and have left a ping or a request unanswered for over a second.
+    /// Peers that have left a ping or a request unanswered for over a second, and have not been heard since.
     pub hung_peers: Vec<Name>,
+    /// Hubs that are connected, and have left a request unanswered for over a second.
     pub hung_hubs: Vec<Name>,
     /// This node is a maker, and has no reading of prices that is fresh enough to trade on.
     pub feed_stalled: bool,
@@ -59,6 +60,15 @@ pub struct HubAccountView {
     pub committed: Total,
     /// The part of that which peers have taken beyond their due, or do not release.
     pub stranded: Total,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CreditView {
+    #[serde(flatten)]
+    pub credit: Credit,
+    /// It has been taken back, and its key credits nothing more.
+    #[serde(default)]
+    pub reversed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

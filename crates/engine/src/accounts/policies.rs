@@ -29,8 +29,10 @@ impl Policies {
         self.0.get(&account)?.fee.as_deref()
     }
 
-    pub fn collects_fees(&self, account: Name) -> bool {
-        self.0.values().any(|policy| policy.fee.as_ref().is_some_and(|fee| fee.credit_to == account))
+    /// The accounts whose fees go to `collector`.
+    pub fn payers_to(&self, collector: Name) -> impl Iterator<Item = Name> {
+        let pays = move |policy: &Policy| policy.fee.as_ref().is_some_and(|fee| fee.credit_to == collector);
+        self.0.iter().filter(move |(_, policy)| pays(policy)).map(|(payer, _)| *payer)
     }
 
     pub fn check_not_frozen(&self, account: Name) -> Result<(), Refusal> {

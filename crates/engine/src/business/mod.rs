@@ -56,7 +56,7 @@ pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
 pub use self::staff::{Action, NamedToken, Tokens};
 use crate::address::Address;
-use crate::order::mode::Mode;
+use crate::order::{Minimum, Mode};
 
 /// What has become of the payouts that a lost hub never answered. The node cannot know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -129,7 +129,7 @@ pub enum Request {
         account: Name,
         id: Id,
         amount: Option<Total>,
-        to: Option<Address>,
+        way: WayBack,
         wait: Duration,
     },
     /// Takes back the whole of the operator's credit that has this key, once. Answers [`crate::Reply::Credit`].
@@ -222,9 +222,18 @@ pub enum Request {
     Refund {
         account: Name,
         id: Id,
-        to: Option<Address>,
+        way: WayBack,
         wait: Duration,
     },
+}
+
+/// How a refund or a return goes, if this request begins a try.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WayBack {
+    /// In place of the return address.
+    pub to: Option<Address>,
+    /// For what this try sends. Without it, the default slippage.
+    pub minimum: Option<Minimum>,
 }
 
 /// What an account has already, and keeps whatever its new terms say.

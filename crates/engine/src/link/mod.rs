@@ -54,6 +54,8 @@ pub(crate) struct Link {
     pub errands: Budget,
     pub flood: FloodMeter,
     shunned_at: Option<Time>,
+    /// Its last connection was closed for its silence.
+    was_hung: bool,
     bulky_bytes: Budget,
     connection: Option<Connection>,
     /// Bundles that the peer has yet to answer.
@@ -103,7 +105,7 @@ impl Link {
     }
 
     pub fn is_hung(&self, now: Time) -> bool {
-        self.open_connection().is_some_and(|connection| connection.is_hung(now))
+        self.open_connection().map_or(self.was_hung, |connection| connection.is_hung(now))
     }
 
     /// Its last Pong was late. If it is silent as well, it is more likely busy than gone.
@@ -244,6 +246,7 @@ impl Links {
                     errands: ERRANDS,
                     flood: FloodMeter::default(),
                     shunned_at: None,
+                    was_hung: false,
                     bulky_bytes: BULKY_BYTES,
                     connection: None,
                     unanswered: 0,
@@ -325,6 +328,7 @@ impl Links {
         let Some(connection) = &mut self[id].connection else { return false };
         let opens = !connection.is_open();
         connection.read_clock(now, clock);
+        self[id].was_hung = false;
         opens
     }
 
@@ -387,6 +391,7 @@ impl Links {
         while let Some(id) = self.duties.pop_due(now) {
             match self[id].next_duty() {
                 Some((at, Duty::Close)) if at <= now => {
+                    self[id].was_hung |= self[id].conn().is_some();
                     self[id].close(cx);
                     continue;
                 }

@@ -13,7 +13,7 @@ use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request, Revi
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Output, Refusal, Reply, Ticket, check_key};
 use crate::store::{Periods, Record, entry_key};
-use crate::view::PayoutView;
+use crate::view::{CreditView, PayoutView};
 
 impl Node {
     /// `None` if a payment will answer it.
@@ -62,12 +62,14 @@ impl Node {
                 check_amount(cx, account, id, amount)?;
                 self.release_review(cx, account, id).map(|it| Reply::Review(it.into()))
             }
-            Request::Return { account, id, amount, to, wait } => {
+            Request::Return { account, id, amount, way, wait } => {
                 check_amount(cx, account, id, amount)?;
-                return self.return_review(cx, ticket, (account, id), to, wait);
+                return self.return_review(cx, ticket, (account, id), way, wait);
             }
             Request::VoidInvoice { account, id } => Invoice::void(cx, account, id).map(Reply::Invoice),
-            Request::Reverse { account, key } => self.reverse(cx, account, key).map(Reply::Credit),
+            Request::Reverse { account, key } => self
+                .reverse(cx, account, key)
+                .map(|credit| Reply::Credit(CreditView { credit, reversed: true })),
             Request::SetFee { account, fee } => {
                 self.account_view(cx, account)?;
                 if let Some(fee) = &fee {
@@ -147,9 +149,9 @@ impl Node {
                 })?;
                 return Ok(None);
             }
-            Request::Refund { account, id, to, wait } => {
+            Request::Refund { account, id, way, wait } => {
                 self.with_payments(|payments, host| {
-                    payments.refund(cx, host, ticket, (account, id), to, wait)
+                    payments.refund(cx, host, ticket, (account, id), way, wait)
                 })?;
                 return Ok(None);
             }
@@ -157,7 +159,7 @@ impl Node {
         reply.map(Some)
     }
 
-    /// Closes the last one, if its time is up.
+    /// Closes the last one, if its time is up. Every way into the node begins here, before anything is earned.
     pub(super) fn current_period(&mut self, cx: &mut Context<'_>) -> Periods {
         let periods = match self.periods {
             None => Periods::begin(cx, &self.books.earned_and_lost()),
@@ -173,7 +175,6 @@ impl Node {
     }
 
     pub(super) fn audit(&mut self, cx: &mut Context<'_>) {
-        self.current_period(cx);
         if self.auditor.is_due(cx.now.time) {
             self.recount_own_money();
             let sheets = self.balance_sheets();

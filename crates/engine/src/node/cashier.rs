@@ -8,7 +8,7 @@ use crate::history::{Activity, Credit, Payout, PayoutState};
 use crate::node::Node;
 use crate::request::{Refusal, Reply, check_key};
 use crate::store::entry_key;
-use crate::view::PayoutView;
+use crate::view::{CreditView, PayoutView};
 
 impl Node {
     pub(super) fn credit(
@@ -22,8 +22,11 @@ impl Node {
         check_key(&key)?;
         let entry = entry_key("credit", account, &key);
         if let Some(Activity::Credit(first)) = Activity::find(cx, &entry) {
-            let same = (first.method, first.amount) == (method, amount);
-            return if same { Ok(Reply::Credit(first)) } else { Err(Refusal::KeyReused(key)) };
+            if (first.method, first.amount) != (method, amount) {
+                return Err(Refusal::KeyReused(key));
+            }
+            let reversed = Activity::find(cx, &entry_key("reversal", account, &key)).is_some();
+            return Ok(Reply::Credit(CreditView { credit: first, reversed }));
         }
         self.check_holdable(account, method)?;
         if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
@@ -41,7 +44,7 @@ impl Node {
         self.recount_own_money();
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
         Activity::Credit(credit.clone()).book(cx, entry, self.accounts.booking(account, method, amount));
-        Ok(Reply::Credit(credit))
+        Ok(Reply::Credit(CreditView { credit, reversed: false }))
     }
 
     /// Money in a misspelt method could never be spent or paid out.

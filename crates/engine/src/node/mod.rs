@@ -242,6 +242,7 @@ impl Engine for Node {
     }
 
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, request: Request) {
+        self.current_period(cx);
         self.with_payments(|payments, host| payments.absorb_waiting(cx, host));
         let Some(request) = self.reloads.let_pass(ticket, request) else { return };
         // `None`: the part that took the request will answer it.
@@ -387,6 +388,7 @@ impl Machine for Node {
     }
 
     fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {
+        self.current_period(cx);
         if let NetEvent::Frame(conn, bytes) = event
             && let Some(link) = self.links.hear(conn, cx.now.time)
         {
@@ -407,6 +409,7 @@ impl Machine for Node {
     }
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
+        self.current_period(cx);
         self.release(cx);
         self.advance_reload(cx);
         self.with_switch(|switch, parts| switch.expire(cx, parts));

@@ -64,13 +64,19 @@ impl Node {
             }
             // A fee is owed whatever its collector holds.
             Change::Account(name, Some(Account { ceiling: Some(_), .. }))
-                if settings
-                    .accounts
-                    .get(name)
-                    .map_or_else(|| self.accounts.has_books(cx, *name), |known| known.ceiling.is_none())
-                    && self.accounts.policies.collects_fees(*name) =>
+                if settings.accounts.get(name).is_none_or(|known| known.ceiling.is_none())
+                    && self.fee_payers_to(*name).next().is_some() =>
             {
                 format!("account {name} collects fees, so it cannot have a ceiling")
+            }
+            Change::Account(name, None)
+                if settings.accounts.contains_key(name)
+                    && let Some(payer) = self.fee_payers_to(*name).filter(|payer| payer != name).min() =>
+            {
+                format!(
+                    "account {name} collects the fees of {payer}, so it cannot be closed: \
+                     remove or redirect that fee, and let the payments that it was charged on end"
+                )
             }
             Change::Maker(Some(maker)) if maker.follow.contains(&self.id) => {
                 "a maker cannot follow itself".into()
@@ -102,6 +108,11 @@ impl Node {
             _ => return Ok(()),
         };
         Err(Refusal::Invalid(cause))
+    }
+
+    /// A pending payment keeps the fee that it was accepted with.
+    fn fee_payers_to(&self, collector: Name) -> impl Iterator<Item = Name> {
+        self.accounts.policies.payers_to(collector).chain(self.payments.payers_to(collector))
     }
 
     fn lanes_at(&self, hub: Name) -> impl Iterator<Item = &Lane> {

@@ -10,27 +10,32 @@ use crate::request::{Refusal, Request, check_key};
 use crate::store::{Memo, entry_key};
 
 impl Node {
-    /// For a request whose caller named no method. If its key has been used, it gets the method of that use.
+    /// For a request whose caller named no method. If its key was used in an earlier home method, it gets that one.
     pub(super) fn recall_method(&mut self, cx: &mut Context<'_>, request: &mut Request) {
         let of_row = |cx: &mut Context<'_>, kind, account, key: &str| -> Option<Method> {
             Some(Activity::find(cx, &entry_key(kind, account, key))?.balance()?.1)
         };
-        let (first, method) = match request {
+        let (account, first, method) = match request {
             Request::Pay { order, .. } | Request::PayOutside { order, .. } => {
-                (self.payments.method_of(cx, order), &mut order.from)
+                (order.account, self.payments.method_of(cx, order), &mut order.from)
             }
             Request::PayPrepared { order, .. } => {
-                (self.payments.method_of(cx, order.order()), order.method_mut())
+                (order.order().account, self.payments.method_of(cx, order.order()), order.method_mut())
             }
-            Request::Credit { account, key, method, .. } => (of_row(cx, "credit", *account, key), method),
-            Request::Payout { account, key, method, .. } => (of_row(cx, "payout", *account, key), method),
+            Request::Credit { account, key, method, .. } => {
+                (*account, of_row(cx, "credit", *account, key), method)
+            }
+            Request::Payout { account, key, method, .. } => {
+                (*account, of_row(cx, "payout", *account, key), method)
+            }
             Request::Business(business::Request::OpenInvoice { account, key, method, .. }) => {
                 let id = self.payments.seals.invoice_id(*account, key);
-                (Invoice::find(cx, *account, id).map(|first| first.address.method), method)
+                (*account, Invoice::find(cx, *account, id).map(|first| first.address.method), method)
             }
             _ => return,
         };
-        *method = first.unwrap_or(*method);
+        *method =
+            first.filter(|first| first != method && Self::was_home(cx, account, *first)).unwrap_or(*method);
     }
 }
 

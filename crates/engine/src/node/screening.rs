@@ -6,8 +6,7 @@ use tallow_journal::Context;
 use tallow_money::{Name, Total};
 
 use super::Node;
-use crate::address::Address;
-use crate::business::{Id, Invoice, Review, ReviewState};
+use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
 use crate::funding::key_of_line;
 use crate::history::{Activity, Credit, MAX_ARRIVING, Receipt, own_account};
 use crate::request::{Refusal, Reply, Ticket};
@@ -52,7 +51,7 @@ impl Node {
         cx: &mut Context<'_>,
         ticket: Ticket,
         (account, id): (Name, Id),
-        to: Option<Address>,
+        way: WayBack,
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
         let invalid = |cause: &str| Err(Refusal::Invalid(cause.into()));
@@ -62,7 +61,7 @@ impl Node {
             return invalid("it has been released, so only a refund can send it back");
         }
         if let Some(deposit) = review.deposit {
-            if to.is_some() {
+            if way.to.is_some() {
                 return invalid("a deposit goes back through the hub to its sender, and takes no address");
             }
             if state == ReviewState::Held {
@@ -73,7 +72,7 @@ impl Node {
             }
             return Ok(Some(Reply::Review(review.into())));
         }
-        let order = self.with_payments(|payments, host| payments.return_of(cx, host, &review, to))?;
+        let order = self.with_payments(|payments, host| payments.return_of(cx, host, &review, way))?;
         if state == ReviewState::Held {
             close(cx, &mut review)?;
             Activity::Received(closed_receipt(cx, id)).archive(cx, id.bytes);

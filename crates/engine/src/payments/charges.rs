@@ -1,7 +1,7 @@
 //! The operator's fee on a payment. It is fixed and reserved when the payment is accepted, and taken when it ends.
 
 use tallow_journal::Context;
-use tallow_money::Total;
+use tallow_money::{Name, Total};
 
 use super::host::Host;
 use super::{Payments, Progress};
@@ -11,6 +11,13 @@ use crate::request::Refusal;
 use crate::store::entry_key;
 
 impl Payments {
+    /// The accounts with a pending payment whose fee goes to `collector`.
+    pub(crate) fn payers_to(&self, collector: Name) -> impl Iterator<Item = Name> {
+        (self.sending.values().map(|sending| &sending.progress))
+            .filter(move |progress| progress.charge.as_ref().is_some_and(|charge| charge.1 == collector))
+            .map(|progress| progress.payment.order.account)
+    }
+
     pub(super) fn set_fee(
         &self,
         cx: &Context<'_>,

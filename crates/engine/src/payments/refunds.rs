@@ -2,21 +2,17 @@
 
 use std::time::Duration;
 
-use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Method, Name, Ppm, Total};
+use tallow_money::{Method, Name, Total};
 
 use super::Payments;
 use super::host::Host;
 use crate::address::Address;
-use crate::business::{Id, Review, ReviewState};
+use crate::business::{Id, Review, ReviewState, WayBack};
 use crate::history::{MAX_ARRIVING, OWN_ACCOUNT, Payment, Receipt, own_account};
-use crate::order::{DEFAULT_SLIPPAGE, Minimum, Mode};
+use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
-
-/// For a try after one that found every route too dear. It covers the highest fee that a relay may set.
-const WIDE_SLIPPAGE: Ppm = Ppm(100_000);
 
 impl Payments {
     /// Pays back all that has arrived, and that earlier tries have left. A refund's keys follow from the receipt.
@@ -26,7 +22,7 @@ impl Payments {
         host: &mut Host<'_>,
         ticket: Ticket,
         (account, id): (Name, Id),
-        to: Option<Address>,
+        way: WayBack,
         wait: Duration,
     ) -> Result<(), Refusal> {
         let receipt = Receipt::find(cx, account, id)?;
@@ -35,7 +31,7 @@ impl Payments {
         }
         let Receipt { method, delivered: amount, return_address, .. } = receipt;
         let series = Series { account, key: format!("refund:{id}"), method, amount, return_address };
-        let order = self.next_try(cx, host, series, to, format!("refund of {id}"))?;
+        let order = self.next_try(cx, host, series, way, format!("refund of {id}"))?;
         self.pay(cx, host, ticket, order.into(), None, wait)
     }
 
@@ -45,12 +41,12 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &Host<'_>,
         review: &Review,
-        to: Option<Address>,
+        way: WayBack,
     ) -> Result<Order, Refusal> {
         let Review { id, account, method, amount, .. } = *review;
         let (key, return_address) = (format!("return:{account}:{id}"), review.return_address.clone());
         let series = Series { account: own_account(), key, method, amount, return_address };
-        self.next_try(cx, host, series, to, format!("return of {id}"))
+        self.next_try(cx, host, series, way, format!("return of {id}"))
     }
 
     /// The order to pay or repeat. The next key is used only when the last has ended, which is final, and only for
@@ -60,24 +56,16 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &Host<'_>,
         Series { account, key, method, amount, return_address }: Series,
-        to: Option<Address>,
+        WayBack { to, minimum }: WayBack,
         memo: String,
     ) -> Result<Order, Refusal> {
         // The number of a try, and what those before it sent. It spares each request a walk through them all.
         let shortcut = Memo::<(u64, Total)>::new(entry_key("tries", account, &key));
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
-        let (first, mut latest, mut minimum) = (number, None, Minimum::Slippage(DEFAULT_SLIPPAGE));
-        let mut last = None;
+        let (first, mut latest, mut last) = (number, None, None);
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
                 return Ok(it.order);
-            }
-            if it
-                .failure
-                .as_ref()
-                .is_some_and(|failure| failure.code == Code::F04_INSUFFICIENT_DESTINATION_AMOUNT.to_string())
-            {
-                minimum = Minimum::Slippage(WIDE_SLIPPAGE);
             }
             latest = Some((number, sent));
             (number, sent, last) = (number + 1, sent + it.sent, Some(it));
@@ -90,6 +78,7 @@ impl Payments {
         let no_address = "the payer gave no return address: say where the money is to go";
         let to = to.or(return_address.map(|it| *it)).ok_or_else(|| Refusal::Invalid(no_address.into()))?;
         let order = Order::new(account, format!("{key}:{number}"), method, to, amount - sent);
+        let minimum = minimum.unwrap_or(order.minimum);
         let order = Order { memo, minimum, mode: Mode::Auto, ..order };
         order.check()?;
         self.check_capacity(host, account)?;

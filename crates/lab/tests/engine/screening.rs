@@ -1,6 +1,6 @@
 //! What arrives for a screened account is its own only once it is released, and goes back at most once.
 
-use tallow_engine::business::{self, Id, InvoiceState, Review, ReviewState};
+use tallow_engine::business::{self, Id, InvoiceState, Review, ReviewState, WayBack};
 use tallow_engine::{Account, Address, Change, Doubt, Mode, Order, PaymentState, Refusal, Reply, Request};
 use tallow_lab::plan::customer;
 use tallow_lab::sim::Rig;
@@ -26,7 +26,14 @@ pub fn release(id: Id) -> Request {
 }
 
 fn send_back(id: Id, to: Option<Address>) -> Request {
-    business::Request::Return { account: customer(), id, amount: None, to, wait: SECOND * 60 }.into()
+    business::Request::Return {
+        account: customer(),
+        id,
+        amount: None,
+        way: WayBack { to, minimum: None },
+        wait: SECOND * 60,
+    }
+    .into()
 }
 
 fn refundable(rig: &mut Rig, to: usize, amount: u32) -> Order {
@@ -74,7 +81,7 @@ fn a_decision_on_another_amount_is_refused() {
     let order = refundable(&mut rig, 1, 20);
     let (account, id) = (customer(), pay(&mut rig, 0, order).id.unwrap());
     let amount = Some(Total::whole(19));
-    let back = business::Request::Return { account, id, amount, to: None, wait: SECOND };
+    let back = business::Request::Return { account, id, amount, way: WayBack::default(), wait: SECOND };
     for stale in [business::Request::Release { account, id, amount }, back] {
         assert!(matches!(ask(&mut rig, 1, stale), Err(Refusal::Invalid(_))));
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallow_engine::business::{self, FeeSchedule, Id, Invoice, InvoiceState};
+use tallow_engine::business::{self, FeeSchedule, Id, Invoice, InvoiceState, WayBack};
 use tallow_engine::{
     Account, Address, Change, Minimum, Mode, Order, Payment, PaymentState, Refusal, Reply, Request,
 };
@@ -66,7 +66,7 @@ pub fn order_for(rig: &mut Rig, invoice: &Invoice, most: u32) -> Order {
 }
 
 pub fn refund(id: Id) -> Request {
-    business::Request::Refund { account: customer(), id, to: None, wait: SECOND * 60 }.into()
+    business::Request::Refund { account: customer(), id, way: WayBack::default(), wait: SECOND * 60 }.into()
 }
 
 #[track_caller]
@@ -260,6 +260,22 @@ fn a_payment_that_stops_partway_pays_the_fee_on_what_it_sent() {
 }
 
 #[test]
+fn a_collector_stays_open_while_a_fee_can_reach_it() {
+    let mut rig = Rig::line(2).start(1);
+    charge(&mut rig, 0);
+    let close = |rig: &mut Rig| rig.ask(0, Request::Change(Change::Account(till(), None)));
+    assert!(matches!(close(&mut rig), Err(Refusal::Invalid(_))));
+    let order = rig.order(1, units(100));
+    let ticket = rig.send(0, Request::Pay { order, wait: SECOND * 60 });
+    let unset = rig.send(0, business::Request::SetFee { account: customer(), fee: None }.into());
+    let early = rig.send(0, Request::Change(Change::Account(till(), None)));
+    assert!(rig.wait(unset).is_ok());
+    assert!(matches!(rig.wait(early), Err(Refusal::Invalid(_))));
+    assert!(rig.payment(ticket).fee > Total::ZERO);
+    assert!(close(&mut rig).is_ok());
+}
+
+#[test]
 fn a_customer_can_neither_read_nor_refund_what_is_anothers() {
     let mut rig = Rig::line(2).start(1);
     charge(&mut rig, 0);
@@ -269,7 +285,7 @@ fn a_customer_can_neither_read_nor_refund_what_is_anothers() {
     for request in [
         business::Request::Invoice { account, id: invoice.id },
         business::Request::Receipt { account, id },
-        business::Request::Refund { account, id, to: None, wait: SECOND },
+        business::Request::Refund { account, id, way: WayBack::default(), wait: SECOND },
     ] {
         assert!(matches!(ask(&mut rig, 0, request), Err(Refusal::NotFound(_))));
     }
@@ -299,15 +315,17 @@ fn no_packet_of_its_own_takes_an_account_round_a_freeze_or_a_fee() {
 }
 
 #[test]
-fn a_refund_that_finds_every_route_too_dear_goes_when_it_is_asked_for_again() {
+fn a_refund_crosses_a_dear_route_only_on_terms_that_were_stated() {
     let mut layout = Rig::line(3);
     layout.settings[1].fee_ppm = Ppm(100_000);
     let mut rig = layout.start(1);
     let order = Order { minimum: Minimum::Amount(total("90")), refundable: true, ..rig.order(2, units(100)) };
     let id = pay(&mut rig, 0, order).id.unwrap();
-    let delivered = [(); 3].map(|()| {
-        let ticket = rig.send(2, refund(id));
+    let least = |text| Some(Minimum::Amount(total(text)));
+    let delivered = [None, None, least("82"), least("81"), None].map(|minimum| {
+        let (account, way) = (customer(), WayBack { to: None, minimum });
+        let ticket = rig.send(2, business::Request::Refund { account, id, way, wait: SECOND * 60 }.into());
         rig.payment(ticket).delivered
     });
-    assert_eq!(delivered, [Total::ZERO, total("81"), total("81")]);
+    assert_eq!(delivered, ["0", "0", "0", "81", "81"].map(total));
 }

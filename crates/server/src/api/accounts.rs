@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, Keep};
-use tallow_engine::{Account, AccountView, Address, Change, Credit, Interledger, PayoutView, Request};
+use tallow_engine::{Account, AccountView, Address, Change, CreditView, Interledger, PayoutView, Request};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{PublicKey, TokenHash};
 use utoipa::{IntoParams, ToSchema};
@@ -205,7 +205,7 @@ async fn remove_account(
     path = "/v1/accounts/{account}/credits",
     params(("Idempotency-Key" = Option<String>, Header)),
     request_body = NewCredit,
-    responses((status = OK, body = Credit)),
+    responses((status = OK, body = CreditView)),
 )]
 async fn credit(
     _: Operator,
@@ -213,7 +213,7 @@ async fn credit(
     State(api): Shared,
     key: KeyHeader,
     Json(new): Json<NewCredit>,
-) -> Result<Json<Credit>, ApiError> {
+) -> Result<Json<CreditView>, ApiError> {
     let (account, key, amount) = (sender.name, key.or_field(new.key)?, new.amount);
     let request = sender.request(new.method, |method| Request::Credit { account, key, method, amount });
     Ok(Json(ask!(api, request => Credit)))

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{BalanceSheet, FeeSchedule, IncomeStatement, Request};
-use tallow_engine::{Credit, PayoutView};
+use tallow_engine::{CreditView, PayoutView};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::{IntoParams, ToSchema};
@@ -121,11 +121,11 @@ async fn remove_account_fee(
 }
 
 /// Take back a mistaken credit. It happens once, however often it is asked for
-#[utoipa::path(post, path = "/v1/accounts/{account}/credits/{key}/reversal", responses((status = OK, body = Credit)))]
+#[utoipa::path(post, path = "/v1/accounts/{account}/credits/{key}/reversal", responses((status = OK, body = CreditView)))]
 async fn reverse_credit(
     _: Operator,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
-) -> Result<Json<Credit>, ApiError> {
+) -> Result<Json<CreditView>, ApiError> {
     Ok(Json(ask!(api, Request::Reverse { account, key }.into() => Credit)))
 }

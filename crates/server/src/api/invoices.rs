@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 use super::auth::{Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::open_payments::Origin;
-use super::payments::{Wait, answer};
+use super::payments::answer;
 use super::reviews::Returning;
 use super::{Api, ApiError, Routes, Shared, ask};
 
@@ -131,8 +131,9 @@ async fn refund(
     _: Viewer,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
-    Query(Returning { to, wait_s }): Query<Returning>,
+    Query(returning): Query<Returning>,
 ) -> Result<(StatusCode, Json<Payment>), ApiError> {
-    let request = Request::Refund { account, id, to, wait: Wait { wait_s }.duration()? };
+    let (way, wait) = returning.terms()?;
+    let request = Request::Refund { account, id, way, wait };
     Ok(answer(*ask!(api, request.into() => Payment)))
 }

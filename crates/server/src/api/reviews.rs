@@ -1,11 +1,13 @@
 //! The routes for screening: the operator's service lists what is held, and releases or returns each.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{Id, Request, Review};
-use tallow_engine::{Address, Payment, PaymentState, Reply};
-use tallow_money::{Name, Total};
+use tallow_engine::business::{Id, Request, Review, WayBack};
+use tallow_engine::{Address, Minimum, Payment, PaymentState, Reply};
+use tallow_money::{Name, Ppm, Total};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -51,9 +53,23 @@ pub struct Return {
 #[serde(deny_unknown_fields)]
 pub struct Returning {
     /// In place of the return address.
-    pub to: Option<Address>,
+    to: Option<Address>,
+    /// The least that must arrive of what this try sends, in the payer's asset.
+    minimum: Option<Total>,
+    /// Without a minimum: how far under the quote it lies. Defaults to 10,000.
+    slippage_ppm: Option<Ppm>,
     /// How long to wait for the payment's end. Defaults to 40.
-    pub wait_s: Option<u32>,
+    wait_s: Option<u32>,
+}
+
+impl Returning {
+    pub fn terms(self) -> Result<(WayBack, Duration), ApiError> {
+        let minimum = match (self.minimum, self.slippage_ppm) {
+            (Some(_), Some(_)) => return Err(ApiError::invalid("give minimum or slippage_ppm, not both")),
+            (least, slippage) => least.map(Minimum::Amount).or(slippage.map(Minimum::Slippage)),
+        };
+        Ok((WayBack { to: self.to, minimum }, Wait { wait_s: self.wait_s }.duration()?))
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -72,6 +88,10 @@ struct ReturningReview {
     amount: Option<Total>,
     /// In place of the return address.
     to: Option<Address>,
+    /// The least that must arrive of what this try sends, in the payer's asset.
+    minimum: Option<Total>,
+    /// Without a minimum: how far under the quote it lies. Defaults to 10,000.
+    slippage_ppm: Option<Ppm>,
     /// How long to wait for the payment's end. Defaults to 40.
     wait_s: Option<u32>,
 }
@@ -138,9 +158,10 @@ async fn send_back(
     _: Operator,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
-    Query(ReturningReview { amount, to, wait_s }): Query<ReturningReview>,
+    Query(ReturningReview { amount, to, minimum, slippage_ppm, wait_s }): Query<ReturningReview>,
 ) -> Result<(StatusCode, Json<Return>), ApiError> {
-    let request = Request::Return { account, id, amount, to, wait: Wait { wait_s }.duration()? };
+    let (way, wait) = Returning { to, minimum, slippage_ppm, wait_s }.terms()?;
+    let request = Request::Return { account, id, amount, way, wait };
     let payment =
         if let Reply::Payment(payment) = api.ask(request.into()).await? { Some(payment) } else { None };
     let is_pending = payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use futures_util::{Stream, stream};
 use serde::Serialize;
 use tallow_engine::{
-    Account, AccountView, BalanceView, Credit, Interledger, PayoutState, PayoutView, PayoutWait,
+    Account, AccountView, BalanceView, CreditView, Interledger, PayoutState, PayoutView, PayoutWait,
 };
 use tallow_money::{Name, Total};
 use tallow_server::api::{
@@ -158,9 +158,15 @@ impl Deposit {
         let waiting = spinner_with_key("Crediting", &new.key);
         let credit = node.client.post(&node.account_path("/credits"), &new).await;
         drop(waiting);
-        node.format.show(&credit.map_err(|error| explain_with_key(error, &new.key))?, |credit: &Credit| {
-            format!("Credited {} {} to {}", credit.amount, credit.method, credit.account)
-        })
+        let view = credit.map_err(|error| explain_with_key(error, &new.key))?;
+        node.format.show(&view, |CreditView { credit, reversed }| {
+            let what = format!("{} {} to {}", credit.amount, credit.method, credit.account);
+            if *reversed { format!("The credit of {what} was reversed") } else { format!("Credited {what}") }
+        })?;
+        if view.reversed {
+            return Err(Exit::Refused.because("nothing was credited: give a new key to credit it again"));
+        }
+        Ok(())
     }
 }
 

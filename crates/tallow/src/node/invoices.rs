@@ -1,11 +1,12 @@
 //! Being paid: invoices, and refunds of receipts.
 
 use clap::{Args, Subcommand};
+use tallow_engine::Receipt;
 use tallow_engine::business::Id;
-use tallow_engine::{Address, Receipt};
 use tallow_server::api::{InvoiceView, NewInvoice};
 
 use super::remote::{Node, explain};
+use super::way_back::WayBack;
 use super::{payer, sent};
 use crate::key::Key;
 use crate::output::{columns, or_dash, row, spinner, timestamp};
@@ -36,9 +37,8 @@ pub enum InvoiceAction {
 pub struct Refund {
     /// The payment's id, which `tallow payments` shows in the key's column
     id: Id,
-    /// In place of the payer's return address
-    #[arg(long, value_name = "ADDRESS")]
-    to: Option<Address>,
+    #[command(flatten)]
+    way: WayBack,
 }
 
 #[derive(Args)]
@@ -106,7 +106,7 @@ impl InvoiceAction {
 impl Refund {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let waiting = spinner("Refunding");
-        let query = self.to.map(|to| format!("?to={to}")).unwrap_or_default();
+        let query = self.way.query(None);
         let path = node.account_path(&format!("/receipts/{}/refund{query}", self.id));
         let payment = node.client.post(&path, &()).await;
         drop(waiting);

@@ -27,6 +27,7 @@ mod statement;
 mod terms;
 mod unpaid;
 mod views;
+mod way_back;
 
 use clap::{Args, Subcommand};
 

@@ -1,12 +1,12 @@
 //! What screened accounts have received, and the operator's decision on each.
 
 use clap::Subcommand;
-use tallow_engine::Address;
 use tallow_engine::business::{Id, Review};
 use tallow_money::Total;
 use tallow_server::api::{Return, ReviewPage};
 
 use super::remote::{Node, explain};
+use super::way_back::WayBack;
 use super::{payer, sent};
 use crate::exit::Exit;
 use crate::output::{columns, or_dash, printable, row, spinner, timestamp, word};
@@ -27,9 +27,8 @@ pub enum ReviewAction {
     /// Send it back. If that fails, run it again
     Return {
         id: Id,
-        /// In place of the payer's return address
-        #[arg(long, value_name = "ADDRESS")]
-        to: Option<Address>,
+        #[command(flatten)]
+        way: WayBack,
         /// Refuse unless exactly this much is held
         #[arg(long)]
         amount: Option<Total>,
@@ -43,21 +42,16 @@ impl ReviewAction {
             Self::List => return list(node).await,
             Self::Show { id } => node.get(&path(id, "")).await?,
             Self::Release { id, amount } => {
-                let query = query(amount, None);
+                let query = WayBack::default().query(amount);
                 node.client.post(&path(id, &format!("/release{query}")), &()).await.map_err(explain)?
             }
-            Self::Return { id, to, amount } => {
-                let query = query(amount, to);
+            Self::Return { id, way, amount } => {
+                let query = way.query(amount);
                 return send_back(node, &path(id, &format!("/return{query}"))).await;
             }
         };
         node.format.show(&review, describe)
     }
-}
-
-fn query(amount: Option<Total>, to: Option<Address>) -> String {
-    let given = [amount.map(|amount| format!("amount={amount}")), to.map(|to| format!("to={to}"))];
-    given.into_iter().flatten().zip(["?", "&"]).map(|(pair, mark)| format!("{mark}{pair}")).collect()
 }
 
 async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {

@@ -1,7 +1,7 @@
 //! What the history keeps of past settings, so that no old file brings them back.
 
 use tallow_journal::{Context, EntryKey};
-use tallow_money::Name;
+use tallow_money::{Method, Name};
 use tallow_wire::TokenHash;
 
 use crate::history::own_account;
@@ -18,6 +18,8 @@ pub(super) enum Trace {
     Closed(Name),
     /// It was replaced, or its account was closed.
     Token(Name, TokenHash),
+    /// It was the account's home method, until that was changed.
+    Home(Name, Method),
     RemovedPeer(Name),
     RemovedHub(Name),
     /// The journal has gone from the one version of the file to the other.
@@ -33,6 +35,7 @@ impl Trace {
         match self {
             Self::Closed(name) => entry_key("closed name", name, ""),
             Self::Token(name, token) => entry_key("revoked token", name, &hex(&token.0)),
+            Self::Home(name, method) => entry_key("former home", name, &method.to_string()),
             Self::RemovedPeer(name) => entry_key("removed peer", name, ""),
             Self::RemovedHub(name) => entry_key("removed hub", name, ""),
             Self::Step(from, to) => entry_key("config step", own_account(), &hex(&[from, to].concat())),
@@ -89,6 +92,9 @@ impl Node {
                 if new.as_ref().is_none_or(|new| new.token_sha256 != old.token_sha256) {
                     Trace::Token(name, old.token_sha256).leave(cx);
                 }
+                if new.as_ref().is_none_or(|new| new.method != old.method) {
+                    Trace::Home(name, old.method).leave(cx);
+                }
                 if new.is_none() {
                     Trace::Closed(name).leave(cx);
                 }
@@ -101,6 +107,10 @@ impl Node {
             }
             _ => {}
         }
+    }
+
+    pub(in crate::node) fn was_home(cx: &mut Context<'_>, account: Name, method: Method) -> bool {
+        Trace::Home(account, method).is_there(cx)
     }
 
     /// Whether an edit of the file would give an account a token that was taken from it.
