@@ -6,7 +6,7 @@ a pays c through b, whose fee is 2.5%, with a stated minimum. c refunds one paym
 
 import re
 
-from firm import CONTROL, call, must, open_account, pay, run
+from firm import CONTROL, must, open_account, pay, run
 from operators import link, need
 
 
@@ -24,11 +24,10 @@ def case(net):
     must(c, "PUT", "/v1/accounts/amina/screening", {"screened": True})
     sale, gift = (pay(a, "main", to[-5:], to, "50", minimum="48", refundable=True) for to in (shop, amina))
     need("both payments", lambda: sale["state"] == gift["state"] == "complete", 0)
-    for _ in range(2):
-        refund = must(c, "POST", f"/v1/accounts/shop/receipts/{sale['id']}/refund")
-        review = must(c, "POST", f"/v1/accounts/amina/reviews/{gift['id']}/return")
-    other = call(c, "POST", f"/v1/accounts/shop/receipts/{sale['id']}/refund?slippage_ppm=50000")[0]
-    seen = f"refund {refund['state']} ({refund['failure']}), {other} with a slippage, review {review['state']}"
+    terms = "" if CONTROL else "?slippage_ppm=50000"
+    refund = must(c, "POST", f"/v1/accounts/shop/receipts/{sale['id']}/refund{terms}")
+    review = must(c, "POST", f"/v1/accounts/amina/reviews/{gift['id']}/return{terms}")
+    seen = f"refund {refund['state']} ({refund['failure']}), review {review['state']}"
     held = (refund["state"], review["state"]) == ("complete", "returned")
     return held, "refund complete, review returned", f"{seen}, {c.balance('_node')} in _node"
 
