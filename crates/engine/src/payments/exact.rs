@@ -5,6 +5,7 @@ use tallow_money::{Amount, Round, Total};
 
 use super::host::Host;
 use super::plan::{Plan, Shipment, Stuck};
+use super::progress::SMALLEST_CUT;
 use crate::prices;
 
 const MAX_SAMPLES: usize = 3;
@@ -66,7 +67,12 @@ impl Host<'_> {
         let any = Shipment { value: Total::MAX, ..*shipment };
         match self.plan_exact(cx, &Shipment { divisible: false, ..any }, wanted) {
             Err(Stuck::ForNow(_) | Stuck::ForGood(_)) if shipment.divisible => {
-                Some(self.estimate(cx, &any, wanted)?)
+                // Each piece is rounded down, so pieces take a hair more than one bundle would.
+                let value = self.estimate(cx, &any, wanted)?;
+                let piece =
+                    self.plan_sample(cx, &Shipment { value, minimum: Some((Total::ZERO, value)), ..any })?;
+                let rounding = piece.needed_for(piece.rounding(value, SMALLEST_CUT));
+                Some(Total(value.0.saturating_add(rounding.0)))
                     .filter(|needed| *needed < Total::MAX)
                     .ok_or(Stuck::ForGood(prices::Refusal::Overflow.into()))
             }

@@ -267,7 +267,7 @@ impl Surveyor<'_, '_> {
             return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
         }
         if let Some((least, all)) = shipment.minimum
-            && shipment.unbegun == Some(all)
+            && shipment.unbegun.is_some()
             && all > value.total()
             && plan.scaled(plan.delivered, all).is_some_and(|whole| whole < least + plan.rounding(all, 1))
         {

@@ -21,7 +21,7 @@ use crate::switch::MARGIN;
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
 
 /// Refusals may cut a piece to about one such part of the first.
-const SMALLEST_CUT: u64 = 1_024;
+pub(super) const SMALLEST_CUT: u64 = 1_024;
 
 /// How long a bundle that crosses this many links may take.
 pub(super) fn expiry(hops: usize) -> Duration {

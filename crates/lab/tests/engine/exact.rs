@@ -135,6 +135,34 @@ fn an_exact_amount_costs_the_least_that_delivers_it_on_any_ladder_with_any_fee_a
 }
 
 #[test]
+fn an_exact_amount_in_pieces_arrives_for_its_quote_and_under_that_arrives_whole_or_not_at_all() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for seed in 0..40 {
+        let mut layout = Rig::line(4);
+        layout.settings.iter_mut().for_each(|settings| settings.fee_ppm = Ppm(rng.random_range(1..9_000)));
+        let mut rig = layout.start(seed);
+        let deliver = Total(rng.random_range(100_000..250_000) * total("0.01").0);
+        let (account, from, to, mode) = (customer(), Rig::method(), Rig::address(3), Mode::Auto);
+        let answer = ask(&mut rig, 0, business::Request::QuoteExact { account, from, to, deliver, mode });
+        let Ok(Reply::Quote(quote)) = answer else { panic!("{answer:?}") };
+        let mut pay_at_most = |amount| {
+            let order = Order { amount, minimum: Minimum::Exact(deliver), mode, ..rig.order(3, units(1)) };
+            pay(&mut rig, 0, order)
+        };
+        let payment = pay_at_most(quote.amount);
+        assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, deliver), "{payment:?}");
+        assert!(
+            payment.attempts > 1 && (quote.amount - payment.sent).0 < payment.sent.0 / 1_000_000,
+            "{payment:?}"
+        );
+        for slack in [0, 1, 3, 10, 30, 100] {
+            let tight = pay_at_most(payment.sent + Total(slack) - Total(2));
+            assert!([Total::ZERO, deliver].contains(&tight.delivered), "{tight:?}");
+        }
+    }
+}
+
+#[test]
 fn a_quote_for_more_than_one_bundle_can_count_gives_the_whole_cost() {
     let mut rig = Rig::line(2).start(1);
     let (account, from, to, deliver) = (customer(), Rig::method(), Rig::address(1), total("50000000000"));
