@@ -6,15 +6,11 @@ use std::net::SocketAddr;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use tallow_wire::{Conn, Endpoint, PublicKey, Time};
+use tallow_wire::{Conn, Endpoint, PublicKey, Time, redial_pause};
 
 use crate::Fault;
 use crate::resolver::Resolver;
 
-const MIN_PAUSE: Duration = Duration::from_millis(20);
-/// The pause grows to this at once, and past it only for an endpoint that has been gone for minutes.
-const USUAL_PAUSE: Duration = Duration::from_secs(1);
-const MAX_PAUSE: Duration = Duration::from_secs(30);
 /// A connection that ends sooner than this does not end the outage, so one that is turned away backs off too.
 const STEADY: Duration = Duration::from_secs(2);
 
@@ -125,24 +121,8 @@ impl Dialler {
             tracing::info!(?key, address = ?target.address, %fault, "no connection: dialling again");
             target.fault = text;
         }
-        let at = now + pause(now.since(target.gone_since)).mul_f64(0.5 + fastrand::f64() / 2.0);
+        let at = now + redial_pause(now.since(target.gone_since)).mul_f64(0.5 + fastrand::f64() / 2.0);
         target.state = State::Waiting(at);
         self.schedule.insert((at, key));
-    }
-}
-
-fn pause(gone_for: Duration) -> Duration {
-    (gone_for / 2).clamp(MIN_PAUSE, USUAL_PAUSE).max(gone_for / 120).min(MAX_PAUSE)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_pause_stays_within_a_second_for_two_minutes_and_then_grows() {
-        let after = |seconds| pause(Duration::from_secs(seconds));
-        assert_eq!([after(0), after(2), after(120)], [MIN_PAUSE, USUAL_PAUSE, USUAL_PAUSE]);
-        assert_eq!([after(1200), after(86_400)], [Duration::from_secs(10), MAX_PAUSE]);
     }
 }

@@ -4,10 +4,12 @@ mod budget;
 mod codec;
 mod keys;
 mod network;
+mod redial;
 mod time;
 
 pub use budget::Budget;
 pub use codec::{Malformed, decode, encode, encode_into, encoded_length, take, with_encoded, with_scratch};
 pub use keys::{ExchangeKey, KeyError, NodeId, PublicKey, SecretKey, Signature, TokenHash, hmac, sha256};
 pub use network::{Conn, Endpoint, Instance, LARGEST_FRAME, MAX_INSTANCES, NetEvent, Network};
+pub use redial::redial_pause;
 pub use time::{Now, Time, WallTime, earliest};
