@@ -379,9 +379,8 @@ impl Books {
     /// Takes the hub's word, and never the peer's, for the hold that this node pays into.
     pub(crate) fn observe_out(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
         self.amend(cx, id, |counters| {
-            if hold.released > counters.hold_out.released {
-                counters.withheld = Total::ZERO;
-            }
+            let released = hold.released.saturating_sub(counters.hold_out.released);
+            counters.withheld = counters.withheld.saturating_sub(released);
             counters.hold_out = counters.hold_out.merged(hold);
         });
     }

@@ -132,7 +132,9 @@ impl Usage {
         }
         self.need.observe(now, self.credit, sizes.within(largest_packet(lane)));
         if released > Total::ZERO {
-            self.drop_ask();
+            // A token does not count as an answer. Half does, since the peer cannot release what it was sent meanwhile.
+            let rest = |(at, asked): (Time, Total)| (at, asked.saturating_sub(released).min(lane.sendable()));
+            self.asked = self.asked.map(rest).filter(|(_, rest)| *rest > released);
             self.need.released();
         }
         // The peer asked because the lane was idle. It asks again if it still wants its money.

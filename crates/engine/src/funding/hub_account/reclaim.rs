@@ -50,7 +50,8 @@ impl HubAccount {
             let spare = if is_unused { surplus } else { Total::ZERO };
             // Rounded up, or the last cent would be a third of a cent on each of three lanes.
             let needed = if lane.agreed { surplus.min(lacking) } else { beyond_reach.max(over_capital) };
-            let amount = needed.round_to(decimals, Round::Up).max(spare).max(overdue(lane));
+            let amount = needed.max(lane.counters().withheld).round_to(decimals, Round::Up);
+            let amount = amount.max(spare).max(overdue(lane));
             let amount = amount.min(lane.exposure() - lane.loss()).round_to(decimals, Round::Down);
             if amount == Total::ZERO {
                 usage.drop_ask();

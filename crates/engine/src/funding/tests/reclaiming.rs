@@ -75,3 +75,36 @@ fn f1_a_lane_that_cannot_be_funded_has_nothing_asked_back_for_it() {
         assert_eq!(world.node.machine.ask_release, [], "peer {peer}");
     }
 }
+
+#[test]
+fn f1_a_lane_that_was_refused_is_funded_once_its_peer_has_an_account_though_no_money_is_free() {
+    const LATE: u8 = 9;
+    let mut world = World::new(0, "100");
+    world.add_lane(LATE);
+    world.run(2.0);
+    world.add_lane(WALLET);
+    world.run(20.0);
+    assert_eq!(world.available(NODE), Total::ZERO);
+    world.deposit(LATE, usd("1"));
+    let mut sends = || {
+        world.run_with(1, &[WALLET]);
+        world.send(LATE, "10")
+    };
+    assert!((0..15).any(|_| sends()));
+}
+
+#[test]
+fn a_peer_that_releases_a_cent_at_a_time_still_withholds_the_rest() {
+    for is_slow_from_the_start in [false, true] {
+        let mut world = World::new(1, "100");
+        world.credit_customer("100");
+        world.payout("rent", "100", None).unwrap();
+        world.run(if is_slow_from_the_start { 0.3 } else { 12.0 });
+        for cents in 1..=40 {
+            let (payer, asset, total) = (key(NODE), method().asset(), Total(usd("0.01").0 * cents));
+            world.order(0, tallow_ledger::Order::Release { payer, asset, total }).unwrap();
+            world.run(0.3);
+        }
+        assert_eq!(world.views()[0].stranded, usd("99.60"));
+    }
+}
