@@ -10,8 +10,9 @@ use tallow_wire::PublicKey;
 
 use super::{Accounts, Key};
 use crate::business::{Id, Review, ReviewCursor, ReviewState};
-use crate::history::Activity;
+use crate::history::{Activity, Payout};
 use crate::request::Refusal;
+use crate::settings::Account;
 use crate::snapshot::{OrdMap, snapshot};
 use crate::statement::Booking;
 use crate::store::{Record, entry_key};
@@ -26,6 +27,8 @@ pub(crate) struct Reviews {
     by_balance: BTreeMap<Key, (usize, Total)>,
     /// The deposits that are held, by hub, sender and statement line.
     deposits: BTreeSet<(Name, Option<PublicKey>, u64)>,
+    /// Those on their way back, by hub and their refund's key.
+    returning: BTreeMap<(Name, String), ReviewCursor>,
 }
 
 impl Reviews {
@@ -65,12 +68,25 @@ impl Reviews {
         self.replay(review.clone());
     }
 
+    /// Ends the review that this refund was for, if there is one.
+    pub fn note_paid(&mut self, cx: &mut Context<'_>, refund: &Payout) {
+        if let Some(cursor) = self.returning.get(&(refund.method.hub(), refund.key.clone())) {
+            self.write(cx, &Review { state: ReviewState::Returned, ..self.open[cursor].clone() });
+        }
+    }
+
     pub fn replay(&mut self, review: Review) {
         let held = |it: &Review| if it.state == ReviewState::Held { it.amount } else { Total::ZERO };
         if let Some(deposit) = review.deposit.map(|it| (review.method.hub(), it.from, it.line)) {
             match review.state {
                 ReviewState::Held => self.deposits.insert(deposit),
                 _ => self.deposits.remove(&deposit),
+            };
+        }
+        if let Some(refund) = review.deposit.map(|it| (review.method.hub(), it.key(review.method.hub()))) {
+            match review.state {
+                ReviewState::Returning => self.returning.insert(refund, review.cursor()),
+                _ => self.returning.remove(&refund),
             };
         }
         let key = (review.account, review.method);
@@ -94,6 +110,13 @@ impl Reviews {
 impl Accounts {
     pub fn has_room_for_review(&self, account: Name, method: Method) -> bool {
         !self.policies.is_screened(account) || self.reviews.has_room(account, method)
+    }
+
+    /// Whether the balance may grow by this much, whatever is held beside it.
+    pub fn has_room_to_release(&self, name: Name, account: &Account, method: Method, amount: Total) -> bool {
+        let ceiling = account.ceiling.filter(|_| method == account.method).unwrap_or(Total::MAX);
+        let balance = self.balance(name, method);
+        balance.credited + amount <= ceiling + balance.debited + self.reviews.held(name, method)
     }
 
     /// Lets the account have what was held.

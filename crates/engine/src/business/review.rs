@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 
 use super::{Id, Payer};
 use crate::address::Address;
+use crate::funding::key_of_line;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Review {
@@ -46,6 +47,12 @@ pub struct HubDeposit {
     pub from: Option<PublicKey>,
 }
 
+impl HubDeposit {
+    pub(crate) fn key(&self, hub: Name) -> String {
+        key_of_line(hub, self.line)
+    }
+}
+
 /// A place in the list of open reviews.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReviewCursor(pub(crate) WallTime, pub(crate) [u8; 16]);
@@ -68,6 +75,10 @@ impl Review {
             invoice,
             deposit,
         }
+    }
+
+    pub fn is_on_its_way_through_hub(&self) -> bool {
+        self.deposit.is_some() && self.state == ReviewState::Returning
     }
 
     pub fn cursor(&self) -> ReviewCursor {

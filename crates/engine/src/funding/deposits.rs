@@ -96,6 +96,7 @@ impl Deposits {
     ) -> Result<Owner, NoRoom> {
         let (key, at) = (key_of_line(method.hub(), line.number), cx.now.wall);
         let Posting { from, amount, .. } = line.posting;
+        let deposit = HubDeposit { line: line.number, from };
         let has_room = |name| {
             parts
                 .customers
@@ -116,7 +117,9 @@ impl Deposits {
                 }
                 return Ok(Owner::Sender);
             }
-            (None, Some(Trace::Returns(payout))) if outbox.came_back(cx, parts, payout, line.posting) => {
+            (None, Some(Trace::Returns(payout)))
+                if outbox.came_back(cx, parts, payout, (method, amount), deposit) =>
+            {
                 return Ok(Owner::Customer);
             }
             (None, _) => {}
@@ -124,10 +127,7 @@ impl Deposits {
         let account = line.memo.unwrap_or_else(own_account);
         let entry = entry_key("deposit", account, &key);
         if line.memo.is_some() && parts.accounts.policies.is_screened(account) {
-            let (review, deposit) = (
-                Review::new(Id { bytes: entry }, account, method, amount, at),
-                HubDeposit { line: line.number, from },
-            );
+            let review = Review::new(Id { bytes: entry }, account, method, amount, at);
             parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });
             return Ok(Owner::Customer);
         }

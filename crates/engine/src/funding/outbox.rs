@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_ledger::{Movement, MovementKey, Order, Outcome, Posting};
+use tallow_ledger::{Movement, MovementKey, Order, Outcome};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, Time};
 
 use super::refunds::{self, Refunds};
 use super::{Parts, Record};
+use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Payout, PayoutState};
 use crate::statement::Booking;
 use crate::store::{Spill, entry_key};
@@ -295,32 +296,55 @@ impl Outbox {
     fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
         let booking = if payout.state == PayoutState::Paid { None } else { give_back(cx, parts, &payout) };
         self.write(cx, &payout, booking);
+        if payout.is_refund() && payout.state == PayoutState::Paid {
+            parts.accounts.reviews.note_paid(cx, &payout);
+        }
         self.take_refund(cx);
         while let Some(refund) = self.spill.pop_if(cx, payout.method, |it| self.refunds.has_room_apart(it)) {
             self.refund(cx, refund);
         }
     }
 
-    /// The payee has sent back the payout with this key, by `posting`. Returns whether that is so, since anyone can
-    /// claim it, and a customer has the money again.
+    /// The payee has sent back the payout with this key, by this deposit. Returns whether that is so, since anyone can
+    /// claim it, and the money is a customer's again.
     pub fn came_back(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         key: MovementKey,
-        posting: Posting,
+        (method, amount): (Method, Total),
+        deposit: HubDeposit,
     ) -> bool {
         let Some(Activity::Payout(payout)) = Activity::find(cx, &key) else { return false };
-        let fits = (payout.to, payout.method.asset(), payout.amount)
-            == (posting.from, posting.asset, posting.amount);
-        if !fits || payout.memo.is_none() || matches!(payout.state, PayoutState::Returned(_)) {
+        let (account, id) = (payout.account, Id { bytes: key });
+        let fits = (payout.to, payout.method, payout.amount) == (deposit.from, method, amount);
+        let is_back =
+            matches!(payout.state, PayoutState::Returned(_)) || Review::find(cx, account, id).is_ok();
+        if !fits || payout.memo.is_none() || is_back {
             return false;
         }
-        let booking = give_back(cx, parts, &payout);
         let is_customers = !payout.is_capital();
-        let cause = "the payee sent it back: it has no account of that name, or none with room for it";
-        self.write(cx, &Payout { state: PayoutState::Returned(cause.into()), ..payout }, booking);
+        let has_room = parts
+            .customers
+            .get(&account)
+            .is_some_and(|open| amount <= parts.accounts.room(account, open, method));
+        let booking = give_back(cx, parts, &payout);
+        if is_customers && !has_room {
+            // The payee chose the moment. It is still the customer's money, so it waits for the operator.
+            let review = Review::new(id, account, method, amount, cx.now.wall);
+            let memo = format!("payout {:?} came back, and the account was closed or full", payout.key);
+            parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), memo, ..review });
+        } else {
+            self.write(cx, &payout.sent_back(), booking);
+        }
         is_customers
+    }
+}
+
+impl Payout {
+    pub(crate) fn sent_back(self) -> Self {
+        let cause = "the payee sent it back: it has no account of that name, or none with room for it";
+        Self { state: PayoutState::Returned(cause.into()), ..self }
     }
 }
 

@@ -73,7 +73,7 @@ impl Funding {
     ) -> Result<(), Refusal> {
         self.decimals_of(method)?;
         self.note_decision(method);
-        let (key, at, state) = (key_of_line(method.hub(), deposit.line), cx.now.wall, PayoutState::Pending);
+        let (key, at, state) = (deposit.key(method.hub()), cx.now.wall, PayoutState::Pending);
         let refund =
             Payout { account: own_account(), key, method, amount, to: deposit.from, memo: None, at, state };
         let mut queued = Err(Refusal::Busy("too many deposits are on their way back"));

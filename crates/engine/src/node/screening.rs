@@ -7,7 +7,6 @@ use tallow_money::{Name, Total};
 
 use super::Node;
 use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
-use crate::funding::key_of_line;
 use crate::history::{Activity, Credit, MAX_ARRIVING, Receipt, own_account};
 use crate::request::{Refusal, Reply, Ticket};
 
@@ -24,18 +23,24 @@ impl Node {
             ReviewState::Released => return Ok(review),
             _ => return Err(Refusal::Invalid("it has been returned, so it cannot be released".into())),
         }
-        let booking = self.accounts.release(cx, &mut review);
         let Review { method, amount, at, .. } = review;
+        if !self.accounts.has_room_to_release(account, self.account(account)?, method, amount) {
+            return Err(Refusal::Invalid("the account's ceiling leaves no room for it".into()));
+        }
+        let booking = self.accounts.release(cx, &mut review);
         let activity = match review.deposit {
             Some(deposit) => {
                 self.funding.note_decision(method);
-                Activity::Credit(Credit {
-                    account,
-                    key: key_of_line(method.hub(), deposit.line),
-                    method,
-                    amount,
-                    at,
-                })
+                match Activity::find(cx, &id.bytes) {
+                    Some(Activity::Payout(payout)) => Activity::Payout(payout.sent_back()),
+                    _ => Activity::Credit(Credit {
+                        account,
+                        key: deposit.key(method.hub()),
+                        method,
+                        amount,
+                        at,
+                    }),
+                }
             }
             None => Activity::Received(Receipt { withheld: Total::ZERO, ..closed_receipt(cx, id) }),
         };
@@ -67,7 +72,7 @@ impl Node {
             if state == ReviewState::Held {
                 self.funding.send_back(cx, method, amount, deposit)?;
                 self.accounts.debit(cx, account, method, amount);
-                review.state = ReviewState::Returned;
+                review.state = ReviewState::Returning;
                 self.accounts.reviews.write(cx, &review);
             }
             return Ok(Some(Reply::Review(review.into())));

@@ -1,8 +1,11 @@
 //! What arrives for a screened account is its own only once it is released, and goes back at most once.
 
 use tallow_engine::business::{self, Id, InvoiceState, Review, ReviewState, WayBack};
-use tallow_engine::{Account, Address, Change, Doubt, Mode, Order, PaymentState, Refusal, Reply, Request};
-use tallow_lab::plan::customer;
+use tallow_engine::{
+    Account, Address, Change, Doubt, Mode, Order, PaymentState, PayoutState, Refusal, Reply, Request,
+};
+use tallow_lab::plan::{Process, customer};
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::Total;
 
@@ -217,5 +220,61 @@ fn an_abandoned_return_is_over_if_it_is_charged_and_can_be_made_again_if_it_is_w
             (held(&mut rig, 1, till(), Rig::method()), open_reviews(&mut rig, 1)),
             (expected, Vec::new())
         );
+    }
+}
+
+/// Node 0 pays 7 through the hub to this account of node 1.
+fn pay_out_to(rig: &mut Rig, name: &str) -> PayoutState {
+    let (account, method, amount) = (customer(), Rig::method(), Total::whole(7));
+    let (to, memo) = (Some(Rig::endpoint(Process::Node(1)).key), Some(name.parse().unwrap()));
+    match rig.ask(0, Request::Payout { account, key: "rent".into(), method, amount, to, memo }) {
+        Ok(Reply::Payout(view)) => view.payout.state,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_deposit_is_returning_until_the_hub_has_paid_it_back() {
+    let mut rig = Rig::line(2).start(1);
+    screen(&mut rig, 1);
+    pay_out_to(&mut rig, customer().as_str());
+    rig.run(SECOND * 2);
+    rig.kill(Process::Hub(0), Disk::Kept);
+    let id = open_reviews(&mut rig, 1)[0].id;
+    rig.ask(1, send_back(id, None)).unwrap();
+    crash(&mut rig, 1, 0);
+    assert_eq!(open_reviews(&mut rig, 1)[0].state, ReviewState::Returning);
+    rig.heal(Process::Hub(0));
+    rig.run(SECOND * 10);
+    assert_eq!((open_reviews(&mut rig, 1), gain(&mut rig, 0), gain(&mut rig, 1)), (vec![], 0, 0));
+}
+
+#[test]
+fn a_payout_that_comes_back_to_a_closed_or_full_account_is_held_until_there_is_room() {
+    for is_closed in [false, true] {
+        let layout = Rig::line(2);
+        let account = Account::clone(&layout.settings[0].accounts[&customer()]);
+        let mut rig = layout.start(1);
+        let set = |rig: &mut Rig, to| rig.ask(0, Request::Change(Change::Account(customer(), to))).unwrap();
+        rig.kill(Process::Node(1), Disk::Kept);
+        pay_out_to(&mut rig, "nobody");
+        rig.run(SECOND * 2);
+        let ceiling = Some(rig.balance(0));
+        set(&mut rig, (!is_closed).then(|| Account { ceiling, ..account.clone() }));
+        rig.heal(Process::Node(1));
+        rig.run(SECOND * 5);
+        let [review] = &open_reviews(&mut rig, 0)[..] else { panic!("it was not held") };
+        assert!(rig.ask(0, release(review.id)).is_err());
+        assert_eq!(gain(&mut rig, 0), -i128::from(units(7).0));
+
+        let again = if is_closed {
+            Request::Reopen(customer(), account)
+        } else {
+            Request::Change(Change::Account(customer(), Some(account)))
+        };
+        rig.ask(0, again).unwrap();
+        rig.ask(0, release(review.id)).unwrap();
+        assert!(matches!(pay_out_to(&mut rig, "nobody"), PayoutState::Returned(_)));
+        assert_eq!(gain(&mut rig, 0), 0);
     }
 }

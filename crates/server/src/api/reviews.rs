@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, Request, Review, WayBack};
 use tallow_engine::{Address, Minimum, Payment, PaymentState, Reply};
 use tallow_money::{Name, Ppm, Total};
+use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -16,6 +17,10 @@ use super::extract::{Json, Path, Query};
 use super::paging::{Paging, cursor_text};
 use super::payments::Wait;
 use super::{ApiError, Cause, Routes, Shared, ask};
+
+/// A hub that can pay a deposit back does so within this time, and one that cannot may be down for long.
+const HUB_PATIENCE: Duration = Duration::from_secs(5);
+const HUB_POLL: Duration = Duration::from_millis(25);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -151,7 +156,7 @@ async fn release(
     params(ReturningReview),
     responses(
         (status = OK, body = Return, description = "It is `returned`, or else `payment` says why not."),
-        (status = ACCEPTED, body = Return, description = "The payment is durable, and still pending."),
+        (status = ACCEPTED, body = Return, description = "The return is durable, and still on its way."),
     ),
 )]
 async fn send_back(
@@ -161,12 +166,22 @@ async fn send_back(
     Query(ReturningReview { amount, to, minimum, slippage_ppm, wait_s }): Query<ReturningReview>,
 ) -> Result<(StatusCode, Json<Return>), ApiError> {
     let (way, wait) = Returning { to, minimum, slippage_ppm, wait_s }.terms()?;
+    let give_up = Instant::now() + wait.min(HUB_PATIENCE);
     let request = Request::Return { account, id, amount, way, wait };
     let payment =
         if let Reply::Payment(payment) = api.ask(request.into()).await? { Some(payment) } else { None };
-    let is_pending = payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);
     // The return has been made, so no answer from here on may say that nothing changed.
-    let review = async { Ok(*ask!(api, Request::Review { account, id }.into() => Review)) };
+    let review = async {
+        loop {
+            let review = *ask!(api, Request::Review { account, id }.into() => Review);
+            if !review.is_on_its_way_through_hub() || Instant::now() >= give_up {
+                return Ok(review);
+            }
+            sleep(HUB_POLL).await;
+        }
+    };
     let review = review.await.map_err(|it: ApiError| ApiError::new(Cause::Unavailable, it.error))?;
+    let is_pending = review.is_on_its_way_through_hub()
+        || payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);
     Ok((if is_pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(Return { review, payment })))
 }

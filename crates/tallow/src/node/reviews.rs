@@ -60,8 +60,10 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
     drop(waiting);
     node.format.show(&answer, |answer| describe(&answer.review))?;
     match answer.payment.and_then(|payment| Some((sent::exit_for(payment.state)?, payment.failure))) {
-        None => Ok(()),
-        Some((Exit::Unknown, _)) => Err(Exit::Unknown.because("it is still on its way: run this again")),
+        None if !answer.review.is_on_its_way_through_hub() => Ok(()),
+        None | Some((Exit::Unknown, _)) => {
+            Err(Exit::Unknown.because("it is still on its way: run this again"))
+        }
         Some((exit, failure)) => {
             let cause = printable(&failure.map(|it| it.message).unwrap_or_default());
             Err(exit.because(format!("{cause}: run this again, with --to if it must go elsewhere")))

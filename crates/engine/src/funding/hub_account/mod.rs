@@ -271,7 +271,8 @@ impl HubAccount {
         let committed = self.committed(parts.books);
         for &Row { id, grant, want, .. } in &rows {
             // Only an order shows that the hub no longer refuses, and it says that before it looks for the money.
-            let grant = if self.lanes[&id].refused { grant.max(want.min(Total::unit(self.decimals))) } else { grant };
+            let grant =
+                if self.lanes[&id].refused { grant.max(want.min(Total::unit(self.decimals))) } else { grant };
             if grant > Total::ZERO {
                 let (lane, asset) = (&parts.books[id], self.method.asset());
                 let total = lane.counters().hold_out.funded + grant;
