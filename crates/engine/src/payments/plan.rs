@@ -98,6 +98,17 @@ enum Unfit {
     Other(Stuck),
 }
 
+#[derive(Clone, Copy)]
+struct Conversion {
+    /// The maker's place among the path's stops.
+    index: usize,
+    maker: NodeId,
+    from: Method,
+    to: Method,
+    taken: Amount,
+    given: Amount,
+}
+
 /// The parts of a node that judge a path, while the routes are busy offering them.
 struct Surveyor<'a, 'b> {
     cx: &'a Context<'b>,
@@ -368,7 +379,7 @@ impl Surveyor<'_, '_> {
         value: Amount,
     ) -> Result<(Vec<Amount>, Amount), Unfit> {
         let mut amounts = Vec::with_capacity(path.steps.len() + 1);
-        let mut amount = value;
+        let (mut amount, mut conversions) = (value, Vec::new());
         for (index, (maker, from, to)) in stops(self.home, path, &shipment.want).enumerate() {
             if (1..path.steps.len()).contains(&index) {
                 amount = path.steps[index - 1].fee.take_from(amount);
@@ -388,27 +399,50 @@ impl Surveyor<'_, '_> {
                     }
                 }
                 if shipment.minimum.is_none() {
-                    let via: Vec<_> = path.steps[..index].iter().map(|step| step.node).collect();
-                    let needs_backing = shipment.sets_minimum;
-                    let quoted = Quoted { maker, via: &via, from, to, taken, given: amount, needs_backing };
-                    // Or a chain of makers that one party runs could take the whole band at each of them.
-                    let conversions =
-                        stops(self.home, path, &shipment.want).filter(|(_, from, to)| from != to);
-                    let band = Ppm(self.settings.quote_band_ppm.0 / conversions.count() as u32);
-                    let verdict = self.prices.vet(now, &quoted, band, &self.settings.trusted_makers);
-                    if verdict == Err(prices::Refusal::OffMarket.into()) {
-                        self.off_market.push((path.clone(), index));
-                    }
-                    verdict.map_err(unfit)?;
+                    conversions.push(Conversion { index, maker, from, to, taken, given: amount });
                 }
             }
             amounts.push(amount);
         }
+        self.vet(path, &conversions, shipment.sets_minimum)?;
         if amount == Amount::ZERO && value > Amount::ZERO {
             return Err(Unfit::Nothing(Stuck::ForGood(prices::Refusal::Nothing.into())));
         }
         amounts.pop();
         Ok((amounts, amount))
+    }
+
+    /// Holds each conversion against other makers' prices, and then all of them together: between two of its own
+    /// keys, a liar can choose an asset that no honest maker prices.
+    fn vet(&mut self, path: &Path, conversions: &[Conversion], needs_backing: bool) -> Result<(), Unfit> {
+        let Some((first, last)) = conversions.first().zip(conversions.last()) else { return Ok(()) };
+        let Settings { quote_band_ppm: band, trusted_makers: trusted, .. } = self.settings;
+        let (count, via) =
+            (conversions.len() as u32, Vec::from_iter(path.steps.iter().map(|step| step.node)));
+        let others = conversions.iter().filter(|it| count > 1 && it.maker != self.home);
+        let whole = others.max_by_key(|it| !trusted.contains(&it.maker)).map(|doubted| {
+            let relays = &path.steps[first.index..last.index.min(path.steps.len() - 1)];
+            let taken = relays.iter().fold(first.taken, |left, step| step.fee.take_from(left));
+            (
+                Conversion { from: first.from, to: last.to, taken, given: last.given, ..*doubted },
+                last.index,
+                count,
+                *band,
+            )
+        });
+        // Or a chain of makers that one party runs could take the whole band at each of them.
+        let each = conversions.iter().map(|it| (*it, it.index, 1, Ppm(band.0 / count)));
+        for (Conversion { index, maker, from, to, taken, given }, end, conversions, band) in each.chain(whole)
+        {
+            let quoted =
+                Quoted { maker, via: &via[..end], from, to, taken, given, conversions, needs_backing };
+            let verdict = self.prices.vet(self.cx.now, &quoted, band, trusted);
+            if verdict == Err(prices::Refusal::OffMarket.into()) {
+                self.off_market.push((path.clone(), index));
+            }
+            verdict.map_err(|error| unfit(maker, error))?;
+        }
+        Ok(())
     }
 
     /// Asks for every snapshot that the path lacks at once.

@@ -49,6 +49,8 @@ pub struct Quoted<'a> {
     pub to: Method,
     pub taken: Amount,
     pub given: Amount,
+    /// Over one, it is a whole route's quote, from its first conversion to its last, and `maker` is one of its makers.
+    pub conversions: u32,
     /// Money will move on this quote alone, so a maker that nobody contradicts is not enough, unless it is trusted.
     pub needs_backing: bool,
 }
@@ -128,8 +130,10 @@ impl Opinion {
         let (from, to) = (self.mids.get(&assets.0)?, self.mids.get(&assets.1)?);
         let fair = (u128::from(quoted.taken.0) * from.steps() / to.steps()).min(Total::MAX.0);
         let share = |ppm: u128| Round::Up.divide(fair * ppm, MILLION) + 1;
-        let (least, most) =
-            (fair.saturating_sub(share(self.cost + u128::from(band.0))), fair + share(band.0.into()));
+        let (least, most) = (
+            fair.saturating_sub(share(self.cost * u128::from(quoted.conversions) + u128::from(band.0))),
+            fair + share(band.0.into()),
+        );
         Some((least..=most).contains(&quoted.given.0.into()))
     }
 }
@@ -215,7 +219,8 @@ impl Panel {
         self.opinions.iter().find(|opinion| opinion.maker() == maker)
     }
 
-    /// Whether a trusted maker that may deal in both assets has given no price for them. If none could be asked, any may.
+    /// Whether a trusted maker that may deal in both assets has given no price for them. One that is out of reach
+    /// counts, as a peer can hide the way to it. One that lost its seat to nearer ones does not.
     fn is_source_missing(&self, cache: &Cache, trusted: &BTreeSet<NodeId>, (from, to): (Name, Name)) -> bool {
         let is_asked = |maker: &NodeId| self.members.iter().any(|via| via.last() == Some(maker));
         let is_missing = |maker: &NodeId| {
@@ -226,10 +231,10 @@ impl Panel {
             !has_price
                 && last.is_none_or(|held| [from, to].iter().all(|asset| held.snapshot.board.lists(*asset)))
         };
-        let is_any_asked = trusted.iter().any(is_asked);
+        let is_full = trusted.iter().filter(|maker| is_asked(maker)).count() >= WIDE_SEATS;
         trusted
             .iter()
-            .filter(|maker| Some(**maker) != self.home && (is_asked(maker) || !is_any_asked))
+            .filter(|maker| Some(**maker) != self.home && (is_asked(maker) || !is_full))
             .any(is_missing)
     }
 
@@ -300,10 +305,12 @@ impl Panel {
                 behind.iter().filter(is_apart).find_map(&agrees)
             }
         };
+        // Each step of a chain has its own backers, and no one maker need price both ends.
+        let fewest = usize::from(quoted.conversions == 1);
         // The maker has a vote too.
         match by_peer(&self.opinions).filter_map(vote).chain(own).collect() {
             Votes { backers, against } if against > backers + 1 => Err(Refusal::OffMarket),
-            Votes { backers, against } if needs_backing && backers < against.max(1) => {
+            Votes { backers, against } if needs_backing && backers < against.max(fewest) => {
                 Err(Refusal::Unconfirmed)
             }
             _ => Ok(()),

@@ -6,7 +6,7 @@ use tallow_wire::NodeId;
 
 use super::graph::{Graph, NodeIndex};
 
-/// Trusted makers are asked wherever they are, but only this many of them.
+/// Trusted makers are asked wherever they are, but only this many of them until a quote is unconfirmed.
 const MAX_TRUSTED: usize = 3;
 /// When a quote is unconfirmed, each is asked by this many ways that share no node: any node can withhold an answer.
 const WAYS_TO_TRUSTED: usize = 4;
@@ -29,13 +29,14 @@ pub(super) fn nearest(
 
     let mut ways: Vec<Vec<NodeIndex>> = Vec::new();
     let is_seated = |ways: &[Vec<NodeIndex>], node| ways.iter().any(|way| way.last() == Some(&node));
-    while ways.len() < trusted.len().min(MAX_TRUSTED) {
+    let seats = if route.is_empty() { MAX_TRUSTED } else { count };
+    while ways.len() < trusted.len().min(seats) {
         let is_goal = |node| graph.is_maker(node) && trusted.contains(&id(&node)) && !is_seated(&ways, node);
         let Ok(way) = shortest(graph, &peers, |node| node != home, is_goal) else { break };
         ways.push(way);
     }
 
-    for first in if route.is_empty() { Vec::new() } else { ways.clone() } {
+    for first in if route.is_empty() { Vec::new() } else { ways[..ways.len().min(MAX_TRUSTED)].to_vec() } {
         let (maker, mut used) = (first[first.len() - 1], first);
         for _ in (1..WAYS_TO_TRUSTED).filter(|_| !peers.contains(&maker)) {
             let is_open = |node| node == maker || (node != home && !used.contains(&node));

@@ -35,7 +35,16 @@ fn tree(makers: &[(usize, &'static str)]) -> Mesh {
 /// Maker 1 offers this many USD for 100 EUR.
 fn offer(usd_given: u32) -> Quoted<'static> {
     let (taken, given) = (Amount::whole(100), Amount::whole(usd_given));
-    Quoted { maker: id(1), via: &*DIRECT, from: eur(), to: usd(), taken, given, needs_backing: true }
+    Quoted {
+        maker: id(1),
+        via: &*DIRECT,
+        from: eur(),
+        to: usd(),
+        taken,
+        given,
+        conversions: 1,
+        needs_backing: true,
+    }
 }
 
 fn vet_at_once(mesh: &mut Mesh, quoted: Quoted<'_>) -> Result<(), QuoteError> {
@@ -186,6 +195,14 @@ fn the_nodes_own_feed_backs_a_quote_and_outranks_its_peers() {
     mesh.run(1000);
     assert_eq!(vet_at_once(&mut mesh, offer(200)), Ok(()));
     assert_eq!(vet(&mut mesh, 100), OFF_MARKET);
+}
+
+#[test]
+fn a_chain_is_held_to_the_price_of_its_ends_and_needs_no_backer_for_them() {
+    let chain = |given| Quoted { conversions: 2, ..offer(given) };
+    assert_eq!(vet_offer(&mut panel(&["1", "2"]), chain(100)), UNCONFIRMED);
+    assert_eq!(vet_offer(&mut panel(&["1", "2"]), chain(200)), Ok(()));
+    assert_eq!(vet_offer(&mut panel(&["1"]), chain(100)), Ok(()));
 }
 
 #[test]
