@@ -89,6 +89,9 @@ impl Payment {
     /// What to do next. That of its failure is right only if nothing has arrived, and nothing may.
     pub fn advice(&self) -> Option<&'static str> {
         match self.state {
+            PaymentState::Partial | PaymentState::Failed if self.order.is_way_back() => Some(
+                "Ask for it again, with a minimum or another address if need be. Only what is left goes.",
+            ),
             PaymentState::Complete => None,
             PaymentState::Pending => Some("Do not pay again: it may still arrive."),
             PaymentState::Abandoned => Some("Do not pay again until the receiver has said how much arrived."),

@@ -7,22 +7,14 @@ prices either. So a key of its own, three hops away, casts the honest peer's vot
 import time
 from decimal import Decimal
 
+from boards import snapshot
 from gossip import Table, announcement, answer, relay
 from neighbour import CAPTURE, FUND, USD, Member, hold, lane, limits, units
 from operators import Feed, link, need
-from rawlink import blob, listed, node_id, public, raw, varint
+from rawlink import blob, listed, node_id, raw, varint
 from wire import CONTROL, run
 
 EUR, XXX = "EUR@york", "XXX@york"
-
-
-def snapshot(secret, unit, mids, others=None):
-    now, deep = int(time.time() * 1000), varint(units(10**7))
-    ladders = [blob(method) + b"\1" + varint(mids[method] * 10**12) + deep * 2 + b"\0\0" for method in sorted(mids)]
-    rest = listed([blob(asset) + varint(mid * 10**12) for asset, mid in (others or {}).items()])
-    head = blob(public(secret)) + b"".join(map(varint, (now * 4096, now, now, now + 3000)))
-    text = head + blob(blob(unit) + b"\0\0" + deep + listed(ladders) + rest) + blob(b"")
-    return text + secret.sign(b"tallow snapshot 2\0" + text)
 
 
 def case(net):

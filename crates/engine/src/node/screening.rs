@@ -78,15 +78,17 @@ impl Node {
             return Ok(Some(Reply::Review(review.into())));
         }
         let order = self.with_payments(|payments, host| payments.return_of(cx, host, &review, way))?;
+        let address = order.to.address().copied().map(Box::new);
         if state == ReviewState::Held {
             close(cx, &mut review)?;
             Activity::Received(closed_receipt(cx, id)).archive(cx, id.bytes);
             self.accounts.debit(cx, account, method, amount);
             self.accounts.credit(cx, own_account(), method, amount);
-            (review.state, review.return_address) =
-                (ReviewState::Returning, order.to.address().copied().map(Box::new));
+            (review.state, review.return_address) = (ReviewState::Returning, address);
             self.accounts.reviews.write(cx, &review);
             Invoice::end_review(cx, &review);
+        } else if state == ReviewState::Returning && review.return_address != address {
+            self.accounts.reviews.write(cx, &Review { return_address: address, ..review });
         }
         self.with_payments(|payments, host| payments.pay(cx, host, ticket, order.into(), None, wait))?;
         Ok(None)

@@ -5,7 +5,7 @@ use tallow_money::{Name, Total};
 
 use super::host::Host;
 use super::{Payments, Progress};
-use crate::business::Earnings;
+use crate::business::{Earnings, Tariff};
 use crate::history::{Activity, Credit, Payment};
 use crate::request::Refusal;
 use crate::store::entry_key;
@@ -23,12 +23,14 @@ impl Payments {
         cx: &Context<'_>,
         host: &Host<'_>,
         progress: &mut Progress,
+        is_remainder: bool,
     ) -> Result<(), Refusal> {
         let order = &progress.payment.order;
         let quoted =
             order.quote.as_ref().map(|quote| self.seals.honour(cx.now.wall, order, quote)).transpose()?;
         let Some(schedule) = host.parts.accounts.policies.fee(order.account) else { return Ok(()) };
         let tariff = quoted.unwrap_or_else(|| schedule.tariff(order.from));
+        let tariff = if is_remainder { Tariff { fixed: Total::ZERO, ..tariff } } else { tariff };
         progress.payment.fee = tariff.fee_within(order.amount).map_err(Refusal::Invalid)?;
         progress.charge = Some(Box::new((tariff, schedule.credit_to)));
         Ok(())

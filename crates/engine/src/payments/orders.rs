@@ -33,7 +33,7 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        PreparedOrder { order, key, sealing }: PreparedOrder,
+        PreparedOrder { order, key, sealing, is_remainder }: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
@@ -55,7 +55,7 @@ impl Payments {
         self.check_new(host, &order)?;
         let outside = self.outside_of(host, &order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
-        self.set_fee(cx, host, &mut sending.progress)?;
+        self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
         if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
             // It follows from a decision that has been written, so nothing may turn it away.
             sending.record(cx);

@@ -192,7 +192,7 @@ impl Sending {
         {
             // Shrinking by more than half at a time would let one liar make dust of the payment.
             let allowed = part.share(Amount(largest), Amount(received), Round::Down);
-            self.packet = allowed.max(Amount(part.0.div_ceil(2)));
+            self.shrink_packet(part, allowed.max(Amount(part.0.div_ceil(2))));
         }
         // Once for a volley, or a few stripes that met one full lane would make dust of the rest.
         if self.flights.is_empty() {

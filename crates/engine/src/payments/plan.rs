@@ -436,7 +436,12 @@ impl Surveyor<'_, '_> {
         {
             let quoted =
                 Quoted { maker, via: &via[..end], from, to, taken, given, conversions, needs_backing };
-            let verdict = self.prices.vet(self.cx.now, &quoted, band, trusted);
+            // A method's price in itself needs no second opinion.
+            let verdict = match from == to {
+                true if given < band.take_from(taken) => Err(prices::Refusal::OffMarket.into()),
+                true => Ok(()),
+                false => self.prices.vet(self.cx.now, &quoted, band, trusted),
+            };
             if verdict == Err(prices::Refusal::OffMarket.into()) {
                 self.off_market.push((path.clone(), index));
             }

@@ -42,6 +42,8 @@ pub struct PreparedOrder {
     pub(super) order: Order,
     pub(super) key: EntryKey,
     pub(super) sealing: Option<Sealing>,
+    /// It finishes an earlier payment, which has paid the fixed part of the fee.
+    pub(super) is_remainder: bool,
 }
 
 #[derive(Debug)]
@@ -63,7 +65,7 @@ impl Preparer {
 
     pub fn prepare(&self, order: Order) -> PreparedOrder {
         let PreparedOrder { order, key, .. } = order.into();
-        PreparedOrder { sealing: self.sealing(&order, &key), order, key }
+        PreparedOrder { sealing: self.sealing(&order, &key), order, key, is_remainder: false }
     }
 
     fn sealing(&self, order: &Order, key: &EntryKey) -> Option<Sealing> {
@@ -131,7 +133,7 @@ impl PreparedOrder {
 
 impl From<Order> for PreparedOrder {
     fn from(order: Order) -> Self {
-        Self { key: order.entry_key(), order, sealing: None }
+        Self { key: order.entry_key(), order, sealing: None, is_remainder: false }
     }
 }
 

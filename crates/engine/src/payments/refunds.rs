@@ -7,6 +7,7 @@ use tallow_money::{Method, Name, Total};
 
 use super::Payments;
 use super::host::Host;
+use super::prepared::PreparedOrder;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, WayBack};
 use crate::history::{MAX_ARRIVING, OWN_ACCOUNT, Payment, Receipt, own_account};
@@ -15,7 +16,7 @@ use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
 
 impl Payments {
-    /// Pays back all that has arrived, and that earlier tries have left. A refund's keys follow from the receipt.
+    /// Pays back all that had arrived at the first try, less what the tries have sent. A refund's keys follow from the receipt.
     pub(crate) fn refund(
         &mut self,
         cx: &mut Context<'_>,
@@ -29,10 +30,16 @@ impl Payments {
         if !receipt.closed && cx.now.wall < receipt.at + MAX_ARRIVING {
             return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
-        let Receipt { method, delivered: amount, return_address, .. } = receipt;
-        let series = Series { account, key: format!("refund:{id}"), method, amount, return_address };
+        let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
+        // A connection that was left open may bring another payment to the same receipt.
+        let amount = match self.find(cx, account, &format!("{key}:1")) {
+            Ok(Reply::Payment(first)) => first.order.amount,
+            _ => delivered,
+        };
+        let series = Series { account, key, method, amount, return_address };
         let order = self.next_try(cx, host, series, way, format!("refund of {id}"))?;
-        self.pay(cx, host, ticket, order.into(), None, wait)
+        let order = PreparedOrder { is_remainder: order.amount < amount, ..order.into() };
+        self.pay(cx, host, ticket, order, None, wait)
     }
 
     /// The payment that returns a review, from the node's own account. Once that has the money, nothing refuses it.
@@ -44,8 +51,9 @@ impl Payments {
         way: WayBack,
     ) -> Result<Order, Refusal> {
         let Review { id, account, method, amount, .. } = *review;
-        let (key, return_address) = (format!("return:{account}:{id}"), review.return_address.clone());
-        let series = Series { account: own_account(), key, method, amount, return_address };
+        let key = format!("return:{account}:{id}");
+        let series = Series { account: own_account(), key, method, amount, return_address: None };
+        let way = WayBack { to: way.to.or(review.return_address.as_deref().copied()), ..way };
         self.next_try(cx, host, series, way, format!("return of {id}"))
     }
 
@@ -62,18 +70,23 @@ impl Payments {
         // The number of a try, and what those before it sent. It spares each request a walk through them all.
         let shortcut = Memo::<(u64, Total)>::new(entry_key("tries", account, &key));
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
-        let (first, mut latest, mut last) = (number, None, None);
+        let (first, mut latest, mut written_off) = (number, None, Vec::new());
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
                 return Ok(it.order);
             }
-            latest = Some((number, sent));
-            (number, sent, last) = (number + 1, sent + it.sent, Some(it));
+            // The shortcut never skips a try that was written off.
+            if written_off.is_empty() {
+                latest = Some((number, sent));
+            }
+            (number, sent) = (number + 1, sent + it.sent);
+            written_off.extend((it.written_off > Total::ZERO).then_some(it.order));
         }
-        // What was written off may have arrived, so a mere repeat must not send it there again.
-        let is_elsewhere = |it: &Payment| to.is_some_and(|to| Some(&to) != it.order.to.address());
-        if let Some(last) = last.filter(|it| it.written_off > Total::ZERO && !is_elsewhere(it)) {
-            return Ok(last.order);
+        // What was written off may have arrived, so it goes again only to an address that is named and new.
+        if let Some(doubtful) =
+            written_off.into_iter().rfind(|it| to.is_none_or(|to| Some(&to) == it.to.address()))
+        {
+            return Ok(doubtful);
         }
         let no_address = "the payer gave no return address: say where the money is to go";
         let to = to.or(return_address.map(|it| *it)).ok_or_else(|| Refusal::Invalid(no_address.into()))?;
@@ -86,6 +99,14 @@ impl Payments {
             shortcut.write(cx, &latest);
         }
         Ok(order)
+    }
+}
+
+impl Order {
+    /// Whether it is a try of a refund or a return, whose key and memo both name the receipt.
+    pub(crate) fn is_way_back(&self) -> bool {
+        let id = ["refund of ", "return of "].iter().find_map(|words| self.memo.strip_prefix(words));
+        id.is_some() && id == self.key.rsplit(':').nth(1)
     }
 }
 

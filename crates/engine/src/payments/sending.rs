@@ -30,7 +30,7 @@ const MAX_MESSAGE: usize = 200;
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
 /// The first retries take another route at once. Later ones wait, each twice as long.
 pub(super) const PROMPT_RETRIES: u32 = 2;
-/// A bundle shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
+/// A bundle or a packet shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
 const MAX_NARROWING: u64 = 256;
 const MAX_AVOIDED: usize = 8;
 
@@ -90,6 +90,7 @@ pub(super) struct Sending {
     /// The most that an outside receiver has room for, by its last reply.
     pub room: Amount,
     narrowest: Amount,
+    smallest_packet: Amount,
 }
 
 /// What a line of payments waits for.
@@ -158,6 +159,7 @@ impl Sending {
             window: Amount::MAX,
             room: Amount::MAX,
             narrowest: Amount::ZERO,
+            smallest_packet: Amount::ZERO,
         }
     }
 
@@ -239,17 +241,27 @@ impl Sending {
         }
     }
 
+    /// A hop has refused packets of `part` as too large.
+    pub fn shrink_packet(&mut self, part: Amount, allowed: Amount) {
+        self.smallest_packet = self.smallest_packet.max(Amount(part.0.div_ceil(MAX_NARROWING)));
+        self.packet = allowed.max(self.smallest_packet);
+    }
+
     /// A bundle has arrived. Small pieces waste a short lane's time, so they grow by all that prompt retries can undo.
     pub fn widen(&mut self) {
         self.window = Amount(self.window.0.saturating_mul(1 << PROMPT_RETRIES));
     }
 
     /// An avoided route may be the only one that is good enough, and a narrow bundle may lose too much to
-    /// rounding. Returns whether there was either to forget.
+    /// rounding. The hop that shrank its packets may have lied. Returns whether there was any of that to forget.
     pub fn start_afresh(&mut self) -> bool {
         let was_narrow =
             std::mem::replace(&mut self.window, Amount::MAX) < self.progress.remaining().saturating_amount();
-        !std::mem::take(&mut self.avoid).is_empty() || was_narrow
+        let was_shrunk = std::mem::take(&mut self.smallest_packet) > Amount::ZERO;
+        if was_shrunk {
+            self.packet = self.progress.payment.order.packet.unwrap_or(Amount::MAX);
+        }
+        !std::mem::take(&mut self.avoid).is_empty() || was_narrow || was_shrunk
     }
 
     /// What is left goes in even steps of at most `largest`, so that the last is not dust.
