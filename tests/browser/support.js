@@ -39,14 +39,20 @@ export async function open(test, browser, url, options = {}) {
   return page;
 }
 
+/** A wait that times out says what the page showed instead. */
+const explained = (page, wait) =>
+  wait.catch(async (error) => {
+    throw new Error(`${error.message}\nThe page showed: ${await page.locator("body").innerText()}`);
+  });
+
 export const shown = (page, selector, hasText) =>
-  page.locator(selector, { hasText }).filter({ visible: true }).first().waitFor();
+  explained(page, page.locator(selector, { hasText }).filter({ visible: true }).first().waitFor());
 
 /** @param {import("playwright-core").Page} page @param {string} name */
 export const goTo = (page, name) => page.getByRole("link", { name }).click();
 
 /** @param {import("playwright-core").Page} page @param {string} name */
-export const press = (page, name) => page.getByRole("button", { name }).click();
+export const press = (page, name) => explained(page, page.getByRole("button", { name }).click());
 
 /** @param {import("playwright-core").Page} page @param {Record<string, string>} values By the fields' names. */
 export async function fill(page, values) {
