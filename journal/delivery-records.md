@@ -7,7 +7,8 @@ their bundles, the last 16,384 packets paid, and the peer's `resent` flag. Each 
 
 - A start brings the flight back from it, so a Fulfill before the expiry counts both sides at the first price. Nothing is given again.
 - A Fulfill removes it in the same commit. A Reject waits until the record says so, or a restart could charge for what was rejected.
-- A packet with no clear answer stays listed until it is reimbursed, or the operator pays or dismisses it.
+- A packet with no clear answer stays listed until it is reimbursed, or the operator pays or dismisses it. The list is
+  [on disk](bugs/full-unpaid-list-drops-debts.md), so it drops nothing.
 
 **A reimbursement is paid only against that record** (`switch/owed.rs`): to that account, and up to that amount in all. So it is safe to repeat, and the sender
 offers it in every case until the last node takes or refuses it.
@@ -18,6 +19,8 @@ offers it in every case until the last node takes or refuses it.
 - It is converted at the price of the day, not the recorded one. A record may be weeks old, and an old price would be a free option for a customer who
   pays its own client. What is lacking stays listed.
 - Its preimage comes from the two end nodes' exchange keys. The field that carried the preimage carries the sender's key, so relays need no upgrade.
+  An [old last node](bugs/old-last-node-refuses-reimbursement.md) is sent the preimage.
+- Only the last node can refuse one for good, and proves that it did. Otherwise a relay could end the offers, and the sender's node would keep the money.
 - Only packets marked `Once` are known by their condition. A client may send one condition many times, as a ping does, and pays for each.
 - Paid packets are remembered only in memory. Only a dishonest relay sends one again, and it pays for each copy.
 

@@ -15,6 +15,8 @@ const SPREADING: Duration = Duration::from_secs(3);
 pub(crate) struct Announcer {
     /// The last profile that was journalled, and its sequence.
     pub last: Option<(u64, Profile)>,
+    /// A release made it that kept no record of its clients' packets. The same profile now gives other bytes.
+    pub predates_records: bool,
     has_announced: bool,
     due: Option<Time>,
     earliest: Time,
@@ -23,7 +25,14 @@ pub(crate) struct Announcer {
 
 impl Default for Announcer {
     fn default() -> Self {
-        Self { last: None, has_announced: false, due: Some(Time(0)), earliest: Time(0), linked_at: Time(0) }
+        Self {
+            last: None,
+            predates_records: false,
+            has_announced: false,
+            due: Some(Time(0)),
+            earliest: Time(0),
+            linked_at: Time(0),
+        }
     }
 }
 
@@ -50,7 +59,9 @@ impl Announcer {
     pub fn poll(&mut self, now: Now, profile: impl FnOnce() -> Profile) -> Option<(u64, Profile)> {
         self.due.take_if(|due| *due <= now.time)?;
         let (profile, is_first) = (profile(), !std::mem::replace(&mut self.has_announced, true));
-        if self.last.as_ref().is_some_and(|(_, last)| *last == profile) {
+        if !std::mem::take(&mut self.predates_records)
+            && self.last.as_ref().is_some_and(|(_, last)| *last == profile)
+        {
             return self.last.clone().filter(|_| is_first);
         }
         // The clock keeps the sequence rising even for a node that has lost every copy of its journal.

@@ -275,7 +275,7 @@ impl Engine for Node {
                 .with_switch(|switch, parts| switch.on_late_fulfill(cx, parts, account, fulfill))
                 .map(done),
             Request::UnpaidPackets { after, limit } => {
-                Ok(Some(Reply::UnpaidPackets(self.unpaid_packets(after, limit))))
+                self.unpaid_packets(cx, after, limit).map(|page| Some(Reply::UnpaidPackets(page)))
             }
             Request::SettlePacket { id, pays } => self.settle_packet(cx, id, pays).map(done),
             Request::Drain => {

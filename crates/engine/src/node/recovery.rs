@@ -48,7 +48,9 @@ impl Node {
             Record::Review(review) => self.accounts.reviews.replay(review),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
-            Record::Carried(_) => {}
+            Record::Carried(packets) => self.switch.handed.inherited.replay_paid(packets),
+            Record::Inherited(until) => self.switch.handed.inherited.replay(until),
+            Record::Unpaid(list) => self.switch.handed.unpaid = list,
             Record::Handed(id, handed) => self.switch.handed.replay(id, handed.map(Cow::into_owned)),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
@@ -59,7 +61,8 @@ impl Node {
             }
             Record::Filed(change) => self.filed.apply(change.into_owned()),
             Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
-            Record::Announced(sequence, profile) => {
+            Record::Announced(sequence, profile, keeps_records) => {
+                self.announcer.predates_records = !keeps_records;
                 self.announcer.last = Some((sequence, profile.into_owned()))
             }
             Record::Prices(record) => self.prices.replay(record),
@@ -85,7 +88,7 @@ impl Node {
             link.replies.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
         }
         if let Some((sequence, profile)) = &self.announcer.last {
-            write(Record::Announced(*sequence, Cow::Borrowed(profile)));
+            write(Record::Announced(*sequence, Cow::Borrowed(profile), !self.announcer.predates_records));
         }
         self.payments
             .checkpoint()

@@ -1,55 +1,58 @@
 //! Packets that an ILP client may have taken without being paid. Only the operator can find out, and settles each.
 
 use tallow_journal::Context;
+use tallow_money::Amount;
 
 use super::Node;
 use crate::books::UnpaidPacket;
 use crate::business::Id;
-use crate::frame::BundleId;
 use crate::request::Refusal;
-use crate::store::{Fate, Handed};
+use crate::store::Unpaid;
+
+/// A page looks past no more packets that were settled since its cursor was given.
+const MAX_SKIPPED: usize = 10_000;
 
 impl Node {
-    pub(super) fn unpaid_packets(&self, after: Option<Id>, limit: usize) -> Vec<UnpaidPacket> {
-        let listed = self.switch.handed.after(after.map(bundle_of));
-        listed.filter_map(|(bundle, handed)| view(bundle, handed)).take(limit).collect()
+    /// Oldest first.
+    pub(super) fn unpaid_packets(
+        &self,
+        cx: &mut Context<'_>,
+        after: Option<Id>,
+        limit: usize,
+    ) -> Result<Vec<UnpaidPacket>, Refusal> {
+        let stale =
+            || Refusal::Invalid("the cursor is unknown or out of date: start from the first page".into());
+        let mut next = match after {
+            Some(id) => Unpaid::find(cx, id).ok_or_else(stale)?.newer,
+            None => self.switch.handed.unpaid.oldest,
+        };
+        let (mut page, mut skips) = (Vec::new(), 0..MAX_SKIPPED);
+        while let Some(row) = next.filter(|_| page.len() < limit).and_then(|id| Unpaid::find(cx, id)) {
+            next = row.newer;
+            if row.due > Amount::ZERO {
+                page.push(view(row));
+            } else {
+                skips.next().ok_or_else(stale)?;
+            }
+        }
+        Ok(page)
     }
 
-    /// It is paid from the operator's own money, as any credit is.
+    /// It is paid from the operator's own money, as any credit is. A later reimbursement then stays with the node.
     pub(super) fn settle_packet(&mut self, cx: &mut Context<'_>, id: Id, pays: bool) -> Result<(), Refusal> {
-        let bundle = bundle_of(id);
-        let packet =
-            self.switch.handed.get(bundle).and_then(|handed| view(bundle, handed)).filter(|it| it.id == id);
-        let UnpaidPacket { account, method, amount, .. } = packet.ok_or_else(|| {
+        let mut row = Unpaid::find(cx, id).filter(|row| row.due > Amount::ZERO).ok_or_else(|| {
             Refusal::NotFound(format!("no packet with the id {id} is unpaid: it may have been settled"))
         })?;
         if pays {
-            self.credit(cx, account, format!("packet-{id}"), method, amount.total())?;
+            self.credit(cx, row.account, format!("packet-{id}"), row.method, row.due.total())?;
+            row.advanced = row.due;
         }
-        self.switch.handed.pay(cx, bundle, amount);
+        self.switch.handed.unpaid.put(cx, Unpaid { due: Amount::ZERO, ..row });
         Ok(())
     }
 }
 
-fn bundle_of(id: Id) -> BundleId {
-    BundleId((u128::from_be_bytes(id.bytes) >> 64) as u64)
-}
-
-fn view(bundle: BundleId, handed: &Handed) -> Option<UnpaidPacket> {
-    let Handed { account, method, amount, condition, expires, fate: Fate::Unknown, .. } = *handed else {
-        return None;
-    };
-    // A peer can use a bundle's id again, so the condition is in it too.
-    let mut bytes = *condition.first_chunk().expect("32 bytes hold 16");
-    bytes[..8].copy_from_slice(&bundle.0.to_be_bytes());
-    let (condition, destination) = (data_encoding::HEXLOWER.encode(&condition), handed.destination.clone());
-    Some(UnpaidPacket {
-        id: Id { bytes },
-        account,
-        method,
-        amount,
-        condition,
-        destination,
-        expired_at: expires,
-    })
+fn view(Unpaid { id, account, method, due, condition, destination, expires, .. }: Unpaid) -> UnpaidPacket {
+    let condition = data_encoding::HEXLOWER.encode(&condition);
+    UnpaidPacket { id, account, method, amount: due, condition, destination, expired_at: expires }
 }

@@ -36,7 +36,7 @@ impl Node {
             known_nodes: self.routes.known_nodes(),
             pending_payments: self.payments.pending(),
             pending_payouts: self.funding.pending_payouts(),
-            unpaid_packets: self.switch.handed.unknown(),
+            unpaid_packets: self.switch.handed.unpaid.count,
             bundles_in_flight: self.switch.in_flight(),
             commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
             traffic: Traffic {

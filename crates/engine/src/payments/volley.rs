@@ -210,8 +210,11 @@ impl Payments {
         let attempt = progress
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
-        self.send(cx, host, key, sending, &attempt, Some(plan))
-            .map_err(|rejection| Stuck::AtFirstLane(attempt.value, None, rejection))?;
+        progress.address_offer(|| host.parts.routes.node(to).filter(|_| to != host.parts.id));
+        self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
+            sending.progress.address_offer(|| None);
+            Stuck::AtFirstLane(attempt.value, None, rejection)
+        })?;
         sending.progress.launched(attempt);
         Ok(())
     }

@@ -51,4 +51,6 @@ pub struct NodeInfo {
     pub exchange_key: ExchangeKey,
     pub fee: Ppm,
     pub sequence: u64,
+    /// It pays a client only against its record of the packet, and can open a sealed reimbursement.
+    pub keeps_records: bool,
 }

@@ -12,7 +12,6 @@ use crate::prices::Fill;
 pub(crate) struct Handed {
     pub account: Name,
     pub method: Method,
-    /// What the client has yet to be paid, if it took the packet.
     pub amount: Amount,
     pub condition: [u8; 32],
     pub destination: String,
@@ -29,7 +28,7 @@ pub(crate) enum Fate {
     Open { source: Source, taken: Amount, fill: Option<Fill> },
     /// The client says that it did not take it.
     Rejected,
-    /// No answer came in time, or none that says whether it was taken.
+    /// No answer came in time, or none that says whether it was taken. What is owed is in its [`super::Unpaid`].
     Unknown,
 }
 

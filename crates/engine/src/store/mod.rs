@@ -18,6 +18,7 @@ mod rows;
 mod spill;
 #[cfg(test)]
 mod tests;
+mod unpaid;
 
 pub(crate) use self::closed::ClosedAccounts;
 pub(crate) use self::handed::{Fate, Handed, Source};
@@ -31,3 +32,4 @@ pub(crate) use self::record::{
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
+pub(crate) use self::unpaid::{Unpaid, UnpaidList};

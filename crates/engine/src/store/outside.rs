@@ -30,6 +30,8 @@ pub(crate) struct Outside {
     pub last_packet: PacketId,
     /// What the last bundle with money should bring to `exit`. Zero if that is not known.
     pub expected: Amount,
+    /// The last node keeps no record of the packet, and may have taken the reimbursement that it was last offered.
+    pub is_offer_open: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
-use super::{Handed, Outside};
+use super::{Handed, Outside, UnpaidList};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
@@ -59,16 +59,20 @@ pub(crate) enum Record<'a> {
     /// A change to our copy of the settings file, against which its next version is compared.
     Filed(Cow<'a, Change>),
     Frozen(PublicKey, bool),
-    Announced(u64, Cow<'a, Profile>),
+    /// With whether the announcement said that the node keeps a record of its clients' packets.
+    Announced(u64, Cow<'a, Profile>, bool),
     Prices(prices::Record),
     Funding(FundingRecord),
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),
     LowFee(LowFee),
-    /// Only version 2 wrote or used these.
+    /// Packets that were paid for: by version 2, or since while its packets are `Inherited`.
     Carried(Vec<PacketId>),
-    /// A packet for an ILP client, by its outgoing id. `None` once nothing is owed for it.
+    /// A packet for an ILP client, by its outgoing id. `None` once it is paid, or cannot come again.
     Handed(BundleId, Option<Cow<'a, Handed>>),
+    Unpaid(UnpaidList),
+    /// Until when a packet with no record may be one that version 2 gave to a client.
+    Inherited(Option<WallTime>),
 }
 
 /// The quarters of an hour for which totals are kept, numbered from 1970.

@@ -78,7 +78,7 @@ impl Switch {
                 let passage = Passage { given: flight.passage.given.min(counted), ..flight.passage };
                 if let Downstream::Client { account, method } = flight.downstream {
                     parts.accounts.note_packet(cx.now.time, account, method);
-                    self.handed.pay(cx, id, passage.given);
+                    self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
                 }
                 let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
                 if let Downstream::Peer { link, lane } = flight.downstream {

@@ -8,7 +8,7 @@ use tallow_wire::{NodeId, Time, WallTime};
 use super::{Delivery, MARGIN, Parts, Passage, Switch};
 use crate::address::Address;
 use crate::books::{Full, Load};
-use crate::frame::{Bundle, BundleId, Handover, Hop, Part, Proof, Rejection};
+use crate::frame::{Bundle, BundleId, Handover, Hop, PacketId, Part, Proof, Rejection};
 use crate::request::{Output, Refusal, Ticket};
 use crate::routes::{NoRoute, Path, Want};
 use crate::settings::Gateway;
@@ -243,45 +243,65 @@ pub(super) fn passable(largest_packet: Amount, room: Total) -> Amount {
 }
 
 impl Switch {
-    /// A packet with money may leave only once this is durable.
+    /// Lets a bundle go to the account's client. One with money may leave only once its record is durable.
     pub(super) fn record_packet(
         &mut self,
         cx: &mut Context<'_>,
-        &Passage { upstream, taken, given, fill, .. }: &Passage,
+        parts: &mut Parts<'_>,
+        passage: &Passage,
         account: Name,
         bundle: &Bundle<'_>,
         deadline: Time,
-    ) -> Option<Position> {
-        (given > Amount::ZERO).then(|| {
-            let handed = Handed {
-                account,
-                method: bundle.method,
-                amount: given,
-                condition: bundle.parts[0].condition,
-                destination: bundle.destination.into(),
-                expires: cx.now.wall + deadline.since(cx.now.time),
-                is_once: bundle.handover == Handover::Once,
-                fate: Fate::Open { source: upstream.into(), taken, fill },
-            };
-            self.handed.open(cx, bundle.id, handed)
-        })
+    ) -> Result<Option<Position>, Rejection> {
+        let Passage { upstream, taken, given, fill, .. } = *passage;
+        let (condition, destination) = (bundle.parts[0].condition, bundle.destination);
+        let (packet, expires) = (PacketId::of(&condition), cx.now.wall + deadline.since(cx.now.time));
+        let handed = || Handed {
+            account,
+            method: bundle.method,
+            amount: given,
+            condition,
+            destination: destination.into(),
+            expires,
+            is_once: bundle.handover == Handover::Once,
+            fate: Fate::Open { source: upstream.into(), taken, fill },
+        };
+        let is_known = self.handed.knows(cx, bundle.id, account, (packet, destination));
+        // A packet of nothing has no record, nor has one that an earlier release gave.
+        if is_known || bundle.resent {
+            let is_inherited =
+                !is_known && given > Amount::ZERO && self.handed.inherited.may_be_in_flight(packet);
+            if is_inherited && check_is_packet(bundle).is_ok() {
+                self.afford_listing(cx, upstream, account)?;
+                self.handed.open(cx, bundle.id, handed());
+                self.handed.end(cx, bundle.id, Some(Fate::Unknown));
+            }
+            let cause = "the packet may have been delivered before";
+            return Err(Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
+        }
+        check_is_packet(bundle)?;
+        self.check_client_room(parts, account, passage.load_out())?;
+        if given == Amount::ZERO {
+            return Ok(None);
+        }
+        self.afford_listing(cx, upstream, account)?;
+        Ok(Some(self.handed.open(cx, bundle.id, handed())))
     }
 
-    /// A client is given only what is one ILP packet. Between Tallow nodes, nothing reads the end of a destination.
-    pub(super) fn check_deliverable(&self, account: Name, bundle: &Bundle<'_>) -> Result<(), Rejection> {
-        // A packet of nothing has no record, nor has one that an earlier release gave.
-        if bundle.resent || self.handed.knows(bundle.id, account, &bundle.parts[0].condition) {
-            return Err(Rejection::new(
-                Code::R00_TRANSFER_TIMED_OUT,
-                "the packet may have been delivered before",
-            ));
-        }
-        if bundle.parts.len() > 1 {
-            return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
-        }
-        if !address::is_valid(bundle.destination) {
-            return Err(Rejection::new(Code::F01_INVALID_PACKET, "the destination is not an ILP address"));
-        }
-        Ok(())
+    fn afford_listing(&mut self, cx: &Context<'_>, from: Upstream, account: Name) -> Result<(), Rejection> {
+        let cause = "too many packets that came this way have had no clear answer from the receiver";
+        let has_room = self.handed.afford(cx.now.time, from.party(), account);
+        has_room.then_some(()).ok_or_else(|| Rejection::new(Code::T05_RATE_LIMITED, cause))
     }
+}
+
+/// A client is given only what is one ILP packet. Between Tallow nodes, nothing reads the end of a destination.
+fn check_is_packet(bundle: &Bundle<'_>) -> Result<(), Rejection> {
+    if bundle.parts.len() > 1 {
+        return Err(Rejection::new(Code::F00_BAD_REQUEST, "an ILP client takes one packet at a time"));
+    }
+    if !address::is_valid(bundle.destination) {
+        return Err(Rejection::new(Code::F01_INVALID_PACKET, "the destination is not an ILP address"));
+    }
+    Ok(())
 }

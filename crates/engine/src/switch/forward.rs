@@ -27,12 +27,11 @@ use crate::store::Party;
 /// A deadline that has passed on any clock.
 const PASSED: Time = Time(0);
 
-#[derive(Clone, Copy)]
 enum Next {
     Away(Downstream),
     /// This node's own STREAM receiver.
     Local(Address),
-    Owed(Debt),
+    Owed(Box<Debt>),
 }
 
 impl Switch {
@@ -67,8 +66,9 @@ impl Switch {
         mut bundle: Bundle<'b>,
         taken: Amount,
     ) -> Result<Option<Delivery<'b>>, Rejection> {
-        let (next, method, least) = self.next_stop(parts, &mut bundle)?;
-        let relays = matches!((upstream, next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
+        let (next, method, least) = self.next_stop(cx, parts, &mut bundle)?;
+        let relays =
+            matches!((upstream, &next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
         let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };
         // A bundle of nothing carries only data, and needs no price.
         let converts = method != bundle.method && net > Amount::ZERO;
@@ -87,7 +87,7 @@ impl Switch {
         let only_asks = bundle.resent && given < least && matches!(next, Next::Away(Downstream::Peer { .. }));
         let passed = if only_asks { Ok(()) } else { checked }.and_then(|()| match next {
             Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
-            Next::Owed(debt) => self.pay_debt(cx, parts, passage, debt).map(|()| None),
+            Next::Owed(debt) => self.pay_debt(cx, parts, passage, *debt).map(|()| None),
             Next::Away(downstream) => {
                 self.launch(cx, parts, passage, downstream, bundle, only_asks).map(|()| None)
             }
@@ -101,6 +101,7 @@ impl Switch {
     /// Takes the next hop off the route, and gives its method and the least that it must get.
     fn next_stop(
         &self,
+        cx: &mut Context<'_>,
         parts: &Parts<'_>,
         bundle: &mut Bundle<'_>,
     ) -> Result<(Next, Method, Amount), Rejection> {
@@ -111,19 +112,29 @@ impl Switch {
             return Ok((Next::Away(Downstream::Peer { link, lane }), hop.method, hop.least));
         }
         if let Handover::Owed { preimage: key, packet } = bundle.handover {
-            let debt = self.find_debt(parts, bundle, key, packet)?;
-            return Ok((Next::Owed(debt), debt.method, debt.least));
+            let client = match Self::recipient(parts, bundle.destination) {
+                Ok((Next::Away(Downstream::Client { account, method }), _)) => Some((account, method)),
+                _ => None,
+            };
+            let debt = self.find_debt(cx, parts, bundle, (key, packet), client)?;
+            let (method, least) = (debt.packet.method, debt.least);
+            return Ok((Next::Owed(debt.into()), method, least));
         }
+        Self::recipient(parts, bundle.destination).map(|(next, method)| (next, method, Amount::ZERO))
+    }
+
+    /// Who takes a packet for `destination` at this node, and in which method.
+    fn recipient(parts: &Parts<'_>, destination: &str) -> Result<(Next, Method), Rejection> {
         let unreachable = |cause| Rejection::new(Code::F02_UNREACHABLE, cause);
-        let (account, method) = match Address::split(bundle.destination) {
+        let (account, method) = match Address::split(destination) {
             Some((address, _)) if address.node != parts.id => {
                 return Err(unreachable("the route ends at the wrong node"));
             }
             Some((address, rest)) if rest.starts_with(PAYMENT_MARK) || rest.starts_with(INVITATION_MARK) => {
-                return Ok((Next::Local(address), address.method, Amount::ZERO));
+                return Ok((Next::Local(address), address.method));
             }
             Some((address, _)) => (address.account, Some(address.method)),
-            None => match parts.settings.gateway(bundle.destination) {
+            None => match parts.settings.gateway(destination) {
                 Some(Gateway::Account(account)) => (account, None),
                 _ => return Err(unreachable("no route covers the destination")),
             },
@@ -131,7 +142,7 @@ impl Switch {
         let home = parts.settings.accounts.get(&account).map(|account| account.method);
         let method = home.filter(|home| method.is_none_or(|method| method == *home));
         let method = method.ok_or_else(|| unreachable("there is no such account"))?;
-        Ok((Next::Away(Downstream::Client { account, method }), method, Amount::ZERO))
+        Ok((Next::Away(Downstream::Client { account, method }), method))
     }
 
     fn launch(
@@ -180,11 +191,9 @@ impl Switch {
                 frame
             }
             Downstream::Client { account, .. } => {
-                self.check_deliverable(account, &bundle)?;
-                self.check_client_room(parts, account, passage.load_out())?;
                 // A payment lets its bundle leave after a later record of its own.
                 if let Some(durable_at) =
-                    self.record_packet(cx, &passage, account, &bundle, deadline).filter(|_| !held)
+                    self.record_packet(cx, parts, &passage, account, &bundle, deadline)?.filter(|_| !held)
                 {
                     parts.gate.hold(durable_at, Held::Launch(id));
                     held = true;

@@ -1,36 +1,41 @@
 //! The packets with money that ILP clients were given, and have not been paid for.
 //!
-//! Giving one cannot be undone, so it is journalled first. The record keeps it from being given again, brings its
-//! flight back after a restart, and is all that a later payment for it can go by.
+//! Giving one cannot be undone, so it is journalled first. The record keeps it from being given again, and brings its
+//! flight back after a restart. If no clear answer comes it is listed, and that is all that a later payment can go by.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::ops::Bound;
 use std::time::Duration;
 
-use data_encoding::HEXLOWER;
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::{Amount, Name};
-use tallow_wire::{Time, WallTime};
+use tallow_money::Name;
+use tallow_wire::{Budget, Time, WallTime};
 
+use super::inherited::Inherited;
+use crate::allowance::Allowance;
 use crate::frame::{BundleId, PacketId};
-use crate::store::{Fate, Handed, Record};
+use crate::store::{Fate, Handed, Party, Record, Source, Unpaid, UnpaidList};
 
-/// How long after its expiry a packet is remembered, if its client has answered it.
+/// How long after its expiry a packet that has ended stays in memory.
 const KEPT: Duration = super::LONGEST_EXPIRY.saturating_mul(2);
-const MAX_REJECTED: usize = 65_536;
+const MAX_ENDED: usize = 65_536;
 const MAX_PAID: usize = 1 << 18;
-/// For each account. Beyond this the smallest is logged and dropped.
-const MAX_UNKNOWN: usize = 4_096;
+/// A listed packet costs its sender nothing, and takes disk for good. So one party may leave only so many with one
+/// account, and one more for each that is paid.
+const FREE_UNPAID: Budget = Budget::new(1, 20_000);
+const MAX_EARNED_UNPAID: u32 = 100_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct HandedPackets {
     /// By outgoing id.
     by_id: BTreeMap<BundleId, Handed>,
     once: BTreeSet<(PacketId, BundleId)>,
-    rejected: BTreeSet<(WallTime, BundleId)>,
-    unknown: BTreeMap<Name, BTreeSet<(Amount, BundleId)>>,
+    ended: BTreeSet<(WallTime, BundleId)>,
     paid: Paid,
+    pub unpaid: UnpaidList,
+    /// From a party's first unpaid packet with an account. Each packet takes one, and a clear answer gives it back.
+    allowances: BTreeMap<(Party, Name), Allowance>,
+    pub inherited: Inherited,
 }
 
 /// Packets that must be given only once, and were lately paid for. Only a dishonest relay sends one again, at its own
@@ -43,34 +48,26 @@ struct Paid {
 }
 
 impl HandedPackets {
-    pub fn get(&self, id: BundleId) -> Option<&Handed> {
-        self.by_id.get(&id)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (BundleId, &Handed)> {
-        self.after(None)
+        self.by_id.iter().map(|(id, handed)| (*id, handed))
     }
 
-    pub fn after(&self, id: Option<BundleId>) -> impl Iterator<Item = (BundleId, &Handed)> {
-        let from = id.map_or(Bound::Unbounded, Bound::Excluded);
-        self.by_id.range((from, Bound::Unbounded)).map(|(id, handed)| (*id, handed))
-    }
-
-    /// How many wait for a reimbursement, or for the operator.
-    pub fn unknown(&self) -> usize {
-        self.unknown.values().map(BTreeSet::len).sum()
-    }
-
-    /// Whether the account's client may have taken this packet. A peer picks the id, so the condition counts too.
-    pub(super) fn knows(&self, id: BundleId, account: Name, condition: &[u8; 32]) -> bool {
-        let packet = PacketId::of(condition);
+    /// Whether a client may have taken this packet. A peer picks the id, so the condition counts too.
+    pub(super) fn knows(
+        &self,
+        cx: &mut Context<'_>,
+        id: BundleId,
+        account: Name,
+        (packet, destination): (PacketId, &str),
+    ) -> bool {
         self.by_id.contains_key(&id)
-            || self.copies(packet).any(|(_, handed)| handed.account == account)
+            || self.copies(packet).any(|(_, it)| it.account == account || it.destination == destination)
             || [&self.paid.newer, &self.paid.older].iter().any(|paid| paid.contains(&(packet, account)))
+            || Unpaid::find(cx, Unpaid::id_of(packet, destination)).is_some()
     }
 
-    /// The packet that a sender offers to pay for, whichever account had it.
-    pub(super) fn owed(&self, packet: PacketId, destination: &str) -> Option<(BundleId, &Handed)> {
+    /// The packet that a sender offers to pay for, whichever account had it, if it is still in memory.
+    pub(super) fn recent(&self, packet: PacketId, destination: &str) -> Option<(BundleId, &Handed)> {
         self.copies(packet).find(|(_, handed)| handed.destination == destination)
     }
 
@@ -80,41 +77,51 @@ impl HandedPackets {
         copies.map(|(_, id)| (*id, &self.by_id[id]))
     }
 
+    /// Whether the list has room for one more packet from this party.
+    pub(super) fn afford(&mut self, now: Time, from: Party, account: Name) -> bool {
+        self.allowances.get_mut(&(from, account)).is_none_or(|allowance| allowance.take(now))
+    }
+
+    fn earn(&mut self, handed: &Handed, packets: u32) {
+        if let Some(allowance) = handed.parties().and_then(|parties| self.allowances.get_mut(&parties)) {
+            allowance.earn(packets);
+        }
+    }
+
     pub(super) fn open(&mut self, cx: &mut Context<'_>, id: BundleId, handed: Handed) -> Position {
         self.write(cx, id, Some(handed))
     }
 
     /// Must commit with the record that pays it.
-    pub fn pay(&mut self, cx: &mut Context<'_>, id: BundleId, amount: Amount) {
-        let Some(handed) = self.by_id.get(&id) else { return };
-        let rest = handed.amount.saturating_sub(amount);
-        if rest == Amount::ZERO && handed.is_once {
-            self.paid.insert(cx.now.time, (PacketId::of(&handed.condition), handed.account));
+    pub(super) fn pay(&mut self, cx: &mut Context<'_>, id: BundleId, is_dust: bool) {
+        let Some(handed) = self.by_id.get(&id).cloned() else { return };
+        if handed.is_once {
+            let packet = PacketId::of(&handed.condition);
+            self.paid.insert(cx.now.time, (packet, handed.account));
+            self.inherited.note_paid(cx, packet);
         }
-        let rest =
-            (rest > Amount::ZERO).then(|| Handed { amount: rest, fate: Fate::Unknown, ..handed.clone() });
-        self.write(cx, id, rest);
+        self.earn(&handed, if is_dust { 1 } else { 2 });
+        self.write(cx, id, None);
     }
 
     /// Its flight has ended unpaid. `None` if the client was never given it.
     pub(super) fn end(&mut self, cx: &mut Context<'_>, id: BundleId, fate: Option<Fate>) -> Option<Position> {
-        let handed = self.by_id.get(&id)?;
-        let account = handed.account;
-        let fate = fate.filter(|fate| handed.is_once || !matches!(fate, Fate::Rejected));
-        let durable_at = self.write(cx, id, fate.map(|fate| Handed { fate, ..handed.clone() }));
-        let listed = self.unknown.get(&account).filter(|listed| listed.len() > MAX_UNKNOWN);
-        if let Some(&(amount, smallest)) = listed.and_then(BTreeSet::first) {
-            let condition = HEXLOWER.encode(&self.by_id[&smallest].condition);
-            tracing::warn!(%account, %amount, condition, "too many unpaid packets are listed: dropping the smallest");
-            self.write(cx, smallest, None);
+        let handed = self.by_id.get(&id)?.clone();
+        if let Some((Fate::Unknown, parties)) = fate.as_ref().zip(handed.parties()) {
+            self.allowances.entry(parties).or_insert(Allowance::new(FREE_UNPAID, 1, MAX_EARNED_UNPAID));
+            self.unpaid.put(cx, Unpaid::new(id, &handed));
+        } else {
+            self.earn(&handed, 1);
         }
-        Some(durable_at)
+        let fate = fate.filter(|fate| handed.is_once || !matches!(fate, Fate::Rejected));
+        Some(self.write(cx, id, fate.map(|fate| Handed { fate, ..handed })))
     }
 
     /// It rides on rounds that happen anyway.
     pub(super) fn sweep(&mut self, cx: &mut Context<'_>) {
-        while let Some(&(expires, id)) = self.rejected.first()
-            && (expires + KEPT <= cx.now.wall || self.rejected.len() > MAX_REJECTED)
+        self.inherited.sweep(cx);
+        while let Some(&(expires, id)) = self.ended.first()
+            && (expires + KEPT <= cx.now.wall || self.ended.len() > MAX_ENDED)
         {
             self.write(cx, id, None);
         }
@@ -143,21 +150,28 @@ impl HandedPackets {
         if handed.is_once {
             set(&mut self.once, (PacketId::of(&handed.condition), id), is_in);
         }
-        match handed.fate {
-            Fate::Open { .. } => {}
-            Fate::Rejected => set(&mut self.rejected, (handed.expires, id), is_in),
-            Fate::Unknown => {
-                let listed = self.unknown.entry(handed.account).or_default();
-                set(listed, (handed.amount, id), is_in);
-                if listed.is_empty() {
-                    self.unknown.remove(&handed.account);
-                }
-            }
+        if !matches!(handed.fate, Fate::Open { .. }) {
+            set(&mut self.ended, (handed.expires, id), is_in);
         }
     }
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'_>> {
-        self.iter().map(|(id, handed)| Record::Handed(id, Some(Cow::Borrowed(handed))))
+        let handed = self.iter().map(|(id, handed)| Record::Handed(id, Some(Cow::Borrowed(handed))));
+        handed.chain([Record::Unpaid(self.unpaid)]).chain(self.inherited.checkpoint())
+    }
+}
+
+impl Handed {
+    /// Who sent it and who has it, while it is in flight.
+    fn parties(&self) -> Option<(Party, Name)> {
+        let Fate::Open { source, .. } = self.fate else { return None };
+        let from = match source {
+            Source::Peer { lane, .. } => Party::Lane(lane),
+            Source::Client { account, method } | Source::Payment { account, method, .. } => {
+                Party::Account(account, method)
+            }
+        };
+        Some((from, self.account))
     }
 }
 

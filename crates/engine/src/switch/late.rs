@@ -26,7 +26,10 @@ pub(super) struct Late(BTreeMap<(Name, [u8; 32]), Vec<BundleId>>);
 
 impl Switch {
     /// Comes before anything else can use the credit that these flights have taken.
-    pub(crate) fn revive(&mut self, cx: &Context<'_>, parts: &mut Parts<'_>) {
+    pub(crate) fn revive(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        if parts.announcer.predates_records {
+            self.handed.inherited.begin(cx);
+        }
         let open = self.handed.iter().filter(|(_, handed)| matches!(handed.fate, Fate::Open { .. }));
         for (id, handed) in Vec::from_iter(open.map(|(id, handed)| (id, handed.clone()))) {
             let Handed { account, method, amount, condition, expires, .. } = handed;

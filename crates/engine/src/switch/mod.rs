@@ -14,6 +14,7 @@ mod conditions;
 mod flights;
 mod forward;
 mod handed;
+mod inherited;
 mod late;
 mod outcome;
 mod owed;

@@ -443,10 +443,15 @@ fn restart(rig: &mut Rig, node: usize) {
 }
 
 pub fn unpaid(rig: &mut Rig, node: usize) -> Vec<UnpaidPacket> {
-    let Ok(Reply::UnpaidPackets(packets)) = rig.ask(node, Request::UnpaidPackets { after: None, limit: 10 })
-    else {
-        panic!("no list")
-    };
+    let mut packets = Vec::<UnpaidPacket>::new();
+    loop {
+        let request = Request::UnpaidPackets { after: packets.last().map(|it| it.id), limit: 1_000 };
+        let Ok(Reply::UnpaidPackets(page)) = rig.ask(node, request) else { panic!("no list") };
+        if page.is_empty() {
+            break;
+        }
+        packets.extend(page);
+    }
     assert_eq!(status(rig, node).unpaid_packets, packets.len());
     packets
 }
@@ -517,4 +522,64 @@ fn no_account_is_reimbursed_for_a_packet_that_it_was_never_given() {
     let mut rig = Rig::line(2).layer(0, move || Tamper(pretend)).start(25);
     let ticket = send(&mut rig, 0, 1, Amount(1));
     assert_eq!(refusal(&mut rig, ticket).code, Code::F00_BAD_REQUEST);
+}
+
+/// Node 0's client sends this many packets to node 1's, whose answers all break. Returns how many it was given.
+pub fn break_answers(rig: &mut Rig, packets: usize, amount: Amount) -> usize {
+    let mut given = 0;
+    for _ in 0..packets / 100 {
+        (0..100).for_each(|_| _ = send(rig, 0, 1, amount));
+        rig.run(SECOND / 50);
+        for (node, output) in std::mem::take(&mut rig.outputs) {
+            if let Output::Deliver { id, .. } = output {
+                rig.send(
+                    node,
+                    Request::Answer { id, answer: Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")) },
+                );
+                given += 1;
+            }
+        }
+        rig.run(SECOND / 50);
+    }
+    given
+}
+
+#[test]
+fn no_unpaid_packet_is_dropped_and_a_sender_that_leaves_too_many_is_slowed() {
+    let mut rig = Rig::line(2).start(26);
+    let given = break_answers(&mut rig, 21_000, units(1));
+    assert!((20_000..20_200).contains(&given), "{given}");
+    assert_eq!(unpaid(&mut rig, 1).len(), given);
+
+    // Each packet that is paid makes room for two.
+    rig.run(SECOND);
+    for side_by_side in [1, 2, 4, 8, 16] {
+        let tickets = Vec::from_iter((0..side_by_side).map(|_| send(&mut rig, 0, 1, units(1))));
+        let ids = Vec::from_iter(tickets.iter().map(|_| delivery(&mut rig).0));
+        ids.into_iter().for_each(|id| fulfill(&mut rig, 1, id, PREIMAGE));
+        assert!(tickets.into_iter().all(|ticket| answer(&mut rig, ticket).is_ok()));
+    }
+    restart(&mut rig, 1);
+    assert_eq!(unpaid(&mut rig, 1).len(), given);
+}
+
+#[test]
+fn unpaid_packets_are_settled_in_any_order() {
+    let mut rig = Rig::line(2).start(27);
+    break_answers(&mut rig, 100, units(1));
+    let mut listed = unpaid(&mut rig, 1);
+    for turn in 0..100 {
+        let place = [0, listed.len() - 1, listed.len() / 2][turn % 3];
+        let id = listed.remove(place).id;
+        rig.ask(1, Request::SettlePacket { id, pays: turn % 2 == 0 }).unwrap();
+        let Ok(Reply::UnpaidPackets(rest)) =
+            rig.ask(1, Request::UnpaidPackets { after: Some(id), limit: 100 })
+        else {
+            panic!("no list")
+        };
+        assert_eq!((&rest[..], &unpaid(&mut rig, 1)), (&listed[place..], &listed));
+    }
+    assert_eq!(gain(&mut rig, 1), i128::from(units(50).0));
+    break_answers(&mut rig, 100, units(1));
+    assert_eq!(unpaid(&mut rig, 1).len(), 100);
 }

@@ -25,6 +25,7 @@ use crate::payments::plan::Flight;
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::request::Refusal;
+use crate::routes::NodeInfo;
 use crate::store::{Outside, Stage};
 use crate::switch::{LONGEST_EXPIRY, Switch};
 
@@ -117,8 +118,11 @@ impl Sending {
             // Version 1 did not lower it after a Reject.
             *reached = attempts.first().map_or(payment.sent, Attempt::end);
         }
-        if !attempts.is_empty() && !matches!(outside.stage, Stage::Reimbursing(_)) {
-            outside.stage = Stage::Asking;
+        match outside.stage {
+            _ if attempts.is_empty() => {}
+            // Version 2 expected nothing, and sent every reimbursement in the clear.
+            Stage::Reimbursing(_) => outside.is_offer_open |= outside.expected == Amount::ZERO,
+            _ => outside.stage = Stage::Asking,
         }
     }
 
@@ -202,7 +206,9 @@ impl Payments {
         sending: &mut Sending,
     ) -> bool {
         let now = cx.now.time;
-        let Some(Outside { stage, total, .. }) = sending.progress.outside.as_deref() else { return true };
+        let Some(Outside { stage, total, is_offer_open, .. }) = sending.progress.outside.as_deref() else {
+            return true;
+        };
         let is_unanswerable = total.is_none() || *stage == Stage::Unanswerable;
         let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
         match stage {
@@ -216,6 +222,14 @@ impl Payments {
             }
             Stage::Checking if is_unanswerable || sending.is_closing(now) => {
                 self.dismiss_doubt(cx, host, sending)
+            }
+            // Such a last node would pay a second one too.
+            Stage::Reimbursing(_) if *is_offer_open => {
+                let cause =
+                    "a packet has arrived, and its connector's node has not said whether it was reimbursed";
+                self.report_doubt(cx, host, key, sending, cause);
+                self.give_up_place(sending);
+                return false;
             }
             Stage::Reimbursing(_) if is_overdue && sending.setbacks > MAX_REIMBURSEMENT_TRIES => {
                 let cause = "a packet has arrived, and the connector that carried it cannot be paid yet";
@@ -293,20 +307,27 @@ impl Payments {
         rejection: Option<&Rejection>,
         arrived: u64,
     ) {
+        let (last, outside) = (sending.progress.receiver, sending.outside());
+        let (code, was_in_clear) = (rejection.map(|it| it.reject.code), outside.is_offer_open);
+        outside.is_offer_open &=
+            matches!(code, Some(Code::R00_TRANSFER_TIMED_OUT | Code::F05_WRONG_CONDITION));
         let is_final = |rejection: &Rejection| {
-            attempt.value > Amount::ZERO
-                && usize::from(rejection.distance) == attempt.route.len()
-                && matches!(
-                    rejection.reject.code,
-                    Code::F00_BAD_REQUEST
-                        | Code::F02_UNREACHABLE
-                        | Code::F05_WRONG_CONDITION
-                        | Code::F07_CANNOT_RECEIVE
-                )
+            if was_in_clear {
+                return usize::from(rejection.distance) == attempt.route.len()
+                    && matches!(
+                        rejection.reject.code,
+                        Code::F00_BAD_REQUEST | Code::F02_UNREACHABLE | Code::F07_CANNOT_RECEIVE
+                    );
+            }
+            let packet = (outside.last_packet, outside.details.destination.as_str());
+            last.is_some_and(|last| {
+                host.switch.refuses_owed(&last, packet, &outside.offer(attempt), rejection)
+            })
         };
+        let is_final = attempt.value > Amount::ZERO && rejection.is_some_and(is_final);
         match rejection {
             None => _ = self.spend(host, sending, attempt.end()),
-            Some(rejection) if is_final(rejection) => return self.settle_arrival(cx, host, sending, arrived),
+            Some(_) if is_final => return self.settle_arrival(cx, host, sending, arrived),
             Some(rejection) => {
                 if rejection.reject.code == Code::F08_AMOUNT_TOO_LARGE && attempt.value > Amount::ZERO {
                     sending.fit_packet(attempt.value, rejection);
@@ -360,6 +381,15 @@ impl Payments {
         let order = &sending.progress.payment.order;
         host.parts.accounts.charge(cx, order.account, order.from, amount);
         host.parts.books.recover(cx, order.from, amount);
+    }
+}
+
+impl Progress {
+    /// Comes before a new attempt for `last` is sealed, and again with `None` if that did not leave.
+    pub(in crate::payments) fn address_offer(&mut self, last: impl FnOnce() -> Option<NodeInfo>) {
+        if let Some(outside) = self.outside.as_mut().filter(|it| matches!(it.stage, Stage::Reimbursing(_))) {
+            outside.is_offer_open = last().is_some_and(|last| !last.keeps_records);
+        }
     }
 }
 

@@ -33,7 +33,7 @@ impl Outside {
         attempt: &Attempt,
     ) -> Vec<u8> {
         if matches!(self.stage, Stage::Reimbursing(_)) {
-            return owed_data(DEFAULT_SLIPPAGE.take_from(self.expected), attempt.number);
+            return self.offer(attempt);
         }
         let money = Frame::StreamMoney { stream: STREAM, shares: 1 };
         let frames = match self.stage {
@@ -60,6 +60,11 @@ impl Outside {
         };
         let packet = Packet { kind: Kind::Prepare, sequence: self.sequence(attempt), amount, frames };
         envelope.seal(self.nonce.map(u64::to_le_bytes).as_ref().map_or(&[], |nonce| nonce), &packet)
+    }
+
+    /// The data of a reimbursement.
+    pub(super) fn offer(&self, attempt: &Attempt) -> Vec<u8> {
+        owed_data(DEFAULT_SLIPPAGE.take_from(self.expected), attempt.number)
     }
 
     /// The receiver's reply, unless a hop has dropped or replaced it.
@@ -119,7 +124,7 @@ impl Progress {
         }
         let Some(outside) = &mut self.outside else { return Some(Handover::Repeatable) };
         if let Stage::Reimbursing(_) = outside.stage {
-            return switch.seal_owed(&self.receiver?, outside.last_packet, sealed);
+            return switch.seal_owed(&self.receiver?, outside.is_offer_open, outside.last_packet, sealed);
         }
         if sealed.amount > Amount::ZERO {
             outside.last_packet = PacketId::of(&sealed.condition);

@@ -55,6 +55,7 @@ impl Payments {
             cost: None,
             last_packet: Default::default(),
             expected: Amount::ZERO,
+            is_offer_open: false,
         })))
     }
 

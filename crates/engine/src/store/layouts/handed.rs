@@ -1,6 +1,7 @@
 use super::*;
+use crate::business::Id;
 use crate::prices::Fill;
-use crate::store::{Fate, Source};
+use crate::store::{Fate, Source, Unpaid};
 
 layout!(
     struct Handed {
@@ -20,3 +21,24 @@ layout!(enum Source {
     1 => Client { account: Name, method: Method },
     2 => Payment { account: Name, method: Method, key: EntryKey, number: u32 },
 });
+layout!(
+    struct Unpaid {
+        id: Id,
+        account: Name,
+        method: Method,
+        due: Amount,
+        advanced: Amount,
+        condition: [u8; 32],
+        destination: String,
+        expires: WallTime,
+        older: Option<Id>,
+        newer: Option<Id>,
+    }
+);
+layout!(
+    struct UnpaidList {
+        oldest: Option<Id>,
+        newest: Option<Id>,
+        count: usize,
+    }
+);

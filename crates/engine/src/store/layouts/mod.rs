@@ -22,6 +22,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use super::codec::{Reader, Stored};
 use super::{
     Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, Transfer,
+    UnpaidList,
 };
 use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
@@ -52,7 +53,7 @@ layout!(enum<'a> Record<'a> {
     7 => Change(change: Cow<'a, Change>),
     8 => Filed(change: Cow<'a, Change>),
     9 => Frozen(peer: PublicKey, frozen: bool),
-    10 => Announced(sequence: u64, profile: Cow<'a, Profile>),
+    10 => Announced(sequence: u64, profile: Cow<'a, Profile>, #[since(3, false)] keeps_records: bool),
     11 => Prices(record: crate::prices::Record),
     12 => Funding(record: FundingRecord),
     13 => ClosedUntil(until: WallTime),
@@ -67,6 +68,8 @@ layout!(enum<'a> Record<'a> {
     32 => Review(review: Review),
     33 => Carried(packets: Vec<PacketId>),
     40 => Handed(id: BundleId, handed: Option<Cow<'a, Handed>>),
+    41 => Unpaid(list: UnpaidList),
+    42 => Inherited(until: Option<WallTime>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
 });

@@ -168,6 +168,8 @@ layout!(
         last_packet: PacketId,
         #[since(3, Amount::ZERO)]
         expected: Amount,
+        #[since(3, false)]
+        is_offer_open: bool,
     }
 );
 layout!(enum Stage {

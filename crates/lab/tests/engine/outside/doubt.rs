@@ -11,7 +11,7 @@ use tallow_money::{Ppm, Total};
 use tallow_wire::{Conn, NetEvent, decode, encode};
 
 use super::*;
-use crate::packets::unpaid;
+use crate::packets::{break_answers, unpaid};
 
 const SECRET: [u8; 32] = [7; 32];
 const SENDER: Process = Process::Node(0);
@@ -642,4 +642,61 @@ fn a_relay_can_neither_keep_a_reimbursement_nor_have_a_packet_given_again() {
         world.assert_paid_once("key");
         world.assert_connector_paid();
     }
+}
+
+#[test]
+fn a_connector_is_reimbursed_however_many_larger_packets_are_listed() {
+    let mut world = World::on(Rig::line(2), 1, Counting::Remembers);
+    let mut listed = 0;
+    while listed <= 4_096 {
+        listed += break_answers(&mut world.rig, 1_000, units(51));
+    }
+    world.pay("key");
+    world.lose_answer();
+    world.assert_paid_once("key");
+    assert_eq!((gain(&mut world.rig, 1), unpaid(&mut world.rig, 1).len()), (units(50).0.into(), listed));
+}
+
+#[test]
+fn an_operator_who_paid_a_listed_packet_gets_its_reimbursement() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.pay("key");
+    world.lose_answer();
+    world.rig.run(SECOND);
+    let id = unpaid(&mut world.rig, 2)[0].id;
+    world.rig.ask(2, Request::SettlePacket { id, pays: true }).unwrap();
+    world.assert_paid_once("key");
+    world.assert_connector_paid();
+    assert_eq!(world.rig.lane(2, 1).counters.earned, units(50).total());
+}
+
+/// A relay that has the last node refuse two reimbursements: one for another packet, and one for another destination.
+#[derive(Default)]
+struct Denier(u32);
+
+impl Layer for Denier {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        let Ok(Frame::Prepare(mut bundle @ Bundle { handover: Handover::Owed { .. }, .. })) = decode(bytes)
+        else {
+            return Verdict::Pass;
+        };
+        self.0 += 1;
+        let elsewhere = format!("{}x", bundle.destination);
+        match self.0 {
+            1 => bundle.handover = Handover::Owed { preimage: [1; 32], packet: Default::default() },
+            2 => bundle.destination = &elsewhere,
+            _ => {}
+        }
+        wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
+        Verdict::Drop
+    }
+}
+
+#[test]
+fn a_relay_cannot_make_a_sender_stop_offering_a_reimbursement() {
+    let mut world = World::on(Rig::line(3).layer(1, Denier::default), 2, Counting::Remembers);
+    world.pay("key");
+    world.lose_answer();
+    world.assert_paid_once("key");
+    world.assert_connector_paid();
 }
