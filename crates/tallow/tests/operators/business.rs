@@ -107,7 +107,8 @@ fn an_unbacked_credit_shows_in_the_books_until_it_is_reversed_once() {
     for _ in 0..2 {
         world.run("alice", "tallow reverse slip --account amina");
         restart(&mut world, "alice");
-        world.run("alice", "tallow deposit 1000000000 KES --account amina --key slip");
+        let again = world.fail("alice", "tallow deposit 1000000000 KES --account amina --key slip", 3);
+        assert!(again.contains("nothing was credited"), "{again}");
         assert_eq!(balance(&world, "alice", "amina"), "800.00");
     }
     assert_eq!(books(&world, "alice")["unbacked"], "0.00");
