@@ -8,6 +8,7 @@ import {
   assertStaysText,
   fill,
   goTo,
+  hang,
   HOSTILE,
   launch,
   open,
@@ -191,4 +192,37 @@ test("a statement has a running balance, for the days that are asked", async (t)
   await fill(page, { last: "2020-01-01" });
   await press(page, "Statement");
   await shown(page, "dialog", /Closing balance0\.00Nothing moved/);
+});
+
+test("the usual account is not put into a field that the operator has entered", async (t) => {
+  const page = await open(t, browser, `${west.url}/console/#token=${west.token}`);
+  const account = page.locator("[name=account]");
+  await page.route(
+    "**/v1/accounts",
+    async (route) => {
+      await account.click();
+      await route.continue();
+    },
+    { times: 1 },
+  );
+  await goTo(page, "Pay");
+  await page.locator("#chooser option", { hasText: "amina" }).waitFor({ state: "attached" });
+  await page.keyboard.type("amina");
+  assert.equal(await account.inputValue(), "amina");
+});
+
+test("the details of a pending payment follow it to its end", async (t) => {
+  const payer = await west.openAccount("patient", { method: USD }, "10");
+  const wake = hang(t, east.children.at(-1));
+  await payer.call("POST", "/payments?wait_s=0", {
+    key: "slow",
+    to: bruno.address,
+    amount: "5",
+    timeout_s: 60,
+  });
+  const page = await consoleOf(t, payer);
+  await page.locator("#history tr", { hasText: "pending" }).getByRole("button").press("Enter");
+  await shown(page, "dialog", /Statepending/);
+  wake();
+  await shown(page, "dialog", /Statecomplete.*Paid5\.00 USD/);
 });

@@ -105,6 +105,13 @@ const row = ({ id, at, kind, state, party, text, sign, amount, method }) => [
   button("Details", "details", id),
 ];
 
+/** The details that were last opened, which follow their entry. @type {{ id: string, content: HTMLElement } | undefined} */
+let opened;
+
+/** @param {(typeof shown)[number]} entry */
+const factsOf = ({ state, text, details }) =>
+  facts([["State", state], ["Memo", text && el("bdi", text)], ...details]);
+
 async function draw() {
   const asked = view;
   if (!asked.account) return;
@@ -115,6 +122,8 @@ async function draw() {
   // One that ended between the two answers is in both, and the later one is right.
   const all = [...pending.slice(0, ROWS).flatMap((sent) => entriesOf({ sent })), ...entries];
   [shown, next] = [[...new Map(all.map((entry) => [entry.id, entry])).values()], before];
+  const entry = shown.find(({ id }) => id === opened?.id);
+  if (opened && entry) show(opened.content, factsOf(entry));
   const page = asked.cursors.length + 1;
   const whenEmpty = page > 1 ? "Nothing older." : isLatest() ? "No payments yet." : "Nothing matches.";
   show(
@@ -201,7 +210,7 @@ onPress(byId("history"), {
   details(id) {
     const entry = shown.find((entry) => entry.id === id);
     if (!entry) return;
-    const { kind, at, state, text, details } = entry;
-    inform(`${kind}, ${when(at)}`, facts([["State", state], ["Memo", text && el("bdi", text)], ...details]));
+    opened = { id, content: el("div", factsOf(entry)) };
+    inform(`${entry.kind}, ${when(entry.at)}`, opened.content);
   },
 });

@@ -184,7 +184,9 @@ async function listAccounts() {
   const { accounts } = await call("/v1/accounts");
   const names = accounts.map(({ name }) => name);
   offerOptions(chooser, names);
-  if (!listedAt) field("account").value ||= names.includes("main") ? "main" : (names[0] ?? "");
+  // Whoever is in the field is about to type another name.
+  const isUntouched = !listedAt && document.activeElement !== field("account");
+  if (isUntouched) field("account").value ||= names.includes("main") ? "main" : (names[0] ?? "");
   [chooser.value, listedAt] = [accountName(), Date.now()];
 }
 
