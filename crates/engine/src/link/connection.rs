@@ -1,9 +1,11 @@
 //! One connection to a peer: whether it is alive, and what time it is at the other end.
 
-use std::collections::{HashSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use tallow_journal::Context;
+use tallow_money::Amount;
 use tallow_wire::{Conn, Time, encode};
 
 use super::window::Window;
@@ -19,7 +21,9 @@ const HUNG: Duration = Duration::from_secs(1);
 pub(super) const DEAD: Duration = Duration::from_secs(5);
 /// Two monotonic clocks drift apart by no more than one part in this many.
 const CLOCK_TOLERANCE: u64 = 2_000;
-/// With more of worthless answers waiting, the connection is closed.
+/// With more of answers waiting, the peer's bundles are refused.
+const MANY_WAITING_BYTES: usize = 1 << 20;
+/// Beyond this the least valuable are dropped. To close the connection would make the others late.
 const MAX_WAITING_BYTES: usize = 8 << 20;
 
 #[derive(Debug)]
@@ -48,8 +52,9 @@ pub(crate) struct Connection {
     /// Bundles that have ended here, and that the peer may yet answer on this connection.
     pub barred: HashSet<BundleId>,
     pub(super) window: Window,
-    /// Answers that move no money, while the window is full.
-    waiting: VecDeque<Vec<u8>>,
+    /// Answers for which the window has no room: the most valuable first, and then the oldest.
+    waiting: BTreeMap<(Reverse<Amount>, u64), Vec<u8>>,
+    have_waited: u64,
     waiting_bytes: usize,
 }
 
@@ -78,7 +83,8 @@ impl Connection {
             is_behind: false,
             barred: HashSet::new(),
             window: Window::default(),
-            waiting: VecDeque::new(),
+            waiting: BTreeMap::new(),
+            have_waited: 0,
             waiting_bytes: 0,
         }
     }
@@ -101,23 +107,39 @@ impl Connection {
         }
     }
 
-    pub fn send_when_free(&mut self, cx: &mut Context<'_>, frame: Vec<u8>) {
-        self.waiting_bytes += frame.len();
-        self.waiting.push_back(frame);
-        self.send_waiting(cx);
-        if self.waiting_bytes > MAX_WAITING_BYTES {
-            cx.net.close(self.conn);
+    /// A neighbour can hold thousands of packets of little or no value and answer them all at once, so an answer
+    /// waits behind none that moves less.
+    pub fn send_answer(&mut self, cx: &mut Context<'_>, value: Amount, frame: &[u8]) {
+        if self.waiting.is_empty() && self.has_room_for(value) {
+            return self.send(cx, frame);
         }
+        self.waiting_bytes += frame.len();
+        self.have_waited += 1;
+        self.waiting.insert((Reverse(value), self.have_waited), frame.into());
+        self.send_waiting(cx);
+        while self.waiting_bytes > MAX_WAITING_BYTES
+            && let Some((_, frame)) = self.waiting.pop_last()
+        {
+            self.waiting_bytes -= frame.len();
+        }
+    }
+
+    pub fn has_many_waiting(&self) -> bool {
+        self.waiting_bytes > MANY_WAITING_BYTES
     }
 
     pub fn send_waiting(&mut self, cx: &mut Context<'_>) {
         self.mark(cx);
-        while !self.window.is_full()
-            && let Some(frame) = self.waiting.pop_front()
+        while self.waiting.first_key_value().is_some_and(|((value, _), _)| self.has_room_for(value.0))
+            && let Some((_, frame)) = self.waiting.pop_first()
         {
             self.waiting_bytes -= frame.len();
             self.send(cx, &frame);
         }
+    }
+
+    fn has_room_for(&self, value: Amount) -> bool {
+        if value == Amount::ZERO { !self.window.is_full() } else { !self.window.is_overfull() }
     }
 
     /// Returns whether that changes the next duty.

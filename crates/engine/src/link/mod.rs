@@ -11,8 +11,8 @@ use foldhash::HashMap;
 use rustc_hash::FxHashMap;
 use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::Method;
-use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
+use tallow_money::{Amount, Method};
+use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode, take};
 
 use self::connection::{Connection, DEAD, Duty};
 use self::flood::FloodMeter;
@@ -60,6 +60,8 @@ pub(crate) struct Link {
     connection: Option<Connection>,
     /// Bundles that the peer has yet to answer.
     unanswered: u32,
+    /// The bytes of relayed bundles that wait for the disk. They have their room in the window already.
+    pub promised: usize,
     to_forget: Vec<BundleId>,
     duty_at: Option<Time>,
 }
@@ -114,7 +116,7 @@ impl Link {
     }
 
     pub fn is_backed_up(&self, cx: &Context<'_>) -> bool {
-        self.conn().is_some_and(|conn| cx.net.unsent(conn) > MAX_UNSENT)
+        self.open_connection().is_some_and(|it| it.has_many_waiting() || cx.net.unsent(it.conn) > MAX_UNSENT)
     }
 
     /// The line has all that it can carry soon, so only what moves money may join it.
@@ -123,7 +125,7 @@ impl Link {
     }
 
     pub fn is_window_full(&self) -> bool {
-        self.open_connection().is_some_and(|connection| connection.window.is_full())
+        self.open_connection().is_some_and(|connection| connection.window.is_full_with(self.promised))
     }
 
     /// Whether an answer may carry this many bytes of data. No cap on packets in flight bounds those: the next
@@ -171,19 +173,26 @@ impl Link {
     /// A frame for a link that is down is dropped: resumption sends again what matters.
     pub fn send(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
         self.send_forget(cx);
-        self.send_fulfill(cx, frame);
+        self.send_alone(cx, frame);
     }
 
     /// For an answer that moves no money, and so must not hold up one that does.
     pub fn send_when_free(&mut self, cx: &mut Context<'_>, frame: Vec<u8>) {
         self.send_forget(cx);
         if let Some(connection) = &mut self.connection {
-            connection.send_when_free(cx, frame);
+            connection.send_answer(cx, Amount::ZERO, &frame);
         }
     }
 
     /// No `Forget` rides with it. A commit lets out both kinds in turn, so each would name only one bundle.
     pub fn send_fulfill(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
+        let (_kind, _id, value): (u32, BundleId, Amount) = take(&mut { frame }).expect("it is a Fulfill");
+        if let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_open()) {
+            connection.send_answer(cx, value, frame);
+        }
+    }
+
+    fn send_alone(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
         if let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_open()) {
             connection.send(cx, frame);
         }
@@ -200,7 +209,7 @@ impl Link {
     fn send_forget(&mut self, cx: &mut Context<'_>) {
         if !self.to_forget.is_empty() {
             let frame = encode(&Frame::Forget(std::mem::take(&mut self.to_forget)));
-            self.send_fulfill(cx, &frame);
+            self.send_alone(cx, &frame);
         }
     }
 
@@ -250,6 +259,7 @@ impl Links {
                     bulky_bytes: BULKY_BYTES,
                     connection: None,
                     unanswered: 0,
+                    promised: 0,
                     to_forget: Vec::new(),
                     duty_at: None,
                 },

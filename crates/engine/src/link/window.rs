@@ -45,7 +45,16 @@ impl Default for Window {
 
 impl Window {
     pub fn is_full(&self) -> bool {
-        self.sent - self.arrived >= self.bytes
+        self.is_full_with(0)
+    }
+
+    pub fn is_full_with(&self, more: usize) -> bool {
+        self.sent - self.arrived + more >= self.bytes
+    }
+
+    /// Even the half as much again that is kept for Fulfills with money is in use.
+    pub fn is_overfull(&self) -> bool {
+        self.sent - self.arrived >= self.bytes + self.bytes / 2
     }
 
     pub fn count(&mut self, frame: &[u8]) {
@@ -66,7 +75,9 @@ impl Window {
     pub fn ponged(&mut self, now: Time) -> bool {
         let Some(mark) = self.marks.pop_front() else { return false };
         let took = now.since(mark.at);
-        (self.arrived, self.quickest) = (mark.sent, self.quickest.min(took));
+        // A Ping with so little ahead of it shows the distance, which may have grown.
+        let is_unqueued = self.bytes == MIN_BYTES && mark.ahead <= 2 * MIN_BYTES;
+        (self.arrived, self.quickest) = (mark.sent, if is_unqueued { took } else { self.quickest.min(took) });
         let allowed = self.quickest + LONGEST_WAIT;
         let carried = mark.ahead as u128 * allowed.as_micros() / took.as_micros().max(1);
         // One late Pong may only mean that the peer was busy.
@@ -80,8 +91,8 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Fills a line with a round trip of 40 ms for 10 s. Gives the longest queue in ms, and the bytes of the last second.
-    fn flood(bytes_per_ms: u64, from_ms: u64) -> (u64, u64) {
+    /// Fills a line for 10 s, whose first round trip took 40 ms. Gives the longest queue in ms, and the bytes of the last second.
+    fn flood(bytes_per_ms: u64, round_trip_ms: u64, from_ms: u64) -> (u64, u64) {
         let (mut window, mut pongs) = (Window::default(), VecDeque::from([40]));
         window.pinged(Time(0), false);
         let (mut free_at, mut longest, mut carried) = (0, 0, 0);
@@ -93,7 +104,7 @@ mod tests {
             loop {
                 if window.wants_marker() {
                     window.pinged(Time(ms * 1_000), true);
-                    pongs.push_back(free_at / bytes_per_ms + 40);
+                    pongs.push_back(free_at / bytes_per_ms + round_trip_ms);
                 }
                 if window.is_full() {
                     break;
@@ -110,11 +121,17 @@ mod tests {
     #[test]
     fn a_flooded_line_is_kept_busy_and_its_queue_well_within_the_margin() {
         for (bytes_per_ms, from_ms) in [(125, 5_000), (1_000, 0), (20_000, 0)] {
-            let (longest_ms, carried) = flood(bytes_per_ms, from_ms);
+            let (longest_ms, carried) = flood(bytes_per_ms, 40, from_ms);
             assert!(
                 longest_ms < 300 && carried > bytes_per_ms * 900,
                 "{bytes_per_ms}: {longest_ms}, {carried}"
             );
         }
+    }
+
+    #[test]
+    fn a_line_whose_round_trip_has_grown_is_kept_busy_again() {
+        let (longest_ms, carried) = flood(1_000, 240, 0);
+        assert!(longest_ms < 300 && carried > 900_000, "{longest_ms}, {carried}");
     }
 }
