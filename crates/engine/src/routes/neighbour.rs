@@ -11,6 +11,11 @@ use super::table::{Admission, Position, TABLE_BYTES, Table};
 
 /// Each way on each link: one whole table at once, then 256 KiB a second.
 const BYTES: Budget = Budget::new(256 << 10, TABLE_BYTES as u32);
+/// A peer that has restarted needs the whole table at once, however much others' churn has just drawn for it.
+const FRESH_START: Budget = Budget::new(256 << 10, TABLE_BYTES as u32 / 4 * 5);
+/// A link gets that once a minute, and four times at once.
+const FRESH_START_S: u32 = 60;
+const FRESH_STARTS: Budget = Budget::new(1, 4 * FRESH_START_S);
 /// What a contested announcement counts as, in bytes, for the signatures that it makes us check.
 const CONTEST_BYTES: usize = 2_500;
 /// The least that a message counts as.
@@ -22,6 +27,7 @@ pub(super) struct Neighbour {
     /// The budgets outlive a connection, or reconnecting would refill them.
     taken: Budget,
     served: Budget,
+    fresh_starts: Budget,
     /// Pulls are numbered, and the peer whose last one is oldest is next.
     pub last_pull: u32,
     /// Whether our table has at some time held all of this peer's.
@@ -40,11 +46,20 @@ pub(super) struct Connection {
     pub pull: Option<Pull>,
     /// An honest peer has one request open, so a second replaces the first.
     request: Option<Request>,
+    /// The peer has asked for the whole table.
+    has_listed_all: bool,
 }
 
 impl Neighbour {
     pub fn new() -> Self {
-        Self { taken: BYTES, served: BYTES, last_pull: 0, caught_up: false, connection: None }
+        Self {
+            taken: BYTES,
+            served: BYTES,
+            fresh_starts: FRESH_STARTS,
+            last_pull: 0,
+            caught_up: false,
+            connection: None,
+        }
     }
 
     /// Returns whether the message brought a node that the table did not know.
@@ -110,9 +125,14 @@ impl Neighbour {
     /// Answers the open request and returns the bytes sent. Over the budget it is dropped, and the peer
     /// turns to another.
     pub fn serve(&mut self, now: Time, table: &Table, send: &mut dyn FnMut(&[u8])) -> usize {
-        let Some(request) = self.connection.as_mut().and_then(|connection| connection.request.take()) else {
-            return 0;
-        };
+        let Some(connection) = &mut self.connection else { return 0 };
+        let Some(request) = connection.request.take() else { return 0 };
+        if matches!(request, Request::List { after: 0, .. })
+            && !std::mem::replace(&mut connection.has_listed_all, true)
+            && self.fresh_starts.take(now, FRESH_START_S)
+        {
+            self.served = FRESH_START;
+        }
         if !charge(&mut self.served, now, REQUEST_BYTES) {
             return 0;
         }

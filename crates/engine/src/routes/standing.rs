@@ -36,7 +36,7 @@ impl Pruning {
     /// Returns true once the table has been pruned.
     pub fn step(&mut self, table: &mut Table) -> bool {
         if self.walks.is_none() {
-            self.walks = self.survey.step().map(|graph| Walks::new(graph, table.home));
+            self.walks = self.survey.step_without_methods().map(|graph| Walks::new(graph, table.home));
         }
         let Some(walks) = &mut self.walks else { return false };
         let is_done = walks.advance(self.survey.slice);

@@ -5,9 +5,12 @@
 
 use std::sync::Arc;
 
+use tallow_money::Method;
+
 use super::announcement::Announcement;
 use super::graph::{Builder, Graph};
 use super::table::{Position, Table};
+use super::terms::Terms;
 
 /// A table of up to this many bytes, which is about 4,500 nodes, is done in one step.
 const SMALL_TABLE: usize = 4 << 20;
@@ -33,7 +36,17 @@ impl Survey {
     }
 
     pub fn step(&mut self) -> Option<Graph> {
-        let announced = |node: usize| (self.sources[node].node, self.sources[node].terms());
+        self.step_with(|terms| terms)
+    }
+
+    /// For a graph that says only who is whose peer. It takes far less time, if the table has many methods.
+    pub fn step_without_methods(&mut self) -> Option<Graph> {
+        let one = Method::new("any", "any").expect("it is a method");
+        self.step_with(|terms| terms.in_one_method(one))
+    }
+
+    fn step_with(&mut self, edit: impl Fn(Terms<'_>) -> Terms<'_>) -> Option<Graph> {
+        let announced = |node: usize| (self.sources[node].node, edit(self.sources[node].terms()));
         self.builder.step(self.sources.len(), announced, self.slice)
     }
 }

@@ -15,6 +15,9 @@ use super::announcement::{Announcement, Fingerprint};
 pub const TABLE_BYTES: usize = 32 << 20;
 /// What an entry costs beside its announcement.
 const ENTRY_BYTES: usize = 192;
+/// A method takes a few bytes to announce, and far more in a graph. So each beyond the usual few counts as this much.
+const METHOD_BYTES: usize = 128;
+const USUAL_METHODS: usize = 4;
 
 /// A place in one table's order of arrival. It starts again with the process.
 pub(super) type Position = u64;
@@ -117,8 +120,7 @@ impl Table {
     pub fn prune(&mut self, standing: impl Fn(NodeId) -> u64) {
         let others = self.log.values().filter(|(_, held)| held.node != self.home);
         // Among equals the newest go first, so that a flood does not wash out what was here before it.
-        let mut order: Vec<_> =
-            others.rev().map(|(_, held)| (held.node, held.bytes().len() + ENTRY_BYTES)).collect();
+        let mut order: Vec<_> = others.rev().map(|(_, held)| (held.node, size(held))).collect();
         order.sort_by_cached_key(|(node, bytes)| standing(*node) / *bytes as u64);
         for (node, _) in order {
             if self.bytes <= self.capacity / 8 * 7 {
@@ -133,7 +135,7 @@ impl Table {
         self.remove(announcement.node);
         self.head += 1;
         self.digest = self.digest.wrapping_add(u128::from_be_bytes(announcement.hash));
-        self.bytes += announcement.bytes().len() + ENTRY_BYTES;
+        self.bytes += size(&announcement);
         self.by_node.insert(announcement.node, self.head);
         self.by_fingerprint.insert(announcement.fingerprint(), self.head);
         self.log.insert(self.head, (announcement.fingerprint(), Arc::new(announcement)));
@@ -145,7 +147,13 @@ impl Table {
             return;
         };
         self.digest = self.digest.wrapping_sub(u128::from_be_bytes(held.hash));
-        self.bytes -= held.bytes().len() + ENTRY_BYTES;
+        self.bytes -= size(&held);
         self.by_fingerprint.remove(&fingerprint);
     }
+}
+
+fn size(announcement: &Announcement) -> usize {
+    announcement.bytes().len()
+        + ENTRY_BYTES
+        + announcement.terms().methods.len().saturating_sub(USUAL_METHODS) * METHOD_BYTES
 }

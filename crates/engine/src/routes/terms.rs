@@ -137,6 +137,12 @@ impl Terms<'_> {
         }
     }
 
+    /// The same lanes, as if all were in the method `one`.
+    pub fn in_one_method(self, one: Method) -> Self {
+        let lanes = self.lanes().flat_map(|lane| Lane { method: 0, ..lane }.pack()).collect();
+        Self { methods: vec![Held { method: one, converted: false }], lanes, ..self }
+    }
+
     pub fn lanes(&self) -> impl ExactSizeIterator<Item = Lane> {
         self.lanes.as_chunks().0.iter().map(Lane::unpack)
     }

@@ -258,3 +258,33 @@ fn a_peer_that_keeps_asking_is_served_no_more_than_its_budget() {
     }
     assert!((TABLE_BYTES / 4..=TABLE_BYTES).contains(&served), "{served} bytes");
 }
+
+#[test]
+fn a_peer_that_restarts_is_served_a_padded_table_at_once_though_it_has_just_had_it() {
+    let mut mesh = Mesh::new(Map::of_chains(&[&[0, 1]]));
+    let padded = |node| Announcement::sign_extended(&key(node), 1, &Profile::default(), &[0; 60_000]);
+    (2..542).for_each(|node| _ = mesh.nodes[0].table.admit(padded(node)));
+    for _ in 0..3 {
+        mesh.run(SECOND * 2);
+        assert_eq!(mesh.nodes[1].known_nodes(), 542);
+        mesh.restart(1);
+    }
+}
+
+#[test]
+fn invented_methods_count_for_what_they_take_in_a_graph() {
+    const CAPACITY: usize = 1 << 20;
+    let map = Map::of_chains(&[&[0, 1, 2]]);
+    let (mut routes, now) = (Routes::with_capacity(&key(0), CAPACITY), after(0));
+    routes.announce(now, 1, map.profiles[0].clone());
+    routes.link_up(now, map.ids[1]);
+    for node in 3..500 {
+        let methods = (0..MAX_METHODS).map(|it| Method::new(&format!("m{it}"), &format!("h{node}")).unwrap());
+        let converts = Some(Conversions { methods: methods.collect(), spread: Ppm(0) });
+        routes.table.admit(Announcement::sign(&key(node), 1, &Profile { converts, ..Profile::default() }));
+    }
+    (1..3).for_each(|node| _ = routes.table.admit(map.announcement(node, 1)));
+    (0..100).for_each(|_| routes.poll(now, &mut |_, _| {}));
+    assert!(routes.known_nodes() * MAX_METHODS < CAPACITY / 100, "{}", routes.known_nodes());
+    assert_eq!(map.route(&mut routes, now, map.want(USD, 2, USD)), Ok(vec![1, 2]));
+}
