@@ -1,5 +1,6 @@
 //! A durable, mirrored log, and the process that runs a state machine on it.
 
+mod batches;
 mod channel;
 mod disk;
 mod epoch;

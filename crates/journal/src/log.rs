@@ -6,8 +6,8 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::batches::{Batches, weight};
 use crate::epoch::Epoch;
-use crate::seal::sealed_length;
 
 /// Batches, numbered from `base + 1`. It grows at its end and shrinks at its start, or is replaced whole by a new
 /// epoch, so a tail never has to be cut off. A copy that holds only batches which the new epoch adopted keeps them.
@@ -19,7 +19,7 @@ pub struct Log {
     pub mirrored: bool,
     /// How many batches were dropped. The rest hold, among their records, a checkpoint that stands for those.
     pub base: u64,
-    pub batches: Vec<Bytes>,
+    pub batches: Batches,
     /// The log that its epoch adopted, where that is known. It is not stored.
     #[serde(skip)]
     pub adopted: Option<Mark>,
@@ -69,7 +69,7 @@ impl Log {
         let (tail, mut taken) = (self.tail(mark), 0);
         let rest = &self.batches[(tail.after - self.base) as usize..];
         let fills = |batch: &Bytes| {
-            taken += batch.len();
+            taken += weight(batch);
             taken >= max_bytes
         };
         let count = rest.iter().position(fills).map_or(rest.len(), |last| last + 1);
@@ -102,13 +102,4 @@ impl Tail<'_> {
     pub fn mark(&self) -> Mark {
         Mark { epoch: self.epoch, tip: self.after.saturating_add(self.batches.len() as u64), base: self.base }
     }
-}
-
-pub fn total_bytes(batches: &[Bytes]) -> usize {
-    batches.iter().map(|batch| batch.len()).sum()
-}
-
-/// A batch's part of the archive, which follows its records.
-pub fn group_of(batch: &[u8]) -> &[u8] {
-    sealed_length(batch).and_then(|length| batch.get(length.try_into().ok()?..)).unwrap_or_default()
 }

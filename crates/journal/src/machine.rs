@@ -83,6 +83,13 @@ pub trait Journal {
         false
     }
 
+    /// Whether mirrors vouched for the books at this run's start. Copies that have restarted may have gone back together.
+    fn is_witnessed(&self) -> bool;
+
+    fn has_mirrors(&self) -> bool {
+        true
+    }
+
     /// Whether commits have stopped, and are not merely slow. Less work would not help then.
     fn is_stalled(&self, now: Time) -> bool;
 }

@@ -3,15 +3,20 @@
 //! To grow it, add a variant before `Unknown` and leave the others as they are. An older program ignores it, so one
 //! that needs an answer also takes a bit of [`Features`], and is sent only to a program that has named that bit.
 
+use std::borrow::Cow;
+use std::fmt;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
 use tallow_wire::Time;
 
 use crate::epoch::Epoch;
 use crate::log::{Mark, Tail};
 use crate::parcel::Secret;
+use crate::seal::LEAST_SEALED_BYTES;
 use crate::store::Summary;
 
 /// Archives and logs are read in pieces of this size, so that no commit queues behind one for long.
@@ -20,6 +25,9 @@ pub const PIECE_BYTES: u64 = 256 << 10;
 pub const COPIED_PIECE_BYTES: u64 = 2 << 20;
 /// How much of an archive may be on its way to or from one mirror. It fills 600 Mbit/s at a round trip of 200 ms.
 pub const MAX_WINDOW_BYTES: u64 = 16 << 20;
+
+/// Of one message. No real batch is that short, and in memory each takes many times what it took to send.
+const MAX_SHORT_BATCHES: usize = 1 << 17;
 
 /// A primary that has standbys sends each mirror something at least this often.
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
@@ -49,7 +57,7 @@ pub enum Request<'a> {
     },
     /// Fences all earlier epochs. A write on this connection counts only while it is the latest.
     Claim(Epoch),
-    Extend(Tail<'a>),
+    Extend(#[serde(deserialize_with = "SentTail::deserialize")] Tail<'a>),
     /// Extends the archive, or repairs a part of it.
     WriteArchive {
         offset: u64,
@@ -82,10 +90,48 @@ pub enum Request<'a> {
     Unknown,
 }
 
+/// A [`Tail`] as it is read from a client.
+#[derive(Deserialize)]
+#[serde(remote = "Tail")]
+struct SentTail<'a> {
+    epoch: Epoch,
+    mirrored: bool,
+    base: u64,
+    after: u64,
+    #[serde(deserialize_with = "sent_batches")]
+    batches: Cow<'a, [Bytes]>,
+}
+
+fn sent_batches<'de, 'a, D: Deserializer<'de>>(deserializer: D) -> Result<Cow<'a, [Bytes]>, D::Error> {
+    struct SentBatches;
+
+    impl<'de> Visitor<'de> for SentBatches {
+        type Value = Vec<Bytes>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("batches")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sent: A) -> Result<Vec<Bytes>, A::Error> {
+            let (mut batches, mut short) = (Vec::new(), 0);
+            while let Some(batch) = sent.next_element::<Bytes>()? {
+                short += usize::from(batch.len() < LEAST_SEALED_BYTES);
+                if short > MAX_SHORT_BATCHES {
+                    return Err(A::Error::custom("too many short batches"));
+                }
+                batches.push(batch);
+            }
+            Ok(batches)
+        }
+    }
+
+    deserializer.deserialize_seq(SentBatches).map(Cow::Owned)
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Source {
     Bytes(ByteBuf),
-    /// Bytes that the mirror has already: see [`Replica::read_groups`](crate::store::Replica::read_groups).
+    /// Bytes that the mirror has already: see [`Batches::read_groups`](crate::batches::Batches::read_groups).
     Groups {
         skip: usize,
         length: usize,

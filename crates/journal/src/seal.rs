@@ -11,6 +11,7 @@ const VERSION: u8 = 1;
 /// The version, then the whole length, the epoch's two halves and the nonce, as little-endian `u64`s.
 pub const HEADER_BYTES: usize = 33;
 const TAG_BYTES: usize = 16;
+pub const LEAST_SEALED_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
 /// Where sealed bytes belong. They open nowhere else.
 #[derive(Clone, Copy, serde::Serialize)]
@@ -66,6 +67,11 @@ impl Sealer {
 /// How long the sealed bytes at the start of `bytes` say that they are.
 pub fn sealed_length(bytes: &[u8]) -> Option<u64> {
     header(bytes).map(|[length, ..]| length)
+}
+
+/// The run that says that it sealed them.
+pub fn sealed_by(bytes: &[u8]) -> Option<Epoch> {
+    header(bytes).map(|[_, number, entropy, _]| Epoch { number, entropy })
 }
 
 fn header(bytes: &[u8]) -> Option<[u64; 4]> {

@@ -15,6 +15,7 @@ pub struct MemoryJournal {
     /// What [`Journal::round_trip`] answers.
     pub round_trip: Duration,
     pub has_accepted_loss: bool,
+    pub has_restarted_copies: bool,
     appended: Position,
     urgent: Position,
     committed: Position,
@@ -61,6 +62,10 @@ impl Journal for MemoryJournal {
 
     fn has_accepted_loss(&self) -> bool {
         self.has_accepted_loss
+    }
+
+    fn is_witnessed(&self) -> bool {
+        !self.has_restarted_copies
     }
 
     fn flush(&mut self) -> Position {

@@ -10,10 +10,11 @@ use tallow_wire::{Conn, Malformed, PublicKey, Time, earliest};
 use super::liveness::{LONG_SILENCE, Liveness, SILENCE, STANDBY_SILENCE};
 use super::space::{Growth, Space};
 use crate::Io;
+use crate::batches::total_bytes;
 use crate::channel::Channel;
 use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::log::{Mark, Tail, total_bytes};
+use crate::log::{Mark, Tail};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
     Check, Condition, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request, Source,
@@ -283,7 +284,12 @@ impl Client {
         }
         let replica = store.replica(self.key);
         let joined = replica.and_then(Replica::log).filter(|log| log.is_joined_by(&tail));
+        let synced = store.durable(self.key).log.map(|log| log.epoch);
         let dropped_bytes = match joined {
+            // It would have the whole log written again. A start waits for its promise, and so for all before that.
+            Some(log) if log.epoch != tail.epoch && Some(log.epoch) != synced => {
+                return malformed("a log adopted before it was durable");
+            }
             Some(log) => {
                 total_bytes(&log.batches[..(tail.base.clamp(log.base, tail.after) - log.base) as usize])
             }
@@ -311,10 +317,10 @@ impl Client {
         if offset > end {
             return malformed("a gap in the archive");
         }
-        let bytes = match (source, store.replica(self.key).filter(|replica| replica.log().is_some())) {
+        let bytes = match (source, store.replica(self.key).and_then(Replica::log)) {
             (Source::Bytes(bytes), _) => Some(bytes.into_vec()),
-            (Source::Groups { skip, length }, replica) => {
-                replica.map(|it| it.read_groups(skip, length)).filter(|bytes| bytes.len() == length)
+            (Source::Groups { skip, length }, log) => {
+                log.map(|it| it.batches.read_groups(skip, length)).filter(|bytes| bytes.len() == length)
             }
         };
         let Some(bytes) = bytes else { return malformed("groups that are not in the log") };

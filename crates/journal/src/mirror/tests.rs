@@ -85,19 +85,41 @@ fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
     assert_eq!(net.sent, [(conn, vec![2, 0, 0, 8, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0])]);
 }
 
-#[test]
-fn a_mirror_takes_a_log_of_over_a_gibibyte() {
+/// Gives a mirror these requests at once. Returns whether it hung up, and what it counts the log as.
+fn serve<'a>(requests: impl IntoIterator<Item = Request<'a>>) -> (bool, usize) {
     let (mut disk, mut net, now) = (MemoryDisk::default(), RecordingNetwork::default(), Now::default());
-    let (mut mirror, conn, epoch) = (Mirror::new([CLIENT], Sizes::SMALL), Conn(1), Epoch::default());
+    let (mut mirror, conn) = (Mirror::new([CLIENT], Sizes::SMALL), Conn(1));
     let io = &mut Io { now, net: &mut net, disk: &mut disk };
-    let frame = |request: &Request<'_>| [&[2, 0], &tallow_wire::encode(request)[..]].concat();
     mirror.start(io);
     mirror.on_net(io, NetEvent::Up(conn, CLIENT));
-    mirror.on_net(io, NetEvent::Frame(conn, &frame(&Request::Claim(epoch))));
-    let batches = [vec![1; 128 << 10].into()];
-    for after in 0..8_200 {
-        let tail = Tail { epoch, mirrored: true, base: 0, after, batches: batches[..].into() };
-        mirror.on_net(io, NetEvent::Frame(conn, &frame(&Request::Extend(tail))));
+    for request in [Request::Claim(Epoch::default())].into_iter().chain(requests) {
+        mirror.on_net(io, NetEvent::Frame(conn, &[&[2, 0], &tallow_wire::encode(&request)[..]].concat()));
     }
-    assert!(net.closed.is_empty() && mirror.store.unwrap().log_bytes() > 1 << 30);
+    (!net.closed.is_empty(), mirror.store.unwrap().log_bytes())
+}
+
+fn empty_batches(number: u64, base: u64, after: u64, count: usize) -> Request<'static> {
+    let (epoch, batches) = (Epoch { number, entropy: 0 }, vec![bytes::Bytes::new(); count].into());
+    Request::Extend(Tail { epoch, mirrored: true, base, after, batches })
+}
+
+#[test]
+fn empty_batches_count_as_memory_and_a_message_holds_few() {
+    let (is_closed, counted) = serve([empty_batches(0, 0, 0, 100_000)]);
+    assert!(!is_closed && counted >= 100_000 * size_of::<bytes::Bytes>());
+    assert_eq!(serve([empty_batches(0, 0, 0, 200_000)]), (true, 0));
+}
+
+#[test]
+fn small_requests_cannot_have_a_whole_log_written_again() {
+    let adopt = |number| [Request::Claim(Epoch { number, entropy: 0 }), empty_batches(number, 0, 9, 0)];
+    assert!(serve([empty_batches(0, 0, 0, 9)].into_iter().chain(adopt(1)).chain(adopt(2))).0);
+}
+
+#[test]
+fn a_mirror_takes_a_log_of_over_a_gibibyte() {
+    let (epoch, batches) = (Epoch::default(), [vec![1; 128 << 10].into()]);
+    let tail = |after| Tail { epoch, mirrored: true, base: 0, after, batches: batches[..].into() };
+    let (is_closed, counted) = serve((0..8_200).map(tail).map(Request::Extend));
+    assert!(!is_closed && counted > 1 << 30);
 }

@@ -152,7 +152,7 @@ pub fn read_log(
     replay: impl FnOnce(&[&[u8]], &Replayed) -> Result<(), Malformed>,
 ) -> Result<Replayed, Failure> {
     let numbers = (1..).map(|count| log.base.saturating_add(count));
-    let unread = numbers.zip(&log.batches).skip(earlier.as_ref().map_or(0, |earlier| earlier.batches));
+    let unread = numbers.zip(log.batches.iter()).skip(earlier.as_ref().map_or(0, |earlier| earlier.batches));
     let opened = unread.map(|(number, batch)| sealer.open(Place::Batch { number }, batch));
     let batches: Vec<_> = opened.collect::<Option<_>>().ok_or(Failure::WrongKey)?;
     read_batches(log, &batches, earlier, replay).map_err(Failure::Replay)
@@ -174,12 +174,12 @@ fn read_batches(
         batches: 0,
         last: None,
     });
-    for (plain, _) in batches {
+    for (count, (plain, _)) in (read.batches as u64 + 1..).zip(batches) {
         later.extend(split_records(plain));
         let mut last = later.pop().unwrap_or_default();
         let trailer: Trailer<'_> = take(&mut last)?;
         if !last.is_empty() {
-            read.roster = Roster::read(last)?;
+            read.roster = read.roster.read_next(base.saturating_add(count), last)?;
         }
         read.everywhere = trailer.everywhere;
         // A piece of any other checkpoint is of one that was never finished.

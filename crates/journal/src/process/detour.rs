@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tallow_wire::{Conn, Network, PublicKey, Time};
 
-use crate::log::{Log, Mark, total_bytes};
+use crate::batches::total_bytes;
+use crate::log::{Log, Mark};
 use crate::parcel::{Head, MAX_PARCEL_BYTES, Parcel, Secret};
 
 /// Once the mirror has been late for this long, the gateway counts as down.

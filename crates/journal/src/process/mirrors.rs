@@ -26,6 +26,8 @@ pub struct Mirrors {
     /// As the log last recorded it.
     pub roster: Roster,
     pub has_standbys: bool,
+    /// The last batch that the own disk had at the start.
+    pub own_tip: u64,
     /// None until enough mirrors have said which epochs are taken.
     pub epoch: Option<Epoch>,
     /// Set once this run has chosen its log. See [`Standing::Doubted`].

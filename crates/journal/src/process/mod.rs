@@ -129,6 +129,7 @@ impl<M: Machine> Process<M> {
             }
             tracing::warn!(%cause, "the journal is damaged: restoring it from the mirrors");
         }
+        mirrors.own_tip = store.durable(key).log.map_or(0, |log| log.tip);
         Ok(Live { copies: Copies::new(key, store, mirrors, self.settings.eager), stage })
     }
 
@@ -166,6 +167,8 @@ impl<M: Machine> Process<M> {
         let stage = Startup { copies, reading }.advance(io, stage)?;
         if matches!(stage, Stage::Ready(_)) {
             copies.mirrors.serves = true;
+            (self.writer.is_witnessed, self.writer.has_mirrors) =
+                (copies.mirrors.is_witnessed, copies.mirrors.exist());
             self.announce(io.net, copies.mirrors.epoch);
             let cx = &mut context(io, &mut self.writer);
             self.machine.start(cx);

@@ -113,7 +113,7 @@ impl Hearing {
             let mirrored = copies.mirrors.exist();
             let log = match self.choose_log(io, copies) {
                 None => return Ok(None),
-                Some(None) => Log { epoch, mirrored, base: 0, batches: Vec::new(), adopted: None },
+                Some(None) => Log { epoch, mirrored, base: 0, batches: Default::default(), adopted: None },
                 Some(Some(log)) => Log { epoch, mirrored, adopted: Some(log.mark()), ..log },
             };
             // The log may name other mirrors, whose promises are needed too, or show that a copy is old.

@@ -18,6 +18,8 @@ pub struct Roster {
     /// Those that have left stay in it, as [`Seat::Spare`].
     members: Vec<(Endpoint, Seat)>,
     cuts: Vec<Cut>,
+    /// The first batch of the log from which it has had these members. It is not stored.
+    since: u64,
 }
 
 /// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
@@ -34,9 +36,13 @@ pub fn cut_for(cuts: &[Cut], copy: Summary) -> Option<u64> {
 }
 
 impl Roster {
-    pub fn read(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let members = take(&mut bytes)?;
-        Ok(Self { members, cuts: if bytes.is_empty() { Vec::new() } else { decode(bytes)? } })
+    /// The one in batch `number`, which follows this one.
+    pub fn read_next(&self, number: u64, mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let members: Vec<_> = take(&mut bytes)?;
+        let is_same =
+            members.len() == self.members.len() && members.iter().all(|it| self.members.contains(it));
+        let since = if is_same { self.since } else { number };
+        Ok(Self { members, cuts: if bytes.is_empty() { Vec::new() } else { decode(bytes)? }, since })
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -101,14 +107,20 @@ impl Mirrors {
     }
 
     /// Whether a start takes this voter for a lost copy, and does not wait for it: it is silent, and the config has put
-    /// a new mirror in its place, which answers. With standbys, another instance might still count on it.
+    /// another mirror in its place, which answers. With standbys, another instance might still count on it.
     pub fn is_given_up(&self, link: &Link, is_heard: impl Fn(&Link) -> bool) -> bool {
         let is_gone = |link: &Link| link.listing.is_none() && !is_heard(link);
         if self.has_standbys || !is_gone(link) {
             return false;
         }
+        // An old config names a former mirror too. But that is not emptied, or comes with a folder as old as itself.
+        let is_taken_again = |link: &Link| {
+            let held = link.report().and_then(|report| report.durable.log);
+            self.own_tip >= self.roster.since && held.is_none_or(|log| log.tip >= self.roster.since)
+        };
         let is_new = |link: &&Link| {
-            link.listing == Some(Listing::Mirror) && !link.seat.votes() && !self.roster.names(&link.endpoint)
+            let is_meant = !self.roster.names(&link.endpoint) || is_taken_again(link);
+            link.listing == Some(Listing::Mirror) && !link.seat.votes() && is_meant
         };
         let new = self.links.iter().filter(is_new).filter_map(Link::report).count();
         self.voters().filter(|link| is_gone(link)).count() <= new

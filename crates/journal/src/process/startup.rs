@@ -14,7 +14,7 @@ use super::standby::Standby;
 use super::verdict::Lack;
 use crate::failure::Failure;
 use crate::log::{Log, Mark};
-use crate::seal::Sealer;
+use crate::seal::{Sealer, sealed_by};
 use crate::store::Summary;
 use crate::{Io, Machine};
 
@@ -160,7 +160,10 @@ impl<M: Machine> Startup<'_, M> {
         (copies.mirrors.committed_to_log, copies.mirrors.has_list) = (true, true);
         let conditions =
             copies.mirrors.voters().filter_map(|link| link.granted().and(link.report())?.condition);
-        copies.mirrors.is_witnessed = conditions.filter(|it| it.is_witness).count() >= 2;
+        // A run that died before its first batch made witnesses of its mirrors, and recorded no doubt of its own.
+        let has_written =
+            log.batches.last().and_then(|last| sealed_by(last)) == log.adopted.map(|it| it.epoch);
+        copies.mirrors.is_witnessed = conditions.filter(|it| it.is_witness).count() >= 2 && has_written;
         copies.mirrors.release_spares(io.net);
         let restore =
             Restore::new(history.indexed(), copies.store.archive_end(copies.key), replayed.archive.settled);

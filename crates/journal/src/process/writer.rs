@@ -31,6 +31,8 @@ pub struct Writer {
     /// Another instance may take over without this one's noticing.
     pub has_standbys: bool,
     pub has_accepted_loss: bool,
+    pub is_witnessed: bool,
+    pub has_mirrors: bool,
     gathering: Batch,
     last_begun_at: Time,
     in_flight: VecDeque<Commit>,
@@ -74,6 +76,8 @@ impl Writer {
             distance: Duration::ZERO,
             has_standbys: false,
             has_accepted_loss: false,
+            is_witnessed: false,
+            has_mirrors: false,
             gathering,
             last_begun_at: Time(0),
             in_flight,
@@ -223,6 +227,14 @@ impl Journal for Writer {
 
     fn has_accepted_loss(&self) -> bool {
         self.has_accepted_loss
+    }
+
+    fn is_witnessed(&self) -> bool {
+        self.is_witnessed
+    }
+
+    fn has_mirrors(&self) -> bool {
+        self.has_mirrors
     }
 
     fn is_stalled(&self, now: Time) -> bool {

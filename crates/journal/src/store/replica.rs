@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Sizes;
 use crate::epoch::Epoch;
-use crate::log::{Log, Mark, Tail, group_of, total_bytes};
+use crate::log::{Log, Mark, Tail};
 
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,9 +33,6 @@ pub struct Replica {
     /// See [`Condition::is_witness`](crate::protocol::Condition::is_witness). It is never stored.
     pub is_witness: bool,
     log: Option<Log>,
-    log_bytes: usize,
-    /// Of those, the archive's.
-    group_bytes: usize,
     /// The last turn of the ring in which it was written, and the batch after which that turn has them all.
     written: Option<(u64, u64)>,
 }
@@ -54,43 +51,10 @@ impl Replica {
     }
 
     pub fn log_bytes(&self) -> usize {
-        self.log_bytes
-    }
-
-    pub fn group_bytes(&self) -> usize {
-        self.group_bytes
-    }
-
-    /// The log's groups from the one that holds their byte number `skip`, and where that one begins.
-    ///
-    /// It searches from the end, which is what is asked for. A large node's log has hundreds of thousands of batches.
-    pub fn groups_from(&self, skip: usize) -> (usize, impl Iterator<Item = &[u8]>) {
-        let batches = self.log.as_ref().map_or(&[][..], |log| &log.batches);
-        let (mut first, mut start) = (batches.len(), self.group_bytes);
-        while start > skip {
-            first -= 1;
-            start -= group_of(&batches[first]).len();
-        }
-        (start, batches[first..].iter().map(|batch| group_of(batch)))
-    }
-
-    /// Up to `length` bytes of the groups, end to end, after the first `skip`.
-    pub fn read_groups(&self, skip: usize, length: usize) -> Vec<u8> {
-        let (start, groups) = self.groups_from(skip);
-        let (mut skip, mut bytes) = (skip - start, Vec::with_capacity(length.min(self.group_bytes - start)));
-        for group in groups {
-            let rest = group.get(std::mem::take(&mut skip)..).unwrap_or_default();
-            bytes.extend_from_slice(&rest[..rest.len().min(length - bytes.len())]);
-            if bytes.len() == length {
-                break;
-            }
-        }
-        bytes
+        self.log.as_ref().map_or(0, |log| log.batches.bytes())
     }
 
     pub fn install(&mut self, log: Log) {
-        self.group_bytes = group_bytes(&log.batches);
-        self.log_bytes = total_bytes(&log.batches);
         self.log = Some(log);
     }
 
@@ -101,8 +65,6 @@ impl Replica {
 
     pub fn append(&mut self, batch: Bytes) {
         if let Some(log) = &mut self.log {
-            self.log_bytes += batch.len();
-            self.group_bytes += group_of(&batch).len();
             log.batches.push(batch);
         }
     }
@@ -111,11 +73,8 @@ impl Replica {
     pub fn trim(&mut self, base: u64) {
         if let Some(log) = &mut self.log {
             let count = base.min(log.mark().tip).saturating_sub(log.base);
-            self.log_bytes -= log.batches.drain(..count as usize).map(|batch| batch.len()).sum::<usize>();
+            log.batches.drop_first(count as usize);
             log.base += count;
-            if count > 0 {
-                self.group_bytes = group_bytes(&log.batches);
-            }
         }
     }
 
@@ -134,7 +93,8 @@ impl Replica {
                 .skip((held.tip - after) as usize)
                 .for_each(|batch| self.append(batch));
         } else {
-            self.install(Log { epoch, mirrored, base: after, batches: batches.into_owned(), adopted: None });
+            let batches = batches.into_owned().into_iter().collect();
+            self.install(Log { epoch, mirrored, base: after, batches, adopted: None });
         }
         self.trim(base);
     }
@@ -162,10 +122,6 @@ impl Replica {
         self.written = written_after(self.written, turn, update.tail.as_ref());
         update.tail.into_iter().for_each(|tail| self.extend(tail));
     }
-}
-
-fn group_bytes(batches: &[Bytes]) -> usize {
-    batches.iter().map(|batch| group_of(batch).len()).sum()
 }
 
 fn written_after(before: Option<(u64, u64)>, turn: u64, tail: Option<&Tail<'_>>) -> Option<(u64, u64)> {

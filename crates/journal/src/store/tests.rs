@@ -30,7 +30,7 @@ fn change(store: &mut Store, random: &mut ChaCha8Rng) {
                 epoch,
                 mirrored: true,
                 base: random.random_range(0..9),
-                batches: vec![bytes],
+                batches: [bytes].into_iter().collect(),
                 adopted: None,
             });
         }
@@ -204,7 +204,7 @@ fn a_file_of_version_1_opens_and_is_cut_off_before_its_remains_could_be_misread(
     let (mut disk, batch) = (MemoryDisk::default(), forged_blocks(1));
     disk.files.insert(FileId::Log(0), unmarked_file(&batch));
     let mut store = Store::open(&mut disk, Sizes::SMALL).unwrap();
-    assert_eq!(store.replica(KEYS[0]).unwrap().log().unwrap().batches, [batch]);
+    assert_eq!(store.replica(KEYS[0]).unwrap().log().unwrap().batches[..], [batch]);
     for _ in 0..500 {
         append_and_flush(&mut store, &mut disk, 100);
         disk.finish_write();

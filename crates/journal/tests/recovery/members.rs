@@ -159,3 +159,46 @@ fn a_stopped_process_takes_a_new_mirror_for_one_whose_disk_hangs() {
     world.expect_progress();
     assert_eq!(members(&world, 0), [1, 2]);
 }
+
+/// Mirror 2 has replaced mirror 0, and has the last commits, which mirror 1 missed. Returns the folder from before.
+fn with_a_former_mirror_in_the_config() -> (World, crate::random::Files) {
+    let mut world = busy(2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(2 * SECOND);
+    let (config, folder) = (world.journals[0].settings.clone(), world.hosts[0].disk.files.clone());
+    world.journals[0].settings.mirrors[0] = world.add_mirror();
+    configure(&mut world, 0);
+    world.run(3 * SECOND);
+    world.cut(0, 1);
+    world.load = 0.2;
+    world.run(SECOND);
+    world.kill(0);
+    world.cuts = vec![(0, 2)];
+    world.journals[0].settings = config;
+    (world, folder)
+}
+
+#[test]
+fn a_former_mirror_that_was_emptied_stands_in_for_a_lost_one() {
+    let (mut world, _) = with_a_former_mirror_in_the_config();
+    wipe_mirror(&mut world, 0);
+    world.boot(0);
+    world.expect_progress();
+    assert_eq!(members(&world, 0), [0, 1]);
+}
+
+#[test]
+fn a_former_mirror_does_not_stand_in_with_its_old_log_or_beside_an_old_folder() {
+    for has_old_folder in [false, true] {
+        let (mut world, folder) = with_a_former_mirror_in_the_config();
+        if has_old_folder {
+            world.hosts[0].disk.files = folder;
+            wipe_mirror(&mut world, 0);
+        }
+        world.boot(0);
+        world.run(5 * SECOND);
+        assert!(!world.is_ready(0));
+        world.cuts.clear();
+        world.expect_progress();
+    }
+}

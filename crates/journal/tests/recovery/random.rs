@@ -10,7 +10,7 @@ use tallow_wire::Time;
 
 use crate::world::World;
 
-type Files = BTreeMap<FileId, Vec<u8>>;
+pub type Files = BTreeMap<FileId, Vec<u8>>;
 
 /// `TALLOW_SEEDS=1000..5000` runs others.
 pub fn seeds() -> std::ops::Range<u64> {

@@ -12,6 +12,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use tallow_wire::SecretKey;
+
+use crate::config::{read_key, write_key};
 
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
@@ -24,6 +27,13 @@ const STOPPING: &str = "stopping";
 const SIGNAL_DELAY: Duration = Duration::from_secs(2);
 const LONGEST_STOP: Duration = Duration::from_secs(20);
 const LOCK_POLL: Duration = Duration::from_millis(20);
+
+const MIRROR_KEY: &str = "mirror-key";
+
+/// The key of the mirror that last ran on this data folder.
+pub fn mirror_key_in(data: &Path) -> Option<SecretKey> {
+    read_key(&data.join(MIRROR_KEY)).ok()
+}
 
 /// No other process can use the folder while this lives.
 #[derive(Debug)]
@@ -57,6 +67,14 @@ impl DataFolder {
     }
 
     /// Where the webhooks note how far they have come.
+    /// For `init`, should the mirror's config be lost with its client's. A full disk must not stop the start.
+    pub fn keep_mirror_key(&self, key: &SecretKey) {
+        let path = self.path.join(MIRROR_KEY);
+        if write_key(&path, key).is_err() && fs::remove_file(&path).is_ok() {
+            write_key(&path, key).ok();
+        }
+    }
+
     pub fn webhooks(&self) -> PathBuf {
         self.path.join("webhooks")
     }

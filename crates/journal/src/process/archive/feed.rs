@@ -141,8 +141,9 @@ impl Feed {
         sealer: &Sealer,
     ) -> Result<bool, Failure> {
         let held = copies.mirrors.connection(self.conn).and_then(|to| to.granted()?.log);
-        let own = copies.own();
-        let Some(base) = own.log().map(|log| log.base) else { return Ok(false) };
+        let Some((base, own)) = copies.own().log().map(|log| (log.base, &log.batches)) else {
+            return Ok(false);
+        };
         let (offset, in_log_from) = (self.window.sent, archive.end() - own.group_bytes() as u64);
         let (length, source) = if offset >= in_log_from {
             let skip = (offset - in_log_from) as usize;
