@@ -14,7 +14,8 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 | A running primary has the other mirrors confirm such a mirror | If one mirror is down and another restarts, commits stop until the first is back or an empty one has its key. Commits are no slower |
 | With standbys, a start writes its own disk first, and serves once two mirrors hold its log | One more sync in a takeover. A start waits for a mirror that is full |
 | Every journal records its mirrors, and changes them by two records | One batch at each start. A running process that has lost both mirrors can no longer be given new ones by a reload: it takes empty mirrors with the old keys, or `accept_loss` |
-| A first start hears every listed mirror and spare | It waits for a spare that is down |
+| A first start hears every listed mirror and spare, and needs the file `first-start` | It waits for a spare that is down. A config that is written by hand needs that file |
+| A node whose mirrors restarted with it serves no customer until a hub has answered | A power cut during an outage of all its hubs lasts as long as that outage, or takes `accept_loss` |
 | A start makes a test write on every copy before it claims | One more sync and round trip in each start |
 | A standby rehearses that each second, and checks the log every 3 s | One sync a second on its disk and at each mirror. It reads and checks a short log as it grows |
 
@@ -30,4 +31,7 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 
 - Take over without the last primary after one of two mirrors restarted. "The payment was on that disk and a mirror that went back" and "there was no payment" look the same.
 - Tell that a mirror was put back with its memory, as from a snapshot of a running virtual machine.
-- Tell from the copies alone that two of three went back while the third was down.
+- Tell from the copies alone that two of three went back while the third was down. A hub can, if it heard of the lost history.
+- Find a loss that no hub heard of. Take two runs that are alike up to a moment at which the hubs and one mirror are out of reach. In one, the machine with the other two copies loses power then.
+  In the other it goes on confirming, and is later put back to that moment. Every disk and every process is then the same in both, so a rule that starts in the first starts in the second,
+  and one that waits in the second never ends its wait in the first. The only way out is to confirm nothing while a mirror and the hubs are down, which makes a hub a fourth copy of every commit.

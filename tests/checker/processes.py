@@ -36,6 +36,7 @@ class Processes:
             folder.mkdir(parents=True, exist_ok=True)
             _write_private(folder / "key", process.key.file_text)
             _write_private(folder / "tallow.toml", config_text(plan, process))
+            (folder / "first-start").touch()
             if process.role == "hub":
                 _write_private(folder / "operator.key", plan.operator.file_text)
         _write_private(self.root / "operator.key", plan.operator.file_text)

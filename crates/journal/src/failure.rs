@@ -59,7 +59,7 @@ pub enum Failure {
     TwoCopiesLost,
     #[error(
         "no copy has the journal, and nothing says that this is its first start; list the mirrors that hold it, \
-         or set accept_loss for one start to begin with empty books"
+         or to begin with empty books, create the file first-start beside the config"
     )]
     NoJournal,
     #[error("no copy of the archive is sound at byte {0}; restore one")]

@@ -56,8 +56,8 @@ pub trait Journal {
     /// The value last archived under `key`, durable yet or not. A miss is cheap.
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>>;
 
-    /// The position of this run's latest entry of history.
-    fn last_entry(&self) -> Position;
+    /// It grows with each entry of history, and is zero only while no run has made one.
+    fn history_height(&self) -> u64;
 
     /// Makes all that was appended urgent, and returns the position that covers it.
     fn flush(&mut self) -> Position;

@@ -7,6 +7,7 @@ use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time};
 
 use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
+use crate::guests::Guests;
 use crate::protocol::PROXY_PURPOSE;
 use crate::sessions::Sessions;
 use crate::store::{records, rows};
@@ -29,6 +30,7 @@ pub struct Hub {
     pub(crate) ledger: Ledger,
     pub(crate) sessions: Sessions,
     pub(crate) budgets: Budgets,
+    pub(crate) guests: Guests,
     /// Accounts, and how many of their lines have yet to be searched for a former operator's keys.
     pub(crate) to_import: Vec<(PublicKey, u64)>,
     journal: JournalStatus,
@@ -48,6 +50,7 @@ impl Hub {
             ledger,
             sessions,
             budgets,
+            guests: Guests::default(),
             to_import,
             journal,
             is_handing_over: false,
@@ -163,7 +166,9 @@ impl Hub {
         let (role, cost) = (self.role(caller), self.cost(caller, request));
         match request {
             Request::Batch { orders, .. } if orders.len() > LARGEST_BATCH => Err(Refusal::BatchTooLarge),
-            Request::Batch { .. } if role == Role::Stranger => Err(Refusal::NoAccount),
+            Request::Batch { orders, .. } if role == Role::Stranger && !orders.is_empty() => {
+                Err(Refusal::NoAccount)
+            }
             Request::Balances { account, .. } | Request::Holds { account, .. }
                 if role != Role::Operator && *account != Some(caller) =>
             {
@@ -228,10 +233,11 @@ impl Hub {
             Request::Batch { sequence, orders } => Reply::Batch(self.batch(cx, caller, sequence, &orders)),
             Request::Subscribe { peers, line } => {
                 self.sessions.subscribe(conn, &self.ledger, peers);
+                let sequence = self.ledger.account(caller).map_or(0, |account| account.sequence);
                 Reply::Subscribed(Subscription {
                     decimals: self.settings.assets.clone(),
                     operator: self.settings.operator,
-                    sequence: self.ledger.account(caller).map_or(0, |account| account.sequence),
+                    sequence: sequence.max(self.guests.sequence(caller)),
                     line_at: rows::find_line(cx.journal, caller, line).map(|line| line.at),
                 })
             }

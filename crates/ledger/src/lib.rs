@@ -5,6 +5,7 @@
 
 mod budgets;
 mod deposits;
+mod guests;
 mod hub;
 mod ledger;
 mod marks;

@@ -25,8 +25,10 @@ impl Hub {
         sequence: u64,
         orders: &[Order],
     ) -> Vec<Outcome> {
-        if self.ledger.account(caller).is_some_and(|account| account.sequence < sequence) {
-            self.write(cx, Change::Sequence(caller, sequence)).expect("the account is open");
+        match self.ledger.account(caller) {
+            Some(account) if account.sequence >= sequence => {}
+            Some(_) => self.write(cx, Change::Sequence(caller, sequence)).expect("the account is open"),
+            None => self.guests.note(caller, sequence),
         }
         orders.iter().map(|order| self.order(cx, caller, order)).collect()
     }

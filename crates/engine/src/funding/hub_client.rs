@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tallow_journal::{Context, Position, Urgency};
+use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
     Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement, Order,
     Outcome, PAGE, Posting, Refusal, Reply, Request, Subscription, Update,
@@ -69,8 +69,8 @@ pub struct HubClient {
     planned: VecDeque<Order>,
     /// When an account next has something to do.
     due: Option<Time>,
-    /// The latest entry of history that a batch has followed, and whether there is a later one.
-    marked: Position,
+    /// The height of the history that a batch of this run has followed, and whether there is more.
+    marked: u64,
     is_unmarked: bool,
     next_mark: Time,
     last_batch: Time,
@@ -96,7 +96,7 @@ impl HubClient {
             deposits: Deposits::default(),
             planned: VecDeque::new(),
             due: None,
-            marked: Position(0),
+            marked: 0,
             is_unmarked: false,
             next_mark: Time(0),
             last_batch: Time(0),
@@ -116,6 +116,13 @@ impl HubClient {
     /// It is up, and every line of its statement is in the books.
     pub fn is_current(&self) -> bool {
         self.is_up() && self.progress.line >= self.deposits.last_line
+    }
+
+    /// It is journalled, or the next restart would end the doubt.
+    pub fn set_awaited(&mut self, cx: &mut Context<'_>, is_awaited: bool) {
+        if std::mem::replace(&mut self.progress.is_awaited, is_awaited) != is_awaited {
+            Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
+        }
     }
 
     pub fn has_planned(&self) -> bool {
@@ -345,6 +352,7 @@ impl HubClient {
             ));
             return;
         }
+        self.set_awaited(cx, false);
         for (asset, account) in &mut self.accounts {
             match subscription.decimals.get(asset) {
                 Some(decimals) => account.decimals = *decimals,
@@ -496,9 +504,8 @@ impl HubClient {
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        // A hub keeps no number for a key that has no account.
-        let has_account = self.progress.line > 0 || self.progress.confirmed > 0;
-        self.is_unmarked = has_account && self.is_up() && cx.journal.last_entry() > self.marked;
+        self.is_unmarked =
+            self.progress.has_account() && self.is_up() && cx.journal.history_height() > self.marked;
         if self.next_request_at().is_some_and(|at| at <= cx.now.time) {
             self.ask_next(cx, identity, parts);
         }
@@ -551,8 +558,9 @@ impl HubClient {
             let peers = (peers.len() <= MAX_WATCHED_PEERS).then(|| peers.into_iter().collect());
             connection.ask(cx, Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
         } else if !self.planned.is_empty() || mark_is_due {
-            (self.marked, self.is_unmarked) = (cx.journal.last_entry(), false);
+            (self.marked, self.is_unmarked) = (cx.journal.history_height(), false);
             self.next_mark = cx.now.time + MARK_PACE;
+            self.progress.is_guest = self.planned.is_empty() && !self.progress.has_dealt();
             let orders = self.planned.drain(..self.planned.len().min(LARGEST_BATCH)).collect();
             self.progress.sequence += 1;
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);

@@ -42,7 +42,7 @@ use crate::history::{Activity, Payout, PayoutState};
 use crate::request::{Refusal, check_key};
 use crate::settings::OpenAccounts;
 use crate::statement::Booking;
-use crate::store::{FundingRecord as Record, HubProgress};
+use crate::store::FundingRecord as Record;
 use crate::switch::LONGEST_EXPIRY;
 use crate::view::{HubAccountView, PayoutWait};
 
@@ -111,6 +111,20 @@ impl Funding {
 
     pub fn start(&mut self, cx: &mut Context<'_>, own: PublicKey) {
         self.identity = Some(Identity { key: own, settled_in_at: cx.now.time + LONGEST_EXPIRY });
+        // Without mirrors no start is witnessed, and none could do without a hub.
+        let is_in_doubt = cx.journal.has_mirrors() && !cx.journal.is_witnessed();
+        for client in self.hubs.values_mut().filter(|client| client.progress.has_account()) {
+            let is_doubted = client.progress.is_awaited || is_in_doubt;
+            client.set_awaited(cx, is_doubted && !cx.journal.has_accepted_loss());
+        }
+    }
+
+    /// Those of which one has yet to say that the books are not old. Empty if none need.
+    pub fn awaited_hubs(&self) -> Vec<Name> {
+        let hubs =
+            self.hubs.iter().filter(|(_, client)| client.key.is_some() && client.progress.has_account());
+        let awaited = hubs.map(|(hub, client)| client.progress.is_awaited.then_some(*hub));
+        awaited.collect::<Option<_>>().unwrap_or_default()
     }
 
     pub fn set_hub(&mut self, cx: &mut Context<'_>, hub: Name, endpoint: Option<&Endpoint>) {
@@ -286,9 +300,7 @@ impl Funding {
 
     /// Whether the hub was ever sent an order, or has shown a statement.
     pub fn has_dealt_with(&self, hub: Name) -> bool {
-        self.hubs
-            .get(&hub)
-            .is_some_and(|client| HubProgress { mark: None, ..client.progress } != HubProgress::default())
+        self.hubs.get(&hub).is_some_and(|client| client.progress.has_dealt())
     }
 
     /// Whether the books show all that this node has ordered at the hub, with no order under way.

@@ -18,6 +18,11 @@ const FETCHED_MAKERS: usize = 3;
 
 impl Node {
     /// It may show what is not yet durable.
+    /// The hubs of which one must answer before customers are served, since the books may have gone back.
+    pub fn awaited_hubs(&self) -> Vec<Name> {
+        self.funding.awaited_hubs()
+    }
+
     pub fn status(&self, cx: &Context<'_>) -> Status {
         let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());
         let peers_whose = |holds: &dyn Fn(&Link) -> bool| {

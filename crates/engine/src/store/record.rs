@@ -229,6 +229,21 @@ pub(crate) struct HubProgress {
     pub retired_key: Option<PublicKey>,
     /// The hub's latest, with which the node can prove to it that it has gone back.
     pub mark: Option<Mark>,
+    /// Every batch so far was empty, and the node had no account.
+    pub is_guest: bool,
+    /// The books may have gone back at a start, and this hub has not answered since.
+    pub is_awaited: bool,
+}
+
+impl HubProgress {
+    pub fn has_account(&self) -> bool {
+        self.line > 0 || self.confirmed > 0
+    }
+
+    /// Whether the hub was ever sent an order, or has shown a statement.
+    pub fn has_dealt(&self) -> bool {
+        self.has_account() || self.retired_key.is_some() || self.sequence > 0 && !self.is_guest
+    }
 }
 
 impl<'a> Record<'a> {

@@ -56,8 +56,8 @@ impl Journal for MemoryJournal {
         self.entries.iter().rfind(|(_, entry)| entry.key == *key).map(|(_, entry)| entry.value.clone())
     }
 
-    fn last_entry(&self) -> Position {
-        self.entries.last().map(|(at, _)| *at).unwrap_or_default()
+    fn history_height(&self) -> u64 {
+        self.entries.len() as u64
     }
 
     fn has_accepted_loss(&self) -> bool {

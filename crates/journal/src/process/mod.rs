@@ -167,6 +167,7 @@ impl<M: Machine> Process<M> {
         let stage = Startup { copies, reading }.advance(io, stage)?;
         if matches!(stage, Stage::Ready(_)) {
             copies.mirrors.serves = true;
+            self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =
                 (copies.mirrors.is_witnessed, copies.mirrors.exist());
             self.announce(io.net, copies.mirrors.epoch);

@@ -23,7 +23,7 @@ pub enum Stage {
     /// Hearing from the mirrors, and fetching the furthest log. A standby may yet go back to standing by.
     Choosing(Box<Hearing>, Option<Box<Standby>>),
     /// The machine has replayed this log; the archive and the history catch up with it.
-    Restoring(Running, Log, Restore),
+    Restoring(Running, Box<Log>, Restore),
     /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
     Installing(Running),
     Ready(Running),
@@ -87,7 +87,7 @@ impl<M: Machine> Startup<'_, M> {
                 )? {
                     return Ok(Stage::Restoring(running, log, restore));
                 }
-                self.copies.store.change(self.copies.key).install(log);
+                self.copies.store.change(self.copies.key).install(*log);
                 self.advance(io, Stage::Installing(running))
             }
             Stage::Installing(running) if self.is_installed(&running) => {
@@ -168,7 +168,11 @@ impl<M: Machine> Startup<'_, M> {
         let restore =
             Restore::new(history.indexed(), copies.store.archive_end(copies.key), replayed.archive.settled);
         let sealer = Sealer::new(&settings.key, log.epoch);
-        Ok(Stage::Restoring(Running::new(sealer, replayed, settings.sizes, io.now.time), log, restore))
+        Ok(Stage::Restoring(
+            Running::new(sealer, replayed, settings.sizes, io.now.time),
+            Box::new(log),
+            restore,
+        ))
     }
 
     /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it. With

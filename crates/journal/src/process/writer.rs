@@ -45,7 +45,7 @@ pub struct Writer {
     /// Since the process started.
     pub commits: usize,
     appended: Position,
-    last_entry: Position,
+    pub history_height: u64,
     committed: Position,
 }
 
@@ -86,7 +86,7 @@ impl Writer {
             awaits_round_end: false,
             commits: 0,
             appended,
-            last_entry: Position(0),
+            history_height: 0,
             committed,
         }
     }
@@ -179,12 +179,12 @@ impl Journal for Writer {
             .insert(entry.key, (self.commits + self.in_flight.len(), self.gathering.entries.len()));
         self.gathering.entries.push(entry);
         self.awaits_round_end = true;
-        self.last_entry = self.advance(Urgency::Now);
-        self.last_entry
+        self.history_height += 1;
+        self.advance(Urgency::Now)
     }
 
-    fn last_entry(&self) -> Position {
-        self.last_entry
+    fn history_height(&self) -> u64 {
+        self.history_height
     }
 
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>> {

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use data_encoding::HEXLOWER;
 use tallow_journal::GatewaySettings;
+use tallow_server::Permit;
 use tallow_server::config::{
     ApiConfig, Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, Token, write_key, write_private,
 };
@@ -120,6 +121,9 @@ impl Folder {
     pub fn configure(&self, plan: &Plan, layout: &Layout, instance: Instance) -> anyhow::Result<()> {
         let (folder, process) = (self.of(instance), instance.process);
         let (key_file, data, listen) = (PathBuf::from("key"), PathBuf::from("data"), layout.listen(instance));
+        if !matches!(process, Process::Mirror(_)) && instance.number == 1 && !folder.config().exists() {
+            Permit::grant(&folder.0)?;
+        }
         write_key(&folder.0.join(&key_file), &plan.secret_key(process))?;
         let addresses = |process| layout.address(process);
         let common = ProcessConfig {

@@ -112,10 +112,9 @@ pub struct ProcessConfig {
     /// Starts from the one copy of the journal that is left, though it may lack the last commits.
     #[serde(default)]
     pub accept_loss: bool,
-    /// A new journal is begun only while this file exists, and the first start deletes it. Without the setting, any
-    /// start that finds every copy empty begins one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first_start_file: Option<PathBuf>,
+    /// A new journal is begun only while this file exists, and the first start deletes it.
+    #[serde(default = "ProcessConfig::default_first_start_file")]
+    pub first_start_file: PathBuf,
     /// How far a round may be stretched under load. Zero never holds one back.
     #[serde(default = "ProcessConfig::default_longest_round_ms")]
     pub longest_round_ms: u8,
@@ -136,7 +135,7 @@ impl ProcessConfig {
             gateway: None,
             eager,
             accept_loss: false,
-            first_start_file: None,
+            first_start_file: Self::default_first_start_file(),
             longest_round_ms,
         }
     }
@@ -181,11 +180,15 @@ impl ProcessConfig {
     }
 
     fn anchor(&mut self, folder: &Path) {
-        anchor(folder, [&mut self.key_file, &mut self.data].into_iter().chain(&mut self.first_start_file));
+        anchor(folder, [&mut self.key_file, &mut self.data, &mut self.first_start_file]);
     }
 
     pub fn longest_round(&self) -> Duration {
         Duration::from_millis(self.longest_round_ms.into())
+    }
+
+    pub fn default_first_start_file() -> PathBuf {
+        "first-start".into()
     }
 
     pub const fn default_longest_round_ms() -> u8 {

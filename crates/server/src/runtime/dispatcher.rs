@@ -7,7 +7,7 @@ use std::time::Instant;
 use std::vec;
 
 use rustc_hash::FxHashMap;
-use tallow_engine::{Engine, Output, Refusal, Reply, Request, Status, Ticket};
+use tallow_engine::{Engine, Node, Output, Refusal, Reply, Request, Status, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
 use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
@@ -67,6 +67,17 @@ enum Waiter {
     Caller(oneshot::Sender<Answer>),
     /// The loop itself, which nothing would wake if its reply went by way of the API.
     Loop(oneshot::Sender<Answer>),
+}
+
+fn awaited_hubs(node: &Node) -> Option<String> {
+    let hubs = Vec::from_iter(node.awaited_hubs().iter().map(ToString::to_string));
+    (!hubs.is_empty()).then(|| {
+        format!(
+            "hub {} to show that the books are not old, since mirrors have restarted with the node; \
+             to do without, set accept_loss for one start",
+            hubs.join(" or ")
+        )
+    })
 }
 
 pub struct Dispatcher {
@@ -169,7 +180,9 @@ impl Dispatcher {
 
     fn answer_questions(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
         for caller in self.journal.take().into_iter().filter_map(|((), caller)| caller) {
-            caller.send(process.status(driver.now().time)).ok();
+            let mut status = process.status(driver.now().time);
+            status.waiting_for = status.waiting_for.or_else(|| awaited_hubs(process.machine().node()));
+            caller.send(status).ok();
         }
         for caller in self.status.take().into_iter().filter_map(|((), caller)| caller) {
             caller.send(process.call(&mut driver.io(), |engine, cx| engine.node().status(cx))).ok();

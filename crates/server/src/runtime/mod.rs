@@ -32,7 +32,7 @@ pub use driver::raise_open_file_limit;
 use instance::{Ending, accepts_loss, run_instance, standby_settings};
 pub use node::run_node;
 use pacing::MIRROR_ROUND;
-use permit::Permit;
+pub use permit::Permit;
 pub use side::defer_reloads;
 use side::{Side, Signal};
 
@@ -106,6 +106,7 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = MirrorConfig::read(path)?;
     priority::raise_for_mirror();
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
+    data.keep_mirror_key(&key);
     let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(config.monitor.clone());

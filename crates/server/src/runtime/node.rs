@@ -31,7 +31,7 @@ use crate::storage::DataFolder;
 
 /// A node that is told to stop waits no longer than this for its packets, by when all have expired.
 const DRAIN_TIMEOUT: Duration = tallow_engine::LONGEST_EXPIRY.saturating_add(Duration::from_secs(1));
-/// How long a node whose copies may have gone back waits for its hubs, before it serves without their word.
+/// How long a node whose copies may have gone back waits for all of its hubs. After that, one is enough.
 const HUB_PATIENCE: Duration = Duration::from_secs(2);
 const HUB_POLL: Duration = Duration::from_millis(20);
 /// For the side thread to write the last replies.
@@ -174,6 +174,13 @@ async fn hear_hubs<T>(
     };
     if !journal.ask(()).await.is_ok_and(|journal| journal.is_witnessed) {
         timeout(HUB_PATIENCE, all_up).await.ok();
+    }
+    let awaited = || async { journal.ask(()).await.map(|journal| journal.waiting_for) };
+    if let Ok(Some(what)) = awaited().await {
+        tracing::warn!("waiting for {what}");
+    }
+    while !matches!(awaited().await, Ok(None)) {
+        sleep(HUB_POLL).await;
     }
     answer
 }

@@ -1,21 +1,26 @@
 //! Tells a first start from one that has lost every copy that it knows of.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use crate::config::ProcessConfig;
+use crate::config::{ProcessConfig, write_private};
 
 /// The file that `init` leaves for the first start.
 pub struct Permit(Option<PathBuf>);
 
 impl Permit {
-    pub fn find(config: &ProcessConfig) -> Self {
-        Self(config.first_start_file.clone().filter(|file| file.exists()))
+    /// For a new config in this folder.
+    pub fn grant(folder: &Path) -> anyhow::Result<()> {
+        let text = "This lets one start begin empty books. Move it with the config, and do not back it up.\n";
+        write_private(&folder.join(ProcessConfig::default_first_start_file()), text)
     }
 
-    /// A config that names no such file cannot tell.
+    pub fn find(config: &ProcessConfig) -> Self {
+        Self(Self::lets_begin(config).then(|| config.first_start_file.clone()))
+    }
+
     pub fn lets_begin(config: &ProcessConfig) -> bool {
-        config.first_start_file.as_ref().is_none_or(|file| file.exists())
+        config.first_start_file.exists()
     }
 
     /// Once the process is ready, its journal exists.

@@ -12,10 +12,11 @@ use clap::Args;
 use serde_json::json;
 use tallow_engine::Address;
 use tallow_money::{Method, Name};
+use tallow_server::Permit;
 use tallow_server::config::{
     Config, HubConfig, NodeConfig, Token, random_bytes, read_key, write_key, write_private,
 };
-use tallow_server::storage::StampFile;
+use tallow_server::storage::{StampFile, mirror_key_in};
 use tallow_wire::{PublicKey, SecretKey, TokenHash};
 
 use crate::output::{Format, columns, print, row};
@@ -28,7 +29,6 @@ pub const OWN_ACCOUNT: &str = "main";
 pub const OPERATOR_KEY_FILE: &str = "operator.key";
 const CONFIG_FILE: &str = "tallow.toml";
 const KEY_FILE: &str = "secret.key";
-const FIRST_START_FILE: &str = "first-start";
 const DATA_FOLDER: &str = "data";
 
 #[derive(Args)]
@@ -206,20 +206,22 @@ impl Place {
                 Some(state) if is_local(&address) => state.join(format!("{key}-mirror-{number}")),
                 _ => DATA_FOLDER.into(),
             };
+            // The journal knows a mirror by its key, so one that has a copy already keeps that.
+            if let Some(kept) = mirror_key_in(&folder.join(&data)).filter(|_| !folder.join(KEY_FILE).exists())
+            {
+                write_key(&folder.join(KEY_FILE), &kept)?;
+            }
             entries += &format!("    {},\n", write_mirror(&folder, &data, &address, &[key])?);
         }
         let process = format!(
             include_str!("process.toml.in"),
             name = self.name,
             key_file = KEY_FILE,
-            first_start_file = FIRST_START_FILE,
             listen = listen_address(&self.address),
             address = self.address,
             mirrors = entries,
         );
-        let permit =
-            "This lets one start begin empty books. Move it with the config, and do not back it up.\n";
-        write_private(&self.dir.join(FIRST_START_FILE), permit)?;
+        Permit::grant(&self.dir)?;
         write_private(&path, config(process)).map(|()| path)
     }
 

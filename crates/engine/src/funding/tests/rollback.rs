@@ -77,14 +77,18 @@ fn p7_a_hub_that_lost_only_what_it_never_told_the_node_is_trusted() {
     assert_eq!((hub_is_up(&world), alerts(&world), world.customer_balance()), (true, 0, usd("7000")));
 }
 
+fn add_a_row(world: &mut World) {
+    let row = |at| tallow_journal::Entry { key: [1; 16], owner: String::new(), at, value: Vec::new() };
+    world.node.call(|_, cx| cx.journal.archive(row(cx.now.wall)));
+    world.run(0.1);
+}
+
 /// The node is put back to before a row of history that needed no order.
 fn put_back_after_a_row() -> World {
     let mut world = World::new(1, "1000");
     world.run(3.0);
     let old_disk = world.node.journal.clone();
-    let row = |at| tallow_journal::Entry { key: [1; 16], owner: String::new(), at, value: Vec::new() };
-    world.node.call(|_, cx| cx.journal.archive(row(cx.now.wall)));
-    world.run(0.1);
+    add_a_row(&mut world);
     world.disconnect();
     world.node.journal = old_disk;
     world.crash_node();
@@ -93,10 +97,49 @@ fn put_back_after_a_row() -> World {
 
 #[test]
 fn p7_a_node_that_went_back_halts_though_it_had_given_the_hub_no_order() {
-    let mut world = put_back_after_a_row();
+    assert!(is_halted_on_old_books(&mut put_back_after_a_row()));
+}
+
+fn is_halted_on_old_books(world: &mut World) -> bool {
     world.connect();
     world.run(2.0);
-    assert!(world.node.machine.funding.halted().is_some_and(|cause| cause.contains("books are old")));
+    world.node.machine.funding.halted().is_some_and(|cause| cause.contains("books are old"))
+}
+
+#[test]
+fn p7_history_that_was_made_while_the_hub_was_down_is_witnessed_after_a_restart() {
+    let mut world = World::new(1, "1000");
+    world.run(3.0);
+    let old_disk = world.node.journal.clone();
+    world.disconnect();
+    add_a_row(&mut world);
+    world.crash_node();
+    world.connect();
+    world.run(1.0);
+    world.disconnect();
+    world.node.journal = old_disk;
+    world.crash_node();
+    assert!(is_halted_on_old_books(&mut world));
+}
+
+#[test]
+fn p7_books_that_no_mirror_vouched_for_await_a_hub_through_any_restart() {
+    let awaits = |world: &World| !world.node.machine.funding.awaited_hubs().is_empty();
+    for (is_old, has_accepted_loss) in [(false, false), (true, false), (true, true)] {
+        let mut world = if is_old { put_back_after_a_row() } else { World::new(1, "1000") };
+        world.disconnect();
+        for has_restarted_copies in [true, false] {
+            world.node.journal.has_restarted_copies = has_restarted_copies;
+            world.crash_node();
+            world.run(60.0);
+            assert!(awaits(&world));
+        }
+        world.node.journal.has_accepted_loss = has_accepted_loss;
+        world.crash_node();
+        assert_eq!(awaits(&world), !has_accepted_loss);
+        let halts = is_old && !has_accepted_loss;
+        assert_eq!((is_halted_on_old_books(&mut world), awaits(&world)), (halts, halts));
+    }
 }
 
 #[test]

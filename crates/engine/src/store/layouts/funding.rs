@@ -30,6 +30,10 @@ layout!(
         retired_key: Option<PublicKey>,
         #[since(3, None)]
         mark: Option<Mark>,
+        #[since(3, false)]
+        is_guest: bool,
+        #[since(3, false)]
+        is_awaited: bool,
     }
 );
 layout!(
