@@ -1,29 +1,39 @@
-# Which config a file was edited from
+# Which of a config's values are edits
 
-A node applies only what was edited in its file, and finds that by comparing the file with the journal's copy. Mirrors bring that copy back
-after a lost folder, but not the file. So a fresh file would read as the deletion of every account, and a file from a backup, or at a standby that
-has fallen behind, as edits that put back old limits and tokens.
+A node applies only what was edited in its file, so that no restart undoes a command. But the file may be fresh, come from a backup, or have fallen behind at a
+standby, and the same edit reaches the journal twice when it is made in two instances' files.
 
 | Option | Why not |
 |---|---|
+| Compare with the journal's copy of the file | A fresh file deletes every account, and an old one puts back old limits and tokens |
 | An id that `init` writes into the file | Wrong for every backup |
 | Only SIGHUP deletes | Limits still go back, and a deletion before a restart is ignored |
-| A copy of the file in the data folder, to which the journal's copy is wound back | This was format 2. Every edit since that copy counted again, over the commands since. A standby's copy never moved |
+| A copy of the file in the data folder, to which the journal's copy is wound back | This was format 2. Every edit since that copy counted again, over the commands since |
 | Refusing any version that was seen before | Adding a customer and deleting it again gives such a version, and an old file with one new edit does not |
-| Only a random stamp, in the folder and the journal | Safe, but an edit of both configs and a rolling restart was never applied, a replaced token included |
+| Deciding for the whole file, by hashes of its versions | This was tried after format 2, and testers broke it in ten ways. One version that a standby missed made the file "old". Its differences were then filed and not applied, so no reload could find them again |
 
-**Each reading of the config gets a stamp:** a random id, a hash of the settings, and hashes of the API's tokens. The folder keeps the last 64, and the
-journal that of the file which it last took. A reload at the primary always applies edits. A start, and so a takeover, does if:
+**The rule is for each value: it is an edit if it changed in this file, and the journal has not taken that change from another file since.**
+A start, a takeover and a reload all use it, in `crates/engine/src/node/operator/sifting.rs`.
 
-- its folder has the journal's id;
-- or its file is the version that the journal has, which finishes a large reload that was cut short;
-- or its folder read the journal's version just before this one, the journal came to that version by edits, and it has never taken this step.
+- The data folder keeps the file as it last read it, and a trail of each entry's values since the journal last took that file. A failed start or a refused reload only
+  lengthens the trail. A standby looks at its file ten times a second, since a value that is changed and changed back would otherwise leave none.
+- The journal files only what it puts in force, and keeps each entry's last 256 former values as hashes. The two trails are matched in order. What is left is the edit.
+- A value that nobody touched never counts, so a restored or stale file undoes nothing, and an edit on top of it is applied. A start adds the entries that the node never had.
+- A revoked token shows that an old file was put beside an intact folder. A folder that lacks its instance's last reading was itself restored. In such a reading, values
+  that the journal once had are no edits.
+- Each start and reload names the entries in which the file still differs from the journal's copy.
 
-Any other file is taken as it is, for later edits to be compared with, and adds only entries that the node never had. A takeover reads the config
-again if it has changed on disk: otherwise an edit for which only the primary was reloaded would count at the new primary's next reload.
+**What was revoked is remembered,** in rows of the history: closed names, removed peers and hubs, and replaced tokens. An admin or read token is revoked when the config of
+an instance that had it gets another, so each instance may have its own.
 
-**What was revoked is remembered,** in rows of the history: closed names, removed peers and hubs, and replaced tokens. An edit that would bring back a
-token shows the whole file to be old, whatever its folder says.
+## What cannot be known
 
-An edit that counts for nothing is named in the log, and takes a command. An old file with no revoked token, beside an intact data folder, cannot be told
-from an edit, so it counts as one. What was revoked under format 2 left no row. The rules are tried by 300 random sequences in `crates/lab/tests/engine/filing.rs`.
+- An old file with no revoked token, beside an intact data folder, is the same as an edit.
+- A value that was changed and changed back while a standby was stopped, or edited before the first start on an empty folder, is the same as one that was left alone.
+  The log names it, and it takes a command.
+- Format 2 kept no former values. At the upgrade, a standby's file that got one edit of a value and missed the next is the same as one that was just edited.
+- Clocks only tell a slip that was taken back from another file's later edit, and place an empty folder among the filings. A standby's clock that is behind by more than
+  the time between two edits of one value can hide a change back, which the log then names.
+
+The rule is tried by 600 random sequences in `crates/lab/tests/engine/filing.rs`, and held for 6,000. The longer run found the slip above, and that a restore must be remembered
+by the journal in case the folder misses its receipt.

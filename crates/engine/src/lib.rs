@@ -47,7 +47,7 @@ pub use request::{
     QuotedHop, Refusal, Reply, Request, Ticket,
 };
 pub use settings::{
-    Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings, SettingsFile, Stamps,
+    Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings, SettingsFile, Stamps, Taken,
 };
 pub use store::HistoryRow;
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};

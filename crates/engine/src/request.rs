@@ -22,7 +22,7 @@ pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
 use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
-use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings, SettingsFile};
+use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings, SettingsFile, Taken};
 use crate::view::{AccountView, CreditView, PayoutView, PeerView, Status};
 
 pub const LONGEST_KEY: usize = 128;
@@ -149,6 +149,8 @@ pub enum Request {
     Reopen(Name, Account),
     /// Applies what was edited in the settings file since it was last read.
     Reload(Box<SettingsFile>),
+    /// For the data folder: how far its config has been taken since the start. Answers [`Reply::Taken`].
+    Taken,
     Freeze {
         peer: Name,
         frozen: bool,
@@ -215,6 +217,7 @@ pub enum Reply {
     Terms(Box<Account>),
     Routes(BTreeMap<String, Gateway>),
     Bookmarks(BTreeMap<String, String>),
+    Taken(Option<Taken>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -297,6 +300,7 @@ pub enum Output {
     Tokens(Tokens),
     /// At start.
     Preparer(Preparer),
+    /// It depends on no record.
     Event(Event),
 }
 

@@ -91,7 +91,7 @@ pub struct Node {
     bookmarks: Bookmarks,
 
     gate: Gate,
-    /// This round's, which go into the gate at its end.
+    /// This round's, which come out at its end.
     events: Vec<Event>,
     /// Set once the node takes no new work, with those who wait for the old to end.
     draining: Option<Vec<Ticket>>,
@@ -302,6 +302,7 @@ impl Engine for Node {
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
             Request::Reload(file) => return self.begin_reload(cx, ticket, *file),
+            Request::Taken => Ok(Some(Reply::Taken(self.reloads.taken))),
             Request::Freeze { peer, frozen } => self.freeze(cx, peer, frozen).map(done),
             Request::WriteOff { key, peer, method, amount } => {
                 self.write_off(cx, key, peer, method, amount).map(done)
@@ -336,6 +337,7 @@ impl Engine for Node {
     }
 
     fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
+        outputs.extend(self.unapplied.as_mut().and_then(Unapplied::take_tokens).map(Output::Tokens));
         self.gate.take_outputs(outputs);
     }
 }
@@ -424,8 +426,9 @@ impl Machine for Node {
         self.accounts.end_round(cx, &self.settings.accounts);
         self.audit(cx);
 
+        // They confirm nothing, and are wanted most while nothing commits.
         for event in std::mem::take(&mut self.events) {
-            self.gate.output(cx, Output::Event(event));
+            self.gate.pass(Output::Event(event));
         }
         if self.switch.in_flight() == 0 {
             for ticket in self.draining.as_mut().map(std::mem::take).unwrap_or_default() {

@@ -5,6 +5,7 @@ mod reload;
 mod removed;
 mod retired;
 mod rules;
+mod sifting;
 mod start;
 mod terms;
 mod traces;

@@ -16,8 +16,9 @@ use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
 use utoipa::ToSchema;
 
 pub use self::accounts::OpenAccounts;
-pub use self::stamps::{SettingsFile, Stamps};
-pub(crate) use self::stamps::{Stamp, Version};
+pub(crate) use self::edits::{Edit, Marks, PRESENCE, Place, TOKEN, mark};
+pub use self::stamps::{SettingsFile, Stamps, Taken};
+pub(crate) use self::stamps::{Since, Trail};
 pub(crate) use self::twins::{twins, twins_in};
 use crate::prices::MakerSettings;
 

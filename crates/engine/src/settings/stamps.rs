@@ -1,78 +1,150 @@
-//! What a data folder remembers of the versions of the config that were read beside it.
+//! What a data folder remembers of the config beside it: each edit that it has seen, until the journal has taken it.
 //!
-//! The journal keeps the stamp of the version that it last took. Stamps are deliberately not mirrored: they are lost
-//! and restored with their folder, so they tell whether a file was edited from that version or comes from elsewhere.
+//! This is deliberately not mirrored. It is lost and restored with its folder, so a config that is fresh, comes from
+//! a backup or has fallen behind at a standby shows only the edits that were made to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallow_wire::{TokenHash, encode, sha256};
+use tallow_wire::{TokenHash, WallTime};
 
-use super::Settings;
+use super::{Marks, Place, Settings};
 
-const MAX_STAMPS: usize = 64;
+/// Of one entry. It is more than the journal keeps, so that the two can be matched.
+const MAX_STEPS: usize = 1_024;
 
-/// A hash of the settings.
-pub(crate) type Version = [u8; 32];
+/// The values that an entry has had, oldest first, each with the number of the reading or filing that ended it.
+/// Those are numbered by their time, unless that has gone back.
+pub(crate) type Trail = Vec<(Marks, u64)>;
 
-/// The `[node]` table of a config.
+/// A config's admin token and its read token, each hashed with its role.
+pub type ApiTokens = [Option<TokenHash>; 2];
+
+/// One reading of a config.
 #[derive(Clone, Debug)]
 pub struct SettingsFile {
     pub(crate) settings: Settings,
-    pub(crate) stamp: Stamp,
-    /// Oldest first.
-    pub(crate) earlier: Vec<Stamp>,
+    pub(crate) instance: u8,
+    pub(crate) stamps: Seen,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stamp {
-    /// Random.
-    pub id: [u8; 16],
-    pub version: Version,
-    /// The config's own, each hashed with its role.
-    pub api_tokens: Vec<TokenHash>,
+/// Says that the journal has the edits up to a reading.
+#[derive(Clone, Copy, Debug)]
+pub struct Taken {
+    pub(crate) reading: u64,
+    pub(crate) filing: u64,
 }
 
-/// Oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamps(Vec<Stamp>);
+/// Where in the journal's filings a folder's trails begin.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Since {
+    Filing(u64),
+    /// The journal has yet to take a config from this folder.
+    Time(WallTime),
+    /// There is no folder, so every config is an edit of the journal's copy.
+    Always,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    pub since: Since,
+    pub is_of_first_format: bool,
+    /// The last that the journal took, and those since.
+    pub readings: Vec<u64>,
+    /// In an order in which their edits are valid.
+    pub trails: Arc<Vec<(Place, Trail)>>,
+    /// Each with the reading that brought it. The last are the config's now.
+    pub api_tokens: Vec<(ApiTokens, u64)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stamps {
+    last: Option<Settings>,
+    seen: Seen,
+}
 
 impl Stamps {
-    /// For a folder from before stamps. Format version 2 kept the settings that it last saw, and version 1 nothing.
-    pub fn inherit(baseline: Option<&Settings>) -> Self {
-        Self(vec![Stamp { version: baseline.map(Settings::version).unwrap_or_default(), ..Stamp::default() }])
+    /// For a folder that has never seen a config.
+    pub fn new(now: WallTime) -> Self {
+        Self { last: None, seen: Seen::new(Since::Time(now)) }
     }
 
-    /// Notes a reading of the config. The stamps must be stored before the node is given the file.
-    pub fn stamp(&mut self, settings: Settings, api_tokens: Vec<TokenHash>, id: [u8; 16]) -> SettingsFile {
-        let stamp = Stamp { id, version: settings.version(), api_tokens };
-        // Even the same version gets a new id, which no backup of the folder has.
-        self.0.pop_if(|last| (last.version, &last.api_tokens) == (stamp.version, &stamp.api_tokens));
-        self.0.drain(..self.0.len().saturating_sub(MAX_STAMPS));
-        let earlier = self.0.clone();
-        self.0.push(stamp.clone());
-        SettingsFile { settings, stamp, earlier }
+    /// Format version 1 kept nothing.
+    pub fn of_first_format(now: WallTime) -> Self {
+        Self { last: None, seen: Seen { is_of_first_format: true, ..Seen::new(Since::Time(now)) } }
+    }
+
+    /// Format version 2 kept the settings that the folder last served with.
+    pub fn of_baseline(baseline: Settings) -> Self {
+        Self { last: Some(baseline), ..Self::new(WallTime(0)) }
+    }
+
+    /// Notes a reading of the config.
+    pub fn stamp(
+        &mut self,
+        settings: Settings,
+        instance: u8,
+        api_tokens: ApiTokens,
+        now: WallTime,
+    ) -> SettingsFile {
+        let seen = &mut self.seen;
+        let reading = now.0.max(seen.reading() + 1);
+        push(&mut seen.readings, reading);
+        if let Some(last) = self.last.replace(settings.clone()) {
+            let mut trails = BTreeMap::from_iter(seen.trails.iter().cloned());
+            for place in settings.compare_with(&last).flatten().flat_map(|it| last.places_set_by(&it)) {
+                let step = (last.entry(&place).marks(), reading);
+                push(trails.entry(place).or_default(), step);
+            }
+            let mut trails = Vec::from_iter(trails);
+            trails.sort_by_cached_key(|(place, _)| settings.entry(place).rank());
+            seen.trails = trails.into();
+        }
+        if seen.api_tokens.last().is_none_or(|(last, _)| *last != api_tokens) {
+            push(&mut seen.api_tokens, (api_tokens, reading));
+        }
+        SettingsFile { settings, instance, stamps: seen.clone() }
+    }
+
+    /// Forgets the edits that the journal has. If a crash comes first, the journal itself knows that it has them.
+    pub fn settle(&mut self, Taken { reading, filing }: Taken) {
+        let seen = &mut self.seen;
+        (seen.since, seen.is_of_first_format) = (Since::Filing(filing), false);
+        seen.readings.retain(|it| *it >= reading);
+        let later = |(place, trail): &(Place, Trail)| {
+            let taken = trail.partition_point(|(_, until)| *until <= reading);
+            (taken < trail.len()).then(|| (place.clone(), trail[taken..].to_vec()))
+        };
+        seen.trails = Vec::from_iter(seen.trails.iter().filter_map(later)).into();
+        let taken = seen.api_tokens.partition_point(|(_, from)| *from <= reading);
+        seen.api_tokens.drain(..taken.saturating_sub(1));
     }
 }
 
-/// For a node with no folder, whose every file is an edit of the last.
+impl Seen {
+    pub fn reading(&self) -> u64 {
+        self.readings.last().copied().unwrap_or(0)
+    }
+
+    fn new(since: Since) -> Self {
+        Self {
+            since,
+            is_of_first_format: false,
+            readings: Vec::new(),
+            trails: Arc::default(),
+            api_tokens: Vec::new(),
+        }
+    }
+}
+
 impl From<Settings> for SettingsFile {
     fn from(settings: Settings) -> Self {
-        Stamps::default().stamp(settings, Vec::new(), [1; 16])
+        Self { settings, instance: 1, stamps: Seen::new(Since::Always) }
     }
 }
 
-impl SettingsFile {
-    pub(crate) fn stamps(&self) -> impl Iterator<Item = &Stamp> {
-        self.earlier.iter().chain([&self.stamp])
-    }
-
-    /// That from which it was edited.
-    pub(crate) fn previous_version(&self) -> Option<Version> {
-        self.earlier.iter().map(|stamp| stamp.version).rfind(|version| *version != self.stamp.version)
-    }
-}
-
-impl Settings {
-    pub(crate) fn version(&self) -> Version {
-        sha256(&encode(self))
-    }
+fn push<T>(steps: &mut Vec<T>, step: T) {
+    steps.push(step);
+    steps.drain(..steps.len().saturating_sub(MAX_STEPS));
 }

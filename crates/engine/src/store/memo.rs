@@ -2,7 +2,8 @@
 
 use std::marker::PhantomData;
 
-use tallow_journal::{Context, Entry, EntryKey};
+use tallow_journal::{Context, Entry, EntryKey, Lookup};
+use tallow_wire::Malformed;
 
 use super::codec::{Stored, read_whole, with_written};
 
@@ -17,6 +18,11 @@ impl<T: for<'a> Stored<'a>> Memo<T> {
 
     pub fn find(&self, cx: &mut Context<'_>) -> Option<T> {
         cx.journal.find(&self.0).map(|value| read_whole(&value).expect("the history holds what we wrote"))
+    }
+
+    /// Before a start.
+    pub fn look_up(&self, history: &mut Lookup<'_>) -> Result<Option<T>, Malformed> {
+        history(&self.0).map(|value| read_whole(&value)).transpose()
     }
 
     pub fn write(&self, cx: &mut Context<'_>, value: &T) {

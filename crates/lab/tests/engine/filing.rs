@@ -1,4 +1,5 @@
-//! Random edits, commands, reloads, takeovers and restores at a node with a standby: only what is asked for changes.
+//! Random edits, commands, reloads, failed starts, takeovers and restores at a node with a standby: all that is asked
+//! for changes, and nothing else.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -8,30 +9,33 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::business::{self, Keep};
 use tallow_engine::{
-    Account, Change, Engine, Limits, Node, Output, Refusal, Reply, Request, Settings, SettingsFile, Stamps,
-    Ticket,
+    Account, Change, Engine, Gateway, Limits, Node, Output, Refusal, Reply, Request, Settings, SettingsFile,
+    Stamps, Ticket,
 };
 use tallow_journal::memory::Bench;
 use tallow_journal::{Journal, Machine};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::sim::Rig;
 use tallow_money::{Name, Ppm, Total};
-use tallow_wire::TokenHash;
+use tallow_wire::{TokenHash, WallTime};
 
 const PEER: Process = Process::Node(1);
+const PREFIX: &str = "g.elsewhere";
 
 #[derive(Clone)]
 struct Folder {
     config: Settings,
     admin_token: TokenHash,
+    read_token: Option<TokenHash>,
     stamps: Stamps,
 }
 
-/// Each value is one that was never used before.
 #[derive(Clone, Copy, Debug)]
 enum Edit {
     Fee(u32),
     Hold(u32),
+    Count(u32),
+    Route(bool),
     Token(Name, u32),
     Open(Name),
     Close(Name),
@@ -47,11 +51,11 @@ struct Site {
     standby: Option<(Node, Rc<RefCell<Option<SettingsFile>>>)>,
     /// What the operator has asked for.
     wanted: Settings,
-    admin_tokens: Vec<TokenHash>,
+    replaced: Vec<TokenHash>,
     /// As the API was last told.
     revoked: Vec<TokenHash>,
-    /// No folder has been put back since the primary last took an edit.
-    is_settled: bool,
+    /// The two configs have had the same edits, and neither folder has been put back.
+    is_in_step: bool,
     counter: u32,
 }
 
@@ -60,10 +64,10 @@ impl Edit {
     fn apply(self, to: &mut Settings) -> bool {
         match self {
             Self::Fee(fee) => to.fee_ppm = Ppm(fee),
-            Self::Hold(hold) => {
-                let lanes = &mut to.peers.get_mut(&PEER.name()).unwrap().lanes;
-                lanes.get_mut(&Rig::method()).unwrap().hold = Total::whole(hold.into());
-            }
+            Self::Hold(hold) => lane(to).hold = Total::whole(hold.into()),
+            Self::Count(count) => lane(to).count = count,
+            Self::Route(true) => _ = to.routes.insert(PREFIX.into(), gateway()),
+            Self::Route(false) => _ = to.routes.remove(PREFIX),
             Self::Token(name, _) | Self::Close(name) if !to.accounts.contains_key(&name) => return false,
             Self::Token(name, token) => to.accounts.insert(name, terms(token)),
             Self::Open(name) => to.accounts.insert(name, terms(name)),
@@ -71,6 +75,14 @@ impl Edit {
         }
         true
     }
+}
+
+fn lane(settings: &mut Settings) -> &mut Limits {
+    settings.peers.get_mut(&PEER.name()).unwrap().lanes.get_mut(&Rig::method()).unwrap()
+}
+
+fn gateway() -> Gateway {
+    Gateway::Node { id: Rig::secret_key(PEER).public().node_id(), method: Rig::method() }
 }
 
 fn terms(token: impl ToString) -> Account {
@@ -84,29 +96,46 @@ fn launch(file: SettingsFile) -> Node {
 impl Site {
     fn new(seed: u64) -> Self {
         let (config, admin_token) = (Rig::line(2).settings.remove(0), TokenHash::of("first"));
-        let mut folders =
-            [(); 2].map(|()| Folder { config: config.clone(), admin_token, stamps: Stamps::default() });
+        let folder = Folder {
+            config: config.clone(),
+            admin_token,
+            read_token: None,
+            stamps: Stamps::new(WallTime(0)),
+        };
+        let mut folders = [folder.clone(), folder];
         let mut site = Self {
             rng: ChaCha8Rng::seed_from_u64(seed),
-            node: Bench::new(launch(folders[0].stamps.stamp(config.clone(), vec![admin_token], [9; 16]))),
-            backups: folders.clone().map(|folder| vec![folder]),
+            node: Bench::new(launch(folders[0].stamps.stamp(
+                config.clone(),
+                1,
+                [Some(admin_token), None],
+                WallTime(0),
+            ))),
+            backups: Default::default(),
             folders,
             primary: 0,
             standby: None,
             wanted: config,
-            admin_tokens: vec![admin_token],
+            replaced: Vec::new(),
             revoked: Vec::new(),
-            is_settled: true,
+            is_in_step: true,
             counter: 1_000,
         };
-        site.node.settle();
+        site.settle();
         site.restart_standby();
+        site.back_up();
         site
     }
 
     fn read(&mut self, instance: usize) -> SettingsFile {
-        let Folder { config, admin_token, stamps } = &mut self.folders[instance];
-        stamps.stamp(config.clone(), vec![*admin_token], self.rng.random())
+        self.node.now.wall.0 += 1_000;
+        let Folder { config, admin_token, read_token, stamps } = &mut self.folders[instance];
+        stamps.stamp(
+            config.clone(),
+            instance as u8 + 1,
+            [Some(*admin_token), *read_token],
+            self.node.now.wall,
+        )
     }
 
     fn ask(&mut self, request: Request) -> Result<Reply, Refusal> {
@@ -122,6 +151,20 @@ impl Site {
             }
         }
         answer.expect("every request is answered")
+    }
+
+    fn reload(&mut self) -> Result<Reply, Refusal> {
+        let file = self.read(self.primary);
+        self.ask(Request::Reload(Box::new(file))).inspect(|_| self.settle())
+    }
+
+    /// A crash may come before the folder hears what was taken.
+    fn settle(&mut self) {
+        if let Ok(Reply::Taken(Some(taken))) = self.ask(Request::Taken)
+            && self.rng.random_ratio(7, 8)
+        {
+            self.folders[self.primary].stamps.settle(taken);
+        }
     }
 
     fn live(&mut self) -> Settings {
@@ -140,6 +183,7 @@ impl Site {
         self.node.restart(node);
         self.node.settle();
         assert_eq!(self.node.machine.halted(), None);
+        self.settle();
     }
 
     fn restart_primary(&mut self) {
@@ -167,50 +211,91 @@ impl Site {
         self.counter
     }
 
-    fn draw_edit(&mut self) -> Edit {
-        let (value, account) = (self.fresh(), self.wanted.accounts.names(..).choose(&mut self.rng));
-        match (self.rng.random_range(0..5), account) {
+    /// With `repeats`, a value may be one that was used before. A token never is.
+    fn draw_edit(&mut self, repeats: bool) -> Edit {
+        let (fresh, account) = (self.fresh(), self.wanted.accounts.names(..).choose(&mut self.rng));
+        let value = if repeats { self.rng.random_range(1..4) } else { fresh };
+        match (self.rng.random_range(0..7), account) {
             (0, _) => Edit::Fee(value),
             (1, _) => Edit::Hold(value),
-            (2, Some(name)) => Edit::Token(name, value),
-            (3, Some(name)) => Edit::Close(name),
-            _ => Edit::Open(format!("shop-{value}").parse().unwrap()),
+            (2, _) => Edit::Count(value),
+            (3, _) if repeats => Edit::Route(self.rng.random()),
+            (4, Some(name)) => Edit::Token(name, fresh),
+            (5, Some(name)) => Edit::Close(name),
+            _ => Edit::Open(format!("shop-{fresh}").parse().unwrap()),
         }
     }
 
-    /// In both configs, as the guide says, and then in any of the ways to put it in force.
+    /// In the primary's config, and mostly in the standby's too. It is then put in force in any of the ways.
     fn edit(&mut self) {
-        let (edit, standby) = (self.draw_edit(), 1 - self.primary);
-        let are_alike = self.is_settled && self.folders[0].config == self.folders[1].config;
-        if !edit.apply(&mut self.folders[self.primary].config) {
+        let (way, standby) = (self.rng.random_range(0..3), 1 - self.primary);
+        let is_in_both = way == 0 || self.rng.random_ratio(5, 6);
+        let (edit, server) = (self.draw_edit(self.is_in_step), if way == 0 { standby } else { self.primary });
+        let mut edited = self.folders[server].config.clone();
+        if !edit.apply(&mut edited) || edited == self.folders[server].config {
             return;
         }
-        edit.apply(&mut self.wanted);
-        edit.apply(&mut self.folders[standby].config);
-        let is_revoked = |folder: &Folder| self.admin_tokens.last() != Some(&folder.admin_token);
-        if self.folders.iter().any(is_revoked) || self.rng.random_ratio(1, 4) {
-            let token = TokenHash::of(&self.fresh().to_string());
-            self.admin_tokens.push(token);
-            self.folders.iter_mut().for_each(|folder| folder.admin_token = token);
+        if self.rng.random_ratio(1, 4) {
+            self.slip(server);
         }
-        match self.rng.random_range(0..3) {
-            0 if are_alike => self.take_over(),
-            1 => self.restart_primary(),
-            _ => {
-                let file = self.read(self.primary);
-                self.ask(Request::Reload(Box::new(file))).unwrap();
+        self.is_in_step &= is_in_both;
+        edit.apply(&mut self.wanted);
+        edit.apply(&mut self.folders[self.primary].config);
+        if is_in_both {
+            edit.apply(&mut self.folders[standby].config);
+        }
+        if self.rng.random_ratio(1, 4) {
+            self.replace_admin_token(server, is_in_both);
+        }
+        // A start that fails, or a standby that looks at its config.
+        for instance in 0..2 {
+            if self.rng.random() {
+                self.read(instance);
             }
         }
+        match way {
+            0 => self.take_over(),
+            1 => self.restart_primary(),
+            _ => _ = self.reload().unwrap(),
+        }
         self.read(1 - self.primary);
-        self.is_settled = true;
+    }
+
+    /// An edit that is refused, and taken back.
+    fn slip(&mut self, instance: usize) {
+        let before = self.folders[instance].config.clone();
+        let (edit, config) = (self.draw_edit(false), &mut self.folders[instance].config);
+        // A file that was behind would catch up by it, so that taking it back would be an edit.
+        if self.is_in_step || !matches!(edit, Edit::Close(_)) {
+            edit.apply(config);
+        }
+        config.fee_ppm = Ppm(900_000);
+        match instance == self.primary {
+            true => _ = self.reload().unwrap_err(),
+            false => _ = self.read(instance),
+        }
+        self.folders[instance].config = before;
+    }
+
+    /// The other config may get the same text, or its own, which counts from its next takeover.
+    fn replace_admin_token(&mut self, server: usize, is_in_both: bool) {
+        let [new, other] = [(); 2].map(|()| TokenHash::of(&self.fresh().to_string()));
+        let old = std::mem::replace(&mut self.folders[server].admin_token, new);
+        self.replaced.push(old);
+        if is_in_both && self.folders[1 - server].admin_token == old {
+            self.folders[1 - server].admin_token = if self.rng.random() { new } else { other };
+        }
     }
 
     fn command(&mut self) {
-        let edit = self.draw_edit();
+        let edit = self.draw_edit(true);
         edit.apply(&mut self.wanted);
         let change = match edit {
             Edit::Fee(fee) => Change::Fee(Ppm(fee)),
-            Edit::Hold(_) => Change::Lane(PEER.name(), Rig::method(), Some(limits(&self.wanted))),
+            Edit::Hold(_) | Edit::Count(_) => {
+                Change::Lane(PEER.name(), Rig::method(), Some(*lane(&mut self.wanted)))
+            }
+            Edit::Route(is_there) => Change::Route(PREFIX.into(), is_there.then(gateway)),
             Edit::Token(name, _) | Edit::Open(name) | Edit::Close(name) => {
                 Change::Account(name, self.wanted.accounts.get(&name).cloned())
             }
@@ -218,49 +303,121 @@ impl Site {
         self.ask(Request::Change(change)).unwrap();
     }
 
-    /// The whole folder, the config on an empty disk, or the data alone.
+    fn back_up(&mut self) {
+        (0..2).for_each(|instance| self.backups[instance].push(self.folders[instance].clone()));
+    }
+
+    /// The whole folder, the config on an empty disk, or the primary's data alone.
     fn restore(&mut self) {
         let instance = self.rng.random_range(0..2);
         let backup = self.backups[instance].iter().choose(&mut self.rng).unwrap().clone();
+        let lost = self.folders[instance].admin_token;
         self.folders[instance] = match self.rng.random_range(0..3) {
-            0 => backup,
-            1 => Folder { stamps: Stamps::default(), ..backup },
-            _ => Folder { stamps: backup.stamps, ..self.folders[instance].clone() },
+            0 if instance == self.primary => {
+                Folder { stamps: backup.stamps, ..self.folders[instance].clone() }
+            }
+            1 => Folder { stamps: Stamps::new(self.node.now.wall), ..backup },
+            _ => backup,
         };
-        self.is_settled = false;
-        if instance == self.primary { self.restart_primary() } else { self.restart_standby() }
+        self.is_in_step = false;
+        if instance != self.primary {
+            self.folders[instance].admin_token = lost;
+            return self.restart_standby();
+        }
+        if self.folders[instance].admin_token != lost || self.rng.random() {
+            self.folders[instance].admin_token = TokenHash::of(&self.fresh().to_string());
+            self.replaced.push(lost);
+        }
+        self.restart_primary();
     }
 
-    fn step(&mut self) {
-        match self.rng.random_range(0..12) {
-            0..3 => self.edit(),
-            3..5 => self.command(),
-            5..7 => self.take_over(),
-            7 => self.restart_standby(),
-            8 => self.restart_primary(),
-            9 => self.node.checkpoint(),
-            10 => (0..2).for_each(|instance| self.backups[instance].push(self.folders[instance].clone())),
-            _ => self.restore(),
+    fn step(&mut self, restores: bool) {
+        match self.rng.random_range(0..14) {
+            0..4 => self.edit(),
+            4..6 => self.command(),
+            6..8 => self.take_over(),
+            8 => self.restart_standby(),
+            9 => self.restart_primary(),
+            10 => _ = self.reload().unwrap(),
+            11 => self.node.checkpoint(),
+            12 => self.back_up(),
+            _ if restores => self.restore(),
+            _ => self.edit(),
         }
     }
-}
-
-fn limits(settings: &Settings) -> Limits {
-    settings.peers[&PEER.name()].lanes[&Rig::method()]
 }
 
 #[test]
-fn nothing_revoked_returns_no_limit_moves_unasked_and_no_takeover_fails() {
-    for seed in 0..300 {
+fn nothing_revoked_returns_no_limit_moves_unasked_no_edit_is_lost_and_no_takeover_fails() {
+    for seed in 0..600 {
         let mut site = Site::new(seed);
         for step in 0..60 {
-            site.step();
+            site.step(seed % 2 == 0);
             assert_eq!(site.live(), site.wanted, "seed {seed}, step {step}");
-            let (current, replaced) = site.admin_tokens.split_last().unwrap();
-            assert!(replaced.iter().all(|token| site.revoked.contains(token)), "seed {seed}, step {step}");
-            assert!(!site.revoked.contains(current), "seed {seed}, step {step}");
+            let current = site.folders.iter().map(|folder| &folder.admin_token);
+            for token in current.chain(&site.replaced) {
+                assert_eq!(
+                    site.revoked.contains(token),
+                    site.replaced.contains(token),
+                    "seed {seed}, step {step}"
+                );
+            }
         }
     }
+}
+
+#[test]
+fn an_old_config_undoes_nothing_once_its_revoked_token_is_replaced_or_the_right_one_is_back() {
+    for is_put_back in [false, true] {
+        let mut site = Site::new(5);
+        let old = site.folders[0].clone();
+        for edit in [Edit::Hold(10), Edit::Open("juma".parse().unwrap())] {
+            assert!(edit.apply(&mut site.folders[0].config) && edit.apply(&mut site.wanted));
+        }
+        site.replace_admin_token(0, false);
+        site.reload().unwrap();
+        Edit::Hold(5).apply(&mut site.wanted);
+        let lowered = Change::Lane(PEER.name(), Rig::method(), Some(*lane(&mut site.wanted)));
+        site.ask(Request::Change(lowered)).unwrap();
+
+        let right = site.folders[0].clone();
+        site.folders[0] = Folder { stamps: right.stamps.clone(), ..old };
+        site.restart_primary();
+        match is_put_back {
+            true => site.folders[0] = Folder { stamps: site.folders[0].stamps.clone(), ..right },
+            false => site.replace_admin_token(0, false),
+        }
+        site.reload().unwrap();
+        assert_eq!(site.live(), site.wanted);
+        assert!(!site.revoked.contains(&site.folders[0].admin_token));
+    }
+}
+
+#[test]
+fn a_standby_learns_from_the_log_that_its_admin_token_was_replaced() {
+    let mut site = Site::new(7);
+    site.replace_admin_token(0, false);
+    site.reload().unwrap();
+    let ((mut standby, _), mut outputs) = (site.standby.take().unwrap(), Vec::new());
+    site.check(&standby);
+    standby.take_outputs(&mut outputs);
+    assert!(
+        matches!(&outputs[..], [Output::Tokens(tokens)] if tokens.revoked == [site.folders[1].admin_token])
+    );
+}
+
+#[test]
+fn a_read_token_that_is_put_back_stays_off_and_spoils_no_edit() {
+    let (mut site, token) = (Site::new(6), TokenHash::of("a monitor's"));
+    for read_token in [Some(token), None] {
+        site.folders[0].read_token = read_token;
+        site.restart_primary();
+    }
+    site.folders[0].read_token = Some(token);
+    assert!(Edit::Close(customer()).apply(&mut site.folders[0].config));
+    site.restart_primary();
+    assert_eq!(site.live(), site.folders[0].config);
+    assert!(site.revoked.contains(&token));
 }
 
 #[test]
@@ -273,8 +430,7 @@ fn a_revoked_token_shows_a_config_to_be_old_beside_its_own_folder() {
     site.restart_primary();
 
     site.folders[0].config = old;
-    let file = site.read(0);
-    assert!(matches!(site.ask(Request::Reload(Box::new(file))), Err(Refusal::Invalid(_))));
+    assert!(matches!(site.reload(), Err(Refusal::Invalid(_))));
     site.restart_primary();
     assert_eq!(site.live(), site.wanted);
 }

@@ -17,7 +17,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures_util::StreamExt;
-use futures_util::stream::{self, FuturesUnordered};
+use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Payment, Refusal, Reply, Request};
 use tokio::task::yield_now;
@@ -26,6 +26,7 @@ use utoipa_axum::routes;
 
 use super::auth::Sender;
 use super::extract::{Query, parse_json};
+use super::health::LONG_STALL;
 use super::lines::{Lines, write_line};
 use super::payments::Wait;
 use super::shares::Share;
@@ -75,6 +76,8 @@ struct Batch {
     next_line: u64,
     /// Payments that the engine has, by line.
     open: FuturesUnordered<Labelled<u64, Result<Reply, Refusal>>>,
+    /// Each ends the wait for those.
+    stalls: BoxStream<'static, ApiError>,
     output: Vec<u8>,
 }
 
@@ -133,6 +136,11 @@ impl Batch {
                 Ok(Ok(other)) => unreachable!("expected Reply::Payment, got {other:?}"),
                 Ok(Err(refusal)) => self.refuse(line, self.api.explain(refusal)),
                 Err(unavailable) => self.refuse(line, unavailable.into()),
+            }
+        }
+        while let Poll::Ready(Some(stalled)) = self.stalls.poll_next_unpin(cx) {
+            for open in &std::mem::take(&mut self.open) {
+                self.refuse(open.label(), ApiError { error: stalled.error.clone() });
             }
         }
         self.share.open.fetch_sub(before - self.open.len(), Relaxed);
@@ -259,6 +267,7 @@ async fn batch(
 ) -> Result<impl IntoResponse, ApiError> {
     let mut batch = Batch {
         share: api.shares.of(sender.name),
+        stalls: stream::unfold(api.clone(), async |api| Some((api.stall(LONG_STALL).await, api))).boxed(),
         api,
         sender,
         task,

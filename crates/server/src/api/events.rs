@@ -126,9 +126,11 @@ async fn account_events(
 
 /// The latest 100 events that moved no money, newest first
 #[utoipa::path(get, path = "/v1/notices", responses((status = OK, body = Vec<Object>)))]
-async fn notices(_: Operator, State(api): Shared) -> Json<Vec<Event>> {
+async fn notices(_: Operator, State(api): Shared) -> Result<Json<Vec<Event>>, ApiError> {
+    // Until then it is not certain which tokens are revoked.
+    api.node.ready()?;
     let latest = api.events.notices.after(0).into_iter().rev().take(LATEST_NOTICES);
-    Json(latest.map(|notice| Event::of_notice(notice, Cursor::default())).collect())
+    Ok(Json(latest.map(|notice| Event::of_notice(notice, Cursor::default())).collect()))
 }
 
 /// Each webhook's trouble, and the events that its server has refused

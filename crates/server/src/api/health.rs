@@ -18,7 +18,7 @@ use crate::handle::{FromParty, Party, Unavailable};
 /// A journal that has committed nothing for this long has stalled.
 const STALL: Duration = Duration::from_secs(2);
 /// A request that changes something rides out a shorter stall, since giving up leaves its outcome unknown.
-const LONG_STALL: Duration = Duration::from_secs(30);
+pub(super) const LONG_STALL: Duration = Duration::from_secs(30);
 const MAY_BE_REPLACED: &str = "this instance cannot commit, so another may have taken over";
 
 /// What `/v1/status` answers.
@@ -45,18 +45,20 @@ impl Api {
             self.check_commits(STALL).await?;
         }
         let patience = if only_reads { STALL } else { LONG_STALL };
-        let stall = async {
-            loop {
-                sleep(patience / 4).await;
-                if let Err(stalled) = self.check_commits(patience).await {
-                    return stalled;
-                }
-            }
-        };
         tokio::select! {
             biased;
             reply = self.node.ask_for(party, request) => reply?.map_err(|refusal| self.explain(refusal)),
-            stalled = stall => Err(stalled),
+            stalled = self.stall(patience) => Err(stalled),
+        }
+    }
+
+    /// Ends once the journal has committed nothing for this long.
+    pub(super) async fn stall(&self, patience: Duration) -> ApiError {
+        loop {
+            sleep(patience / 4).await;
+            if let Err(stalled) = self.check_commits(patience).await {
+                return stalled;
+            }
         }
     }
 

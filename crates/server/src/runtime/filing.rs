@@ -1,4 +1,4 @@
-//! Takes each version of a node's config to its engine, with a stamp from the data folder.
+//! Takes each version of a node's config to its engine, with the edits that the data folder has seen.
 //!
 //! A node that has started gets it as a reload. Until then it only replaces the one that the start will use.
 
@@ -8,10 +8,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rustix::process::{Signal, getpid, kill_process};
-use tallow_engine::{Request, SettingsFile};
+use tallow_engine::{Reply, Request, SettingsFile};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::NodeHandle;
 use crate::Unavailable;
@@ -19,6 +19,8 @@ use crate::config::{Config, NodeConfig};
 use crate::storage::StampFile;
 
 const RETRY: Duration = Duration::from_millis(10);
+/// How often a standby looks at its config.
+const WATCH: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Filing(Arc<Mutex<State>>);
@@ -26,8 +28,9 @@ pub struct Filing(Arc<Mutex<State>>);
 struct State {
     path: PathBuf,
     stamps: StampFile,
-    /// Of the config when it was last read.
+    /// Of the config when it was last put in force, and when it was last looked at.
     modified: Option<(i64, i64)>,
+    watched: Option<(i64, i64)>,
     has_started: bool,
     for_start: Option<SettingsFile>,
 }
@@ -36,7 +39,8 @@ impl Filing {
     /// `config` has just been read from `path`.
     pub fn open(path: &Path, config: &NodeConfig) -> (Self, SettingsFile) {
         let (stamps, path) = (StampFile::read(&config.process.data), path.into());
-        let mut state = State { path, stamps, modified: None, has_started: false, for_start: None };
+        let mut state =
+            State { path, stamps, modified: None, watched: None, has_started: false, for_start: None };
         let file = state.stamp(config);
         (Self(Arc::new(state.into())), file)
     }
@@ -60,29 +64,58 @@ impl Filing {
         mut configs: UnboundedReceiver<NodeConfig>,
         node: NodeHandle,
     ) -> anyhow::Result<()> {
-        while let Some(config) = configs.recv().await {
+        while node.ready().is_err() {
             let filing = self.clone();
-            let Some(file) = spawn_blocking(move || filing.take(config)).await? else {
-                tracing::info!("the settings under [node] are kept for this instance's start");
-                continue;
-            };
-            loop {
-                match node.ask(Request::Reload(Box::new(file.clone()))).await {
-                    Ok(Ok(_)) => tracing::info!("the edited settings under [node] are in force"),
-                    Ok(Err(refusal)) => {
-                        tracing::error!(%refusal, "the edited settings under [node] were refused")
-                    }
-                    Err(Unavailable::Stopping) => {}
-                    Err(_) => {
-                        sleep(RETRY).await;
-                        continue;
-                    }
+            match timeout(WATCH, configs.recv()).await {
+                Ok(Some(config)) => self.reload(config, &node).await?,
+                Ok(None) => return Ok(()),
+                Err(_) => spawn_blocking(move || filing.watch()).await?,
+            }
+        }
+        loop {
+            if let Ok(Ok(Reply::Taken(Some(taken)))) = node.ask(Request::Taken).await {
+                let filing = self.clone();
+                spawn_blocking(move || filing.state().stamps.settle(taken)).await?;
+            }
+            let Some(config) = configs.recv().await else { return Ok(()) };
+            self.reload(config, &node).await?;
+        }
+    }
+
+    async fn reload(&self, config: NodeConfig, node: &NodeHandle) -> anyhow::Result<()> {
+        let filing = self.clone();
+        let Some(file) = spawn_blocking(move || filing.take(config)).await? else {
+            tracing::info!("the settings under [node] are kept for this instance's start");
+            return Ok(());
+        };
+        loop {
+            match node.ask(Request::Reload(Box::new(file.clone()))).await {
+                Ok(Ok(_)) => tracing::info!("the edited settings under [node] are in force"),
+                Ok(Err(refusal)) => {
+                    tracing::error!(%refusal, "the edited settings under [node] were refused")
                 }
-                break;
+                Err(Unavailable::Stopping) => {}
+                Err(_) => {
+                    sleep(RETRY).await;
+                    continue;
+                }
             }
             spawn_blocking(move || drop(file));
+            return Ok(());
         }
-        Ok(())
+    }
+
+    /// A standby notes each version of its config, reloaded or not. Otherwise a value that is changed in both configs
+    /// and later changed back would look as if this one had never been edited.
+    fn watch(&self) {
+        let mut state = self.state();
+        let modified = modified(&state.path);
+        if !state.has_started
+            && std::mem::replace(&mut state.watched, modified) != modified
+            && let Ok(config) = NodeConfig::read(&state.path)
+        {
+            state.stamps.stamp(&config);
+        }
     }
 
     /// Gives the file if the node has started.
@@ -104,6 +137,7 @@ impl Filing {
 impl State {
     fn stamp(&mut self, config: &NodeConfig) -> SettingsFile {
         self.modified = modified(&self.path);
+        self.watched = self.modified;
         self.stamps.stamp(config)
     }
 }

@@ -4,14 +4,19 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tallow_engine::{SettingsFile, Stamps};
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tallow_engine::{SettingsFile, Stamps, Taken};
 use tallow_journal::FileId;
+use tallow_wire::sha256;
 
 use super::{Device, Files, files};
-use crate::config::{NodeConfig, hash_with_role, random_bytes, write_private};
+use crate::clock::wall_time;
+use crate::config::{NodeConfig, hash_with_role, write_private};
 
 const FILE: &str = "stamps.json";
-/// In its place, format version 2 kept the settings that the folder last saw.
+/// In its place, format version 2 kept the settings that the folder last served with.
 const BASELINE: &str = "baseline.toml";
 
 pub struct StampFile {
@@ -19,41 +24,80 @@ pub struct StampFile {
     stamps: Stamps,
 }
 
+/// A damaged value would pass for an edit.
+#[derive(Serialize, Deserialize)]
+struct Checked<'a> {
+    sha256: String,
+    #[serde(borrow)]
+    stamps: &'a RawValue,
+}
+
+impl<'a> Checked<'a> {
+    fn new(stamps: &'a RawValue) -> Self {
+        Self { sha256: HEXLOWER.encode(&sha256(stamps.get().as_bytes())), stamps }
+    }
+
+    fn read(bytes: &[u8]) -> Option<Stamps> {
+        let Checked { sha256, stamps } = serde_json::from_slice(bytes).ok()?;
+        serde_json::from_str(stamps.get()).ok().filter(|_| sha256 == Checked::new(stamps).sha256)
+    }
+}
+
 impl StampFile {
     /// Stamps that are missing or damaged are none, so the config beside them shows no edits.
     pub fn read(folder: &Path) -> Self {
         let has_log = |turn| !matches!(Files::new(folder.into()).size(FileId::Log(turn)), Ok(0));
         let stamps = match [FILE, BASELINE].map(|name| fs::read(folder.join(name))) {
-            [Ok(stamps), _] => serde_json::from_slice(&stamps).ok(),
-            [_, Ok(baseline)] => toml::from_slice(&baseline).ok().map(|it| Stamps::inherit(Some(&it))),
-            _ if has_log(0) || has_log(1) => Some(Stamps::inherit(None)),
-            _ => Some(Stamps::default()),
+            [Ok(stamps), _] => Checked::read(&stamps),
+            [_, Ok(baseline)] => toml::from_slice(&baseline).ok().map(Stamps::of_baseline),
+            _ if has_log(0) || has_log(1) => Some(Stamps::of_first_format(wall_time())),
+            _ => Some(Stamps::new(wall_time())),
         };
         if stamps.is_none() {
             tracing::warn!("the data folder's record of the config is damaged, so the config shows no edits");
         }
-        Self { folder: folder.into(), stamps: stamps.unwrap_or_default() }
+        Self { folder: folder.into(), stamps: stamps.unwrap_or_else(|| Stamps::new(wall_time())) }
     }
 
-    /// For a config that is written anew. Creates the data folder if it is missing.
+    /// For a config that is written anew.
     pub fn clear(folder: &Path) -> anyhow::Result<()> {
-        files::create_folder(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-        Self { folder: folder.into(), stamps: Stamps::default() }.write()
+        Self::create(folder, Stamps::new(wall_time()))
     }
 
-    pub fn stamp(&mut self, NodeConfig { api, node, .. }: &NodeConfig) -> SettingsFile {
-        let tokens = [(true, Some(&api.admin_token)), (false, api.read_token.as_ref())].into_iter();
-        let tokens = tokens.filter_map(|(is_admin, token)| Some(hash_with_role(is_admin, token?.as_str())));
-        let file = self.stamps.stamp(node.clone(), tokens.collect(), random_bytes());
-        // A stamp that is lost matters only if the file is edited again before a start, so the node goes on.
-        if let Err(error) = self.write() {
-            tracing::error!("{error:#}");
-        }
+    /// For a config that is copied, with any edits that have not been taken yet.
+    pub fn copy(from: &Path, to: &Path) -> anyhow::Result<()> {
+        Self::create(to, Self::read(from).stamps)
+    }
+
+    fn create(folder: &Path, stamps: Stamps) -> anyhow::Result<()> {
+        files::create_folder(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        Self { folder: folder.into(), stamps }.write()
+    }
+
+    pub fn stamp(&mut self, NodeConfig { api, node, process, .. }: &NodeConfig) -> SettingsFile {
+        let tokens = [(true, Some(&api.admin_token)), (false, api.read_token.as_ref())];
+        let tokens = tokens.map(|(is_admin, token)| Some(hash_with_role(is_admin, token?.as_str())));
+        // A process that gets a standby becomes the first instance.
+        let file = self.stamps.stamp(node.clone(), process.instance.unwrap_or(1), tokens, wall_time());
+        self.keep();
         file
     }
 
+    pub fn settle(&mut self, receipt: Taken) {
+        self.stamps.settle(receipt);
+        self.keep();
+    }
+
+    /// Older stamps still find the edits, so the node goes on.
+    fn keep(&self) {
+        if let Err(error) = self.write() {
+            tracing::error!("{error:#}");
+        }
+    }
+
     fn write(&self) -> anyhow::Result<()> {
-        write_private(&self.folder.join(FILE), serde_json::to_vec(&self.stamps)?)?;
+        let stamps = serde_json::value::to_raw_value(&self.stamps)?;
+        write_private(&self.folder.join(FILE), serde_json::to_vec(&Checked::new(&stamps))?)?;
         fs::remove_file(self.folder.join(BASELINE)).ok();
         Ok(())
     }

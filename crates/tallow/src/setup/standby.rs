@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use clap::Args;
 use tallow_server::config::{Config, HubConfig, NodeConfig, read_key, write_key, write_private};
+use tallow_server::storage::StampFile;
 use tallow_wire::MAX_INSTANCES;
 use toml_edit::{Array, DocumentMut, value};
 
@@ -74,6 +75,7 @@ impl InitStandby {
         if let Some(node) = &node {
             let own = addresses.get(usize::from(own) - 1).context("`public_address` lacks this instance")?;
             self.place_api(node, &own.parse()?, [&mut primary, &mut standby])?;
+            StampFile::copy(&process.data, &self.dir.join(DATA_FOLDER))?;
         }
 
         write_key(&self.dir.join(KEY_FILE), &read_key(&process.key_file)?)?;

@@ -8,32 +8,36 @@ use std::collections::VecDeque;
 use tallow_journal::Context;
 use tallow_wire::Time;
 
-use super::file::REVOKED_API_TOKEN;
-use super::traces::Filing;
+use super::file::record_edits;
+use super::sifting::{Sifted, Sifting};
 use crate::business;
 use crate::node::{Engine, Node};
 use crate::request::{Refusal, Reply, Request, Ticket};
-use crate::settings::{Change, Settings, SettingsFile, Stamp};
+use crate::settings::{Change, Edit, Settings, SettingsFile, Taken};
 
 const EDITS_AT_ONCE: usize = 512;
+const SIFTED_AT_ONCE: usize = 1024;
 const COMPARED_AT_ONCE: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Reloads {
     under_way: Option<Box<Reload>>,
     waiting: VecDeque<(Ticket, Request)>,
+    /// Of the last config that a start or a reload took whole.
+    pub taken: Option<Taken>,
 }
 
 struct Reload {
     ticket: Ticket,
-    stamp: Stamp,
-    /// `None` stands for an entry that has not changed.
-    unseen: Box<dyn Iterator<Item = Option<Change>>>,
+    sifting: Sifting,
     /// The settings in force when the reload began, with the edits so far.
     trial: Settings,
     /// Those that have passed the trial, and are not yet made.
-    parts: VecDeque<Vec<Change>>,
+    parts: VecDeque<Vec<Edit>>,
     made: usize,
+    /// After the last edit: the entries that are yet to be compared with the journal's copy, and those that differ.
+    uncompared: Option<Box<dyn Iterator<Item = Option<Change>>>>,
+    differences: Vec<Change>,
 }
 
 impl Reloads {
@@ -63,13 +67,9 @@ impl Reloads {
 
 impl Node {
     pub(in crate::node) fn begin_reload(&mut self, cx: &mut Context<'_>, ticket: Ticket, file: SettingsFile) {
-        // A token that has leaked must not share the fate of other edits.
-        if !self.take_api_tokens(cx, &file) {
-            return self.gate.reply(cx, ticket, Err(Refusal::Invalid(REVOKED_API_TOKEN.into())));
-        }
-        let (unseen, trial) =
-            (Box::new(file.settings.compare_with(&self.filed).fuse()), self.settings.clone());
-        let reload = Reload { ticket, stamp: file.stamp, unseen, trial, parts: VecDeque::new(), made: 0 };
+        let (sifting, trial) = (self.begin_sifting(cx, file, false), self.settings.clone());
+        let (parts, made, uncompared, differences) = Default::default();
+        let reload = Reload { ticket, sifting, trial, parts, made, uncompared, differences };
         self.take_turn_of(cx, Box::new(reload));
     }
 
@@ -93,13 +93,16 @@ impl Node {
 
     /// Returns whether that was the last.
     fn take_step(&mut self, cx: &mut Context<'_>, reload: &mut Reload) -> Result<bool, Refusal> {
-        for _ in 0..COMPARED_AT_ONCE {
-            let edit = match reload.unseen.next() {
-                Some(Some(edit)) => edit,
-                Some(None) => continue,
-                None => return self.make_part(cx, reload),
+        if reload.uncompared.is_some() {
+            return Ok(self.compare_part(reload));
+        }
+        for _ in 0..SIFTED_AT_ONCE {
+            let edit = match self.sift(cx, &mut reload.sifting) {
+                Sifted::Edit(edit) => edit,
+                Sifted::Nothing => continue,
+                Sifted::End => return self.make_part(cx, reload),
             };
-            self.try_edit(cx, &mut reload.trial, &edit)?;
+            self.try_edit(cx, &mut reload.trial, &reload.sifting.file, &edit)?;
             match reload.parts.back_mut().filter(|part| part.len() < EDITS_AT_ONCE) {
                 Some(part) => part.push(edit),
                 None => {
@@ -118,17 +121,31 @@ impl Node {
         let part = reload.parts.pop_front().unwrap_or_default();
         // Freeing the whole trial at the end would be one long step.
         for edit in &part {
-            if let Change::Account(name, _) = edit {
+            if let Change::Account(name, _) = &edit.entry {
                 reload.trial.accounts.remove(name);
             }
         }
         let (made, length) = (reload.made, part.len());
-        self.make_edits(cx, part).map_err(|refusal| match made {
+        self.make_edits(cx, &reload.sifting, &part).map_err(|refusal| match made {
             0 => refusal,
             _ => Refusal::Invalid(format!("the first {made} edits are in force, and no more: {refusal}")),
         })?;
-        Filing::note(cx, &reload.stamp, true);
+        record_edits(cx, &part);
         reload.made += length;
-        Ok(reload.parts.is_empty())
+        if reload.parts.is_empty() {
+            reload.uncompared = Some(Box::new(reload.sifting.file.compare_with(&self.filed).fuse()));
+        }
+        Ok(reload.parts.is_empty() && self.compare_part(reload))
+    }
+
+    /// Returns whether that was the last.
+    fn compare_part(&mut self, reload: &mut Reload) -> bool {
+        let part: Vec<_> = reload.uncompared.iter_mut().flatten().take(COMPARED_AT_ONCE).collect();
+        let is_last = part.len() < COMPARED_AT_ONCE;
+        reload.differences.extend(part.into_iter().flatten());
+        if is_last {
+            self.end_filing(&reload.sifting, &reload.differences);
+        }
+        is_last
     }
 }

@@ -1,23 +1,24 @@
 //! What a start, and so a takeover, makes of the settings file that it finds.
 //!
-//! A file's differences from the journal's copy are edits only if it was edited from that copy. One that is fresh,
-//! comes from a backup or has fallen behind at a standby was not: what it lacks was never deleted, and its older limits
-//! and tokens undo nothing. The journal takes it as it is, for later edits to be compared with.
+//! It applies the file's edits, as a reload does. A file that is fresh or comes from a backup has none, and only adds
+//! the entries that the node never had.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use tallow_journal::memory::Bench;
 use tallow_journal::{Context, Entry, Lookup, Machine};
-use tallow_wire::{Malformed, WallTime};
+use tallow_wire::{Malformed, TokenHash, WallTime};
 use tracing::subscriber::{NoSubscriber, with_default};
 
-use super::file::{REVOKED_API_TOKEN, name_entries, record_edits};
-use super::traces::{Filing, Trace};
+use super::file::{old_token, record_edits};
+use super::sifting::{Sifted, Sifting};
+use super::traces::{ApiTokenRow, Trace};
+use crate::business::Tokens;
 use crate::node::Node;
 use crate::request::Refusal;
-use crate::settings::{Change, Settings, SettingsFile, Version};
-use crate::store::{ClosedAccounts, Record};
+use crate::settings::{Change, Edit, PRESENCE, Place, Settings, SettingsFile, TOKEN};
+use crate::store::{ClosedAccounts, Memo, Record};
 
 /// Gives the file as it is now, if that has changed.
 pub type Reread = Box<dyn FnOnce() -> Option<SettingsFile>>;
@@ -28,11 +29,19 @@ pub(crate) struct Unapplied {
     reread: Option<Reread>,
     /// A file that does not fit stops a process at once. It never stops one that others have since come to count on.
     was_tried: Cell<bool>,
+    /// As the log last showed them. A standby answers some requests, and must refuse these.
+    revoked: Cell<Option<Vec<TokenHash>>>,
 }
 
 impl Unapplied {
     pub fn new(file: SettingsFile) -> Self {
-        Self { file, reread: None, was_tried: false.into() }
+        Self { file, reread: None, was_tried: false.into(), revoked: None.into() }
+    }
+
+    pub fn take_tokens(&mut self) -> Option<Tokens> {
+        let mut tokens = Tokens::default();
+        tokens.revoked = self.revoked.take()?;
+        Some(tokens)
     }
 }
 
@@ -56,9 +65,13 @@ impl Node {
                 filed.apply(change.into_owned());
             }
         }
+        if let Some(unapplied) = &self.unapplied {
+            let row = Memo::<ApiTokenRow>::new(Trace::ApiTokens.key()).look_up(history)?;
+            unapplied.revoked.set(row.map(|(revoked, _)| revoked));
+        }
         let untried = self.unapplied.as_ref().filter(|it| !it.was_tried.get());
         let Some(Unapplied { file, was_tried, .. }) = untried else { return Ok(()) };
-        if file.settings != filed {
+        if file.settings != filed || !file.stamps.trails.is_empty() {
             let mut trial = Self::blank(self.secret.clone(), Some(Unapplied::new(file.clone())));
             let halted = with_default(NoSubscriber::new(), || {
                 records.iter().try_for_each(|record| trial.replay(record))?;
@@ -76,21 +89,31 @@ impl Node {
     }
 
     pub(in crate::node) fn apply_file(&mut self, cx: &mut Context<'_>, is_of_first_format: bool) {
-        let Some(Unapplied { file, reread, was_tried }) = self.unapplied.take() else { return };
+        let Some(Unapplied { file, reread, was_tried, .. }) = self.unapplied.take() else { return };
         let file = reread.and_then(|reread| reread()).unwrap_or(file);
-        let edits = file.settings.changes_since(&self.filed);
-        let is_sound = self.take_api_tokens(cx, &file);
-        if !is_sound {
-            tracing::error!("{REVOKED_API_TOKEN}");
+        let (trails, is_first_config) = (file.stamps.trails.clone(), self.filed == Settings::default());
+        let mut sifting = self.begin_sifting(cx, file, is_of_first_format);
+        let written =
+            trails.iter().filter(|(_, trail)| trail[0].0.is_empty()).map(|(place, _)| place).collect();
+        let added = if sifting.is_whole { Ok(()) } else { self.take_additions(cx, &sifting, &written) };
+        let mut edits = Vec::new();
+        loop {
+            match self.sift(cx, &mut sifting) {
+                // A node must be able to start from an old config.
+                Sifted::Edit(edit) if self.revives_token(cx, &edit) => {
+                    tracing::error!("{}", old_token(&edit))
+                }
+                Sifted::Edit(edit) => edits.push(edit),
+                Sifted::Nothing => {}
+                Sifted::End => break,
+            }
         }
-        let is_old = !is_sound || edits.iter().any(|edit| self.revives_token(cx, edit));
-        let taken = if !is_old && self.is_edited_from_filed(cx, &file, is_of_first_format) {
-            self.make_edits(cx, edits).map(|()| Filing::note(cx, &file.stamp, true))
-        } else {
-            Filing::note(cx, &file.stamp, false);
-            self.take_additions(cx, edits)
-        };
-        match taken {
+        let edited = self.make_edits(cx, &sifting, &edits);
+        if edited.is_ok() {
+            record_edits(cx, if is_first_config { &[] } else { &edits });
+            self.end_filing(&sifting, &sifting.file.changes_since(&self.filed));
+        }
+        match edited.and(added) {
             Err(refusal) if was_tried.get() => {
                 tracing::error!(%refusal, "the config's edits are not all in force")
             }
@@ -99,55 +122,22 @@ impl Node {
         }
     }
 
-    fn is_edited_from_filed(
-        &self,
+    /// Adds the entries that the node never had, but for those that an edit has `written`. Gives the first refusal.
+    fn take_additions(
+        &mut self,
         cx: &mut Context<'_>,
-        file: &SettingsFile,
-        is_of_first_format: bool,
-    ) -> bool {
-        let Some(Filing { id, version, is_edited }) = Filing::last(cx) else {
-            let (is_new, version) =
-                (self.filed == Settings::default() && self.settings == self.filed, self.filed.version());
-            let saw = |version| file.stamps().any(|stamp| stamp.version == version);
-            return is_new || saw(version) || (is_of_first_format && saw(Version::default()));
-        };
-        // Another instance filed last. This one may have the same file, or the next, unless that has come and gone.
-        file.stamps().any(|stamp| stamp.id == id)
-            || file.stamp.version == version
-            || (is_edited
-                && file.previous_version() == Some(version)
-                && !Trace::Step(version, file.stamp.version).is_there(cx))
-    }
-
-    /// Files every difference, and makes those that add an entry which the node never had. Gives the first refusal.
-    fn take_additions(&mut self, cx: &mut Context<'_>, differences: Vec<Change>) -> Result<(), Refusal> {
-        let (mut made, mut left, mut new_peers, mut taken) =
-            (Vec::new(), Vec::new(), BTreeSet::new(), Ok(()));
-        for difference in differences {
-            let is_addition = match &difference {
-                Change::Lane(peer, ..) => new_peers.contains(peer),
-                other => self.never_had(cx, other),
-            };
-            self.file(cx, difference.clone());
-            match is_addition.then(|| self.change(cx, difference.clone())) {
-                Some(Ok(())) => {
-                    new_peers.extend(if let Change::Peer(name, _) = difference { Some(name) } else { None });
-                    made.push(difference);
-                }
-                refused => {
-                    taken = taken.and(refused.unwrap_or(Ok(())));
-                    left.push(difference);
-                }
+        sifting: &Sifting,
+        written: &BTreeSet<&Place>,
+    ) -> Result<(), Refusal> {
+        let (mut made, mut taken) = (Vec::new(), Ok(()));
+        for entry in sifting.file.changes_since(&self.filed) {
+            if !written.contains(&entry.at()) && self.never_had(cx, &entry) {
+                // A peer then comes with its lanes.
+                let edit = [Edit { entry, fields: !(1 << PRESENCE) }];
+                taken = taken.and(self.make_edits(cx, sifting, &edit).map(|()| made.extend(edit)));
             }
         }
         record_edits(cx, &made);
-        if !left.is_empty() {
-            tracing::warn!(
-                count = left.len(),
-                entries = name_entries(&left),
-                "the config is not the one that the journal last read, so these entries stay as the journal has them"
-            );
-        }
         taken
     }
 
@@ -174,21 +164,31 @@ impl Node {
 
 /// The rows of the history that a start on this file may ask for.
 fn rows_on(file: &SettingsFile, filed: &Settings, history: &mut Lookup<'_>) -> Vec<Entry> {
-    let mut traces = vec![Trace::Filing, Trace::ApiTokens];
-    traces.extend(file.previous_version().map(|from| Trace::Step(from, file.stamp.version)));
-    let mut rows = Vec::new();
-    for difference in file.settings.changes_since(filed) {
-        match difference {
-            Change::Hub(name, Some(_)) => traces.push(Trace::RemovedHub(name)),
-            Change::Peer(name, Some(_)) => traces.push(Trace::RemovedPeer(name)),
-            Change::Account(name, Some(account)) => {
-                traces.extend([Trace::Closed(name), Trace::Token(name, account.token_sha256)]);
+    let (mut keys, mut rows) = (vec![Trace::Filings.key(), Trace::ApiTokens.key()], Vec::new());
+    let differing = file.settings.changes_since(filed).into_iter().map(|entry| (entry.at(), &[][..]));
+    for (place, trail) in
+        differing.chain(file.stamps.trails.iter().map(|(place, trail)| (place.clone(), &trail[..])))
+    {
+        keys.push(Trace::Former(&place).key());
+        match place {
+            Place::Hub(name) => keys.push(Trace::RemovedHub(name).key()),
+            Place::Peer(name) => keys.push(Trace::RemovedPeer(name).key()),
+            Place::Account(name) => {
+                let now = file.settings.entry(&place).marks();
+                let tokens =
+                    trail.iter().map(|(marks, _)| marks).chain([&now]).filter_map(|it| it.get(TOKEN));
+                keys.extend(
+                    tokens
+                        .map(|token| Trace::Token(name, *token))
+                        .chain([Trace::Closed(name)])
+                        .map(Trace::key),
+                );
                 rows.extend(ClosedAccounts::entry(history, name));
             }
             _ => {}
         }
     }
     let row = |key| Some(Entry { key, owner: String::new(), at: WallTime(0), value: history(&key)? });
-    rows.extend(traces.into_iter().map(Trace::key).filter_map(row));
+    rows.extend(keys.into_iter().filter_map(row));
     rows
 }

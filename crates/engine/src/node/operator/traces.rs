@@ -1,46 +1,56 @@
 //! What the history keeps of past settings, so that no old file brings them back.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Name};
-use tallow_wire::TokenHash;
+use tallow_wire::{TokenHash, encode};
 
 use crate::history::own_account;
 use crate::node::Node;
 use crate::request::Output;
-use crate::settings::{Change, SettingsFile, Stamp, Version};
+use crate::settings::{Change, Place, SettingsFile, Trail, mark};
 use crate::store::{Memo, entry_key};
 
 /// So many of the config's own tokens stay revoked. They are all in one row.
 const MAX_REVOKED_API_TOKENS: usize = 4_096;
+/// Of one entry.
+pub(super) const MAX_FORMER_VALUES: usize = 256;
+
+/// The number of the last. For each instance, the last reading that was filed, and the last that followed a restore.
+pub(super) type Filings = (u64, BTreeMap<u8, (u64, u64)>);
+
+/// Those that are revoked, and those with which each instance last served.
+pub(super) type ApiTokenRow = (Vec<TokenHash>, BTreeMap<u8, Vec<Option<TokenHash>>>);
 
 #[derive(Clone, Copy)]
-pub(super) enum Trace {
+pub(super) enum Trace<'a> {
     Closed(Name),
-    /// It was replaced, or its account was closed.
-    Token(Name, TokenHash),
+    /// The token with this mark was replaced, or its account was closed.
+    Token(Name, u64),
     /// It was the account's home method, until that was changed.
     Home(Name, Method),
     RemovedPeer(Name),
     RemovedHub(Name),
-    /// The journal has gone from the one version of the file to the other.
-    Step(Version, Version),
-    Filing,
-    /// Those that are revoked, and those last in force.
+    /// The entry's [`Trail`] in the journal's copy of the config.
+    Former(&'a Place),
+    Filings,
     ApiTokens,
 }
 
-impl Trace {
+impl Trace<'_> {
     pub fn key(self) -> EntryKey {
-        let hex = |bytes: &[u8]| data_encoding::HEXLOWER.encode(bytes);
         match self {
             Self::Closed(name) => entry_key("closed name", name, ""),
-            Self::Token(name, token) => entry_key("revoked token", name, &hex(&token.0)),
+            Self::Token(name, token) => entry_key("revoked token", name, &token.to_string()),
             Self::Home(name, method) => entry_key("former home", name, &method.to_string()),
             Self::RemovedPeer(name) => entry_key("removed peer", name, ""),
             Self::RemovedHub(name) => entry_key("removed hub", name, ""),
-            Self::Step(from, to) => entry_key("config step", own_account(), &hex(&[from, to].concat())),
-            Self::Filing => entry_key("config stamp", own_account(), ""),
-            Self::ApiTokens => entry_key("revoked API tokens", own_account(), ""),
+            Self::Former(place) => {
+                entry_key("former values", own_account(), &data_encoding::HEXLOWER.encode(&encode(place)))
+            }
+            Self::Filings => entry_key("config filings", own_account(), ""),
+            Self::ApiTokens => entry_key("API tokens", own_account(), ""),
         }
     }
 
@@ -55,42 +65,13 @@ impl Trace {
     }
 }
 
-/// The stamp of the file that the journal last took.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Filing {
-    pub id: [u8; 16],
-    pub version: Version,
-    /// That version came by edits, and was not taken as it was.
-    pub is_edited: bool,
-}
-
-impl Filing {
-    pub fn last(cx: &mut Context<'_>) -> Option<Self> {
-        let ((id, version), is_edited) = Memo::new(Trace::Filing.key()).find(cx)?;
-        Some(Self { id, version, is_edited })
-    }
-
-    /// In the round in which the journal takes the first of the file.
-    pub fn note(cx: &mut Context<'_>, &Stamp { id, version, .. }: &Stamp, mut is_edited: bool) {
-        let last = Self::last(cx);
-        match last {
-            Some(last) if last.version == version => is_edited = last.is_edited,
-            Some(last) => Trace::Step(last.version, version).leave(cx),
-            None => {}
-        }
-        if last != Some(Self { id, version, is_edited }) {
-            Memo::new(Trace::Filing.key()).write(cx, &((id, version), is_edited));
-        }
-    }
-}
-
 impl Node {
     /// Comes before the change is applied.
     pub(super) fn leave_traces(&self, cx: &mut Context<'_>, change: &Change) {
         match *change {
             Change::Account(name, ref new) if let Some(old) = self.settings.accounts.get(&name) => {
                 if new.as_ref().is_none_or(|new| new.token_sha256 != old.token_sha256) {
-                    Trace::Token(name, old.token_sha256).leave(cx);
+                    Trace::Token(name, mark(&old.token_sha256)).leave(cx);
                 }
                 if new.as_ref().is_none_or(|new| new.method != old.method) {
                     Trace::Home(name, old.method).leave(cx);
@@ -113,37 +94,58 @@ impl Node {
         Trace::Home(account, method).is_there(cx)
     }
 
-    /// Whether an edit of the file would give an account a token that was taken from it.
-    pub(super) fn revives_token(&self, cx: &mut Context<'_>, edit: &Change) -> bool {
-        let Change::Account(name, Some(account)) = edit else { return false };
-        let has_it = [&self.filed, &self.settings]
-            .map(|known| known.accounts.get(name).is_some_and(|it| it.token_sha256 == account.token_sha256));
-        has_it == [false; 2] && Trace::Token(*name, account.token_sha256).is_there(cx)
+    /// Comes before the change is filed.
+    pub(super) fn keep_former_values(&self, cx: &mut Context<'_>, change: &Change, filing: u64) {
+        for place in self.filed.places_set_by(change) {
+            let old = self.filed.entry(&place);
+            // There may be a million new accounts, and no file brings one back.
+            if old != *change && !matches!(old, Change::Account(_, None)) {
+                let memo = Memo::<Trail>::new(Trace::Former(&place).key());
+                let mut former = memo.find(cx).unwrap_or_default();
+                former.push((old.marks(), filing));
+                former.drain(..former.len().saturating_sub(MAX_FORMER_VALUES));
+                memo.write(cx, &former);
+            }
+        }
     }
 
-    /// Revokes those of the config's own tokens that the file has replaced, and tells the API. Returns false, and
-    /// revokes none, if the file has one that is revoked: it is then older than the others.
-    pub(super) fn take_api_tokens(&mut self, cx: &mut Context<'_>, file: &SettingsFile) -> bool {
-        let (memo, current) = (Memo::new(Trace::ApiTokens.key()), &file.stamp.api_tokens);
-        let (mut revoked, last): (Vec<TokenHash>, Vec<TokenHash>) = memo.find(cx).unwrap_or_default();
-        let (known, is_sound) = (revoked.len(), !current.iter().any(|token| revoked.contains(token)));
-        let earlier = file.earlier.iter().flat_map(|stamp| &stamp.api_tokens);
-        // A folder that was restored has not seen those that were last in force.
-        if is_sound && earlier.clone().any(|token| !current.contains(token)) {
-            for token in earlier.chain(&last) {
-                if !current.contains(token) && !revoked.contains(token) {
-                    revoked.push(*token);
+    /// Revokes the tokens that this instance's config once had and has no more, and tells the API. A token that is
+    /// itself revoked replaces none. Returns the readings that put such a token in the place of another.
+    pub(super) fn take_api_tokens(&mut self, cx: &mut Context<'_>, file: &SettingsFile) -> BTreeSet<u64> {
+        let (memo, seen) = (Memo::new(Trace::ApiTokens.key()), &file.stamps.api_tokens);
+        let known: ApiTokenRow = memo.find(cx).unwrap_or_default();
+        let (mut revoked, mut in_force) = known.clone();
+        let is_revoked = |token: Option<TokenHash>| token.is_some_and(|token| known.0.contains(&token));
+        let old_readings = seen.array_windows().filter_map(|[(before, _), (after, reading)]| {
+            let mut roles = before.iter().zip(after);
+            roles.any(|(old, new)| old.is_some() && old != new && is_revoked(*new)).then_some(*reading)
+        });
+        if let Some((current, _)) = seen.last() {
+            let is_old = current.iter().copied().any(is_revoked);
+            if is_old {
+                tracing::error!(
+                    "the config has an admin or read token that was replaced, and it stays off: put in a new one, and reload"
+                );
+            }
+            let last = in_force.entry(file.instance).or_insert(current.to_vec());
+            for (role, (&token, last)) in current.iter().zip(last).enumerate() {
+                if is_revoked(token) || (is_old && token.is_none()) {
+                    continue;
+                }
+                let had = seen.iter().map(|(tokens, _)| tokens[role]).chain([std::mem::replace(last, token)]);
+                for old in had.filter(|old| *old != token).flatten() {
+                    revoked.extend((!revoked.contains(&old)).then_some(old));
                 }
             }
         }
-        if is_sound && (revoked.len() > known || last != *current) {
-            revoked.drain(..revoked.len().saturating_sub(MAX_REVOKED_API_TOKENS));
-            memo.write(cx, &(revoked.clone(), current.clone()));
-        }
+        revoked.drain(..revoked.len().saturating_sub(MAX_REVOKED_API_TOKENS));
         if self.tokens.revoked != revoked {
-            self.tokens.revoked = revoked;
+            self.tokens.revoked.clone_from(&revoked);
             self.gate.output(cx, Output::Tokens(self.tokens.clone()));
         }
-        is_sound
+        if (&revoked, &in_force) != (&known.0, &known.1) {
+            memo.write(cx, &(revoked, in_force));
+        }
+        old_readings.collect()
     }
 }

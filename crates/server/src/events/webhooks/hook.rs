@@ -61,13 +61,15 @@ struct State {
     endpoint: Arc<Endpoint>,
     backlog: Backlog,
     error: Option<String>,
+    /// Every event before it is delivered or in the backlog. It is taken when it is saved.
+    passed: Option<Cursor>,
 }
 
 impl Hook {
     pub(super) fn new(name: Name, account: Option<Name>, endpoint: Endpoint, place: Place) -> Arc<Self> {
         let backlog = Backlog::from_iter([]);
         let saved = Saved { place, version: backlog.version }.into();
-        let state = Mutex::new(State { endpoint: endpoint.into(), backlog, error: None });
+        let state = Mutex::new(State { endpoint: endpoint.into(), backlog, error: None, passed: None });
         Arc::new(Self { name, account, state, changed: Notify::new(), saved })
     }
 
@@ -100,7 +102,7 @@ impl Hook {
             cursor = after;
         }
         let follower = events.follow(self.account, Some(cursor));
-        tokio::join!(self.follow(follower), self.drain_backlog(), self.keep_backlog());
+        tokio::join!(self.follow(follower), self.drain_backlog(), self.keep_backlog(), self.keep_cursor());
     }
 
     async fn resume(&self, after: Cursor) -> Cursor {
@@ -120,10 +122,7 @@ impl Hook {
                     for batch in events.chunks(MAX_BATCH) {
                         self.deliver(batch.iter().map(Parcel::from).collect()).await;
                     }
-                    // The cursor on disk never passes an event that is only in memory.
-                    if self.save_backlog().await {
-                        self.saved.lock().await.place.write(Some(follower.position()), None).await;
-                    }
+                    self.change(|state| state.passed = Some(follower.position()));
                 }
                 Err(error) => {
                     let cursor = follower.position();
@@ -210,6 +209,19 @@ impl Hook {
         let is_taken = outcome.is_ok();
         self.change(|state| state.backlog.finish(&parcel, outcome));
         is_taken
+    }
+
+    /// No post waits for this: notices are wanted most while the journal cannot commit.
+    async fn keep_cursor(&self) {
+        loop {
+            self.until(|state| state.passed.is_some()).await;
+            let cursor = self.state().passed.take();
+            // The cursor on disk never passes an event that is only in memory.
+            if !(self.save_backlog().await && self.saved.lock().await.place.write(cursor, None).await) {
+                self.change(|state| state.passed = state.passed.or(cursor));
+                sleep(SAVE_BACKLOG_EVERY).await;
+            }
+        }
     }
 
     async fn keep_backlog(&self) {
