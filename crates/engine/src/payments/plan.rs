@@ -73,6 +73,8 @@ pub(super) struct Plan {
     /// What should reach each step of the path.
     pub amounts: Vec<Amount>,
     pub delivered: Amount,
+    /// What would arrive if no maker gave more than others confirm. A slippage counts from it.
+    pub credible: Amount,
 }
 
 pub(super) enum Stuck {
@@ -311,7 +313,7 @@ impl Surveyor<'_, '_> {
     /// The least that delivers an exact amount on this path, or else an amount that shows why none can.
     fn cost(&mut self, path: &Path, shipment: &Shipment<'_>, exact: Exact) -> Result<Amount, Stuck> {
         let (Exact { wanted, most }, largest) = (exact, exact.most.saturating_amount());
-        if let Ok((_, delivered)) = self.price(path, shipment, largest)
+        if let Ok((_, delivered, _)) = self.price(path, shipment, largest)
             && delivered.total() < wanted
         {
             let message =
@@ -320,7 +322,7 @@ impl Surveyor<'_, '_> {
             return Err(if largest.total() < most { too_large() } else { short });
         }
         Ok(least_enough(largest, |value| match self.price(path, shipment, value) {
-            Ok((_, delivered)) => delivered.total() >= wanted,
+            Ok((_, delivered, _)) => delivered.total() >= wanted,
             // Whatever else stops this amount stops all larger ones.
             Err(unfit) => !matches!(unfit, Unfit::Nothing(_)),
         }))
@@ -346,7 +348,7 @@ impl Surveyor<'_, '_> {
     }
 
     fn size(&mut self, path: &Path, shipment: &Shipment<'_>, value: Amount) -> Result<Plan, Unfit> {
-        let (amounts, delivered) = self.price(path, shipment, value)?;
+        let (amounts, delivered, credible) = self.price(path, shipment, value)?;
         let mut parts = value.0.div_ceil(shipment.packet.0).max(1);
         for (index, (step, amount)) in path.steps.iter().zip(&amounts).enumerate() {
             let converted = step.method != shipment.want.from;
@@ -368,16 +370,17 @@ impl Surveyor<'_, '_> {
         {
             return Err(Unfit::Size(2, too_large()));
         }
-        Ok(Plan { path: path.clone(), value, parts: parts as u16, amounts, delivered })
+        Ok(Plan { path: path.clone(), value, parts: parts as u16, amounts, delivered, credible })
     }
 
-    /// Does what each node on the path will do: takes its fee if it relays, then converts.
+    /// Does what each node on the path will do: takes its fee if it relays, then converts. It gives a plan's `amounts`,
+    /// `delivered` and `credible`.
     fn price(
         &mut self,
         path: &Path,
         shipment: &Shipment<'_>,
         value: Amount,
-    ) -> Result<(Vec<Amount>, Amount), Unfit> {
+    ) -> Result<(Vec<Amount>, Amount, Amount), Unfit> {
         let mut amounts = Vec::with_capacity(path.steps.len() + 1);
         let (mut amount, mut conversions) = (value, Vec::new());
         for (index, (maker, from, to)) in stops(self.home, path, &shipment.want).enumerate() {
@@ -404,18 +407,24 @@ impl Surveyor<'_, '_> {
             }
             amounts.push(amount);
         }
-        self.vet(path, &conversions, shipment.sets_minimum)?;
+        let credible = self.vet(path, &conversions, shipment.sets_minimum, amount)?;
         if amount == Amount::ZERO && value > Amount::ZERO {
             return Err(Unfit::Nothing(Stuck::ForGood(prices::Refusal::Nothing.into())));
         }
         amounts.pop();
-        Ok((amounts, amount))
+        Ok((amounts, amount, credible))
     }
 
     /// Holds each conversion against other makers' prices, and then all of them together: between two of its own
-    /// keys, a liar can choose an asset that no honest maker prices.
-    fn vet(&mut self, path: &Path, conversions: &[Conversion], needs_backing: bool) -> Result<(), Unfit> {
-        let Some((first, last)) = conversions.first().zip(conversions.last()) else { return Ok(()) };
+    /// keys, a liar can choose an asset that no honest maker prices. It gives the credible part of `delivered`.
+    fn vet(
+        &mut self,
+        path: &Path,
+        conversions: &[Conversion],
+        needs_backing: bool,
+        mut delivered: Amount,
+    ) -> Result<Amount, Unfit> {
+        let Some((first, last)) = conversions.first().zip(conversions.last()) else { return Ok(delivered) };
         let Settings { quote_band_ppm: band, trusted_makers: trusted, .. } = self.settings;
         let (count, via) =
             (conversions.len() as u32, Vec::from_iter(path.steps.iter().map(|step| step.node)));
@@ -446,8 +455,12 @@ impl Surveyor<'_, '_> {
                 self.off_market.push((path.clone(), index));
             }
             verdict.map_err(|error| unfit(maker, error))?;
+            if conversions == 1 && given > Amount::ZERO {
+                let credible = self.prices.credible(self.cx.now, &quoted, band, trusted);
+                delivered = delivered.share(credible, given, Round::Down);
+            }
         }
-        Ok(())
+        Ok(delivered)
     }
 
     /// Asks for every snapshot that the path lacks at once.

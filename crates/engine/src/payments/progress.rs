@@ -165,7 +165,7 @@ impl Progress {
             && plan.value > Amount::ZERO
         {
             let fee = fee_of(&plan.path);
-            let quote = plan.scaled(plan.delivered, self.principal())?;
+            let quote = plan.scaled(plan.credible, self.principal())?;
             let quote =
                 quote.scale(left_after(lowest_fee.unwrap_or(fee).min(fee)), left_after(fee), Round::Down)?;
             let is_whole = self.payment.order.mode == Mode::Whole;

@@ -202,9 +202,13 @@ impl Payments {
             (sent + fee, plan.scaled(plan.delivered, sent)? - rounding, cx.now.wall + LIFETIME);
         let (whole, slipped) = (left_after(Ppm(0)), left_after(DEFAULT_SLIPPAGE));
         let (delivered, minimum, maximum) = match deliver {
-            None => (delivered, delivered.share(slipped, whole, Round::Down), amount),
+            None => {
+                let credible = delivered.share(plan.credible.total(), plan.delivered.total(), Round::Down);
+                (delivered, credible.share(slipped, whole, Round::Down), amount)
+            }
             Some(exact) => {
-                let most = sent.scale(whole, slipped, Round::Up)?;
+                let credible = sent.scale(plan.delivered.total(), plan.credible.total(), Round::Up)?;
+                let most = credible.scale(whole, slipped, Round::Up)?;
                 (exact, exact, most + tariff.fee_on_top(most))
             }
         };

@@ -95,7 +95,14 @@ mod tests {
 
     /// The receiver takes a bundle that costs no fees, and says that nothing has arrived.
     fn take_and_deny(progress: &mut Progress, value: Amount, fulfils: bool) {
-        let plan = Plan { path: Default::default(), value, parts: 1, amounts: Vec::new(), delivered: value };
+        let plan = Plan {
+            path: Default::default(),
+            value,
+            parts: 1,
+            amounts: Vec::new(),
+            delivered: value,
+            credible: value,
+        };
         let attempt = progress.next_attempt(&plan, None, false).unwrap();
         progress.launched(attempt);
         let attempt = progress.attempts.remove(0);

@@ -203,6 +203,14 @@ impl Prices {
         self.exchange.panel.vet(now, &self.exchange.cache, quoted, band, trusted)
     }
 
+    /// The part of a quote that has passed [`Prices::vet`] on which a minimum may rest.
+    pub fn credible(&self, now: Now, quoted: &Quoted<'_>, band: Ppm, trusted: &BTreeSet<NodeId>) -> Amount {
+        if quoted.maker == self.id || trusted.contains(&quoted.maker) {
+            return quoted.given;
+        }
+        self.exchange.panel.credible(now, quoted, band, trusted)
+    }
+
     /// Keeps the nearest makers' prices at hand while this node pays through `maker`, so that routes can be ranked
     /// by them. After a lull it gives [`QuoteError::Missing`], and [`PriceEvent::Arrived`] soon follows for `maker`.
     pub fn shop_around(&mut self, now: Now, maker: NodeId) -> Result<(), QuoteError> {

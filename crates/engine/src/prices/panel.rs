@@ -126,9 +126,18 @@ impl Opinion {
         self.via[self.via.len() - 1]
     }
 
-    fn agrees(&self, quoted: &Quoted<'_>, assets: (Name, Name), band: Ppm) -> Option<bool> {
-        let (from, to) = (self.mids.get(&assets.0)?, self.mids.get(&assets.1)?);
-        let fair = (u128::from(quoted.taken.0) * from.steps() / to.steps()).min(Total::MAX.0);
+    /// What the quoted amount is worth at this maker's mid prices.
+    fn fair(&self, quoted: &Quoted<'_>) -> Option<u128> {
+        let (from, to) = (self.mids.get(&quoted.from.asset())?, self.mids.get(&quoted.to.asset())?);
+        Some((u128::from(quoted.taken.0) * from.steps() / to.steps()).min(Total::MAX.0))
+    }
+
+    fn is_apart_from(&self, quoted: &Quoted<'_>) -> bool {
+        !self.via.iter().any(|node| quoted.via.contains(node))
+    }
+
+    fn agrees(&self, quoted: &Quoted<'_>, band: Ppm) -> Option<bool> {
+        let fair = self.fair(quoted)?;
         let share = |ppm: u128| Round::Up.divide(fair * ppm, MILLION) + 1;
         let (least, most) = (
             fair.saturating_sub(share(self.cost * u128::from(quoted.conversions) + u128::from(band.0))),
@@ -185,7 +194,7 @@ impl Panel {
         trusted: &BTreeSet<NodeId>,
     ) -> Result<(), QuoteError> {
         let assets = (quoted.from.asset(), quoted.to.asset());
-        let agrees = |opinion: &Opinion| opinion.agrees(quoted, assets, band);
+        let agrees = |opinion: &Opinion| opinion.agrees(quoted, band);
         let own = self.own.as_ref().filter(|own| own.is_live(now)).and_then(agrees);
         if own == Some(true) {
             return Ok(());
@@ -213,6 +222,18 @@ impl Panel {
             return self.wait(quoted, self.usual_seats(now.time));
         }
         Ok(verdict?)
+    }
+
+    /// How much of a confirmed quote a minimum may count on: no more than the best mid price of those that confirm it.
+    /// A liar could otherwise offer a little more, refuse the bundle, and so put every honest route under the minimum.
+    pub fn credible(&self, now: Now, quoted: &Quoted<'_>, band: Ppm, trusted: &BTreeSet<NodeId>) -> Amount {
+        let confirmed = |it: &Opinion| {
+            it.fair(quoted).filter(|_| it.is_live(now) && it.agrees(quoted, band) == Some(true))
+        };
+        let sources = trusted.iter().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
+        let voters = self.opinions.iter().filter(|it| it.is_apart_from(quoted));
+        let best = sources.filter_map(confirmed).max().or_else(|| voters.filter_map(confirmed).max());
+        best.map_or(quoted.given, |best| Total(best).saturating_amount().min(quoted.given))
     }
 
     fn opinion_of(&self, maker: NodeId) -> Option<&Opinion> {
@@ -296,13 +317,12 @@ impl Panel {
             }
         }
         let vote = |behind: &[Opinion]| {
-            let is_apart = |opinion: &&Opinion| !opinion.via.iter().any(|node| quoted.via.contains(node));
             if quoted.via.contains(&behind[0].via[0]) {
                 // A peer on the route can only speak against the quote.
                 let nearest = behind.iter().take_while(|opinion| opinion.maker() != quoted.maker);
                 nearest.filter_map(&agrees).next().filter(|agrees| !agrees)
             } else {
-                behind.iter().filter(is_apart).find_map(&agrees)
+                behind.iter().filter(|it| it.is_apart_from(quoted)).find_map(&agrees)
             }
         };
         // Each step of a chain has its own backers, and no one maker need price both ends.
