@@ -159,7 +159,8 @@ impl Payments {
             return self.find(cx, account, key).map(Some);
         };
         let is_flying = sending.progress.attempts.iter().any(|attempt| attempt.value > Amount::ZERO);
-        if is_flying && doubt != Doubt::Reserve {
+        let is_repeat = doubt == Doubt::Charge && sending.progress.is_offering();
+        if is_flying && doubt != Doubt::Reserve && !is_repeat {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
         let mut sending = self.sending.remove(&entry).expect("just found");
@@ -173,11 +174,13 @@ impl Payments {
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
-        } else if doubt == Doubt::Charge && sending.begin_reimbursing() {
+        } else if is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
             self.publish_doubt(cx, host, entry, &mut sending);
             sending.waiters.push((self.waits.set(cx.now.time + CHARGE_WAIT, (entry, ticket)), ticket));
             self.sending.insert(entry, sending);
-            self.wake(cx.now.time, entry);
+            if !is_repeat {
+                self.wake(cx.now.time, entry);
+            }
             return Ok(None);
         } else if doubt != Doubt::Reserve {
             if doubt == Doubt::Charge {

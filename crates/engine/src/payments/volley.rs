@@ -10,6 +10,7 @@ use tallow_wire::Now;
 
 use super::Payments;
 use super::envelope::Envelope;
+use super::fees::combined;
 use super::host::Host;
 use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
@@ -17,6 +18,7 @@ use super::sending::{Phase, Sending};
 use crate::business::Id;
 use crate::frame::{Bundle, BundleId, Part, Rejection};
 use crate::gate::Held;
+use crate::order::DEFAULT_SLIPPAGE;
 use crate::prices;
 use crate::switch::Switch;
 use crate::upstream::Upstream;
@@ -178,7 +180,15 @@ impl Payments {
                 sending.window.total(),
             );
         }
-        let plan = host.plan(cx, &shipment)?;
+        let plan = match host.plan(cx, &shipment) {
+            // The packet has arrived, and prices may never return. So it goes as a new payment by slippage would.
+            Err(Stuck::ForGood(_) | Stuck::ForNow(_)) if sending.progress.is_offering() => {
+                let fee = self.fees.lowest(cx.now.time, &shipment.want, Total::ZERO).unwrap_or_default();
+                let max_fee = combined([fee, DEFAULT_SLIPPAGE]);
+                host.plan(cx, &Shipment { minimum: None, sets_minimum: true, max_fee, ..shipment })
+            }
+            planned => planned,
+        }?;
         if sending.progress.outside.is_some() {
             return Ok(host.in_whole_units(cx, &sending.progress, &shipment, plan));
         }

@@ -32,6 +32,8 @@ pub(crate) struct Outside {
     pub expected: Amount,
     /// The last node keeps no record of the packet, and may have taken the reimbursement that it was last offered.
     pub is_offer_open: bool,
+    /// The last packet is to be smaller than the one that showed the rate, so it is first sent as a probe.
+    pub needs_probe: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

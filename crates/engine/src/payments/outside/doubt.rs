@@ -385,6 +385,15 @@ impl Payments {
 }
 
 impl Progress {
+    /// Whether the carrier of the packet in doubt is being offered its money. An offer in the clear that is not in
+    /// flight waits for the operator.
+    pub(in crate::payments) fn is_offering(&self) -> bool {
+        let is_offering = |it: &Outside| {
+            matches!(it.stage, Stage::Reimbursing(_)) && !(it.is_offer_open && self.attempts.is_empty())
+        };
+        self.doubt() > Total::ZERO && self.outside.as_deref().is_some_and(is_offering)
+    }
+
     /// Comes before a new attempt for `last` is sealed, and again with `None` if that did not leave.
     pub(in crate::payments) fn address_offer(&mut self, last: impl FnOnce() -> Option<NodeInfo>) {
         if let Some(outside) = self.outside.as_mut().filter(|it| matches!(it.stage, Stage::Reimbursing(_))) {

@@ -15,6 +15,9 @@ use crate::payments::host::Host;
 use crate::payments::plan::{Plan, Shipment};
 use crate::payments::progress::Attempt;
 
+/// Packets that differ by less than one such part get the same rate.
+const SAME_SIZE: u128 = 1_000_000;
+
 impl Progress {
     /// The payment ends once this has arrived.
     pub(super) fn goal(&self) -> Option<Total> {
@@ -34,7 +37,7 @@ impl Progress {
     }
 
     pub(super) fn needs_rate(&self) -> bool {
-        self.goal().is_some() && self.outside.as_ref().is_some_and(|it| it.cost.is_none())
+        self.goal().is_some() && self.outside.as_ref().is_some_and(|it| it.cost.is_none() || it.needs_probe)
     }
 
     /// What must have arrived once `sent` has left.
@@ -55,6 +58,9 @@ impl Progress {
         let most = self.payment.minimum.filter(|minimum| *minimum > wanted);
         let most = most.map_or(Total::MAX, |minimum| principal.share(wanted, minimum, Round::Up));
         outside.cost = Some((self.payment.sent + rest.min(Total::MAX)).min(most));
+        // A smaller packet takes less of a maker's ladder, so it gets a better rate and would bring too much.
+        let converts = self.payment.outside_asset != Some(self.payment.order.from.asset());
+        outside.needs_probe = converts && Total::ZERO < rest && rest.0 < value.0 - value.0 / SAME_SIZE;
     }
 
     /// Ends the payment if its least unit would bring more than is lacking, and more than the receiver has `room` for.

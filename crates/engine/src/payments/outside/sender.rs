@@ -56,6 +56,7 @@ impl Payments {
             last_packet: Default::default(),
             expected: Amount::ZERO,
             is_offer_open: false,
+            needs_probe: false,
         })))
     }
 

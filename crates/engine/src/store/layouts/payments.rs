@@ -170,6 +170,8 @@ layout!(
         expected: Amount,
         #[since(3, false)]
         is_offer_open: bool,
+        #[since(3, false)]
+        needs_probe: bool,
     }
 );
 layout!(enum Stage {

@@ -700,3 +700,21 @@ fn a_relay_cannot_make_a_sender_stop_offering_a_reimbursement() {
     world.assert_paid_once("key");
     world.assert_connector_paid();
 }
+
+#[test]
+fn a_charge_that_is_repeated_still_pays_the_connector() {
+    let mut world = World::new(2, Counting::Never);
+    world.pay("key");
+    world.lose_answer();
+    world.assert_in_doubt("key");
+    world.rig.kill(Process::Node(2), Disk::Kept);
+    for _ in 0..3 {
+        let charge = Request::Abandon { account: customer(), key: "key".into(), doubt: Doubt::Charge };
+        let ticket = world.rig.send(0, charge);
+        assert_eq!(world.rig.payment(ticket).in_doubt, units(50).total());
+    }
+    world.rig.heal(Process::Node(2));
+    world.rig.run(SECOND * 30);
+    world.assert_connector_paid();
+    assert_eq!(world.reserved(), Total::ZERO);
+}
