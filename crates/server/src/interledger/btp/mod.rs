@@ -99,6 +99,7 @@ async fn run(
         connection: &connection,
         open: FuturesUnordered::new(),
         unconfirmed: VecDeque::new(),
+        answered: HashSet::new(),
         checking: None,
         waiting: VecDeque::new(),
         meter,
@@ -201,6 +202,8 @@ struct Reader<'a> {
     open: FuturesUnordered<Labelled<u32, Result<Reply, Refusal>>>,
     /// Fulfills that were written, oldest first. A connection can die unnoticed, and the client has paid for them.
     unconfirmed: VecDeque<LateResponse>,
+    /// Their requests, and some that have since been confirmed.
+    answered: HashSet<u32>,
     /// When the ping left whose pong confirms those before it.
     checking: Option<Instant>,
     /// For room in the outbox.
@@ -242,6 +245,7 @@ impl Reader<'_> {
     /// A client that has opened another connection, and does not answer on this one, gets its Fulfills there too.
     async fn check(&mut self) -> anyhow::Result<()> {
         self.unconfirmed.retain(|written| written.ready_at.elapsed() < MAX_RESPONSE_AGE);
+        self.answered = self.unconfirmed.iter().map(|written| written.request).collect();
         if !self.links.with(self.name, |link| link.btp.has_newer(self.connection)) {
             return Ok(());
         }
@@ -315,6 +319,10 @@ impl Reader<'_> {
     async fn take_requests(&mut self, account: &Account, packets: Vec<Packet<'_>>) -> anyhow::Result<()> {
         let (mut numbers, mut forwards): (Vec<u32>, Vec<Request>) = Default::default();
         for packet in packets {
+            // A client that uses an id again has had its answer.
+            if self.answered.remove(&packet.request) {
+                self.unconfirmed.retain(|written| written.request != packet.request);
+            }
             let prepare = packet.ilp_packet().filter(|_| packet.call == Call::Message);
             match prepare.map(|prepare| self.links.take_in(self.name, account, prepare)) {
                 Some(Intake::Forward(_)) if self.meter.is_spent() => {
@@ -358,6 +366,7 @@ impl Reader<'_> {
                 if self.unconfirmed.len() == MAX_UNWRITTEN || self.kept.is_overrun() {
                     self.unconfirmed.pop_front();
                 }
+                self.answered.insert(request);
                 self.unconfirmed.push_back(self.late(request, response(&self.kept, request, &answer)));
             }
             self.waiting.push_back(response(&self.meter, request, &answer));
@@ -366,8 +375,9 @@ impl Reader<'_> {
 
     async fn pass_late_responses(&mut self) -> anyhow::Result<()> {
         self.account()?;
-        let responses = self.links.with(self.name, |link| link.btp.take_late_responses(self.connection));
-        // A client that uses an id again has forgotten its first request.
+        let mut responses = self.links.with(self.name, |link| link.btp.take_late_responses(self.connection));
+        // A client that uses an id again has forgotten its first request, so the latest goes.
+        responses.make_contiguous().sort_by_key(|late| std::cmp::Reverse((late.after, late.ready_at)));
         let mut done: HashSet<_> = self.open.iter().map(Labelled::label).collect();
         for late in responses.into_iter().filter(|late| done.insert(late.request)) {
             self.write(late.message).await?;

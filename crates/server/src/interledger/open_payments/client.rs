@@ -125,20 +125,21 @@ impl Payer<'_> {
             value: String,
         }
         let access = json!([{"type": INCOMING_PAYMENT, "actions": actions}]);
+        let mut takes_only_urls = false;
         for client in
             [json!({"jwk": Jwk::of(&self.key)})].into_iter().chain(self.url.as_deref().map(Value::from))
         {
-            let is_fetched = client.is_string();
             let body = json!({"access_token": {"access": access}, "client": client});
             match self.call(Method::POST, self.url(from, auth_server)?, None, Some(body)).await {
                 Ok(Grant { access_token }) => return Ok(access_token.map(|token| token.value)),
                 Err(error) => match Refused::status_of(&error) {
-                    Some(StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN) => {}
-                    // A server also says so if it has failed to fetch the key just then.
-                    Some(StatusCode::UNAUTHORIZED) if is_fetched => {
+                    Some(StatusCode::BAD_REQUEST) => takes_only_urls = true,
+                    // Such a server also says so if it has failed to fetch the key just then. One that has refused the
+                    // key itself had nothing to fetch.
+                    Some(StatusCode::UNAUTHORIZED) if takes_only_urls => {
                         return Err(error.context("it has not accepted the key at the node's api.public_url"));
                     }
-                    Some(StatusCode::UNAUTHORIZED) => {}
+                    Some(StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {}
                     _ => return Err(error),
                 },
             }
