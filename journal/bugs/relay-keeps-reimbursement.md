@@ -4,6 +4,7 @@
 - **Showed as:** It took 400 on a bound of 150.
 - **Cause:** The preimage was in the bundle.
 - **Fix:** It comes from a secret of the two end nodes, and covers the least that must arrive. A relay can still refuse one, which gains it nothing and leaves the packet listed.
-- **Test:** `outside::doubt::a_relay_can_neither_keep_a_reimbursement_nor_have_a_packet_given_again`.
-- **Still open:** the script asks that the connector be paid, and its relay passes no reimbursement on.
-- **Cost:** A last node of an earlier release refuses such a reimbursement. A relay can keep 1%, as it can of a payment on the default slippage.
+  The sender goes on offering it, and charges its customer only when the last node takes it or proves a refusal.
+- **Why no more is possible:** No money can cross a relay that passes none on.
+- **Test:** `peers/relay-keeps-reimbursement`, `outside::doubt::a_relay_can_neither_keep_a_reimbursement_nor_have_a_packet_given_again`.
+- **Cost:** A relay can keep 1%, as it can of a payment on the default slippage, which stays listed. [An old last node](old-last-node-refuses-reimbursement.md) is not protected.
