@@ -60,11 +60,16 @@ impl InitStandby {
             "a process has at most {} standbys",
             MAX_INSTANCES - 1
         );
-        let own = process.instance.unwrap_or(1);
+        // Two instances with one number would each be taken for the last primary.
+        ensure!(
+            process.instance.is_none_or(|own| own == 1),
+            "only the first instance's config is sure to list them all, so run this there. If that machine is lost, \
+             restore it first"
+        );
 
         let mut primary: DocumentMut = fs::read_to_string(path)?.parse()?;
         primary["process"]["public_address"] = value(format!("{listed},{new}"));
-        primary["process"]["instance"] = value(i64::from(own));
+        primary["process"]["instance"] = value(1);
         let mut standby = primary.clone();
         standby["process"]["instance"] = value(addresses.len() as i64 + 1);
         standby["process"]["listen"] = value(listen_address(&self.address).to_string());
@@ -73,8 +78,7 @@ impl InitStandby {
         // The primary's gateway is lost with its machine.
         standby["process"].as_table_like_mut().and_then(|process| process.remove("gateway"));
         if let Some(node) = &node {
-            let own = addresses.get(usize::from(own) - 1).context("`public_address` lacks this instance")?;
-            self.place_api(node, &own.parse()?, [&mut primary, &mut standby])?;
+            self.place_api(node, &addresses[0].parse()?, [&mut primary, &mut standby])?;
             StampFile::copy(&process.data, &self.dir.join(DATA_FOLDER))?;
         }
 

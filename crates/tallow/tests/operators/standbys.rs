@@ -122,6 +122,12 @@ fn a_standby_is_refused_where_it_could_not_follow() {
     assert!(world.fail("hub", "tallow init-standby --address two.example:7700", 1).contains("loopback"));
     assert!(world.fail("hub", "tallow init-standby --address 127.0.0.1:7700", 1).contains("already"));
     assert!(!world.path("hub/standby").exists());
+
+    // The second instance's config knows nothing of the third, whose number it would give again.
+    world.run("hub", "tallow init-standby --address 127.0.0.1:7710");
+    world.run("hub", "tallow init-standby --address 127.0.0.1:7720 --dir third");
+    let again = "tallow init-standby --address 127.0.0.1:7730 --dir fourth -c standby/tallow.toml";
+    assert!(world.fail("hub", again, 1).contains("first instance"));
 }
 
 #[test]
