@@ -35,10 +35,10 @@ def _repricing(evidence: Evidence, node: Node, deliveries: list[Event]) -> Decim
 
 
 def a_client_gets_a_packet_once(evidence: Evidence) -> Iterator[str]:
-    """Once it has taken one, only a hostile relay on old books may send that again, and pays for it itself."""
-    replays, taken = evidence.on_old_books(), set()
+    """Only one that it has rejected may come again."""
+    taken = set()
     for event in evidence.of("packet in"):
-        if event["id"] in taken and not any(since < event["t"] < until for since, until in replays):
+        if event["id"] in taken:
             yield f"the packet {event['id']} was delivered again"
         taken |= {event["id"]} if event["taken"] else set()
     for packet in _packets(evidence):
@@ -53,12 +53,7 @@ def a_client_pays_and_is_paid_for_what_was_fulfilled(evidence: Evidence) -> Iter
     packets = [packet for packet in _packets(evidence) if packet["took"]]
     for node in evidence.plan.honest:
         sent = [packet for packet in packets if packet["node"] == node.name]
-        taken = [
-            delivery | {"outcome": None if place else packet["outcome"]}
-            for packet in packets
-            for place, delivery in enumerate(packet["took"])
-            if packet["receiver"] == node.name
-        ]
+        taken = [p["took"][0] | {"outcome": p["outcome"]} for p in packets if p["receiver"] == node.name]
         paid = [packet for packet in sent if packet["outcome"] in (FULFILLED, None)]
         for account, sign, possible in ((ASKER, -1, paid), (ANSWERER, 1, taken)):
             slack = _repricing(evidence, node, taken) if account == ANSWERER else 0

@@ -18,6 +18,7 @@ import check_statements
 import check_streams
 import check_trials
 from evidence import Case, Evidence
+from hostile import SPEND_TWICE
 from ilp import FULFILLED
 from orders import BILLIONTH
 from plan import (
@@ -355,9 +356,24 @@ def a_sale_that_was_refunded_twice(evidence: Evidence) -> Check:
     return check_business.a_refund_arrives_at_most_once
 
 
+def _amid_faults(evidence: Evidence, node: str, when: float) -> None:
+    """At that time a hostile node runs on old books, and `node` restarts. Neither excuses anything."""
+    evidence.of("fault").append({"fault": SPEND_TWICE, "target": "hostile0", "t": when - 1, "seconds": 2})
+    for sample in evidence.of("epoch"):
+        if sample["node"] == node and sample["t"] > when:
+            sample["epoch"] += 1
+
+
+def _taken(evidence: Evidence) -> Event:
+    """A delivery whose sender heard the Fulfill, amid faults."""
+    fulfilled = {event["id"] for event in evidence.of("packet answer") if event["outcome"] == FULFILLED}
+    taken = next(event for event in evidence.of("packet in") if event["taken"] and event["id"] in fulfilled)
+    _amid_faults(evidence, taken["node"], taken["t"])
+    return taken
+
+
 def a_packet_that_was_delivered_twice(evidence: Evidence) -> Check:
-    taken = next(event for event in evidence.of("packet in") if event["taken"])
-    evidence.of("packet in").append(taken | {"t": evidence.of("books")[0]["t"] + 60})
+    evidence.of("packet in").append(_taken(evidence))
     return check_interledger.a_client_gets_a_packet_once
 
 
