@@ -5,18 +5,15 @@ from collections.abc import Iterator
 from decimal import Decimal
 
 from check_money import moved_by_packets, total
-from connectors import EXPIRY_S
 from evidence import Evidence
 from ilp import FULFILLED
-from plan import ANSWERER, ASKER, STORE, WALLET, Node
+from plan import ANSWERER, ASKER, CENT, STORE, WALLET, Node
 from record import Event
 
 # The share of an invoice that its last packet may bring too much.
 MAX_EXCESS = Decimal("0.1")
 DUST = Decimal("0.001")
 CODE_LENGTH = 3
-# The market's largest jump and a lying maker's, both ways, with the hostile node's largest fee.
-MAX_REPRICING = Decimal("0.09")
 
 
 def _packets(evidence: Evidence) -> list[Event]:
@@ -28,10 +25,22 @@ def _packets(evidence: Evidence) -> list[Event]:
     return [p | {"outcome": outcomes.get(p["id"]), "took": took[p["id"]]} for p in evidence.of("packet")]
 
 
-def _repricing(evidence: Evidence, node: Node, deliveries: list[Event]) -> Decimal:
-    """A packet that was out when its last node restarted is paid as it is sent again, which may be at a new price."""
-    restarts = [(before - EXPIRY_S, after) for before, after in evidence.restarts(node)]
-    return MAX_REPRICING * total(d for d in deliveries if any(since < d["t"] < until for since, until in restarts))
+def _unpaid(evidence: Evidence, node: Node, account: str, taken: list[Event]) -> list[Event]:
+    """Those that the node lists as unpaid, with what it says that it owes for each.
+
+    No node can know of a Fulfill that did not reach it in time, so that is all that it can do for such a packet.
+    """
+    conditions = {delivery["condition"] for delivery in taken}
+    listed = evidence.books[node.name]["unpaid"]
+    return [packet for packet in listed if packet["account"] == account and packet["condition"] in conditions]
+
+
+def _is_a_sum_of(amount: Decimal, packets: list[Event]) -> bool:
+    """Whether some of them come to just that. They are in whole cents, and bit N of `sums` stands for N cents."""
+    sums = 1
+    for packet in packets:
+        sums |= sums << int(Decimal(packet["amount"]) / CENT)
+    return amount >= 0 == amount % CENT and bool(sums >> int(amount / CENT) & 1)
 
 
 def a_client_gets_a_packet_once(evidence: Evidence) -> Iterator[str]:
@@ -48,19 +57,28 @@ def a_client_gets_a_packet_once(evidence: Evidence) -> Iterator[str]:
             yield f"the sender and the receiver disagree on {packet}"
 
 
-def a_client_pays_and_is_paid_for_what_was_fulfilled(evidence: Evidence) -> Iterator[str]:
-    """A packet that was taken, and whose sender heard nothing or heard a Reject, may count at one end."""
+def a_client_is_paid_for_what_it_took(evidence: Evidence) -> Iterator[str]:
+    """Each packet once, at the amount that it was given, unless that very packet is listed as unpaid."""
+    packets = [packet for packet in _packets(evidence) if packet["took"]]
+    for node in evidence.plan.honest:
+        taken = [p["took"][0] | {"outcome": p["outcome"]} for p in packets if p["receiver"] == node.name]
+        unpaid = _unpaid(evidence, node, ANSWERER, taken)
+        if (paid := moved_by_packets(evidence, node, ANSWERER)) != total(taken) - total(unpaid):
+            yield f"{ANSWERER} at {node.name} took {total(taken)} and was paid {paid}, with {total(unpaid)} listed"
+        for packet in _unpaid(evidence, node, ANSWERER, [it for it in taken if it["outcome"] == FULFILLED]):
+            yield f"{node.name} passed on the Fulfill of {packet}, and did not pay for it"
+
+
+def a_client_pays_for_what_was_fulfilled(evidence: Evidence) -> Iterator[str]:
+    """A sender that heard nothing learns the outcome from its balance: all or nothing, of a packet that was taken."""
     packets = [packet for packet in _packets(evidence) if packet["took"]]
     for node in evidence.plan.honest:
         sent = [packet for packet in packets if packet["node"] == node.name]
-        taken = [p["took"][0] | {"outcome": p["outcome"]} for p in packets if p["receiver"] == node.name]
-        paid = [packet for packet in sent if packet["outcome"] in (FULFILLED, None)]
-        for account, sign, possible in ((ASKER, -1, paid), (ANSWERER, 1, taken)):
-            slack = _repricing(evidence, node, taken) if account == ANSWERER else 0
-            least = total(packet for packet in possible if packet["outcome"] == FULFILLED) - slack
-            most, moved = total(possible) + slack, sign * moved_by_packets(evidence, node, account)
-            if not least <= moved <= most:
-                yield f"{account} at {node.name} moved by {moved}, and its packets give {least} to {most}"
+        due = total(packet for packet in sent if packet["outcome"] == FULFILLED)
+        unanswered = [packet for packet in sent if packet["outcome"] is None]
+        if not _is_a_sum_of((paid := -moved_by_packets(evidence, node, ASKER)) - due, unanswered):
+            amounts = [packet["amount"] for packet in unanswered]
+            yield f"{ASKER} at {node.name} paid {paid}, for Fulfills of {due} and no answer to {amounts}"
 
 
 def a_client_may_reconnect_with_a_packet_out(evidence: Evidence) -> Iterator[str]:
@@ -83,7 +101,7 @@ def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
             yield f"{case.label} was told of {told}, and the wallet took {totals[case.body['to']]}"
     for node in evidence.plan.honest:
         took = [event for event in evidence.of("wallet") if event["node"] == node.name]
-        if (paid := moved_by_packets(evidence, node, WALLET)) > total(took) + _repricing(evidence, node, took):
+        if (paid := moved_by_packets(evidence, node, WALLET)) > total(took):
             yield f"{node.name} paid its wallet {paid}, which took {total(took)}"
 
 

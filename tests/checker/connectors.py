@@ -76,7 +76,8 @@ class Connectors:
     async def _answer(self, link: Btp, prepare: Prepare) -> bytes:
         name, habit = prepare.data.decode().split()
         taken = habit != REFUSE
-        self._machine.record.add("packet in", id=name, node=link.node.name, amount=prepare.amount, taken=taken)
+        facts = {"amount": prepare.amount, "condition": prepare.condition.hex(), "taken": taken}
+        self._machine.record.add("packet in", id=name, node=link.node.name, **facts)
         await self._machine.record.sync()
         if habit == RECONNECT:
             link.hang_up()

@@ -377,20 +377,33 @@ def a_packet_that_was_delivered_twice(evidence: Evidence) -> Check:
     return check_interledger.a_client_gets_a_packet_once
 
 
-def _pay_client(evidence: Evidence, account: str, amounts: list[Event]) -> None:
-    """Adds them all once more to the balance at the first one's node."""
-    row = evidence.account(amounts[0]["node"], account)["balances"][0]
-    row["balance"] = str(Decimal(row["balance"]) + check_money.total(amounts))
+def _pay(evidence: Evidence, node: str, account: str, amount: Decimal) -> None:
+    row = next(row for row in evidence.account(node, account)["balances"] if row["method"] == evidence.nodes[node].home)
+    row["balance"] = str(Decimal(row["balance"]) + amount)
 
 
-def fulfills_that_were_paid_twice(evidence: Evidence) -> Check:
-    _pay_client(evidence, ANSWERER, [event for event in evidence.of("packet in") if event["taken"]])
-    return check_interledger.a_client_pays_and_is_paid_for_what_was_fulfilled
+def a_client_that_was_paid_a_billionth_too_much(evidence: Evidence) -> Check:
+    _pay(evidence, _taken(evidence)["node"], ANSWERER, BILLIONTH)
+    return check_interledger.a_client_is_paid_for_what_it_took
 
 
-def packets_that_cost_their_sender_nothing(evidence: Evidence) -> Check:
-    _pay_client(evidence, ASKER, evidence.of("packet"))
-    return check_interledger.a_client_pays_and_is_paid_for_what_was_fulfilled
+def a_client_that_was_paid_a_billionth_too_little(evidence: Evidence) -> Check:
+    _pay(evidence, _taken(evidence)["node"], ANSWERER, -BILLIONTH)
+    return check_interledger.a_client_is_paid_for_what_it_took
+
+
+def a_fulfill_that_was_passed_on_and_listed_as_unpaid(evidence: Evidence) -> Check:
+    taken = _taken(evidence)
+    _pay(evidence, taken["node"], ANSWERER, -Decimal(taken["amount"]))
+    evidence.books[taken["node"]]["unpaid"].append(taken | {"account": ANSWERER})
+    return check_interledger.a_client_is_paid_for_what_it_took
+
+
+def a_billionth_of_a_packet_that_had_no_answer(evidence: Evidence) -> Check:
+    name = _taken(evidence)["id"]
+    next(event for event in evidence.of("packet answer") if event["id"] == name)["outcome"] = None
+    _pay(evidence, next(packet["node"] for packet in evidence.of("packet") if packet["id"] == name), ASKER, BILLIONTH)
+    return check_interledger.a_client_pays_for_what_was_fulfilled
 
 
 def an_answer_that_was_lost_with_its_connection(evidence: Evidence) -> Check:
@@ -510,8 +523,10 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_stream_packet_that_arrived_twice,
     books_that_add_up_to_a_cent_too_much,
     a_packet_that_was_delivered_twice,
-    fulfills_that_were_paid_twice,
-    packets_that_cost_their_sender_nothing,
+    a_client_that_was_paid_a_billionth_too_much,
+    a_client_that_was_paid_a_billionth_too_little,
+    a_fulfill_that_was_passed_on_and_listed_as_unpaid,
+    a_billionth_of_a_packet_that_had_no_answer,
     an_answer_that_was_lost_with_its_connection,
     a_packet_that_a_wallet_took_twice,
     an_incoming_payment_that_took_too_much,

@@ -53,7 +53,8 @@ class Wallet:
         preimage = _derive(_derive(secret, b"ilp_stream_fulfillment"), prepare.data)
         if taken := units >= least and condition_of(preimage) == prepare.condition:
             self._totals[prepare.to] += prepare.amount
-            self._record.add("wallet", node=link.node.name, to=prepare.to, amount=prepare.amount)
+            facts = {"to": prepare.to, "amount": prepare.amount, "condition": prepare.condition.hex()}
+            self._record.add("wallet", node=link.node.name, **facts)
         head = bytes([VERSION, FULFILL if taken else REJECT]) + varuint(sequence) + varuint(units)
         reply = gcm.seal(key, head + self._frames(link.node, prepare.to))
         await self._record.sync()
