@@ -114,15 +114,8 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
 
 
 def the_minimum_holds(evidence: Evidence) -> Iterator[str]:
-    """A payment that stopped partway is held to the same rate, on what its fee left.
-
-    `delivered` is the receiver's word, and a hostile one on old books denies pieces that it took.
-    """
-    spans = evidence.on_old_books()
+    """A payment that stopped partway is held to the same rate, on what its fee left."""
     for case, result in evidence.payments():
-        placed, is_hostile = case.order["t"], evidence.nodes[case.order["receiver"]].hostile
-        if is_hostile and any(since - case.body["timeout_s"] < placed < until for since, until in spans):
-            continue
         if sent := Decimal(result["sent"]):
             minimum = Decimal(case.body.get("minimum") or case.body.get("deliver") or result["minimum"])
             if result["state"] != "complete":

@@ -489,6 +489,14 @@ def income_with_a_billionth_of_fees_too_much(evidence: Evidence) -> Check:
     return check_statements.income_has_every_fee
 
 
+def a_payment_to_a_hostile_node_just_under_its_minimum(evidence: Evidence) -> Check:
+    case = _swap(evidence)
+    _deliver(evidence, case, Decimal(case.body["minimum"]) - BILLIONTH)
+    case.order["receiver"] = evidence.plan.hostile[0].name
+    _amid_faults(evidence, case.node.name, case.order["t"])
+    return check_orders.the_minimum_holds
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -537,6 +545,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_statement_with_two_lines_in_one,
     a_hubs_line_that_a_node_left_out,
     income_with_a_billionth_of_fees_too_much,
+    a_payment_to_a_hostile_node_just_under_its_minimum,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,
