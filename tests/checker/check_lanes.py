@@ -9,13 +9,11 @@ from itertools import pairwise
 
 from caps import HELD_S, SINK_CODE
 from evidence import Evidence, decimals
-from observer import NODE_SAMPLE_S
-from plan import HOSTILE_CAP, Node, hub_of, worth
+from plan import Node, hub_of
 from record import Event
 
 # How far the clocks of two machines may differ.
 CLOCK_SLACK_S = 0.2
-RESUMING_S = 15
 
 
 @dataclass
@@ -128,19 +126,6 @@ def nodes_never_forget(evidence: Evidence) -> Iterator[str]:
                     )
 
 
-def _replayed(evidence: Evidence, lane: Lane) -> Decimal:
-    """The most that a hostile node can have made it count twice: it passes on a replay as re-sent just after a start."""
-    restarts = evidence.restarts(lane.node)
-    return sum(
-        (
-            min(worth(HOSTILE_CAP, lane.method), lane.owed_after(until) - lane.owed_after(since - NODE_SAMPLE_S))
-            for since, until in evidence.on_old_books()
-            if any(before < until and since < after + RESUMING_S for before, after in restarts)
-        ),
-        Decimal(0),
-    )
-
-
 def payees_remember_what_they_answered(evidence: Evidence) -> Iterator[str]:
     """A payer counts a packet only on its Fulfill, so a payee that has less has forgotten one."""
     sides = {(lane.node, lane.peer, lane.method): lane for lane in lanes(evidence)}
@@ -148,7 +133,7 @@ def payees_remember_what_they_answered(evidence: Evidence) -> Iterator[str]:
         if (payee, payer, method) not in sides:
             continue
         sample, other = lane.samples[-1], sides[payee, payer, method].samples[-1]
-        if Decimal(other["earned"]) < Decimal(sample["owed"]) - _replayed(evidence, lane):
+        if Decimal(other["earned"]) < Decimal(sample["owed"]):
             yield (
                 f"{payee.name} answered for {sample['owed']} {method} from {payer.name}, "
                 f"and remembers {other['earned']}"

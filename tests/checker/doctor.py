@@ -136,9 +136,15 @@ def a_debt_that_a_node_forgot(evidence: Evidence) -> Check:
     return check_lanes.nodes_never_forget
 
 
-def a_fulfill_that_its_payee_forgot(evidence: Evidence) -> Check:
-    for lane in (lane for event in evidence.of("lanes") + evidence.of("books") for lane in event["lanes"]):
-        lane["earned"] = str(Decimal(lane["earned"]) / 2)
+def a_billionth_that_its_payee_forgot(evidence: Evidence) -> Check:
+    honest = (lane for lane in check_lanes.lanes(evidence) if not lane.peer.hostile)
+    lane = max(honest, key=lambda lane: Decimal(lane.samples[-1]["owed"]))
+    owed = lane.samples[-1]["owed"]
+    _amid_faults(evidence, lane.node.name, next(sample["t"] for sample in lane.samples if sample["owed"] == owed))
+    for event in evidence.of("lanes") + evidence.of("books"):
+        for row in event["lanes"] if event["node"] == lane.peer.name else []:
+            if (row["peer"], row["method"]) == (lane.node.key.public, lane.method):
+                row["earned"] = str(min(Decimal(row["earned"]), Decimal(owed) - BILLIONTH))
     return check_lanes.payees_remember_what_they_answered
 
 
@@ -507,7 +513,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_loss_just_over_the_bound,
     a_payout_that_was_paid_twice,
     a_debt_that_a_node_forgot,
-    a_fulfill_that_its_payee_forgot,
+    a_billionth_that_its_payee_forgot,
     a_top_up_that_a_hub_forgot,
     a_deposit_for_nobody_that_was_kept,
     a_refund_that_was_paid_twice,

@@ -4,11 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
-from itertools import pairwise
 
-from connectors import EXPIRY_S
 from customers import is_final, state_of
-from hostile import SPEND_TWICE
 from orders import order_id
 from plan import ACCOUNTS, FEE_PPM, FIXED_FEE, SCREENED, SHOP, Node, Plan, asset_of, hub_of, worth
 from record import Event
@@ -111,15 +108,6 @@ class Evidence:
             if case.order["payee"] == SHOP and (found := left[case.order["receiver"], Decimal(result["delivered"])]):
                 case.receipts.append(found.pop())
         return [receipt for (_, amount), receipts in left.items() if amount for receipt in receipts]
-
-    def on_old_books(self) -> list[tuple[float, float]]:
-        """The spans in which a hostile node could send again, or deny, what it had forgotten."""
-        return [(f["t"], f["t"] + f["seconds"] + EXPIRY_S) for f in self.of("fault") if f["fault"] == SPEND_TWICE]
-
-    def restarts(self, node: Node) -> list[tuple[float, float]]:
-        """For each start or takeover, a time before it and one after it."""
-        samples = [sample for sample in self.of("epoch") if sample["node"] == node.name]
-        return [(a["asked"], b["t"]) for a, b in pairwise(samples) if a["epoch"] != b["epoch"]]
 
     def accounts(self) -> list[tuple[str, str]]:
         return [(node, account) for node in self.books for account in ACCOUNTS]
