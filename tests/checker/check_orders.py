@@ -48,13 +48,17 @@ def _asked_after(case: Case, earlier: list[Event]) -> list[Event]:
     return [e for e in case.answers if earlier and e["asked"] > earlier[0]["t"]]
 
 
-def _agree(case: Case, first: Event, other: Event) -> bool:
+def _agree(evidence: Evidence, case: Case, other: Event) -> bool:
     """Only a payout to another node may end twice: as paid, and then as returned."""
+    first = case.result or {}
     if case.order["type"] == "deposit":
         return {first["state"], other["state"]} != {"credited", "returned"}
     if case.order["type"] == "payout" and "memo" in case.body and case.last_state == "returned":
         first, other = (result | {"state": None} for result in (first, other))
-    return stated(first) == stated(other)
+    if case.order["t"] < evidence.upgraded_at:
+        return stated(first) == stated(other)
+    # Only an answer about a payout says what it waits for, which at its end is nothing.
+    return {"waits_for": None} | first == {"waits_for": None} | other
 
 
 def a_key_has_one_result(evidence: Evidence) -> Iterator[str]:
@@ -63,7 +67,7 @@ def a_key_has_one_result(evidence: Evidence) -> Iterator[str]:
             yield f"{case.label} is in the history {len(case.entries)} times"
         finals = [e for e in case.accepted if is_final(e["answer"])]
         for other in [event["answer"] for event in finals] + case.entries:
-            if not _agree(case, case.result or {}, other):
+            if not _agree(evidence, case, other):
                 yield f"{case.label} ended as {case.result}, and also as {other}"
         for event in _asked_after(case, case.accepted):
             code = error_code(event["answer"])

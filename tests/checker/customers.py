@@ -32,7 +32,7 @@ def state_of(result: Event) -> str:
 
 
 def stated(value: object) -> object:
-    """Leaves out the fields that say nothing, and ids and advice, since an older release lacks them."""
+    """What an older release states too: no ids, no advice, and no fields that say nothing."""
     if not isinstance(value, dict):
         return value
     nothing = [("refundable", False), *((field, "0.00") for field in ("in_doubt", "written_off", "fee", "withheld"))]

@@ -503,6 +503,12 @@ def a_payment_to_a_hostile_node_just_under_its_minimum(evidence: Evidence) -> Ch
     return check_orders.the_minimum_holds
 
 
+def a_payment_whose_id_changed(evidence: Evidence) -> Check:
+    cases = (case for case in evidence.cases_of("payment") if case.order.get("probe"))
+    next(cases).entries[0]["id"] = "0" * 32
+    return check_orders.a_key_has_one_result
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -552,6 +558,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_hubs_line_that_a_node_left_out,
     income_with_a_billionth_of_fees_too_much,
     a_payment_to_a_hostile_node_just_under_its_minimum,
+    a_payment_whose_id_changed,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,

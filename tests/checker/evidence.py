@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from customers import is_final, state_of
 from orders import order_id
-from plan import ACCOUNTS, FEE_PPM, FIXED_FEE, SCREENED, SHOP, Node, Plan, asset_of, hub_of, worth
+from plan import ACCOUNTS, FEE_PPM, FIXED_FEE, SCREENED, SHOP, UPGRADE_STEP, Node, Plan, asset_of, hub_of, worth
 from record import Event
 
 ZERO = Decimal(0)
@@ -68,6 +68,8 @@ class Evidence:
         self.books = {event["node"]: event for event in self.of("books")}
         self.ledgers = {event["hub"]: event for event in self.of("ledger")}
         self.reviews = [it | {"node": name} for name in self.books for it in self.history(name, "review", SCREENED)]
+        # Until then an older release may have answered.
+        self.upgraded_at = max((step["t"] for step in self.of("step") if step["name"] == UPGRADE_STEP), default=0)
         self.cases = self._cases()
         self.unclaimed = self._share_out_shop_receipts()
 

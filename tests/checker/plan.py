@@ -35,6 +35,7 @@ ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL, STORE, SCREENED, *CLIEN
 SINK = "sink"
 NOBODY = "nobody"
 PLAIN, UPGRADE, STANDBYS, DOOMED, TRIALS = "plain", "upgrade", "standbys", "doomed", "trials"
+UPGRADE_STEP = "the upgrade"
 
 # In dollars. Holds are small beside the traffic, so that lanes are topped up all the time.
 HOLD, CAP, LARGEST_PACKET = 2_000, 500, 100

@@ -21,7 +21,7 @@ from machine import Machine
 from market import Market
 from merchants import Merchants
 from orders import Orders, order_id
-from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPGRADE, Node, worth
+from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPGRADE, UPGRADE_STEP, Node, worth
 from steps import Steps
 from upgrade import upgrade
 from web import RETRY_S, get, path_of
@@ -91,7 +91,7 @@ class Run:
 
     async def _take_steps(self) -> None:
         machine = self._machine
-        upgrading = {"traffic on the old release": self._old_traffic, "the upgrade": self._upgrade}
+        upgrading = {"traffic on the old release": self._old_traffic, UPGRADE_STEP: self._upgrade}
         steps = {
             "opening": self._open,
             "filling the caps": self._fill_caps,
