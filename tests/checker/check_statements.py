@@ -7,26 +7,50 @@ from decimal import Decimal
 from check_money import balance, total
 from customers import state_of
 from evidence import ZERO, Evidence
-from plan import ACCOUNTS, CLIENTS, METHODS, TILL, Node, hub_of
+from plan import ACCOUNTS, CLIENTS, METHODS, TILL, UPGRADE, Node, hub_of
 from record import Event
 
+# Its kind, reference and amount.
+Line = tuple[str, str, Decimal]
 
-def _movements(evidence: Evidence, node: Node, account: str, method: str) -> Counter[Decimal]:
-    """What each entry of the history has added to the balance. The old release's receipts have no id, and count as one."""
+
+def _due(evidence: Evidence, node: Node, account: str, method: str) -> Counter[Line]:
+    """The lines that the history calls for. The first release's receipts have no id, and count as one."""
 
     def entries(kind: str) -> list[Event]:
-        return [e for e in evidence.history(node.name, kind, account) if e.get("method", node.home) == method]
+        found = (entry.get("order", {}) | entry for entry in evidence.history(node.name, kind, account))
+        return [entry for entry in found if entry.get("method", node.home) == method]
 
-    moved = [Decimal(credit["amount"]) for credit in entries("credit") + entries("fee")]
-    moved += [Decimal(receipt["delivered"]) for receipt in entries("received") if receipt["id"]]
-    moved.append(total((receipt for receipt in entries("received") if not receipt["id"]), "delivered"))
-    moved += [-Decimal(payment["sent"]) for payment in entries("sent")]
-    moved += [-Decimal(payout["amount"]) for payout in entries("payout") if state_of(payout) != "returned"]
-    return Counter(filter(None, moved))
+    due = [(kind, entry["key"], Decimal(entry["amount"])) for kind in ("credit", "fee") for entry in entries(kind)]
+    receipts, is_upgrade = entries("received"), evidence.plan.form == UPGRADE
+    due += [("received", it["id"], Decimal(it["delivered"])) for it in receipts if it["id"] or not is_upgrade]
+    due.append(("received", "", total((it for it in receipts if is_upgrade and not it["id"]), "delivered")))
+    due += [("sent", payment["key"], -Decimal(payment["sent"])) for payment in entries("sent")]
+    lines = evidence.account(node.name, account)["statements"][method]["lines"]
+    shown = {line["reference"] for line in lines if line["kind"] == "payout"}
+    for payout in entries("payout"):
+        signs = (-1, 1) if state_of(payout) == "returned" else (-1,)
+        # The first release kept only how a payout ended, and one that came back has then moved nothing.
+        if len(signs) > 1 and payout["at"] / 1000 < evidence.upgraded_at and payout["key"] not in shown:
+            continue
+        due += [("payout", payout["key"], sign * Decimal(payout["amount"])) for sign in signs]
+    return Counter(line for line in due if line[2])
+
+
+def _listed(lines: list[Event]) -> Counter[Line]:
+    """Only a receipt comes in pieces."""
+    pieces: dict[str, Decimal] = defaultdict(Decimal)
+    listed: Counter[Line] = Counter()
+    for line in lines:
+        if line["kind"] == "received" and Decimal(line["amount"]) > 0:
+            pieces[line["reference"]] += Decimal(line["amount"])
+        else:
+            listed[line["kind"], line["reference"], Decimal(line["amount"])] += 1
+    return listed + Counter(("received", *receipt) for receipt in pieces.items())
 
 
 def a_statement_adds_up(evidence: Evidence) -> Iterator[str]:
-    """Line by line and never below zero, with all that the history has. An entry may take several lines."""
+    """Line by line and never below zero, with all that the history has."""
     for node, account in ((node, account) for node in evidence.plan.honest for account in ACCOUNTS):
         for method, statement in evidence.account(node.name, account)["statements"].items():
             label, running = f"the {method} statement of {account} at {node.name}", ZERO
@@ -37,10 +61,7 @@ def a_statement_adds_up(evidence: Evidence) -> Iterator[str]:
             ends = Decimal(statement["opening"]), Decimal(statement["closing"]), total(statement["lines"])
             if ends != (ZERO, *[has := balance(evidence, node, method, account)] * 2):
                 yield f"{label} has the opening, closing and sum {ends}, and the balance is {has}"
-            parts: dict[object, Decimal] = defaultdict(Decimal)
-            for line in statement["lines"]:
-                parts[line["kind"], line["reference"]] += Decimal(line["amount"])
-            listed, due = Counter(filter(None, parts.values())), _movements(evidence, node, account, method)
+            listed, due = _listed(statement["lines"]), _due(evidence, node, account, method)
             if listed != due and account not in CLIENTS:
                 yield f"{label} lacks {list(due - listed)[:3]}, and has extra {list(listed - due)[:3]}"
 

@@ -509,6 +509,19 @@ def a_payment_whose_id_changed(evidence: Evidence) -> Check:
     return check_orders.a_key_has_one_result
 
 
+def _add_lines_that_cancel(evidence: Evidence, account: str) -> Check:
+    node = evidence.plan.honest[0]
+    lines = evidence.account(node.name, account)["statements"][node.home]["lines"]
+    payout = next(line for line in lines if line["kind"] == "payout")
+    for amount in (BILLIONTH, -BILLIONTH):
+        lines.insert(0, payout | {"amount": str(amount), "balance": str(Decimal(lines[0]["balance"]) + amount)})
+    return check_statements.a_statement_adds_up
+
+
+def a_statement_with_two_lines_that_cancel(evidence: Evidence) -> Check:
+    return _add_lines_that_cancel(evidence, ACCOUNT)
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -559,6 +572,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     income_with_a_billionth_of_fees_too_much,
     a_payment_to_a_hostile_node_just_under_its_minimum,
     a_payment_whose_id_changed,
+    a_statement_with_two_lines_that_cancel,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,
