@@ -2,17 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from decimal import Decimal
+from decimal import ROUND_UP, Decimal
 
 from check_money import moved_by_packets, total
 from evidence import Evidence
 from ilp import FULFILLED
-from plan import ANSWERER, ASKER, CENT, STORE, WALLET, Node
+from market import LARGEST_JUMP_PPM
+from orders import BILLIONTH
+from plan import ANSWERER, ASKER, CENT, STORE, USD_PRICE, WALLET, Node
 from record import Event
 
-# The share of an invoice that its last packet may bring too much.
-MAX_EXCESS = Decimal("0.1")
-DUST = Decimal("0.001")
 CODE_LENGTH = 3
 
 
@@ -105,8 +104,14 @@ def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
             yield f"{node.name} paid its wallet {paid}, which took {total(took)}"
 
 
+def rounding_unit(method: str) -> Decimal:
+    """The most that a billionth of any asset becomes in `method`. No payer can aim closer."""
+    rate = max(USD_PRICE.values()) / USD_PRICE[method] * (1 + Decimal(LARGEST_JUMP_PPM) / 1_000_000) ** 2
+    return (BILLIONTH * rate).quantize(BILLIONTH, ROUND_UP)
+
+
 def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Iterator[str]:
-    """Payers share it, and the last packet may bring a tenth more. The node keeps that only if it is dust."""
+    """Payers share it. The last packet may bring one rounding unit more, which is dust and which the node keeps."""
     told: dict[str, Decimal] = defaultdict(Decimal)
     for case, result in evidence.payments():
         told[case.order.get("invoice", "")] += Decimal(result["delivered"])
@@ -117,6 +122,6 @@ def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Ite
             credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
             kept = told[invoice["id"]] - received
             sound = credited == received and (invoice["state"] == "paid") == (received >= amount)
-            is_fair = kept == 0 or (received == amount and 0 < kept < DUST)
-            if not (sound and is_fair and received + kept <= amount * (1 + MAX_EXCESS)):
+            is_fair = kept == 0 or (received == amount and 0 < kept <= rounding_unit(evidence.nodes[name].home))
+            if not (sound and is_fair and received <= amount):
                 yield f"{name} shows {invoice}, credited {credited}, and its payers were told of {told[invoice['id']]}"

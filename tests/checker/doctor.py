@@ -426,7 +426,7 @@ def a_packet_that_a_wallet_took_twice(evidence: Evidence) -> Check:
 def an_incoming_payment_that_took_too_much(evidence: Evidence) -> Check:
     invoices = (invoice for node in evidence.books for invoice in evidence.history(node, "invoice", STORE))
     invoice = next(invoice for invoice in invoices if Decimal(invoice["received"]))
-    amount = Decimal(invoice["received"]) / (1 + check_interledger.MAX_EXCESS) - BILLIONTH
+    amount = Decimal(invoice["received"]) - BILLIONTH
     invoice |= {"amount": str(amount), "state": "paid"}
     return check_interledger.an_incoming_payment_has_what_its_payers_were_told
 
