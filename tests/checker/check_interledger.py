@@ -90,7 +90,7 @@ def a_client_may_reconnect_with_a_packet_out(evidence: Evidence) -> Iterator[str
 
 
 def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
-    """Its node pays it for no more than it took."""
+    """Its node pays it for each packet that it took, or lists what is left of that very packet as unpaid."""
     totals: dict[str, Decimal] = defaultdict(Decimal)
     for event in evidence.of("wallet"):
         totals[event["to"]] += Decimal(event["amount"])
@@ -100,8 +100,9 @@ def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
             yield f"{case.label} was told of {told}, and the wallet took {totals[case.body['to']]}"
     for node in evidence.plan.honest:
         took = [event for event in evidence.of("wallet") if event["node"] == node.name]
-        if (paid := moved_by_packets(evidence, node, WALLET)) > total(took):
-            yield f"{node.name} paid its wallet {paid}, which took {total(took)}"
+        unpaid = total(_unpaid(evidence, node, WALLET, took))
+        if (paid := moved_by_packets(evidence, node, WALLET)) != total(took) - unpaid:
+            yield f"{WALLET} at {node.name} took {total(took)} and was paid {paid}, with {unpaid} listed"
 
 
 def rounding_unit(method: str) -> Decimal:

@@ -37,6 +37,7 @@ from plan import (
     STORE,
     TILL,
     UPGRADE,
+    WALLET,
     asset_of,
     hub_of,
 )
@@ -522,6 +523,21 @@ def a_statement_with_two_lines_that_cancel(evidence: Evidence) -> Check:
     return _add_lines_that_cancel(evidence, ACCOUNT)
 
 
+def _pay_wallet(evidence: Evidence, amount: Decimal) -> Check:
+    taken = next(event for event in evidence.of("wallet") if Decimal(event["amount"]))
+    _amid_faults(evidence, taken["node"], taken["t"])
+    _pay(evidence, taken["node"], WALLET, amount)
+    return check_interledger.a_wallet_has_what_its_payer_was_told
+
+
+def a_wallet_that_was_paid_a_billionth_too_much(evidence: Evidence) -> Check:
+    return _pay_wallet(evidence, BILLIONTH)
+
+
+def a_wallet_that_was_paid_a_billionth_too_little(evidence: Evidence) -> Check:
+    return _pay_wallet(evidence, -BILLIONTH)
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -573,6 +589,8 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_to_a_hostile_node_just_under_its_minimum,
     a_payment_whose_id_changed,
     a_statement_with_two_lines_that_cancel,
+    a_wallet_that_was_paid_a_billionth_too_much,
+    a_wallet_that_was_paid_a_billionth_too_little,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,
