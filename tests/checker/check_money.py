@@ -136,7 +136,7 @@ def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
     """Each account's credits, fees and receipts, less what it was told it had sent, are paid out or in its balance."""
     for node, method in _methods(evidence):
         payments = [(case, result) for case, result in evidence.payments() if (case.node, node.home) == (node, method)]
-        for account in (account for account in ACCOUNTS if account not in CLIENTS):
+        for account in ACCOUNTS:
             sent = [result for case, result in payments if case.order["account"] == account]
             if (account, method) == (BILLER, node.home):
                 sent = evidence.history(node.name, "sent", BILLER)
@@ -144,6 +144,10 @@ def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
             received = [r for r in evidence.history(node.name, "received", account) if r["method"] == method]
             due = total(_credits(evidence, node, method, account)) + total(fees)
             due += total(received, "delivered") - total(sent, "sent")
+            if account in CLIENTS and method == node.home:
+                # Packets have no entries. The checks of Interledger hold these lines' sum to the client's own record.
+                lines = evidence.account(node.name, account)["statements"][method]["lines"]
+                due += total(line for line in lines if line["kind"] == "packets")
             has = total(case.body for case in _paid_out(evidence, node, method) if case.order["account"] == account)
             if (has := has + balance(evidence, node, method, account)) != due:
                 yield f"{account} at {node.name} has {has} {method}, and is due {due}"

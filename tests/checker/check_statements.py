@@ -61,8 +61,9 @@ def a_statement_adds_up(evidence: Evidence) -> Iterator[str]:
             ends = Decimal(statement["opening"]), Decimal(statement["closing"]), total(statement["lines"])
             if ends != (ZERO, *[has := balance(evidence, node, method, account)] * 2):
                 yield f"{label} has the opening, closing and sum {ends}, and the balance is {has}"
-            listed, due = _listed(statement["lines"]), _due(evidence, node, account, method)
-            if listed != due and account not in CLIENTS:
+            has_packets = account in CLIENTS and method == node.home
+            listed = _listed([line for line in statement["lines"] if not (has_packets and line["kind"] == "packets")])
+            if listed != (due := _due(evidence, node, account, method)):
                 yield f"{label} lacks {list(due - listed)[:3]}, and has extra {list(listed - due)[:3]}"
 
 

@@ -538,6 +538,15 @@ def a_wallet_that_was_paid_a_billionth_too_little(evidence: Evidence) -> Check:
     return _pay_wallet(evidence, -BILLIONTH)
 
 
+def a_clients_statement_with_two_lines_that_cancel(evidence: Evidence) -> Check:
+    return _add_lines_that_cancel(evidence, ASKER)
+
+
+def a_clients_balance_with_a_billionth_from_nowhere(evidence: Evidence) -> Check:
+    _pay(evidence, evidence.plan.honest[0].name, ASKER, BILLIONTH)
+    return check_money.customers_have_what_they_are_due
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -591,6 +600,8 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_statement_with_two_lines_that_cancel,
     a_wallet_that_was_paid_a_billionth_too_much,
     a_wallet_that_was_paid_a_billionth_too_little,
+    a_clients_statement_with_two_lines_that_cancel,
+    a_clients_balance_with_a_billionth_from_nowhere,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,
