@@ -5,15 +5,15 @@ from collections.abc import Iterable, Iterator
 from decimal import Decimal
 
 from evidence import ZERO, Case, Evidence, decimals
+from market import LARGEST_JUMP_PPM, MOVING
 from plan import (
     ACCOUNTS,
     BILLER,
     CENT,
     CLIENTS,
-    LOSS_BUDGET,
     METHODS,
-    POSITION_LIMIT,
     STEADY,
+    UPGRADE,
     USD_PRICE,
     Node,
     asset_of,
@@ -185,16 +185,30 @@ def _margin(evidence: Evidence, node: Node, method: str) -> Decimal:
     return total(lanes, "earned") - total(lanes, "owed") - customers
 
 
+def _price_risk(evidence: Evidence, maker: Node) -> Decimal:
+    """The dollars that a maker can be down at opening prices, if all that it handled was swapped at the worst."""
+    handled = [lane for lane in evidence.books[maker.name]["lanes"] if lane["method"] == MOVING]
+    receipts = [r for a in ACCOUNTS for r in evidence.history(maker.name, "received", a) if r["method"] == MOVING]
+    amount = total(handled, "earned") + total(handled, "owed") + total(receipts, "delivered")
+    return amount * USD_PRICE[MOVING] * LARGEST_JUMP_PPM / 1_000_000
+
+
 def nodes_lose_only_on_their_lanes(evidence: Evidence) -> Iterator[str]:
-    """Every packet that a node owes for was paid for, by a peer or by a customer."""
+    """Every packet that a node owes for was paid for, by a peer or by a customer. No fee covers a mistake."""
     for node in evidence.plan.honest:
         margins = {method: _margin(evidence, node, method) for method in METHODS}
         if node.maker:
             result = sum(margins[method] * USD_PRICE[method] for method in METHODS)
-            if -result > LOSS_BUDGET + POSITION_LIMIT * len(METHODS):
+            if -result > _price_risk(evidence, node):
                 yield f"{node.name} lost {-result} dollars by converting"
         elif any(margin < 0 for margin in margins.values()):
             yield f"{node.name} paid for more than it was paid for: {margins}"
+        # The first release kept no income.
+        for method in METHODS if evidence.plan.form != UPGRADE else []:
+            rows = [row for row in evidence.books[node.name]["income"] if row["method"] == method]
+            gains = sum(total(rows, part) for part in ("forwarding_fees", "spread", "recovered", "bought"))
+            if margins[method] != gains - total(rows, "sold"):
+                yield f"{node.name} has gained {margins[method]} {method}, and its income shows {rows}"
 
 
 def the_books_agree_with_the_hub(evidence: Evidence) -> Iterator[str]:

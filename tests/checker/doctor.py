@@ -29,6 +29,7 @@ from plan import (
     CENT,
     DOOMED,
     LEAVER,
+    MAKERS,
     NOBODY,
     PLAIN,
     SECOND,
@@ -38,6 +39,7 @@ from plan import (
     TILL,
     UPGRADE,
     WALLET,
+    Node,
     asset_of,
     hub_of,
 )
@@ -547,6 +549,19 @@ def a_clients_balance_with_a_billionth_from_nowhere(evidence: Evidence) -> Check
     return check_money.customers_have_what_they_are_due
 
 
+def _overpay(evidence: Evidence, node: Node) -> Check:
+    _pay(evidence, node.name, ACCOUNT, BILLIONTH)
+    return check_money.nodes_lose_only_on_their_lanes
+
+
+def a_billionth_that_a_makers_spread_covered(evidence: Evidence) -> Check:
+    return _overpay(evidence, evidence.plan.honest[0])
+
+
+def a_billionth_that_a_relays_fees_covered(evidence: Evidence) -> Check:
+    return _overpay(evidence, evidence.plan.honest[MAKERS])
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -603,16 +618,20 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_clients_statement_with_two_lines_that_cancel,
     a_clients_balance_with_a_billionth_from_nowhere,
 ]
-OF_STANDBYS: list[Callable[[Evidence], Check]] = [
+OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,
     commits_that_waited_for_their_gateway,
+    a_billionth_that_a_makers_spread_covered,
+    a_billionth_that_a_relays_fees_covered,
+]
+OF_STANDBYS: list[Callable[[Evidence], Check]] = [
+    *OF_THIS_RELEASE,
     a_standby_that_stayed_one,
     a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
     PLAIN: [
-        holds_just_over_the_capital,
-        commits_that_waited_for_their_gateway,
+        *OF_THIS_RELEASE,
         a_swap_on_the_word_of_one_maker,
         dust_just_over_the_allowance,
         a_start_on_two_old_copies,

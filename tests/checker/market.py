@@ -9,6 +9,7 @@ from machine import Machine
 from plan import USD_PRICE, Node, asset_of
 from web import call
 
+MOVING = "KES@nairobi"
 READING_S = 0.4
 JUMP_EVERY_S = 5
 LARGEST_JUMP_PPM = 8_000
@@ -19,7 +20,7 @@ def true_prices(seed: int, now: float) -> dict[str, Decimal]:
     """The dollar price of each method. Only the shilling moves."""
     rng = random.Random(f"{seed} market {now // JUMP_EVERY_S}")
     move = Decimal(rng.randint(-LARGEST_JUMP_PPM, LARGEST_JUMP_PPM)) / 1_000_000
-    return USD_PRICE | {"KES@nairobi": USD_PRICE["KES@nairobi"] * (1 + move)}
+    return USD_PRICE | {MOVING: USD_PRICE[MOVING] * (1 + move)}
 
 
 class Market:
@@ -36,7 +37,7 @@ class Market:
             if self.stalling and now % STALL_EVERY_S < STALL_S:
                 continue
             prices = true_prices(self._machine.plan.seed, now)
-            prices["KES@nairobi"] *= self.lies.get(maker, 1)
+            prices[MOVING] *= self.lies.get(maker, 1)
             self._machine.record.add("reading", t=now, prices=prices)
             by_asset = {asset_of(method): price for method, price in prices.items()}
             reading = {"read_at": int(now * 1000), "prices": by_asset}
