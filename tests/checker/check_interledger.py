@@ -122,7 +122,10 @@ def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Ite
             amount, received = Decimal(invoice["amount"]), Decimal(invoice["received"])
             credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
             kept = told[invoice["id"]] - received
-            sound = credited == received and (invoice["state"] == "paid") == (received >= amount)
-            is_fair = kept == 0 or (received == amount and 0 < kept <= rounding_unit(evidence.nodes[name].home))
+            unit = rounding_unit(evidence.nodes[name].home)
+            # A rest that no packet could carry is forgiven.
+            is_as_shown = amount - received < unit if invoice["state"] == "paid" else received < amount
+            sound = credited == received and is_as_shown
+            is_fair = kept == 0 or (received == amount and 0 < kept <= unit)
             if not (sound and is_fair and received <= amount):
                 yield f"{name} shows {invoice}, credited {credited}, and its payers were told of {told[invoice['id']]}"

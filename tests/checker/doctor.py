@@ -562,6 +562,13 @@ def a_billionth_that_a_relays_fees_covered(evidence: Evidence) -> Check:
     return _overpay(evidence, evidence.plan.honest[MAKERS])
 
 
+def an_incoming_payment_that_was_paid_a_rounding_unit_short(evidence: Evidence) -> Check:
+    node, invoice = next((n, it) for n in evidence.plan.honest for it in evidence.history(n.name, "invoice", STORE))
+    amount = Decimal(invoice["received"]) + check_interledger.rounding_unit(node.home)
+    invoice |= {"amount": str(amount), "state": "paid"}
+    return check_interledger.an_incoming_payment_has_what_its_payers_were_told
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -623,6 +630,7 @@ OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     commits_that_waited_for_their_gateway,
     a_billionth_that_a_makers_spread_covered,
     a_billionth_that_a_relays_fees_covered,
+    an_incoming_payment_that_was_paid_a_rounding_unit_short,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     *OF_THIS_RELEASE,
