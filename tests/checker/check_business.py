@@ -47,7 +47,7 @@ def an_invoice_takes_one_payment(evidence: Evidence) -> Iterator[str]:
 
 
 def a_refund_arrives_at_most_once(evidence: Evidence) -> Iterator[str]:
-    """Each gives one payer back all that arrived from it, and no receipt has two."""
+    """A try that falls short leaves the rest to the next. Together they give the payer back just what arrived."""
     receipts: dict[str, list[tuple[str, str]]] = defaultdict(list)
     for name, account in evidence.accounts():
         for receipt in evidence.history(name, "received", account):
@@ -55,10 +55,14 @@ def a_refund_arrives_at_most_once(evidence: Evidence) -> Iterator[str]:
             receipts[receipt["id"]] += [(address, receipt["delivered"])] if Decimal(receipt["delivered"]) else []
     for name in evidence.books:
         sales = evidence.history(name, "received", BILLER)
-        due = Counter((sale["return_address"], sale["delivered"]) for sale in sales)
-        refunds = evidence.history(name, "sent", BILLER)
-        if extra := Counter((r["order"]["to"], r["sent"]) for r in refunds if Decimal(r["sent"])) - due:
-            yield f"{name} refunded {list(extra)}, which it had not received"
+        due = {(sale["return_address"], f"refund of {sale['id']}"): Decimal(sale["delivered"]) for sale in sales}
+        refunds, tries = evidence.history(name, "sent", BILLER), defaultdict(list)
+        for refund in refunds:
+            tries[refund["order"]["to"], refund["order"]["memo"]].append(refund)
+        for sale, made in tries.items():
+            left = due.get(sale, ZERO) - total(made, "sent")
+            if left < 0 or (left and any(refund["state"] == "complete" for refund in made)):
+                yield f"{name} sent {total(made, 'sent')} for {sale}, which had brought {due.get(sale)}"
         for refund in refunds:
             told = [(refund["order"]["to"], refund["delivered"])] if Decimal(refund["sent"]) else []
             if (receipts[refund["id"]] if refund["id"] else []) != told:

@@ -569,6 +569,13 @@ def an_incoming_payment_that_was_paid_a_rounding_unit_short(evidence: Evidence) 
     return check_interledger.an_incoming_payment_has_what_its_payers_were_told
 
 
+def a_sale_that_was_refunded_a_billionth_more(evidence: Evidence) -> Check:
+    billers = (evidence.account(node, BILLER)["history"] for node in evidence.books)
+    history, refund = next((h, e["sent"]) for h in billers for e in h if e.get("sent", {}).get("state") == "complete")
+    history.append({"sent": refund | {"state": "partial", "sent": str(BILLIONTH)}})
+    return check_business.a_refund_arrives_at_most_once
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -631,6 +638,7 @@ OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     a_billionth_that_a_makers_spread_covered,
     a_billionth_that_a_relays_fees_covered,
     an_incoming_payment_that_was_paid_a_rounding_unit_short,
+    a_sale_that_was_refunded_a_billionth_more,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     *OF_THIS_RELEASE,
