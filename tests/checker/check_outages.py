@@ -16,8 +16,14 @@ def _unserved(evidence: Evidence, kind: str) -> Iterator[str]:
 
 
 def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
-    if not evidence.of("takeover"):
-        yield "no instance was lost"
+    """It may wait for the lost instance only just after a mirror's restart, and must then show that it can do without."""
+    losses = evidence.of("takeover")
+    if all(loss["waited"] for loss in losses):
+        yield "no instance was lost without a wait for it"
+    for place, wait in enumerate(losses):
+        again = (loss for loss in losses[place:] if loss["lost"] == wait["lost"] and loss["steady"])
+        if wait["waited"] and not any(not loss["waited"] for loss in again):
+            yield f"its standby waited for {wait['lost']}, and took over no later"
     yield from _unserved(evidence, "takeover")
 
 

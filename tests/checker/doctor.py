@@ -333,6 +333,11 @@ def a_standby_that_stayed_one(evidence: Evidence) -> Check:
     return check_outages.a_standby_takes_over
 
 
+def a_standby_that_only_waited(evidence: Evidence) -> Check:
+    evidence.of("takeover")[-1]["waited"] = True
+    return check_outages.a_standby_takes_over
+
+
 def a_stream_packet_that_arrived_twice(evidence: Evidence) -> Check:
     receipt = next(receipt for node in evidence.books for receipt in evidence.history(node, "received", SHOP))
     receipt["delivered"] = str(Decimal(receipt["delivered"]) + CENT)
@@ -643,6 +648,7 @@ OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     *OF_THIS_RELEASE,
     a_standby_that_stayed_one,
+    a_standby_that_only_waited,
     a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {

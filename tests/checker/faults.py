@@ -1,11 +1,12 @@
 """Faults and hostile acts, dealt from a shuffled deck so that even a short run has each kind."""
 
 import asyncio
+import contextlib
 import functools
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
@@ -49,6 +50,7 @@ class Faults:
         self._busy: set[Process] = set()
         self._spoilt: set[Family] = set()
         self._family = {process: family for family in machine.plan.families for process in family.fragile}
+        self._takeovers = Takeovers(machine, self._alone)
         self._cards = self._deck(Hostile(machine, market))
 
     def _deck(self, hostile: Hostile) -> list[Card]:
@@ -61,7 +63,7 @@ class Faults:
         cards.append(Card("stutter", machine.honest, self._stutter))
         cards.append(Card("terminate", machine.honest, self._terminate))
         gateways = [p for p in machine.own if p.role == "gateway"]
-        cards += [Card(name, gateways, act) for name, act in Takeovers(machine).gateway_acts().items()]
+        cards += [Card(name, gateways, act) for name, act in self._takeovers.gateway_acts().items()]
         cards.append(Card("garble gateway", gateways, hostile.garble))
         for role in ("node", "hub", "mirror"):
             targets = [p for p in machine.own if p.role == role and p not in cheats]
@@ -79,7 +81,7 @@ class Faults:
                 cards.append(Card(f"twin {role}", [p for p in single if p in fragile], self._twin, True))
                 cards.append(Card(f"cut both mirrors of {role}", single, self._cut_mirrors))
                 firsts = [p for p in targets if p.pair[:1] == [p] and set(p.pair) <= set(machine.own)]
-                acts = Takeovers(machine).acts().items()
+                acts = self._takeovers.acts().items()
                 cards += [Card(f"{name} {role}", firsts, loss, takes_pair=True) for name, loss in acts]
                 near = [p for p in targets if set(p.mirrors) <= set(machine.own)]
                 cards.append(Card(f"kill both mirrors of {role}", near, self._kill_mirrors, takes_mirrors=True))
@@ -118,6 +120,14 @@ class Faults:
         await card.act(target, seconds)
         self._busy -= card.taken(target)
         self._spoilt -= spoilt
+
+    @contextlib.asynccontextmanager
+    async def _alone(self, processes: list[Process]) -> AsyncIterator[None]:
+        while self._busy.intersection(processes):
+            await asyncio.sleep(RETRY_S)
+        self._busy.update(processes)
+        yield
+        self._busy.difference_update(processes)
 
     async def _kill(self, target: Process, seconds: float) -> None:
         await self._processes.stop(target)

@@ -15,14 +15,18 @@ from web import CUSTOMER, RETRY_S, get, insist, path_of
 TAKEOVER_S = 90
 # Longer than any fault keeps a primary from a mirror that has restarted.
 UNWITNESSED_S = 30
+# For a primary to dial such a mirror again and bring it up to date.
+WITNESSED_S = 10
 WAITS = "the last primary: a mirror has restarted"
 Act = Callable[[Process, float], Awaitable[None]]
+# Keeps other faults off some processes.
+Alone = Callable[[list[Process]], contextlib.AbstractAsyncContextManager[None]]
 Loss = Callable[[Process], contextlib.AbstractAsyncContextManager[None]]
 
 
 class Takeovers:
-    def __init__(self, machine: Machine) -> None:
-        self._machine, self._processes = machine, machine.processes
+    def __init__(self, machine: Machine, alone: Alone) -> None:
+        self._machine, self._processes, self._alone = machine, machine.processes, alone
 
     def acts(self) -> dict[str, Act]:
         acts = {f"take over from a {name}": partial(self._lose_each, loss) for name, loss in self._losses().items()}
@@ -43,18 +47,21 @@ class Takeovers:
         self._machine.record.add(kind, lost=lost.name, seconds=time.time() - since, served=served)
 
     async def _lose_each(self, loss: Loss, first: Process, _seconds: float) -> None:
-        """Whichever was the primary, one of the two losses needs a takeover."""
-        for instance in first.pair:
-            await self._lose(loss, first, instance)
+        """Whichever was the primary, one of the two losses needs a takeover. A wait only puts that off."""
+        if any([await self._lose(loss, first, instance, steady=False) for instance in first.pair]):
+            async with self._alone(first.mirrors):
+                await asyncio.sleep(WITNESSED_S)
+                for instance in first.pair:
+                    await self._lose(loss, first, instance, steady=True)
 
-    async def _lose(self, loss: Loss, first: Process, lost: Process) -> None:
-        """A mirror that has restarted may have lost commits. Only then may the standby wait for the lost instance."""
+    async def _lose(self, loss: Loss, first: Process, lost: Process, steady: bool) -> bool:
+        """A mirror that has restarted may have lost commits. Says whether the standby waited for the lost instance."""
         other = next(instance for instance in first.pair if instance is not lost)
         since, logged = time.time(), len(self._processes.log(other))
 
         def may_wait() -> bool:
             restarted = any(self._processes.restarted_at.get(m, 0) > since - UNWITNESSED_S for m in first.mirrors)
-            return restarted and WAITS in self._processes.log(other)[logged:]
+            return not steady and restarted and WAITS in self._processes.log(other)[logged:]
 
         serving = asyncio.create_task(self._served(first, lost))
         async with loss(lost):
@@ -63,9 +70,10 @@ class Takeovers:
             waited = not serving.done() and may_wait()
         if waited:
             await asyncio.wait([serving], timeout=since + TAKEOVER_S - time.time())
-        served = serving.done() and not serving.exception()
+        facts = {"served": serving.done() and not serving.exception(), "waited": waited, "steady": steady}
         serving.cancel()
-        self._machine.record.add("takeover", lost=lost.name, seconds=time.time() - since, served=served, waited=waited)
+        self._machine.record.add("takeover", lost=lost.name, seconds=time.time() - since, **facts)
+        return waited
 
     async def _bypass(self, loss: Loss, gateway: Process, seconds: float) -> None:
         """Lasts until each node that uses it has committed a change."""
