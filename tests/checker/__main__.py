@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import multiprocessing
 import random
 import shutil
 import socket
@@ -40,6 +41,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--dir", type=Path, help="keeps the processes' folders and logs")
     run.add_argument("--record", type=Path, help="default: `record` in the folder")
     run.add_argument("--hosts", help="every machine, as HOST or HOST:FIRST_PORT, with commas")
+    run.add_argument("--machines", type=int, help="play so many machines on this one, in place of --hosts")
     run.add_argument("--index", type=int, default=0, help="this machine's place in --hosts")
     check = commands.add_parser("check", help="check the records of every machine")
     check.add_argument("records", type=Path, nargs="+")
@@ -60,8 +62,10 @@ def _free_ports(count: int) -> int:
         return first
 
 
-def _loopback(nodes: int) -> list[str]:
-    return [f"127.0.0.1:{_free_ports(nodes * PORTS_PER_NODE)}"]
+def _loopback(nodes: int, machines: int = 1) -> list[str]:
+    each = nodes * PORTS_PER_NODE
+    first = _free_ports(each * machines)
+    return [f"127.0.0.1:{first + each * index}" for index in range(machines)]
 
 
 def _hosts(options: argparse.Namespace) -> list[str]:
@@ -91,6 +95,22 @@ def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
         asyncio.run(Trials(Machine(plan, 0, programs, root / "trials", record)).run())
 
 
+def _drive_machines(options: argparse.Namespace, root: Path) -> list[Path]:
+    """Each is a process of its own, with its own folder and record. Gives the records that outlive the run."""
+    hosts, children = ",".join(_loopback(options.nodes, options.machines)), []
+    folders = [root / f"machine{index}" for index in range(options.machines)]
+    for index, folder in enumerate(folders):
+        folder.mkdir(exist_ok=True)
+        own = argparse.Namespace(**vars(options) | {"hosts": hosts, "index": index})
+        children.append(
+            multiprocessing.get_context("fork").Process(target=_drive, args=(own, folder, folder / "record"))
+        )
+        children[-1].start()
+    for child in children:
+        child.join()
+    return [folder / "record" for folder in folders[: len(folders) - options.doomed]]
+
+
 def _check(paths: list[Path], doctor: bool) -> bool:
     evidence = Evidence([event for path in paths for event in read_events(path)])
     return judge(evidence) and (not doctor or catches_doctored_records(evidence))
@@ -102,15 +122,19 @@ def main() -> bool:
         return _check(options.records, options.doctor)
     if options.hosts and not options.dir:
         sys.exit("--hosts needs --dir")
-    if options.doomed and "," not in (options.hosts or ""):
-        sys.exit("--doomed needs two or more --hosts")
+    if options.machines and (options.hosts or options.record):
+        sys.exit("--machines takes neither --hosts nor --record")
+    if options.doomed and (options.machines or len((options.hosts or "").split(","))) < 2:
+        sys.exit("--doomed needs two or more --hosts or --machines")
     root = (options.dir or Path(tempfile.mkdtemp(prefix="tallow-checker-"))).resolve()
     root.mkdir(parents=True, exist_ok=True)
-    path = options.record or root / "record"
-    _drive(options, root, path)
+    if options.machines:
+        paths = _drive_machines(options, root)
+    else:
+        _drive(options, root, *(paths := [options.record or root / "record"]))
     if options.hosts:
         return True
-    passed = _check([path], options.doctor)
+    passed = _check(paths, options.doctor)
     if passed and not options.dir:
         shutil.rmtree(root)
     else:
