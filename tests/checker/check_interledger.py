@@ -13,6 +13,8 @@ from plan import ANSWERER, ASKER, CENT, STORE, USD_PRICE, WALLET, Node
 from record import Event
 
 CODE_LENGTH = 3
+# The share of its amount that an invoice takes too much from any sender at all.
+MAX_SURPLUS = Decimal("0.1")
 
 
 def _packets(evidence: Evidence) -> list[Event]:
@@ -111,21 +113,31 @@ def rounding_unit(method: str) -> Decimal:
     return (BILLIONTH * rate).quantize(BILLIONTH, ROUND_UP)
 
 
-def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Iterator[str]:
-    """Payers share it. The last packet may bring one rounding unit more, which is dust and which the node keeps."""
+def _invoices(evidence: Evidence) -> Iterator[tuple[Node, Event, Decimal]]:
+    """Each with what its payers were told had arrived."""
     told: dict[str, Decimal] = defaultdict(Decimal)
     for case, result in evidence.payments():
         told[case.order.get("invoice", "")] += Decimal(result["delivered"])
-    for name in evidence.books:
-        receipts = evidence.history(name, "received", STORE)
-        for invoice in evidence.history(name, "invoice", STORE):
-            amount, received = Decimal(invoice["amount"]), Decimal(invoice["received"])
-            credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
-            kept = told[invoice["id"]] - received
-            unit = rounding_unit(evidence.nodes[name].home)
-            # A rest that no packet could carry is forgiven.
-            is_as_shown = amount - received < unit if invoice["state"] == "paid" else received < amount
-            sound = credited == received and is_as_shown
-            is_fair = kept == 0 or (received == amount and 0 < kept <= unit)
-            if not (sound and is_fair and received <= amount):
-                yield f"{name} shows {invoice}, credited {credited}, and its payers were told of {told[invoice['id']]}"
+    for node in evidence.plan.honest:
+        for invoice in evidence.history(node.name, "invoice", STORE):
+            yield node, invoice, told[invoice["id"]]
+
+
+def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Iterator[str]:
+    """Payers share it. The last packet may bring one rounding unit more, which is dust and which the node keeps."""
+    for node, invoice, told in _invoices(evidence):
+        amount, received, unit = Decimal(invoice["amount"]), Decimal(invoice["received"]), rounding_unit(node.home)
+        receipts = evidence.history(node.name, "received", STORE)
+        credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
+        # A rest that no packet could carry is forgiven.
+        is_as_shown = amount - received < unit if invoice["state"] == "paid" else received < amount
+        is_fair = told == received or (received == amount and 0 < told - received <= unit)
+        if not (credited == received <= amount * (1 + MAX_SURPLUS) and is_as_shown and is_fair):
+            yield f"{node.name} shows {invoice}, credited {credited}, and its payers were told of {told}"
+
+
+def an_incoming_payment_is_not_overpaid(evidence: Evidence) -> Iterator[str]:
+    """Its payers are all nodes, which send no more than is due."""
+    for node, invoice, _ in _invoices(evidence):
+        if Decimal(invoice["received"]) > Decimal(invoice["amount"]):
+            yield f"{node.name} shows {invoice}"

@@ -436,7 +436,7 @@ def an_incoming_payment_that_took_too_much(evidence: Evidence) -> Check:
     invoice = next(invoice for invoice in invoices if Decimal(invoice["received"]))
     amount = Decimal(invoice["received"]) - BILLIONTH
     invoice |= {"amount": str(amount), "state": "paid"}
-    return check_interledger.an_incoming_payment_has_what_its_payers_were_told
+    return check_interledger.an_incoming_payment_is_not_overpaid
 
 
 def an_event_that_no_webhook_got(evidence: Evidence) -> Check:

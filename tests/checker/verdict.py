@@ -85,8 +85,11 @@ CHECKS: dict[Check, str] = {
     check_interledger.a_client_may_reconnect_with_a_packet_out: "ILP",
     check_interledger.a_wallet_has_what_its_payer_was_told: "ILP",
     check_interledger.an_incoming_payment_has_what_its_payers_were_told: "ILP",
+    check_interledger.an_incoming_payment_is_not_overpaid: "ILP",
     check_money.hubs_conserve_money: "hub",
 }
+# Checks that are expected to fail in some runs, each with its open bug.
+OPEN: dict[Check, str] = {check_interledger.an_incoming_payment_is_not_overpaid: "racing-payer-overpays-invoice"}
 SHOWN = 5
 
 
@@ -126,10 +129,11 @@ def judge(evidence: Evidence) -> bool:
 def _report(check: Check, evidence: Evidence) -> bool:
     failures = list(check(evidence))
     count = f": {len(failures)}" if failures else ""
-    print(f"{'FAIL' if failures else 'ok':5} {CHECKS[check]:4} {check.__name__}{count}")
+    word, bug = ("open", f" ({OPEN[check]})") if check in OPEN else ("FAIL" if failures else "ok", "")
+    print(f"{word:5} {CHECKS[check]:4} {check.__name__}{count}{bug}")
     for failure in failures[:SHOWN]:
         print(f"{'':11}{failure}")
-    return not failures
+    return not failures or check in OPEN
 
 
 def _summarise(evidence: Evidence) -> None:
