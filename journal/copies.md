@@ -10,8 +10,8 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 
 | Rule | What it costs |
 |---|---|
-| With standbys, a mirror that has restarted is no witness | If one of two mirrors restarts while no primary runs, only the last primary can start. With three mirrors and fewer than two witnesses, a start waits for all three |
-| A running primary has the other mirrors confirm such a mirror | If one mirror is down and another restarts, commits stop until the first is back or an empty one has its key. Commits are no slower |
+| With standbys, a mirror that has restarted is no witness | If one of two mirrors restarts while no primary runs, only the last primary can start. With three mirrors and fewer than two witnesses, a start waits for all three, or for the last primary and every standby |
+| A running primary has the other mirrors confirm such a mirror | If one mirror and a standby are down, and another mirror restarts, commits stop until either is back. Commits are no slower |
 | With standbys, a start writes its own disk first, and serves once two mirrors hold its log | One more sync in a takeover. A start waits for a mirror that is full |
 | Every journal records its mirrors, and changes them by two records | One batch at each start. A running process that has lost both mirrors can no longer be given new ones by a reload: it takes empty mirrors with the old keys, or `accept_loss` |
 | A first start hears every listed mirror and spare, and needs the file `first-start` | It waits for a spare that is down. A config that is written by hand needs that file |

@@ -86,6 +86,8 @@ pub enum Request<'a> {
     CutArchive {
         end: u64,
     },
+    /// From a standby, with each [`Request::StandBy`]. It stands until a [`Request::Claim`].
+    Vouch(Bystanders),
     #[serde(other)]
     Unknown,
 }
@@ -198,6 +200,29 @@ pub struct Condition {
     pub tried: u64,
     /// It refuses the primary's writes.
     pub is_full: bool,
+    /// Of the instances other than the one that is told.
+    pub bystanders: Bystanders,
+}
+
+/// The word of standbys that they have no claim. An instance writes its own disk before it serves, so their disks show
+/// any later run that a mirror has forgotten.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bystanders {
+    pub count: u8,
+    /// The most that any of them knows of.
+    pub instances: u8,
+    /// Of the latest log on their disks.
+    pub epoch: Epoch,
+}
+
+impl Bystanders {
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            count: self.count + other.count,
+            instances: self.instances.max(other.instances),
+            epoch: self.epoch.max(other.epoch),
+        }
+    }
 }
 
 /// Sent when asked, when the [`Presence`] changes, and to a writer whenever more is durable.

@@ -60,6 +60,12 @@ pub struct StandbySettings {
     pub yields: bool,
 }
 
+impl StandbySettings {
+    pub(crate) fn instances(&self) -> u8 {
+        u8::try_from(self.addresses.split(',').count()).unwrap_or(u8::MAX).max(self.instance).max(2)
+    }
+}
+
 impl JournalSettings {
     /// A process without standbys becomes instance 1 when it is given one.
     pub(crate) fn instance(&self) -> u8 {

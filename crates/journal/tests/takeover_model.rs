@@ -31,6 +31,8 @@ enum Guard {
     OwnDiskFirst,
     /// A start serves only once two mirrors hold its log (`process/startup.rs`).
     TwoMirrors,
+    /// A standby's word for a restarted mirror counts only if its disk has no later log (`process/mirrors.rs`).
+    StandbysDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -207,15 +209,21 @@ impl Takeovers {
             let is_fenced_at =
                 |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
             let missing = (0..OWN).filter(is_fenced_at).count();
+            let stands_by = matches!(
+                state.runs[1 - instance],
+                Run::Down | Run::Starting { heard: [None, None, None], .. }
+            );
+            let had_later = state.disks[1 - instance].is_some_and(|its| its.epoch > log.epoch);
+            let is_vouched = stands_by && !(had_later && self.has(Guard::StandbysDisk));
             steps.extend(match standing[mirror] {
                 _ if promised > log.epoch && self.has(Guard::Fencing) => None,
                 Standing::Granted => {
                     (synced[mirror] != Some(log.tip())).then_some(Step::Write(instance, mirror))
                 }
                 _ if promised > log.epoch => None,
-                Standing::Unclaimed if !is_trusted => {
-                    (missing <= usize::from(!log.votes(mirror))).then_some(Step::Confirm(instance, mirror))
-                }
+                Standing::Unclaimed if !is_trusted => (missing
+                    <= usize::from(!log.votes(mirror) || is_vouched))
+                .then_some(Step::Confirm(instance, mirror)),
                 _ => Some(Step::Claim(instance, mirror)),
             });
         }
@@ -416,8 +424,8 @@ fn nor_do_they_over_two_starts_and_two_payments() {
 #[test]
 fn without_any_one_guard_the_history_splits_or_no_instance_can_start() {
     use Guard::{
-        AskAgain, ConfirmBeforeFilling, DoubtRestarted, Fencing, OwnDiskFirst, TwoMirrors, TwoRecords,
-        Witnesses,
+        AskAgain, ConfirmBeforeFilling, DoubtRestarted, Fencing, OwnDiskFirst, StandbysDisk, TwoMirrors,
+        TwoRecords, Witnesses,
     };
     for guard in [
         Fencing,
@@ -428,8 +436,9 @@ fn without_any_one_guard_the_history_splits_or_no_instance_can_start() {
         DoubtRestarted,
         OwnDiskFirst,
         TwoMirrors,
+        StandbysDisk,
     ] {
-        let starts = if guard == TwoMirrors { 2 } else { 1 };
+        let starts = if matches!(guard, TwoMirrors | StandbysDisk) { 2 } else { 1 };
         let broken = if guard == OwnDiskFirst { "an instance can start" } else { "one history" };
         let path = check(Takeovers { starts, payments: 2, without: Some(guard) }).discovery(broken);
         println!("{:?}", path.unwrap_or_else(|| panic!("{guard:?} is not needed")).into_actions());

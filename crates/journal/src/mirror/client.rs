@@ -17,7 +17,8 @@ use crate::failure::Failure;
 use crate::log::{Mark, Tail};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
-    Check, Condition, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request, Source,
+    Bystanders, Check, Condition, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request,
+    Source,
 };
 use crate::store::{Replica, Store, Summary, read_archive};
 
@@ -41,6 +42,8 @@ pub struct Client {
     /// As of the last look.
     pub presence: Presence,
     pub condition: Condition,
+    /// Its own word, if it stands by.
+    pub bystander: Bystanders,
     features: Features,
     /// The token of a test write, and its block.
     trial: Option<(u64, u64)>,
@@ -95,6 +98,7 @@ impl Client {
             via,
             presence,
             condition,
+            bystander: Bystanders::default(),
             features,
             trial,
             role,
@@ -153,7 +157,7 @@ impl Client {
             }
             Request::TryDisk { token } => self.trial = Some((token, store.try_disk(self.key))),
             Request::Claim(epoch) => {
-                (self.epoch, self.role) = (Some(epoch), Role::Writer);
+                (self.epoch, self.role, self.bystander) = (Some(epoch), Role::Writer, Bystanders::default());
                 if epoch > promised {
                     store.change(self.key).promised = epoch;
                 } else {
@@ -166,6 +170,7 @@ impl Client {
                 let until = if is_warm { liveness.clock + STANDBY_SILENCE } else { Time(0) };
                 (self.role, self.report_due) = (Role::Standby(until), true);
             }
+            Request::Vouch(word) => self.bystander = Bystanders { count: 1, ..word },
             Request::AcceptParcels(secret) => self.secret = Some(secret),
             Request::Unknown => {}
             Request::ReadLog(mark) => self.queue_read(Read::Log(mark))?,

@@ -15,7 +15,7 @@ use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::parcel::Parcel;
-use crate::protocol::Presence;
+use crate::protocol::{Bystanders, Presence};
 use crate::store::{Replica, Store};
 use crate::{Io, Service, Sizes};
 use client::Client;
@@ -168,9 +168,14 @@ impl Mirror {
         let is_long = log_bytes >= FOLLOWED_LOG * self.sizes.log_bytes;
         let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
         let is_full = self.clients.range(key.instances()).any(|(_, client)| client.is_refused());
+        let words =
+            Vec::from_iter(self.clients.range(key.instances()).map(|(name, it)| (*name, it.bystander)));
         for (name, client) in self.clients.range_mut(key.instances()) {
-            if (client.presence, client.condition.is_full) != (presence, is_full) {
-                (client.presence, client.condition.is_full) = (presence, is_full);
+            let others = words.iter().filter(|(other, _)| other != name).map(|(_, word)| *word);
+            let (told, bystanders) =
+                (&mut client.condition, others.fold(Bystanders::default(), Bystanders::and));
+            if (client.presence, told.is_full, told.bystanders) != (presence, is_full, bystanders) {
+                (client.presence, told.is_full, told.bystanders) = (presence, is_full, bystanders);
                 client.report_due = true;
                 self.owed.insert(*name);
             }

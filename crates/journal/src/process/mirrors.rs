@@ -26,6 +26,8 @@ pub struct Mirrors {
     /// As the log last recorded it.
     pub roster: Roster,
     pub has_standbys: bool,
+    /// The most that this instance has heard of, since its config may be older than the last standby.
+    pub instances: u8,
     /// The last batch that the own disk had at the start.
     pub own_tip: u64,
     /// None until enough mirrors have said which epochs are taken.
@@ -223,6 +225,8 @@ impl Mirrors {
                     link.close(net);
                 }
                 self.apply_cuts();
+                let conditions = self.links.iter().filter_map(|link| link.report()?.condition);
+                self.instances = conditions.map(|it| it.bystanders.instances).fold(self.instances, u8::max);
             }
         }
         true
@@ -327,17 +331,25 @@ impl Mirrors {
         }
     }
 
+    /// Whether every other instance has told that mirror, since its start, that it has had no epoch after this one.
+    pub fn others_stand_by(&self, report: &Report, epoch: Epoch) -> bool {
+        let words = report.condition.map(|it| it.bystanders).filter(|_| self.has_standbys);
+        words.is_some_and(|words| words.count >= self.instances - 1 && words.epoch <= epoch)
+    }
+
     /// Whether enough mirrors have shown that this epoch is still the latest, for a doubted one to be given the log.
     /// Any later run has the promises of two. A forgetful member may be one of those, so it takes all the others.
     ///
     /// One may be missing for a spare, which is none of them. So it may for a third mirror that missed this run's
-    /// start: with a log of another epoch, it and the missing one could not have vouched for a later start.
+    /// start: with a log of another epoch, it and the missing one could not have vouched for a later start. And so it
+    /// may if the other instances say themselves that there was none.
     fn confirm_epoch(&self, token: u64, link: &Link, report: Report) -> bool {
         let current = |report: Report| report.token >= token && Some(report.claimed) <= self.epoch;
         let missing = self.voters().filter(|link| !link.report().is_some_and(current)).count();
         let is_third = self.serves && !self.is_swapping() && self.voters().count() == 3;
         let missed_start = !link.has_granted && (self.has_standbys || report.durable.log.is_some());
-        missing <= usize::from(link.seat == Seat::Filling || is_third && missed_start)
+        let is_vouched = self.epoch.is_some_and(|epoch| self.others_stand_by(&report, epoch));
+        missing <= usize::from(link.seat == Seat::Filling || is_third && missed_start || is_vouched)
     }
 
     /// Gives up this run's claims, so that the mirrors soon call the journal vacant again.

@@ -30,7 +30,7 @@ use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::seal::Sealer;
 use crate::store::Store;
-use crate::{Context, History, Io, JournalSettings, Machine, Service};
+use crate::{Context, History, Io, JournalSettings, Machine, Service, StandbySettings};
 use copies::Copies;
 use lobby::Lobby;
 use mirrors::Mirrors;
@@ -107,6 +107,7 @@ impl<M: Machine> Process<M> {
         self.announce(io.net, None);
         mirrors.set(io.net, &self.settings.mirrors, &self.settings.spares)?;
         mirrors.has_standbys = self.settings.standby.is_some();
+        mirrors.instances = self.settings.standby.as_ref().map_or(0, StandbySettings::instances);
         if let Some(endpoint) = &self.settings.gateway {
             mirrors.use_gateway(io.net, endpoint, self.settings.key.derive("gateway"))?;
         }

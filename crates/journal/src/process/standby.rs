@@ -16,7 +16,7 @@ use super::rehearsal::Rehearsal;
 use super::replayer::Reading;
 use super::verdict::{Lack, judge};
 use crate::failure::Failure;
-use crate::protocol::{MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
+use crate::protocol::{Bystanders, MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
 use crate::seal::Sealer;
 use crate::{History, Io, JournalSettings, Machine, StandbySettings};
 
@@ -157,11 +157,14 @@ impl Standby {
         if is_due {
             (self.poll_at, self.is_warm) = (now + STANDBY_POLL, is_warm);
         }
+        let epoch = copies.own().log().map(|log| log.epoch).unwrap_or_default();
+        let word = Bystanders { count: 1, instances: copies.mirrors.instances, epoch };
         for connection in copies.mirrors.connections() {
             if std::mem::replace(&mut connection.standing, Standing::Following) != Standing::Following
                 || is_due
             {
                 connection.channel.queue(&Request::StandBy { is_warm });
+                connection.channel.queue(&Request::Vouch(word));
             }
         }
     }

@@ -96,8 +96,11 @@ pub fn judge(
         let is_witnessed =
             matches!(Vec::from_iter(epochs)[..], [one, two, ..] if one == two || unheard.is_none());
         let is_writer = writer.map_or(own_is_sound || furthest.tip == 0, |_| other_writer.is_none());
+        // A later run would be on its instance's disk, so the silent third mirror need not be asked about one.
+        let is_last = writer == Some(settings.instance())
+            && reports.iter().all(|report| mirrors.others_stand_by(report, furthest.epoch));
         match unheard {
-            _ if is_witnessed => {}
+            _ if is_witnessed || is_last => {}
             Some(lack) => return Err(lack),
             None if reports.len() == 3 || is_writer => {}
             None => return Err(writer.map_or(Lack::SecondCopy, Lack::LastPrimary)),

@@ -106,6 +106,67 @@ fn a_third_mirror_that_missed_a_takeover_is_used_while_another_is_down() {
     assert!(world.confirmed() > confirmed + 50);
 }
 
+fn restart_mirror(world: &mut World, mirror: usize) {
+    world.kill_mirror(mirror);
+    world.boot_mirror(mirror);
+}
+
+#[test]
+fn on_the_standbys_word_commits_go_on_with_one_mirror_lost_and_another_restarted() {
+    for mirrors in [2, 3] {
+        let mut world = pair(7, mirrors);
+        world.kill_mirror(0);
+        world.run(SECOND);
+        restart_mirror(&mut world, 1);
+        world.run(SECOND);
+        let confirmed = world.confirmed();
+        world.run(SECOND);
+        assert!(world.confirmed() > confirmed + 50);
+    }
+}
+
+#[test]
+fn on_the_standbys_word_the_last_primary_starts_after_a_power_cut_without_the_third_mirror() {
+    let mut world = pair(8, 3);
+    world.kill_mirror(2);
+    world.run(SECOND);
+    (0..2).for_each(|host| world.kill(host));
+    (0..2).for_each(|mirror| restart_mirror(&mut world, mirror));
+    world.boot(0);
+    world.run(5 * SECOND);
+    assert!(!world.is_ready(0));
+    world.boot(1);
+    time_until_ready(&mut world, 0);
+}
+
+/// The standby has served on mirrors 0 and 2. Mirror 0 forgets that, and mirror 2 is lost.
+#[test]
+fn a_standby_that_has_served_does_not_vouch_for_the_primary_before_it() {
+    for restarts_primary in [false, true] {
+        let mut world = pair(9, 3);
+        (0..3).for_each(|mirror| world.cut(0, mirror));
+        world.cut(1, 1);
+        let backup = world.mirrors[0].disk.files.clone();
+        time_until_ready(&mut world, 1);
+        world.run(SECOND);
+        world.kill(1);
+        [0, 2].into_iter().for_each(|mirror| world.kill_mirror(mirror));
+        world.mirrors[0].disk.files = backup;
+        world.boot_mirror(0);
+        world.cuts.clear();
+        world.boot(1);
+        // It can give its word, but not start.
+        world.hosts[1].disk_stuck_until = FOR_EVER;
+        if restarts_primary {
+            world.kill(0);
+            world.boot(0);
+        }
+        let confirmed = world.confirmed();
+        world.run(10 * SECOND);
+        assert_eq!(world.confirmed(), confirmed);
+    }
+}
+
 #[test]
 fn a_start_fences_nothing_while_a_mirrors_disk_hangs_or_two_copies_are_lost() {
     let mut world = crate::busy(2, tallow_journal::Eager::Mirrors);
