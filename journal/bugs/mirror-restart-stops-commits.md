@@ -5,4 +5,4 @@
 - **Cause:** the fix of [restored-mirror-lets-fenced-primary-commit](restored-mirror-lets-fenced-primary-commit.md). The restarted mirror might have forgotten a later run, and only the lost one was asked about that.
 - **Fix:** the standbys are asked too. An instance writes its own disk before it serves, so if all others tell that mirror that they stand by with no later log, there was no later run.
 - **Test:** the script of this name, and `witnesses::on_the_standbys_word_*` in `crates/journal/tests/recovery`. `takeover_model.rs` has the rule, and finds a fork if a standby's disk is ignored.
-- **Cost:** one small message a second from each standby to each mirror. Commits still stop if a standby is down as well, or is of an earlier release.
+- **Cost:** one more message on a standby's connection to a mirror. Commits still stop if a standby is down as well, or is of an earlier release.

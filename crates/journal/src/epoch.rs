@@ -20,6 +20,10 @@ impl Epoch {
         Self { number, entropy: random << 19 | MARK << 3 | u64::from(instance & MAX_INSTANCES) }
     }
 
+    pub fn random(self) -> u64 {
+        self.entropy >> 19
+    }
+
     /// The instance that ran under it, unless that was an earlier release.
     pub fn writer(self) -> Option<u8> {
         (u64::from((self.entropy >> 3) as u16) == MARK).then_some(self.entropy as u8 & MAX_INSTANCES)

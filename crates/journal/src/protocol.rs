@@ -86,7 +86,7 @@ pub enum Request<'a> {
     CutArchive {
         end: u64,
     },
-    /// From a standby, with each [`Request::StandBy`]. It stands until a [`Request::Claim`].
+    /// From a standby. It stands until a [`Request::Claim`].
     Vouch(Bystanders),
     #[serde(other)]
     Unknown,

@@ -93,7 +93,7 @@ fn play(file: &Path, edits: &[String], hardware: Hardware) -> anyhow::Result<Out
 fn sweep(first: u64, count: u64) -> anyhow::Result<()> {
     let progress = ProgressBar::new(count);
     let [failed, fulfilled] = [0, 0].map(AtomicU64::new);
-    sim::sweep(first..first.saturating_add(count), |seed, Outcome { report, .. }| {
+    sim::sweep(first..first.saturating_add(count), Draw::new, |seed, Outcome { report, .. }| {
         fulfilled.fetch_add(report.fulfilled, Ordering::Relaxed);
         if let Some(violation) = report.audit.violations.first() {
             failed.fetch_add(1, Ordering::Relaxed);

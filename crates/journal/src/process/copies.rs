@@ -43,7 +43,7 @@ impl Copies {
         let safe_in = |mut mirrors: Vec<Option<T>>| {
             mirrors.sort_unstable();
             match mirrors[..] {
-                [] => own,
+                [] => value(self.own().followed),
                 [lowest, next, ..] => lowest.max(own.min(next)),
                 [_] => unreachable!("one mirror is refused"),
             }
@@ -87,7 +87,15 @@ impl Copies {
         if wanted && !self.store.is_writing() && own.summary() != own.durable {
             self.store.flush(io.disk);
             self.own_pace.wrote(now);
+        } else if self.awaits_next_block() {
+            self.store.change(self.key);
+            self.store.flush(io.disk);
         }
+    }
+
+    /// With no other copy, a block counts only once another follows it.
+    fn awaits_next_block(&self) -> bool {
+        !self.mirrors.exist() && !self.store.is_writing() && self.own().followed != self.own().durable
     }
 
     fn observe(&mut self, now: Time) {

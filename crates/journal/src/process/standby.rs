@@ -45,6 +45,8 @@ pub struct Standby {
     /// The last attempt failed where the own file ends.
     is_misaligned: bool,
     pub is_warm: bool,
+    /// What it last told the mirrors.
+    word: Bystanders,
     poll_at: Time,
     retry_at: Time,
     yields_until: Option<Time>,
@@ -62,6 +64,7 @@ impl Standby {
             catching_up: None,
             is_misaligned: false,
             is_warm: false,
+            word: Bystanders::default(),
             poll_at: now,
             retry_at: now,
             yields_until: settings.yields.then_some(now + YIELD),
@@ -159,11 +162,14 @@ impl Standby {
         }
         let epoch = copies.own().log().map(|log| log.epoch).unwrap_or_default();
         let word = Bystanders { count: 1, instances: copies.mirrors.instances, epoch };
+        let has_changed = std::mem::replace(&mut self.word, word) != word;
         for connection in copies.mirrors.connections() {
-            if std::mem::replace(&mut connection.standing, Standing::Following) != Standing::Following
-                || is_due
-            {
+            let is_new =
+                std::mem::replace(&mut connection.standing, Standing::Following) != Standing::Following;
+            if is_new || is_due {
                 connection.channel.queue(&Request::StandBy { is_warm });
+            }
+            if is_new || has_changed {
                 connection.channel.queue(&Request::Vouch(word));
             }
         }

@@ -206,7 +206,8 @@ impl Store {
                 (FileId::Log(_), Ok(())) => {
                     self.blocks_written = self.blocks_begun;
                     for (key, summary) in self.writing.take().into_iter().flatten() {
-                        self.replicas.entry(key).or_default().durable = summary;
+                        let replica = self.replicas.entry(key).or_default();
+                        replica.followed = std::mem::replace(&mut replica.durable, summary);
                         completed.advanced.push(key);
                     }
                 }

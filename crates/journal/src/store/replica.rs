@@ -30,6 +30,8 @@ pub struct Replica {
     pub archived: u64,
     /// What would be found after a crash.
     pub durable: Summary,
+    /// As much of that as a later block follows. Damage to the last block looks like a torn write, and to any other not.
+    pub followed: Summary,
     /// See [`Condition::is_witness`](crate::protocol::Condition::is_witness). It is never stored.
     pub is_witness: bool,
     log: Option<Log>,

@@ -165,6 +165,47 @@ fn a_log_that_cannot_be_read_is_left_as_it_is_without_mirrors() {
 }
 
 #[test]
+fn without_mirrors_damage_to_the_last_write_loses_nothing_that_was_confirmed() {
+    for steps in 0..40 {
+        let mut world = busy(0, Eager::Mirrors);
+        world.load = 0.0;
+        (0..steps).for_each(|_| world.step());
+        world.hosts[0].with(world.now, |process, io| process.call(io, |chain, cx| chain.extend(cx, 1, 10)));
+        let (confirmed, mut last) = (world.confirmed(), None);
+        while world.confirmed() == confirmed || steps > 20 && !world.hosts[0].disk.in_flight.is_empty() {
+            let writes = &world.hosts[0].disk.in_flight;
+            let write = writes.iter().find(|write| matches!(write.file, FileId::Log(_)));
+            let (write, syncs) = (write.map(|write| (write.file, write.offset)), world.hosts[0].syncs);
+            world.step();
+            last = write.filter(|_| world.hosts[0].syncs > syncs).or(last);
+        }
+        world.hosts[0].disk.in_flight.clear();
+        world.kill(0);
+        let (file, offset) = last.unwrap();
+        ROT(&mut world.hosts[0].disk, file, offset as usize + 20);
+        world.boot(0);
+        world.load = 0.2;
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn a_process_that_restarts_before_any_pass_ends_scrubs_all_of_its_archive() {
+    let mut world = World::new(7, 1, 2, Eager::Mirrors);
+    (world.padding, world.journals[0].kept_index) = (10_000, Some(Index::default()));
+    restart_empty(&mut world);
+    world.run(5 * SECOND);
+    world.load = 0.0;
+    let sound = harm_archive(&mut world, 1, ROT, 1_800_000);
+    for _ in 0..20 {
+        world.kill(0);
+        world.boot(0);
+        world.run(7 * SECOND);
+    }
+    assert_sound(&mut world, &sound);
+}
+
+#[test]
 fn a_mirror_whose_writes_hang_is_shown_as_behind_until_they_end() {
     let hangs: [fn(&mut World); 2] = [
         |world| world.mirrors[1].disk_stuck_until = FOR_EVER,

@@ -101,6 +101,34 @@ impl Draw {
         Self { scenario, options: Options { hardware, resets_per_s, changes_per_s } }
     }
 
+    /// A takeover in the midst of which a mirror is spoilt, and disks may hang. Its machines have spares and gateways.
+    pub fn of_takeover(seed: u64) -> Self {
+        let dice = &mut Dice(ChaCha8Rng::seed_from_u64(seed));
+        let (seconds, mirrors) = (dice.one_of(&[2.0, 4.0]), dice.one_of(&[2, 2, 3]));
+        let network = network(dice, seconds, mirrors).replace("[network]", "[network]\nstandbys = \"all\"");
+        let (mut scenario, storm) = (format!("seed = {seed}\n{network}"), dice.0.random_range(0.0..seconds));
+        let spoilt =
+            format!("kind = \"mirror-kill\"\ndisk = {:?}", dice.one_of(&["old", "empty", "corrupt"]));
+        let mut events = vec!["kind = \"machine-pause\"".into(), spoilt];
+        for _ in 0..dice.one_of(&[0, 1, 2, 4]) {
+            events.push(
+                match dice.one_of(&["disk-slow", "disk-slow", "mirror-pause", "mirror-kill", "kill"]) {
+                    "disk-slow" => format!("kind = \"disk-slow\"\nms = {}", dice.one_of(&[2_000, 12_000])),
+                    kind => format!("kind = {kind:?}"),
+                },
+            );
+        }
+        for event in events {
+            // A standby begins its start a second after the silence.
+            let at_s = storm + dice.one_of(&[0.0, 0.0, 0.3, 1.0, 1.02, 1.05, 1.1, 1.3]);
+            let (for_s, pick) =
+                (dice.one_of(&[0.01, 0.4, 1.1, 3.0, 7.0]), dice.one_of(&["random", "busiest"]));
+            write!(scenario, "\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\npick = {pick:?}\n{event}\n")
+                .expect("a string grows");
+        }
+        Self { scenario, ..Self::new(seed) }
+    }
+
     pub fn run(&self) -> Outcome {
         let plan = Plan::new(self.scenario.parse().expect("a drawn scenario is valid"), 1);
         run(&plan, self.options).expect("a drawn scenario's settings are valid")
@@ -183,13 +211,13 @@ fn event(dice: &mut Dice, losses: &mut Losses) -> String {
 }
 
 /// Runs these seeds on all cores, and hands over each outcome as it comes. A panic names its seed.
-pub fn sweep(seeds: Range<u64>, each: impl Fn(u64, Outcome) + Sync) {
+pub fn sweep(seeds: Range<u64>, draw: fn(u64) -> Draw, each: impl Fn(u64, Outcome) + Sync) {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
             let named = thread::Builder::new().name(format!("seed {seed}"));
-            let outcome = named.spawn(move || Draw::new(seed).run()).expect("a thread starts").join();
+            let outcome = named.spawn(move || draw(seed).run()).expect("a thread starts").join();
             each(seed, outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         }
     };

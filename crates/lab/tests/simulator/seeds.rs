@@ -16,13 +16,25 @@ fn a_seed_replays_exactly() {
 #[test]
 fn no_random_scenario_breaks_a_promise() {
     let outcomes = Mutex::new(Vec::new());
-    sweep(1..301, |seed, outcome| outcomes.lock().unwrap().push((seed, outcome.report)));
+    sweep(1..301, Draw::new, |seed, outcome| outcomes.lock().unwrap().push((seed, outcome.report)));
     let outcomes = outcomes.into_inner().unwrap();
     for (seed, report) in &outcomes {
         assert_eq!(report.audit.violations, [""; 0], "seed {seed}");
     }
     let busy = outcomes.iter().filter(|(_, report)| report.fulfilled > 0).count();
     assert!(busy > 250, "idle runs prove nothing, and only {busy} carried a packet");
+}
+
+/// `TALLOW_SEEDS=1000..5000` runs others.
+#[test]
+fn nor_does_a_takeover_with_a_spoilt_mirror() {
+    let seeds = std::env::var("TALLOW_SEEDS").unwrap_or("1..61".into());
+    let (first, end) = seeds.split_once("..").expect("TALLOW_SEEDS is FIRST..END");
+    let broken = Mutex::new(Vec::new());
+    sweep(first.parse().unwrap()..end.parse().unwrap(), Draw::of_takeover, |seed, outcome| {
+        broken.lock().unwrap().extend(outcome.report.audit.violations.into_iter().map(|it| (seed, it)));
+    });
+    assert_eq!(broken.into_inner().unwrap(), []);
 }
 
 /// A mirror is spoilt during a takeover whose new instance dies in its start.

@@ -24,6 +24,10 @@ const MAX_PASS: Duration = Duration::from_secs(24 * 3_600);
 pub struct Scrub {
     /// Its place, and where it ends.
     pass: Option<(Reader, u64)>,
+    /// A run's first pass begins anywhere, or a process that often restarts would never check the end. It then goes on
+    /// from the beginning to there.
+    wraps_to: Option<u64>,
+    is_first: bool,
     due: Time,
     is_pending: bool,
     /// It is looking for the group after one that is lost.
@@ -34,7 +38,8 @@ pub struct Scrub {
 
 impl Scrub {
     pub fn new(now: Time) -> Self {
-        Self { pass: None, due: now + DELAY, is_pending: false, is_seeking: false, is_wanted: false }
+        let (pass, wraps_to, is_pending, is_seeking, is_wanted) = Default::default();
+        Self { pass, wraps_to, is_first: true, due: now + DELAY, is_pending, is_seeking, is_wanted }
     }
 
     pub fn request_pass(&mut self, now: Time) {
@@ -55,10 +60,18 @@ impl Scrub {
             return;
         }
         self.is_wanted &= self.pass.is_some();
+        if std::mem::take(&mut self.is_first) {
+            let start = sealer.epoch().random() % (settled / PIECE_BYTES + 1) * PIECE_BYTES;
+            (self.pass, self.is_seeking) = (Some((Reader::at(start), settled)), start > 0);
+            self.wraps_to = (start > 0).then_some(settled);
+        }
         let (reader, end) = self.pass.get_or_insert((Reader::at(0), settled));
         if self.is_seeking && reader.offset < *end {
             let found = reader.seek(io.disk, copies.key, sealer, *end);
             self.is_seeking = matches!(found, Ok(false)) && reader.offset < *end;
+            if matches!(found, Ok(true)) {
+                self.wraps_to.iter_mut().for_each(|first| *first = reader.offset.min(*first));
+            }
             return;
         }
         let offset = reader.offset;
@@ -68,7 +81,7 @@ impl Scrub {
             Some(Ok(Next::Pending)) => return,
             Some(Ok(Next::Groups(groups))) => {
                 check_mirrors(copies, offset, &groups);
-                let share = groups.len() as f64 / *end as f64;
+                let share = groups.len() as f64 / settled as f64;
                 self.due = if was_damaged { now } else { now + INTERVAL.min(MAX_PASS.mul_f64(share)) };
                 return;
             }
@@ -79,7 +92,10 @@ impl Scrub {
             Some(Err(cause)) => tracing::error!(%cause, "the scrub stopped"),
             None => {}
         }
-        (self.pass, self.due) = (None, now + if self.is_wanted { DELAY } else { REST });
+        (self.pass, self.is_seeking) = (self.wraps_to.take().map(|first| (Reader::at(0), first)), false);
+        if self.pass.is_none() {
+            self.due = now + if self.is_wanted { DELAY } else { REST };
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
