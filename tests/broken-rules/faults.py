@@ -217,7 +217,7 @@ PATCHES = [
         "switch/forward.rs",
         "let given = fill.map_or(net, |fill| fill.given);",
         """$0
-        let chosen = match (relays, fill.is_some(), next) {
+        let chosen = match (relays, fill.is_some(), &next) {
             (true, false, _) if crate::broken("relays-give-more-than-they-take") => 1100,
             (true, true, _) if crate::broken("makers-give-more-than-they-take") => 1100,
             (_, false, Next::Local(_)) if crate::broken("receivers-credit-more-than-came") => 1100,
