@@ -57,6 +57,20 @@ async function payHungReceiver(t, page, order) {
   return wake;
 }
 
+// It comes first: after a receiver has hung, the node sends a probe ahead of money, and a probe leaves no doubt.
+test("the advice for a payment in doubt is not to pay again", async (t) => {
+  const page = await payPage(t);
+  await payHungReceiver(t, page, { amount: "15" });
+  const order = await eventually(async () => {
+    const [{ order, attempts }] = (await amina.call("GET", "/payments")).payments;
+    assert.ok(attempts > 0, "nothing has left yet");
+    return order;
+  });
+  await west.call("POST", `/v1/accounts/amina/payments/${order.key}/abandon`);
+  await shown(page, "#outbox", /15\.00 USD is in doubt\. Do not pay again/);
+  await screenshot(page, "in-doubt");
+});
+
 test("two tabs both show how a payment ended within 40 s, and neither pays it again", async (t) => {
   const [first, before] = [await payPage(t), await amina.balance()];
   const second = await first.context().newPage();
@@ -130,15 +144,6 @@ test("a search finds a receiver as its row names it", async (t) => {
   await press(page, "Search");
   await shown(page, "#history", "for dora");
   assert.doesNotMatch(await page.locator("#history").textContent(), /not dora/);
-});
-
-test("the advice for a payment in doubt is not to pay again", async (t) => {
-  const page = await payPage(t);
-  await payHungReceiver(t, page, { amount: "15" });
-  const [{ order }] = (await amina.call("GET", "/payments")).payments;
-  await west.call("POST", `/v1/accounts/amina/payments/${order.key}/abandon`);
-  await shown(page, "#outbox", /15\.00 USD is in doubt\. Do not pay again/);
-  await screenshot(page, "in-doubt");
 });
 
 test("the advice for a payment that stopped partway names the rest", async (t) => {
