@@ -33,6 +33,8 @@ function attemptItem({ at, count, route, refused_by: by, code, message }) {
 /** What to do about one that fell short. The node's words are for programs, which have keys and modes. @param {Api.Payment} payment */
 export function adviceFor({ state, order, sent: paid, failure }) {
   if (state === "abandoned") return "Do not pay again until the receiver has told you how much arrived.";
+  // A refund or a return is asked for again, and must not be finished by hand.
+  if (failure?.advice?.startsWith("Ask for it again")) return failure.advice;
   const rest = inFull(fromUnits(toUnits(order.amount) - toUnits(paid)), order.from);
   if (state === "partial") return `Do not pay all of it again: only ${rest} is left to pay.`;
   if (!failure?.advice?.includes(" key")) return failure?.advice ?? "";

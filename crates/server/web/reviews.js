@@ -71,7 +71,17 @@ function questionOf({ account, deposit, return_address: address }, action) {
   return {
     verb: "Return",
     text,
-    fields: deposit ? [] : [{ name: "to", label, value: address ?? "", isText: true }],
+    fields: deposit
+      ? []
+      : [
+          { name: "to", label, value: address ?? "", isText: true },
+          {
+            name: "minimum",
+            label: "The least that must arrive, if not 1% under the quote",
+            value: "",
+            isOptional: true,
+          },
+        ],
   };
 }
 
@@ -106,7 +116,7 @@ function decide(review, action, warning) {
   }
   ask({ ...question, title: `${question.verb} ${inFull(amount, method)}`, subject }, async (edits) => {
     const to = action === "return" && (edits.to ?? address);
-    const query = new URLSearchParams({ amount, ...(to && { to }) });
+    const query = new URLSearchParams({ amount, ...edits, ...(to && { to }) });
     /** @type {{ payment?: Api.Payment | null }} */
     const { payment } = await call(`${path}/${action}?${query}`, {}).catch(askAgainIfGrown);
     if (payment && payment.state !== "complete") {

@@ -4,11 +4,10 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Round, Total};
 
 use super::host::Host;
-use super::plan::{Plan, Shipment, Stuck};
+use super::plan::{Plan, SMALLEST_SAMPLE, Shipment, Stuck};
 use super::progress::SMALLEST_CUT;
 use crate::prices;
 
-const MAX_SAMPLES: usize = 3;
 const SAMPLE_STEP: u128 = 64;
 
 /// One bundle is to deliver `wanted`, for no more than `most`.
@@ -43,17 +42,17 @@ impl Host<'_> {
             return self.plan_exact(cx, &whole, wanted);
         }
         let needed = self.estimate(cx, shipment, wanted)?;
-        match (needed <= window).then(|| self.plan_exact(cx, &whole, wanted)) {
-            Some(found @ (Ok(_) | Err(Stuck::Unpriced(..)))) => found,
-            // At most half, so that what is left for the last bundle is never a crumb.
-            _ => self.plan(
-                cx,
-                &Shipment {
-                    value: Total(needed.0.div_ceil(2)).min(window),
-                    unbegun: shipment.unbegun.and(Some(needed)),
-                    ..*shipment
-                },
-            ),
+        let wait = match (needed <= window).then(|| self.plan_exact(cx, &whole, wanted)) {
+            Some(found @ (Ok(_) | Err(Stuck::Unpriced(..)))) => return found,
+            Some(Err(busy @ (Stuck::ForNow(_) | Stuck::AtFirstLane(..)))) => Some(busy),
+            _ => None,
+        };
+        // At most half, so that what is left for the last bundle is never a crumb.
+        let (value, unbegun) = (Total(needed.0.div_ceil(2)).min(window), shipment.unbegun.and(Some(needed)));
+        match (self.plan(cx, &Shipment { value, unbegun, ..*shipment }), wait) {
+            // Pieces may cost more than it is allowed, where one bundle only has to wait.
+            (Err(Stuck::ForGood(_)), Some(busy)) => Err(busy),
+            (piece, _) => piece,
         }
     }
 
@@ -105,12 +104,12 @@ impl Host<'_> {
 
     /// Any part of the shipment that has a price. The most may be far more than any route or maker takes.
     fn plan_sample(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
-        let mut sample = Shipment { account: None, divisible: true, unbegun: None, ..*shipment };
+        let value = shipment.value.min(Amount::MAX.total());
+        let mut sample = Shipment { value, account: None, divisible: true, unbegun: None, ..*shipment };
         let mut found = self.plan(cx, &sample);
-        for _ in 0..MAX_SAMPLES {
-            if !matches!(found, Err(Stuck::ForNow(_))) || sample.value.0 < SAMPLE_STEP {
-                break;
-            }
+        while matches!(found, Err(Stuck::ForNow(_)))
+            && sample.value.0 / SAMPLE_STEP >= SMALLEST_SAMPLE.total().0
+        {
             sample.value.0 /= SAMPLE_STEP;
             found = match self.plan(cx, &sample) {
                 // A sample that is too small says nothing of the payment.

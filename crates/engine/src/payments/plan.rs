@@ -26,7 +26,7 @@ const MAX_CUT: u128 = 4;
 const MAX_HALVINGS: u32 = 6;
 
 /// No quote or minimum is scaled up from a piece that comes to less anywhere on its way: rounding would set the rate.
-const SMALLEST_SAMPLE: Amount = Amount(10_000);
+pub(super) const SMALLEST_SAMPLE: Amount = Amount(10_000);
 
 /// A bundle that the switch has.
 #[derive(Debug)]
@@ -100,7 +100,6 @@ enum Unfit {
     Other(Stuck),
 }
 
-#[derive(Clone, Copy)]
 struct Conversion {
     /// The maker's place among the path's stops.
     index: usize,
@@ -415,36 +414,27 @@ impl Surveyor<'_, '_> {
         Ok((amounts, amount, credible))
     }
 
-    /// Holds each conversion against other makers' prices, and then all of them together: between two of its own
-    /// keys, a liar can choose an asset that no honest maker prices. It gives the credible part of `delivered`.
+    /// Holds each conversion against other makers' prices, and each run of them too: between two of its own keys, a
+    /// liar can choose an asset that no honest maker prices. It gives the credible part of `delivered`.
     fn vet(
         &mut self,
         path: &Path,
-        conversions: &[Conversion],
+        all: &[Conversion],
         needs_backing: bool,
         mut delivered: Amount,
     ) -> Result<Amount, Unfit> {
-        let Some((first, last)) = conversions.first().zip(conversions.last()) else { return Ok(delivered) };
-        let Settings { quote_band_ppm: band, trusted_makers: trusted, .. } = self.settings;
-        let (count, via) =
-            (conversions.len() as u32, Vec::from_iter(path.steps.iter().map(|step| step.node)));
-        let others = conversions.iter().filter(|it| count > 1 && it.maker != self.home);
-        let whole = others.max_by_key(|it| !trusted.contains(&it.maker)).map(|doubted| {
-            let relays = &path.steps[first.index..last.index.min(path.steps.len() - 1)];
-            let taken = relays.iter().fold(first.taken, |left, step| step.fee.take_from(left));
-            (
-                Conversion { from: first.from, to: last.to, taken, given: last.given, ..*doubted },
-                last.index,
-                count,
-                *band,
-            )
-        });
-        // Or a chain of makers that one party runs could take the whole band at each of them.
-        let each = conversions.iter().map(|it| (*it, it.index, 1, Ppm(band.0 / count)));
-        for (Conversion { index, maker, from, to, taken, given }, end, conversions, band) in each.chain(whole)
-        {
-            let quoted =
-                Quoted { maker, via: &via[..end], from, to, taken, given, conversions, needs_backing };
+        let Settings { quote_band_ppm, trusted_makers: trusted, .. } = self.settings;
+        for run in (1..=all.len()).flat_map(|length| all.windows(length)) {
+            let others = run.iter().filter(|it| it.maker != self.home);
+            let Some(doubted) = others.max_by_key(|it| !trusted.contains(&it.maker)) else { continue };
+            let (first, last, conversions) = (&run[0], &run[run.len() - 1], run.len() as u32);
+            let (maker, from, to, given) = (doubted.maker, first.from, last.to, last.given);
+            let relays = path.steps[..last.index.min(path.steps.len() - 1)].iter().skip(first.index);
+            let taken = relays.fold(first.taken, |left, step| step.fee.take_from(left));
+            let via = &Vec::from_iter(path.steps[..last.index].iter().map(|step| step.node));
+            let quoted = Quoted { maker, via, from, to, taken, given, conversions, needs_backing };
+            // Or a chain of makers that one party runs could take the whole band at each of them.
+            let band = Ppm(quote_band_ppm.0 / all.len() as u32 * conversions);
             // A method's price in itself needs no second opinion.
             let verdict = match from == to {
                 true if given < band.take_from(taken) => Err(prices::Refusal::OffMarket.into()),
@@ -452,7 +442,7 @@ impl Surveyor<'_, '_> {
                 false => self.prices.vet(self.cx.now, &quoted, band, trusted),
             };
             if verdict == Err(prices::Refusal::OffMarket.into()) {
-                self.off_market.push((path.clone(), index));
+                self.off_market.push((path.clone(), doubted.index));
             }
             verdict.map_err(|error| unfit(maker, error))?;
             if conversions == 1 && given > Amount::ZERO {

@@ -33,7 +33,7 @@ impl Payments {
         let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
         // A connection that was left open may bring another payment to the same receipt.
         let amount = match self.find(cx, account, &format!("{key}:1")) {
-            Ok(Reply::Payment(first)) => first.order.amount,
+            Ok(Reply::Payment(first)) if first.order.is_way_back() => first.order.amount,
             _ => delivered,
         };
         let series = Series { account, key, method, amount, return_address };

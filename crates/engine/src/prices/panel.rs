@@ -49,7 +49,7 @@ pub struct Quoted<'a> {
     pub to: Method,
     pub taken: Amount,
     pub given: Amount,
-    /// Over one, it is a whole route's quote, from its first conversion to its last, and `maker` is one of its makers.
+    /// Over one, it is the quote of a run of conversions, from its first to its last, and `maker` is one of its makers.
     pub conversions: u32,
     /// Money will move on this quote alone, so a maker that nobody contradicts is not enough, unless it is trusted.
     pub needs_backing: bool,
@@ -126,24 +126,52 @@ impl Opinion {
         self.via[self.via.len() - 1]
     }
 
-    /// What the quoted amount is worth at this maker's mid prices.
-    fn fair(&self, quoted: &Quoted<'_>) -> Option<u128> {
-        let (from, to) = (self.mids.get(&quoted.from.asset())?, self.mids.get(&quoted.to.asset())?);
-        Some((u128::from(quoted.taken.0) * from.steps() / to.steps()).min(Total::MAX.0))
-    }
-
     fn is_apart_from(&self, quoted: &Quoted<'_>) -> bool {
         !self.via.iter().any(|node| quoted.via.contains(node))
     }
 
-    fn agrees(&self, quoted: &Quoted<'_>, band: Ppm) -> Option<bool> {
-        let fair = self.fair(quoted)?;
-        let share = |ppm: u128| Round::Up.divide(fair * ppm, MILLION) + 1;
-        let (least, most) = (
-            fair.saturating_sub(share(self.cost * u128::from(quoted.conversions) + u128::from(band.0))),
-            fair + share(band.0.into()),
-        );
-        Some((least..=most).contains(&quoted.given.0.into()))
+    fn convert(&self, Worth { fair, cost }: Worth, from: Name, to: Name) -> Option<Worth> {
+        let (from, to) = (self.mids.get(&from)?, self.mids.get(&to)?);
+        let fair = (fair.checked_mul(from.steps())? / to.steps()).min(Total::MAX.0);
+        Some(Worth { fair, cost: cost.max(self.cost) })
+    }
+
+    fn worth(&self, quoted: &Quoted<'_>) -> Option<Worth> {
+        self.convert(Worth::of(quoted), quoted.from.asset(), quoted.to.asset())
+    }
+}
+
+/// What a quoted amount comes to at another maker's mid prices, and what that one charges, in millionths.
+#[derive(Clone, Copy)]
+struct Worth {
+    fair: u128,
+    cost: u128,
+}
+
+impl Worth {
+    fn of(quoted: &Quoted<'_>) -> Self {
+        Self { fair: quoted.taken.0.into(), cost: 0 }
+    }
+
+    /// By each source that prices the pair, or else by each two that share an asset.
+    fn by_sources(sources: &[&Opinion], quoted: &Quoted<'_>) -> Vec<Self> {
+        let direct = Vec::from_iter(sources.iter().filter_map(|source| source.worth(quoted)));
+        if !direct.is_empty() {
+            return direct;
+        }
+        let across = |one: &Opinion, other: &Opinion| {
+            let shared = *one.mids.keys().find(|asset| other.mids.contains_key(asset))?;
+            let halfway = one.convert(Self::of(quoted), quoted.from.asset(), shared)?;
+            let whole = other.convert(halfway, shared, quoted.to.asset())?;
+            Some(Self { cost: one.cost + other.cost, ..whole })
+        };
+        sources.iter().flat_map(|one| sources.iter().filter_map(|other| across(one, other))).collect()
+    }
+
+    fn confirms(self, quoted: &Quoted<'_>, band: Ppm) -> bool {
+        let share = |ppm: u128| Round::Up.divide(self.fair * ppm, MILLION) + 1;
+        let under = share(self.cost * u128::from(quoted.conversions) + u128::from(band.0));
+        (self.fair.saturating_sub(under)..=self.fair + share(band.0.into())).contains(&quoted.given.0.into())
     }
 }
 
@@ -193,9 +221,8 @@ impl Panel {
         band: Ppm,
         trusted: &BTreeSet<NodeId>,
     ) -> Result<(), QuoteError> {
-        let assets = (quoted.from.asset(), quoted.to.asset());
-        let agrees = |opinion: &Opinion| opinion.agrees(quoted, band);
-        let own = self.own.as_ref().filter(|own| own.is_live(now)).and_then(agrees);
+        let own = self.own.as_ref().filter(|own| own.is_live(now)).and_then(|own| own.worth(quoted));
+        let own = own.map(|worth| worth.confirms(quoted, band));
         if own == Some(true) {
             return Ok(());
         }
@@ -206,12 +233,12 @@ impl Panel {
             return self.wait(quoted, self.usual_seats(now.time));
         }
         let needs_source = quoted.needs_backing && !trusted.contains(&quoted.maker);
-        let lacks_source = needs_source && self.is_source_missing(cache, trusted, assets);
+        let lacks_source = needs_source && self.is_source_missing(cache, trusted, quoted);
         if lacks_source && self.unanswered > 0 {
             return self.wait(quoted, 0);
         }
 
-        let verdict = self.judge(quoted, trusted, (own, lacks_source), agrees);
+        let verdict = self.judge(now, quoted, band, trusted, (own, lacks_source));
         let is_unconfirmed = verdict == Err(Refusal::Unconfirmed);
         if is_unconfirmed {
             self.wide_until = now.time + WIDE_FOR;
@@ -227,13 +254,16 @@ impl Panel {
     /// How much of a confirmed quote a minimum may count on: no more than the best mid price of those that confirm it.
     /// A liar could otherwise offer a little more, refuse the bundle, and so put every honest route under the minimum.
     pub fn credible(&self, now: Now, quoted: &Quoted<'_>, band: Ppm, trusted: &BTreeSet<NodeId>) -> Amount {
-        let confirmed = |it: &Opinion| {
-            it.fair(quoted).filter(|_| it.is_live(now) && it.agrees(quoted, band) == Some(true))
-        };
-        let sources = trusted.iter().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
-        let voters = self.opinions.iter().filter(|it| it.is_apart_from(quoted));
-        let best = sources.filter_map(confirmed).max().or_else(|| voters.filter_map(confirmed).max());
+        let confirmed = |worth: Worth| worth.confirms(quoted, band).then_some(worth.fair);
+        let voters = self.opinions.iter().filter(|it| it.is_live(now) && it.is_apart_from(quoted));
+        let best = (self.by_sources(now, quoted, trusted).into_iter().filter_map(confirmed).max())
+            .or_else(|| voters.filter_map(|it| confirmed(it.worth(quoted)?)).max());
         best.map_or(quoted.given, |best| Total(best).saturating_amount().min(quoted.given))
+    }
+
+    fn by_sources(&self, now: Now, quoted: &Quoted<'_>, trusted: &BTreeSet<NodeId>) -> Vec<Worth> {
+        let sources = trusted.iter().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
+        Worth::by_sources(&Vec::from_iter(sources.filter(|it| it.is_live(now))), quoted)
     }
 
     fn opinion_of(&self, maker: NodeId) -> Option<&Opinion> {
@@ -242,21 +272,28 @@ impl Panel {
 
     /// Whether a trusted maker that may deal in both assets has given no price for them. One that is out of reach
     /// counts, as a peer can hide the way to it. One that lost its seat to nearer ones does not.
-    fn is_source_missing(&self, cache: &Cache, trusted: &BTreeSet<NodeId>, (from, to): (Name, Name)) -> bool {
+    fn is_source_missing(&self, cache: &Cache, trusted: &BTreeSet<NodeId>, quoted: &Quoted<'_>) -> bool {
         let is_asked = |maker: &NodeId| self.members.iter().any(|via| via.last() == Some(maker));
-        let is_missing = |maker: &NodeId| {
-            let has_price = self
-                .opinion_of(*maker)
-                .is_some_and(|it| it.mids.contains_key(&from) && it.mids.contains_key(&to));
-            let last = cache.makers.get(maker).and_then(|known| known.held.as_ref());
-            !has_price
-                && last.is_none_or(|held| [from, to].iter().all(|asset| held.snapshot.board.lists(*asset)))
-        };
         let is_full = trusted.iter().filter(|maker| is_asked(maker)).count() >= WIDE_SEATS;
-        trusted
-            .iter()
-            .filter(|maker| Some(**maker) != self.home && (is_asked(maker) || !is_full))
-            .any(is_missing)
+        let counted =
+            trusted.iter().filter(|maker| Some(**maker) != self.home && (is_asked(maker) || !is_full));
+        let last = |maker: &NodeId| cache.makers.get(maker)?.held.as_ref();
+        let is_missing = |maker: &NodeId| {
+            let lists =
+                |held: &Held| [quoted.from, quoted.to].iter().all(|it| held.snapshot.board.lists(it.asset()));
+            self.opinion_of(*maker).and_then(|it| it.worth(quoted)).is_none() && last(maker).is_none_or(lists)
+        };
+        // Or it gave one half of a price across two sources.
+        let is_half_missing = || {
+            let known = Vec::from_iter(
+                counted.clone().filter_map(|maker| Some(Opinion::new(vec![*maker], last(maker)?))),
+            );
+            let heard =
+                Vec::from_iter(counted.clone().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own));
+            Worth::by_sources(&heard, quoted).is_empty()
+                && !Worth::by_sources(&Vec::from_iter(known.iter().chain(&self.own)), quoted).is_empty()
+        };
+        counted.clone().any(is_missing) || is_half_missing()
     }
 
     fn wait(&mut self, quoted: &Quoted<'_>, seats: usize) -> Result<(), QuoteError> {
@@ -299,16 +336,22 @@ impl Panel {
 
     fn judge(
         &self,
+        now: Now,
         quoted: &Quoted<'_>,
+        band: Ppm,
         trusted: &BTreeSet<NodeId>,
         (own, lacks_source): (Option<bool>, bool),
-        agrees: impl Fn(&Opinion) -> Option<bool>,
     ) -> Result<(), Refusal> {
+        let agrees = |opinion: &Opinion| Some(opinion.worth(quoted)?.confirms(quoted, band));
         let needs_backing = quoted.needs_backing && !trusted.contains(&quoted.maker);
         if needs_backing {
             // The operator's own sources outrank whatever its peers bring.
-            let chosen = trusted.iter().filter_map(|maker| self.opinion_of(*maker));
-            match chosen.filter_map(&agrees).chain(own).collect() {
+            match self
+                .by_sources(now, quoted, trusted)
+                .iter()
+                .map(|worth| worth.confirms(quoted, band))
+                .collect()
+            {
                 // A peer can silence a trusted maker, and must not get the decision by that.
                 Votes { backers: 0, against: 0 } if lacks_source => return Err(Refusal::Unconfirmed),
                 Votes { backers: 0, against: 0 } => {}

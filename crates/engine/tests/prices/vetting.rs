@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use tallow_engine::prices::*;
-use tallow_money::{Amount, Ppm};
+use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::NodeId;
 
 use crate::mesh::*;
@@ -203,6 +203,30 @@ fn a_chain_is_held_to_the_price_of_its_ends_and_needs_no_backer_for_them() {
     assert_eq!(vet_offer(&mut panel(&["1", "2"]), chain(100)), UNCONFIRMED);
     assert_eq!(vet_offer(&mut panel(&["1", "2"]), chain(200)), Ok(()));
     assert_eq!(vet_offer(&mut panel(&["1"]), chain(100)), Ok(()));
+}
+
+#[test]
+fn two_trusted_makers_price_a_pair_between_them() {
+    let mut mesh = panel(&["1", "1", "1", "1"]);
+    for (maker, asset) in [(3, eur()), (4, usd())] {
+        let methods = [asset, method("GBP@paris")];
+        let limits = methods.map(|it| (it.asset(), Total::MAX)).into();
+        let terms = MakerSettings::new(methods[1].asset(), methods.into(), Amount::MAX, Total::MAX, limits);
+        mesh.make(maker, terms, None);
+    }
+    let mut vet = |given, is_heard| {
+        let verdicts = [(); 50].map(|()| {
+            mesh.read(3, &[("EUR", "1")]).unwrap();
+            if is_heard {
+                mesh.read(4, &[("USD", "0.5")]).unwrap();
+            }
+            mesh.run(100);
+            let now = mesh.now(SENDER);
+            mesh.nodes[SENDER].prices.vet(now, &offer(given), Ppm(20_000), &[id(3), id(4)].into())
+        });
+        verdicts[40..].contains(&Ok(()))
+    };
+    assert_eq!([vet(100, true), vet(200, true), vet(100, false)], [false, true, false]);
 }
 
 #[test]
