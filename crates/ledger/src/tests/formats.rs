@@ -25,7 +25,7 @@ fn a_client_reads_past_what_only_a_newer_hub_sends() {
 }
 
 #[test]
-fn a_movement_is_stored_where_and_as_the_first_release_stored_it() {
+fn a_movement_is_stored_where_the_first_release_stored_it_and_its_line_only_grows() {
     let mut hub = Rig::opened();
     hub.order(ALICE, once(5, transfer(BOB, 1))).unwrap();
     let mut row = |place: Vec<u8>| hub.0.journal.find(sha256(&place).first_chunk().unwrap());
@@ -37,9 +37,15 @@ fn a_movement_is_stored_where_and_as_the_first_release_stored_it() {
     );
     assert_eq!(
         row(encode(&(1u8, key(BOB), 2u64))),
-        Some(encode(&(1u8, 2u64, 1_800_000_000_000u64, name, posting, none)))
+        Some(encode(&(3u8, 2u64, 1_800_000_000_000u64, name, posting, none, None::<u8>, 5u64)))
     );
     assert_eq!(hub.0.journal.records.last().unwrap().1, encode(&(1u8, 0u8, 1u8, posting)));
+
+    let (place, old) = (encode(&(1u8, key(BOB), 2u64)), encode(&(1u8, 2u64, 7u64, name, posting, none)));
+    let (key_of_row, at) = (*sha256(&place).first_chunk().unwrap(), hub.0.now.wall);
+    hub.0.journal.archive(tallow_journal::Entry { key: key_of_row, owner: String::new(), at, value: old });
+    let line = crate::store::rows::find_line(&mut hub.0.journal, key(BOB), 2).unwrap();
+    assert_eq!((line.at.0, line.key, line.posting.amount), (7, name, amount));
 }
 
 #[test]

@@ -81,6 +81,14 @@ impl Rig {
         hub
     }
 
+    /// From what is committed, and before the start that adds a run.
+    fn replayed(&self) -> Hub {
+        let (mut hub, mut journal) = (new_hub(), self.0.journal.clone());
+        journal.crash();
+        journal.records.iter().for_each(|(_, record)| hub.replay(record).unwrap());
+        hub
+    }
+
     /// Starts the hub again, with another operator's key in its settings.
     fn replace_operator(&mut self, who: u8) {
         self.0.restart(Hub::new(Settings { operator: key(who), assets: [(usd(), 2)].into() }).unwrap());
@@ -355,9 +363,9 @@ fn money_is_conserved_and_the_log_and_a_checkpoint_rebuild_the_same_ledger() {
             assert_eq!(hub.ledger().unbalanced_asset(), None, "seed {seed}");
         }
         assert!(moved > 30, "seed {seed}: only {moved} orders moved money");
-        assert_eq!(hub.recovered().ledger(), hub.ledger(), "seed {seed}");
+        assert_eq!(hub.replayed().ledger(), hub.ledger(), "seed {seed}");
         hub.0.checkpoint();
-        assert_eq!(hub.recovered().ledger(), hub.ledger(), "seed {seed}");
+        assert_eq!(hub.replayed().ledger(), hub.ledger(), "seed {seed}");
     }
 }
 
