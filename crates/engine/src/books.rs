@@ -218,7 +218,13 @@ impl Lane {
 
     /// Earned from the peer, and still in its hold.
     pub fn uncaptured(&self) -> Total {
-        self.counters.earned.saturating_sub(self.counters.hold_in.captured)
+        self.capturable().saturating_sub(self.counters.hold_in.captured)
+    }
+
+    /// All that was earned, unless a hub has lost what the peer paid it with.
+    pub fn capturable(&self) -> Total {
+        let Counters { earned, released, hold_in, .. } = self.counters;
+        earned.min(hold_in.funded.saturating_sub(released))
     }
 
     /// The least credit of `level` or more that a hub with these decimals can give the lane.
@@ -343,9 +349,9 @@ impl Books {
     }
 
     pub(crate) fn count_earned(&mut self, id: LaneId, amount: Amount) {
-        let Counters { earned, released, hold_in, .. } = &mut self[id].counters;
+        let Counters { earned, released, hold_in, lost_in, .. } = &mut self[id].counters;
         *earned += amount;
-        assert!(*earned + *released <= hold_in.funded, "earned more than the peer's hold covers");
+        assert!(*earned + *released <= hold_in.funded + *lost_in, "earned more than the peer's hold covers");
         self.touch(id);
     }
 
@@ -398,6 +404,16 @@ impl Books {
         });
         let lane = &mut self[id];
         lane.peak_credit_in = lane.peak_credit_in.max(lane.unused() + lane.flying_in.value);
+    }
+
+    /// The hub has lost some of the lane's orders for good. Who owes what stays, so they are found again from that.
+    pub(crate) fn rewind(&mut self, cx: &mut Context<'_>, id: LaneId, hold_out: Hold, hold_in: Hold) {
+        self.amend(cx, id, |counters| {
+            counters.lost_in += counters.hold_in.funded.saturating_sub(hold_in.funded);
+            (counters.hold_out, counters.ordered, counters.withheld) =
+                (hold_out, hold_out.funded, Total::ZERO);
+            (counters.hold_in, counters.released) = (hold_in, hold_in.released);
+        });
     }
 
     /// Rule 5: gives up at most `most` of the peer's unused credit, and returns how much.

@@ -8,7 +8,9 @@ use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time};
 
 use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
 use crate::guests::Guests;
+use crate::marks::LATEST_DATA;
 use crate::protocol::PROXY_PURPOSE;
+use crate::roll_call::RollCall;
 use crate::sessions::Sessions;
 use crate::store::{records, rows};
 use crate::{
@@ -33,6 +35,7 @@ pub struct Hub {
     pub(crate) guests: Guests,
     /// Accounts, and how many of their lines have yet to be searched for a former operator's keys.
     pub(crate) to_import: Vec<(PublicKey, u64)>,
+    roll_call: RollCall,
     journal: JournalStatus,
     is_handing_over: bool,
     halted: Option<String>,
@@ -52,6 +55,7 @@ impl Hub {
             budgets,
             guests: Guests::default(),
             to_import,
+            roll_call: RollCall::default(),
             journal,
             is_handing_over: false,
             halted: None,
@@ -70,8 +74,13 @@ impl Hub {
     }
 
     /// What the operator is told until the next call.
-    pub fn note_journal(&mut self, status: JournalStatus) {
+    pub fn note_journal(&mut self, status: JournalStatus) -> &JournalStatus {
         self.journal = status;
+        // A standby knows of it too, and has its own reason to wait.
+        if self.ledger.lost_run().is_some() {
+            self.journal.waiting_for.get_or_insert_with(|| LATEST_DATA.into());
+        }
+        &self.journal
     }
 
     /// It takes no more work, and waits for its process to step down.
@@ -180,13 +189,12 @@ impl Hub {
             Request::Status | Request::DepositFor(_) | Request::HandOver { .. } if role != Role::Operator => {
                 Err(Refusal::NotAllowed)
             }
-            Request::Status | Request::Report(_) | Request::HandOver { .. } | Request::WentBack(_) => Ok(()),
-            Request::Batch { .. } | Request::DepositFor(_) if self.sessions.marks.went_back => {
-                Err(Refusal::Other {
-                    reason: "hub_went_back".parse().expect("it is a name"),
-                    temporary: true,
-                })
-            }
+            Request::Status | Request::Report(_) | Request::HandOver { .. } => Ok(()),
+            _ if request.may_move_money() && self.ledger.lost_run().is_some() => Err(Refusal::Other {
+                reason: "hub_went_back".parse().expect("it is a name"),
+                temporary: true,
+            }),
+            _ if request.may_move_money() && self.roll_call.is_open(cx.now.time) => Err(Refusal::Busy),
             // Only a connection's first change of caller costs anything, and no lag may leave a tool a stranger.
             Request::ActFor { key, .. } if *key == caller => Ok(()),
             Request::ActFor { .. } => {
@@ -215,6 +223,7 @@ impl Hub {
                 Cost::Reading((200 + holds / 16).min(MAX_COST as usize) as u32)
             }
             Request::Balances { .. } | Request::Holds { .. } => Cost::Reading(200),
+            Request::Standing { .. } => Cost::Reading(40),
             Request::Statement { account, after } => {
                 Cost::Reading(40 + self.page(*account, *after).count() as u32)
             }
@@ -232,6 +241,7 @@ impl Hub {
         match request {
             Request::Batch { sequence, orders } => Reply::Batch(self.batch(cx, caller, sequence, &orders)),
             Request::Subscribe { peers, line } => {
+                self.roll_call.hear(caller);
                 self.sessions.subscribe(conn, &self.ledger, peers);
                 let sequence = self.ledger.account(caller).map_or(0, |account| account.sequence);
                 Reply::Subscribed(Subscription {
@@ -269,18 +279,7 @@ impl Hub {
             Request::DepositFor(deposit) => {
                 self.deposit_for(cx, deposit).map_or_else(Reply::Refused, Reply::Deposited)
             }
-            Request::WentBack(mark) => {
-                let marks = &mut self.sessions.marks;
-                let stops = marks.proves_loss(mark) && !cx.journal.has_accepted_loss();
-                if stops && !std::mem::replace(&mut marks.went_back, true) {
-                    tracing::error!(
-                        member = %caller,
-                        "this hub lacks what it once confirmed, and moves no more money. Start it on its latest data, \
-                         or with accept_loss if that is gone"
-                    );
-                }
-                Reply::Done
-            }
+            Request::Standing { mark, line_at } => Reply::Standing(self.standing(cx, caller, mark, line_at)),
             Request::Report(report) => {
                 self.sessions.note_report(conn, report);
                 Reply::Done
@@ -314,7 +313,11 @@ impl Machine for Hub {
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
-        self.sessions.marks.start(cx.now.wall, &self.ledger);
+        let is_doubtful = !cx.journal.has_mirrors() || !cx.journal.is_witnessed();
+        if is_doubtful && !cx.journal.has_accepted_loss() {
+            self.roll_call = RollCall::begin(cx, &self.ledger);
+        }
+        self.begin_run(cx, is_doubtful);
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
         self.halted = self.unfit_settings();
         self.start_operator(cx);

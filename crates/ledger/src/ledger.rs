@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallow_money::{Name, Total};
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, WallTime};
 
+use crate::marks::Run;
 use crate::{Balance, Hold, HoldId, Posting, Refusal};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -42,6 +43,9 @@ pub(crate) enum Change {
     KeysImported,
     /// This key is the operator's from now on, and the one before it is revoked.
     InOffice(PublicKey),
+    Run(Run),
+    /// A member has proved that the ledger lacks some of the run that began then.
+    Lost(WallTime),
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -54,6 +58,10 @@ pub struct Ledger {
     /// Those of them that took office since format version 2, oldest first.
     succession: Vec<PublicKey>,
     has_imported_keys: bool,
+    /// Oldest first.
+    runs: Vec<Run>,
+    /// Until the loss is accepted.
+    lost_run: Option<WallTime>,
 }
 
 /// Both sides of the equation `deposited = available + locked + withdrawn`.
@@ -134,6 +142,14 @@ impl Ledger {
         self.has_imported_keys
     }
 
+    pub(crate) fn runs(&self) -> &[Run] {
+        &self.runs
+    }
+
+    pub(crate) fn lost_run(&self) -> Option<WallTime> {
+        self.lost_run
+    }
+
     /// The first asset whose money does not add up, if there is one.
     pub fn unbalanced_asset(&self) -> Option<Name> {
         let mut tallies = BTreeMap::<Name, Tally>::new();
@@ -157,6 +173,11 @@ impl Ledger {
             Change::Operator(key) => _ = self.operators.insert(*key),
             Change::KeysImported => self.has_imported_keys = true,
             Change::InOffice(key) => self.succession.push(*key),
+            Change::Run(run) => {
+                self.runs.push(*run);
+                self.lost_run.take_if(|_| run.accepts_loss);
+            }
+            Change::Lost(run) => self.lost_run = Some(*run),
         }
         let after = self.tally(change);
         assert_eq!(
@@ -172,9 +193,7 @@ impl Ledger {
         let (parties, asset, locked) = match change {
             Change::Hold(id, _) => ([Some(id.payer), Some(id.payee)], id.asset, self.hold(id).locked()),
             Change::Post(posting) => ([posting.from, posting.to], posting.asset, Total::ZERO),
-            Change::Sequence(..) | Change::Operator(_) | Change::InOffice(_) | Change::KeysImported => {
-                return Tally::default();
-            }
+            _ => return Tally::default(),
         };
         let mut tally = Tally { came_in: Total::ZERO, accounted_for: locked };
         parties.into_iter().flatten().for_each(|party| tally.add(&self.balance(party, asset)));

@@ -12,6 +12,7 @@ mod marks;
 mod operators;
 mod orders;
 mod protocol;
+mod roll_call;
 mod sessions;
 mod settings;
 mod store;

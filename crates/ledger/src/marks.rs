@@ -1,23 +1,32 @@
-//! How a hub learns that all of its copies went back.
+//! How a hub learns that all of its copies went back, and what a member still shares with it then.
 //!
-//! Only the nodes that lost something can tell, and the others would go on building on the old data. So the hub seals a
-//! [`Mark`] of how far its ledger has got into its news. A mark from an earlier run that is beyond where this run began
-//! proves a loss, and no member can forge one to stop the hub.
+//! The ledger records each [`Run`], and the hub seals a [`Mark`] of how far its run has got into its news. Each node
+//! shows its last mark when it connects. One from beyond where that run ends in this ledger proves a loss, and no member
+//! can forge it. The proof and the operator's acceptance are both in the ledger, so they go wherever its data goes.
 
-use tallow_wire::{SecretKey, WallTime, encode, hmac};
+use tallow_journal::Context;
+use tallow_wire::{PublicKey, SecretKey, WallTime, encode, hmac, sha256};
 
-use crate::{Hold, Ledger, Mark};
+use crate::ledger::Change;
+use crate::store::rows;
+use crate::{Height, Hold, Hub, Ledger, Mark, Standing};
 
-/// Statement lines, and then the sum of all holds' counters. Both only grow.
-type Height = (u64, u128);
+/// One start of the hub, and all that it did until the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Run {
+    /// Later than every run that the ledger knows of, whatever the clock says.
+    pub at: WallTime,
+    pub from: Height,
+    /// No mirror could vouch that it began on the latest data.
+    pub is_doubtful: bool,
+    pub accepts_loss: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Marks {
     key: Option<[u8; 32]>,
-    run: Option<WallTime>,
-    began_at: Height,
-    height: Height,
-    pub went_back: bool,
+    /// Unsealed.
+    present: Mark,
 }
 
 pub(crate) fn volume(hold: Hold) -> u128 {
@@ -29,29 +38,118 @@ impl Marks {
         self.key = Some(key.derive("hub marks"));
     }
 
-    pub fn start(&mut self, now: WallTime, ledger: &Ledger) {
-        let lines = ledger.accounts().map(|(_, account)| account.lines).sum();
-        let holds = ledger.holds().map(|(_, hold)| volume(hold)).fold(0, u128::saturating_add);
-        (self.run, self.began_at, self.height) = (Some(now), (lines, holds), (lines, holds));
+    pub fn height(&self) -> Height {
+        self.present.height
     }
 
     pub fn raise(&mut self, (lines, holds): Height) {
-        self.height = (self.height.0 + lines, self.height.1.saturating_add(holds));
+        self.present.height = (self.height().0 + lines, self.height().1.saturating_add(holds));
     }
 
     pub fn present(&self) -> Option<Mark> {
-        self.sealed(self.run?, self.height)
+        self.sealed(self.present)
     }
 
-    pub fn proves_loss(&self, mark: Mark) -> bool {
+    fn is_genuine(&self, mark: Mark) -> bool {
         // Hashes are compared, so that the time taken says nothing of the seal.
-        let digest = |mark: Option<Mark>| tallow_wire::sha256(&encode(&mark));
-        digest(self.sealed(mark.run, mark.height)) == digest(Some(mark))
-            && Some(mark.run) != self.run
-            && mark.height > self.began_at
+        sha256(&encode(&self.sealed(mark))) == sha256(&encode(&Some(mark)))
     }
 
-    fn sealed(&self, run: WallTime, height: Height) -> Option<Mark> {
-        Some(Mark { run, height, seal: hmac(&self.key?, &encode(&(run, height))) })
+    fn sealed(&self, mark: Mark) -> Option<Mark> {
+        Some(Mark { seal: hmac(&self.key?, &encode(&(mark.run, mark.base, mark.height))), ..mark })
     }
 }
+
+impl Ledger {
+    fn height(&self) -> Height {
+        let lines = self.accounts().map(|(_, account)| account.lines).sum();
+        (lines, self.holds().map(|(_, hold)| volume(hold)).fold(0, u128::saturating_add))
+    }
+
+    fn runs_after(&self, time: WallTime) -> &[Run] {
+        &self.runs()[self.runs().partition_point(|run| run.at <= time)..]
+    }
+
+    fn has_run(&self, at: WallTime) -> bool {
+        self.runs().binary_search_by_key(&at, |run| run.at).is_ok()
+    }
+}
+
+impl Hub {
+    pub(crate) fn begin_run(&mut self, cx: &mut Context<'_>, is_doubtful: bool) {
+        let latest = self.ledger.runs().last().map(|run| run.at).max(self.ledger.lost_run());
+        let at = cx.now.wall.max(WallTime(latest.map_or(0, |at| at.0 + 1)));
+        let (from, accepts_loss) = (self.ledger.height(), cx.journal.has_accepted_loss());
+        let run = Run { at, from, is_doubtful: is_doubtful || accepts_loss, accepts_loss };
+        self.write(cx, Change::Run(run)).expect("it moves no money");
+        let base = self.ledger.runs().iter().rfind(|run| run.is_doubtful).unwrap_or(&self.ledger.runs()[0]);
+        self.sessions.marks.present =
+            Mark { run: at, base: (base.at, base.from), height: from, seal: [0; 32] };
+        if self.ledger.lost_run().is_some() {
+            tracing::error!("this hub moves no money: it waits for {LATEST_DATA}");
+        }
+    }
+
+    /// Judges what a member knows. Without a mark, the time of the last line that it read stands for the run.
+    pub(crate) fn standing(
+        &mut self,
+        cx: &mut Context<'_>,
+        member: PublicKey,
+        mark: Option<Mark>,
+        line_at: Option<WallTime>,
+    ) -> Standing {
+        let mark = mark.filter(|mark| self.sessions.marks.is_genuine(*mark));
+        let run = mark.map(|mark| mark.run).or(line_at).unwrap_or_default();
+        // A run that began behind what this ledger had by then is the one that went back.
+        let abandoned = mark.map(|mark| mark.base).filter(|(at, from)| {
+            !self.ledger.has_run(*at) && self.ledger.runs_after(*at).first().is_some_and(|it| it.from > *from)
+        });
+        let shared = abandoned.map_or(self.end_of(run), |(_, from)| from);
+        let is_accepted = self.ledger.runs_after(run).iter().any(|run| run.accepts_loss);
+        if let Some(mark) = mark.filter(|mark| mark.height > shared) {
+            let lines = mark.height.0 - shared.0;
+            if is_accepted {
+                tracing::warn!(%member, lines, "a member saw what the accepted loss took. Its log says what it misses");
+            } else if abandoned.is_some() {
+                tracing::warn!(
+                    %member, lines,
+                    "a member dealt with this hub while it ran on old data. If that shuts it out, start once with accept_loss"
+                );
+            } else if self.ledger.lost_run().is_none_or(|lost| lost < run) {
+                self.stop(cx, member, mark);
+            }
+        }
+        if self.ledger.lost_run().is_some() {
+            Standing::WentBack
+        } else if is_accepted {
+            let lines = self.ledger.account(member).map_or(0, |account| account.lines);
+            Standing::LossAccepted { shared_lines: rows::lines_up_to(cx.journal, member, lines, shared.0) }
+        } else {
+            Standing::Sound
+        }
+    }
+
+    /// How far this ledger had got when the run that was going at this time ended.
+    fn end_of(&self, run: WallTime) -> Height {
+        let present = self.ledger.runs().last().expect("the hub has started");
+        match self.ledger.runs_after(run).first() {
+            Some(next) => next.from,
+            None if run == present.at => self.sessions.marks.height(),
+            // The clock has gone back with the data.
+            None => present.from,
+        }
+    }
+
+    fn stop(&mut self, cx: &mut Context<'_>, member: PublicKey, mark: Mark) {
+        if self.ledger.lost_run().is_none() {
+            tracing::error!(%member, "this hub moves no more money: it waits for {LATEST_DATA}");
+            // They hear of it when they dial again.
+            self.sessions.dismiss_members(cx, member);
+        }
+        self.write(cx, Change::Lost(mark.run)).expect("it moves no money");
+    }
+}
+
+/// What a hub that has gone back waits for.
+pub(crate) const LATEST_DATA: &str =
+    "its latest data, since it lacks what it once confirmed. If that is gone, start it once with accept_loss";

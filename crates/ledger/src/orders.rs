@@ -151,7 +151,7 @@ impl Hub {
         self.write(cx, Change::Post(line.posting))?;
         for party in [from, to].into_iter().flatten() {
             let number = self.ledger.account(party).expect("it was just posted to").lines;
-            rows::keep_line(cx, party, Line { number, ..line });
+            rows::keep_line(cx, party, Line { number, ..line }, self.sessions.marks.height().0);
             self.sessions.admit(cx, party);
             self.sessions.tell(cx.now.time, party, asset, None, Haste::Now);
         }

@@ -228,20 +228,45 @@ pub enum Request {
     HandOver {
         instance: u8,
     },
-    /// The caller has found that the hub lacks something that it confirmed. If the mark proves a loss, the hub moves no
-    /// more money in this run.
-    WentBack(Mark),
+    /// What a node knows from its last connection, which it asks before it subscribes.
+    Standing {
+        mark: Option<Mark>,
+        /// When the last line that it has read was booked.
+        line_at: Option<WallTime>,
+    },
 }
 
+/// Statement lines, and then the sum of all holds' counters. Both only grow.
+pub type Height = (u64, u128);
+
 /// The hub's sealed word of how far its ledger had got, on the disk, in the run that began at `run`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub run: WallTime,
-    pub height: (u64, u128),
+    /// When and from where it last started on data that may have been old.
+    pub base: (WallTime, Height),
+    pub height: Height,
     pub seal: [u8; 32],
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Sound,
+    /// A member has proved that the hub lacks what it once confirmed, so it moves no money.
+    WentBack,
+    /// Since the caller last heard from it, its operator has given up whatever it lacks.
+    LossAccepted {
+        /// Any later line that the caller has read is not the one that now has that number.
+        shared_lines: u64,
+    },
+}
+
 impl Request {
+    pub(crate) fn may_move_money(&self) -> bool {
+        matches!(self, Self::DepositFor(_))
+            || matches!(self, Self::Batch { orders, .. } if !orders.is_empty())
+    }
+
     pub fn act_for(account: &SecretKey, proxy: PublicKey) -> Self {
         Self::ActFor { key: account.public(), signature: account.sign(PROXY_PURPOSE, &proxy.0) }
     }
@@ -270,6 +295,7 @@ pub enum Reply {
     Status(#[serde(with = "crate::wire::json")] JournalStatus),
     Done,
     Deposited(Fate),
+    Standing(Standing),
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.

@@ -134,6 +134,12 @@ impl Sessions {
         cx.net.close(conn);
     }
 
+    /// All but tools, which act for another key.
+    pub fn dismiss_members(&mut self, cx: &mut Context<'_>, but: PublicKey) {
+        let others = self.own.iter().filter(|(key, _)| **key != but).map(|(_, conn)| *conn);
+        BTreeSet::from_iter(others).into_iter().for_each(|conn| self.dismiss(cx, conn));
+    }
+
     pub fn caller(&self, conn: Conn) -> Option<PublicKey> {
         self.open.get(&conn).map(|session| session.key)
     }

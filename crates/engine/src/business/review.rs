@@ -45,11 +45,14 @@ pub struct HubDeposit {
     pub line: u64,
     /// The hub account that sent it.
     pub from: Option<PublicKey>,
+    /// How often the hub had numbered its lines anew by then.
+    #[serde(skip)]
+    pub(crate) rewinds: u32,
 }
 
 impl HubDeposit {
     pub(crate) fn key(&self, hub: Name) -> String {
-        key_of_line(hub, self.line)
+        key_of_line(hub, self.rewinds, self.line)
     }
 }
 

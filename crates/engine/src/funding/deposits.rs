@@ -37,6 +37,7 @@ pub enum Owner {
 pub struct Deposits {
     /// Whose deposits the hub wants a report on.
     pub operator: Option<PublicKey>,
+    pub rewinds: u32,
     pub last_line: u64,
     pub owes_report: bool,
     pub next_request: Time,
@@ -94,9 +95,9 @@ impl Deposits {
         method: Method,
         line: &Line,
     ) -> Result<Owner, NoRoom> {
-        let (key, at) = (key_of_line(method.hub(), line.number), cx.now.wall);
+        let (key, at) = (key_of_line(method.hub(), self.rewinds, line.number), cx.now.wall);
         let Posting { from, amount, .. } = line.posting;
-        let deposit = HubDeposit { line: line.number, from };
+        let deposit = HubDeposit { line: line.number, from, rewinds: self.rewinds };
         let has_room = |name| {
             parts
                 .customers
@@ -143,7 +144,7 @@ impl Deposits {
             let Posting { from, to, asset, amount } = line.posting;
             let is_due = to == Some(own) && line.memo.is_some() && !self.sent_back.contains(&line.number);
             let to = from.filter(|_| is_due && Method::new(asset.as_str(), hub.as_str()).is_err())?;
-            let key = entry_key("payout", own_account(), &key_of_line(hub, line.number));
+            let key = entry_key("payout", own_account(), &key_of_line(hub, self.rewinds, line.number));
             Some(Order::Move { key, movement: Movement::Refund { to, asset, amount, line: line.number } })
         };
         lines.iter().filter_map(refund).take(MAX_SENT_BACK_AT_ONCE).collect()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
     Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement, Order,
-    Outcome, PAGE, Posting, Refusal, Reply, Request, Subscription, Update,
+    Outcome, PAGE, Posting, Refusal, Reply, Request, Standing, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE};
 use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
@@ -60,6 +60,8 @@ pub struct HubClient {
     pub connection: Option<HubConnection>,
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,
+    /// What it has said of itself on this connection.
+    standing: Option<Standing>,
     trust: Trust,
     /// The last that came while the hub was unchecked.
     unchecked_mark: Option<Mark>,
@@ -90,6 +92,7 @@ impl HubClient {
             own_money: Vec::new(),
             connection: None,
             subscribed: false,
+            standing: None,
             trust: Trust::Unchecked(BTreeMap::new()),
             unchecked_mark: None,
             told_went_back: false,
@@ -186,7 +189,7 @@ impl HubClient {
         let was_up = self.is_up();
         (self.connection, self.trust, self.deposits) =
             (None, Trust::Unchecked(BTreeMap::new()), Deposits::default());
-        self.unchecked_mark = None;
+        (self.standing, self.unchecked_mark) = (None, None);
         self.forget_plans(now, parts);
         if was_up {
             parts.events.push(Event::HubDown { hub: self.hub });
@@ -277,8 +280,11 @@ impl HubClient {
     ) -> Result<(), String> {
         let is_about_holds = matches!(request, Request::Batch { .. } | Request::Subscribe { .. });
         match (request, reply) {
-            (Request::Ping, Reply::Pong)
-            | (Request::Report(_) | Request::WentBack(_), Reply::Done | Reply::Refused(_)) => {}
+            (Request::Ping, Reply::Pong) | (Request::Report(_), Reply::Done | Reply::Refused(_)) => {}
+            (Request::Standing { .. }, Reply::Standing(standing)) => self.standing = Some(standing),
+            (Request::Standing { .. }, Reply::Refused(Refusal::Unsupported)) => {
+                self.standing = Some(Standing::Sound)
+            }
             (Request::Subscribe { .. }, Reply::Subscribed(subscription)) => {
                 self.on_subscribed(cx, own, subscription, parts);
             }
@@ -363,29 +369,55 @@ impl HubClient {
         }
         if let Trust::Unchecked(reported) = &mut self.trust {
             let reported = std::mem::take(reported);
-            if let Some(lost) =
-                rollback::lost(hub, own, &self.progress, parts.books, &subscription, &reported)
-            {
-                self.trust = Trust::WentBack;
-                // Nodes that have lost nothing cannot tell, and would go on dealing with it.
-                if let Some((connection, mark)) = self.connection.as_mut().zip(self.progress.mark) {
-                    connection.ask(cx, Channel::Orders, Request::WentBack(mark));
-                }
-                if !std::mem::replace(&mut self.told_went_back, true) {
-                    tracing::error!(%hub, lost, "the hub has gone back, and counts as down until it has its latest data");
-                    parts.events.push(Event::HubWentBack { hub });
-                }
-                return;
-            }
-            (self.trust, self.told_went_back) = (Trust::Sound, false);
-            self.progress.mark = self.unchecked_mark.take().or(self.progress.mark);
-            (self.deposits.operator, self.deposits.owes_report) =
-                (Some(subscription.operator), self.progress.line > 0);
-            reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
-            parts.events.push(Event::HubUp { hub });
-            self.reconcile(cx, parts, |_| true);
+            self.check(cx, own, &subscription, reported, parts);
         }
         self.decimals = Some(subscription.decimals);
+    }
+
+    /// Decides whether the hub on this connection is to be trusted.
+    fn check(
+        &mut self,
+        cx: &mut Context<'_>,
+        own: PublicKey,
+        subscription: &Subscription,
+        reported: BTreeMap<HoldId, Hold>,
+        parts: &mut Parts<'_>,
+    ) {
+        let hub = self.hub;
+        let lost = rollback::lost(hub, own, &self.progress, parts.books, subscription, &reported);
+        let lost = lost.or((self.standing == Some(Standing::WentBack)).then(|| "another member's".into()));
+        if let Some(lost) = lost {
+            if !std::mem::replace(&mut self.told_went_back, true) {
+                tracing::error!(
+                    %hub, lost,
+                    "the hub has gone back, and counts as down until it has its latest data or accepts the loss"
+                );
+                parts.events.push(Event::HubWentBack { hub });
+            }
+            let Some(Standing::LossAccepted { shared_lines }) = self.standing else {
+                self.trust = Trust::WentBack;
+                return;
+            };
+            let books = (&mut self.progress, &mut *parts.books);
+            rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
+            self.accounts.values_mut().for_each(|account| account.rewind(cx));
+            Record::Progress(hub, self.progress).append(cx, Urgency::Now);
+            // It is checked again, by what the node knows now.
+            (self.standing, self.subscribed) = (Some(Standing::Sound), false);
+            return;
+        }
+        (self.trust, self.told_went_back) = (Trust::Sound, false);
+        // An acceptance covers only what came before it, so a restart must not forget which run this is.
+        let (mark, line_at) = (self.unchecked_mark.take().or(self.progress.mark), subscription.line_at);
+        let checked = HubProgress { mark, line_at, ..self.progress };
+        if std::mem::replace(&mut self.progress, checked) != checked {
+            Record::Progress(hub, checked).append(cx, Urgency::Soon);
+        }
+        (self.deposits.operator, self.deposits.rewinds, self.deposits.owes_report) =
+            (Some(subscription.operator), self.progress.rewinds, self.progress.line > 0);
+        reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
+        parts.events.push(Event::HubUp { hub });
+        self.reconcile(cx, parts, |_| true);
     }
 
     fn on_outcome(&mut self, cx: &mut Context<'_>, order: Order, outcome: Outcome, parts: &mut Parts<'_>) {
@@ -551,7 +583,10 @@ impl HubClient {
             self.plan(cx, identity, parts);
         }
         let Some(connection) = &mut self.connection else { return };
-        if !self.subscribed {
+        if self.standing.is_none() {
+            let HubProgress { mark, line_at, .. } = self.progress;
+            connection.ask(cx, Channel::Orders, Request::Standing { mark, line_at });
+        } else if !self.subscribed {
             self.subscribed = true;
             let lanes = parts.books.iter().filter(|(_, lane)| lane.method.hub() == self.hub);
             let peers: BTreeSet<_> = lanes.map(|(_, lane)| lane.peer).collect();

@@ -43,8 +43,8 @@ pub struct Refunds {
 }
 
 /// Names what a statement line led to, in the node's history.
-pub fn key_of_line(hub: Name, line: u64) -> String {
-    format!("{hub}/{line}")
+pub fn key_of_line(hub: Name, rewinds: u32, line: u64) -> String {
+    if rewinds == 0 { format!("{hub}/{line}") } else { format!("{hub}/{rewinds}/{line}") }
 }
 
 /// The first statement line that a refund is for.

@@ -1,15 +1,16 @@
-//! Whether a hub still has all that it once confirmed to this node.
+//! Whether a hub still has all that it once confirmed to this node, and how the node goes on if it never will.
 //!
 //! A hub that was restored from an old copy numbers its statement's lines again, so new deposits would be passed over.
 //! It has also undone payouts and holds that the books count on.
 
 use std::collections::BTreeMap;
 
+use tallow_journal::Context;
 use tallow_ledger::{Hold, HoldId, Subscription};
 use tallow_money::Name;
 use tallow_wire::PublicKey;
 
-use crate::books::Books;
+use crate::books::{Books, LaneId};
 use crate::store::HubProgress;
 
 /// The first thing that the hub has lost, in words.
@@ -29,14 +30,48 @@ pub fn lost(
     if known.line > 0 && !has_line {
         return Some(format!("statement line {}", known.line));
     }
-    books.iter().filter(|(_, lane)| lane.method.hub() == hub).find_map(|(_, lane)| {
-        let is_behind = |payer, payee, known: Hold| {
-            let reported =
-                holds.get(&HoldId { payer, payee, asset: lane.method.asset() }).copied().unwrap_or_default();
-            reported.merged(known) != reported
+    let lane = &books[lanes_behind(hub, own, books, holds).next()?.0];
+    Some(format!("part of a hold in {} with {}", lane.method, lane.peer))
+}
+
+/// Takes the hub as it now is, once its operator has accepted the loss, and says what is missing.
+pub fn rewind(
+    cx: &mut Context<'_>,
+    (hub, own): (Name, PublicKey),
+    (known, books): (&mut HubProgress, &mut Books),
+    (subscription, shared_lines): (&Subscription, u64),
+    holds: &BTreeMap<HoldId, Hold>,
+) {
+    known.confirmed = known.confirmed.min(subscription.sequence);
+    if shared_lines < known.line {
+        tracing::error!(%hub, "the hub has lost lines {} to {} of the node's statement", shared_lines + 1, known.line);
+        (known.line, known.line_at, known.rewinds) = (shared_lines, None, known.rewinds + 1);
+    }
+    for (id, hold_out, hold_in) in Vec::from_iter(lanes_behind(hub, own, books, holds)) {
+        let (lane, was) = (&books[id], books[id].counters());
+        tracing::error!(
+            peer = %lane.peer, method = %lane.method,
+            funded_out = %was.hold_out.funded.saturating_sub(hold_out.funded),
+            funded_in = %was.hold_in.funded.saturating_sub(hold_in.funded),
+            "the hub has lost orders on a lane's holds. Each end funds and captures again what its books show"
+        );
+        books.rewind(cx, id, hold_out, hold_in);
+    }
+}
+
+/// With both their holds, as the hub has them.
+fn lanes_behind(
+    hub: Name,
+    own: PublicKey,
+    books: &Books,
+    holds: &BTreeMap<HoldId, Hold>,
+) -> impl Iterator<Item = (LaneId, Hold, Hold)> {
+    books.iter().filter(move |(_, lane)| lane.method.hub() == hub).filter_map(move |(id, lane)| {
+        let reported = |payer, payee| {
+            holds.get(&HoldId { payer, payee, asset: lane.method.asset() }).copied().unwrap_or_default()
         };
-        (is_behind(own, lane.peer, lane.counters().hold_out)
-            || is_behind(lane.peer, own, lane.counters().hold_in))
-        .then(|| format!("part of a hold in {} with {}", lane.method, lane.peer))
+        let (out, inward, known) = (reported(own, lane.peer), reported(lane.peer, own), lane.counters());
+        (out.merged(known.hold_out) != out || inward.merged(known.hold_in) != inward)
+            .then_some((id, out, inward))
     })
 }

@@ -118,8 +118,10 @@ impl Usage {
         let counters = lane.counters();
         let sent = counters.owed - mem::replace(&mut self.owed, counters.owed);
         let received = counters.earned - mem::replace(&mut self.earned, counters.earned);
-        let released =
-            counters.hold_out.released - mem::replace(&mut self.released, counters.hold_out.released);
+        let released = counters
+            .hold_out
+            .released
+            .saturating_sub(mem::replace(&mut self.released, counters.hold_out.released));
         if sent > Total::ZERO {
             self.used_at = Some(now);
             sizes.add(sent, lane.packets_sent - mem::replace(&mut self.packets_sent, lane.packets_sent));

@@ -126,6 +126,9 @@ pub struct Counters {
     /// What the peer was twice asked to release, and has not.
     #[serde(default)]
     pub withheld: Total,
+    /// What `hold_in` was funded with and a hub then lost for good. Its loss is the one time that a hold's counters fall.
+    #[serde(skip)]
+    pub lost_in: Total,
 }
 
 /// Money that one fulfilled bundle moved through this node.
@@ -229,6 +232,8 @@ pub(crate) struct HubProgress {
     pub retired_key: Option<PublicKey>,
     /// The hub's latest, with which the node can prove to it that it has gone back.
     pub mark: Option<Mark>,
+    /// How often the hub has accepted the loss of lines that the node had read. It then gives their numbers again.
+    pub rewinds: u32,
     /// Every batch so far was empty, and the node had no account.
     pub is_guest: bool,
     /// The books may have gone back at a start, and this hub has not answered since.

@@ -83,7 +83,7 @@ impl Program {
             }
             Role::Hub(settings) => {
                 let hub = Hub::new(settings.clone()).map_err(|error| error.to_string())?;
-                Running::Hub(journalled(journal(), hub))
+                Running::Hub(journalled(journal(), hub.sealing(&self.key)))
             }
             Role::Mirror { clients, gateway } => Running::Mirror(Box::new(
                 Mirror::new(clients.iter().copied(), sizes).with_gateway(gateway.clone()),

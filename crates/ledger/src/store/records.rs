@@ -6,6 +6,7 @@ use tallow_wire::{Malformed, decode, encode};
 use super::unknown_version;
 use super::v1::{self, Record};
 use crate::ledger::{Account, Change, Ledger};
+use crate::marks::Run;
 
 pub fn append(cx: &mut Context<'_>, change: Change) {
     cx.journal.append(Urgency::Now, &to_bytes(&Record::Change(change.into())));
@@ -37,6 +38,8 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
     let operators = ledger.operators().iter().copied().map(v1::Change::Operator);
     let operators = operators.chain(ledger.succession().iter().copied().map(v1::Change::InOffice));
     let changes = operators.chain(ledger.has_imported_keys().then_some(v1::Change::KeysImported));
+    let runs = ledger.runs().iter().copied().map(Change::Run).chain(ledger.lost_run().map(Change::Lost));
+    let changes = changes.chain(runs.map(Into::into));
     let accounts = ledger.accounts().map(|(key, &Account { ref balances, lines, sequence, .. })| {
         let balances = balances.iter().map(|(asset, balance)| (*asset, (*balance).into())).collect();
         Record::Account(*key, v1::Account { balances, lines, last_receipt: lines, sequence })
@@ -60,6 +63,10 @@ impl From<Change> for v1::Change {
             Change::Operator(key) => Self::Operator(key),
             Change::KeysImported => Self::KeysImported,
             Change::InOffice(key) => Self::InOffice(key),
+            Change::Run(Run { at, from, is_doubtful, accepts_loss }) => {
+                Self::Run { at, from, is_doubtful, accepts_loss }
+            }
+            Change::Lost(run) => Self::Lost(run),
         }
     }
 }
@@ -73,6 +80,10 @@ impl From<v1::Change> for Change {
             v1::Change::Operator(key) => Self::Operator(key),
             v1::Change::KeysImported => Self::KeysImported,
             v1::Change::InOffice(key) => Self::InOffice(key),
+            v1::Change::Run { at, from, is_doubtful, accepts_loss } => {
+                Self::Run(Run { at, from, is_doubtful, accepts_loss })
+            }
+            v1::Change::Lost(run) => Self::Lost(run),
         }
     }
 }

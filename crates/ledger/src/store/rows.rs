@@ -27,12 +27,21 @@ pub fn keep_movement(
     Place::Movement(caller, key).store(cx, 1, &Done { movement: movement.into(), moved });
 }
 
+/// With its place among all accounts' lines, which is zero if it is older than marks.
+fn load_line(
+    journal: &mut dyn Journal,
+    account: PublicKey,
+    number: u64,
+) -> Option<(v1::Line, Option<v1::Trace>, u64)> {
+    Place::Line(account, number).load(journal, |bytes| match bytes {
+        [3, body @ ..] => decode(body),
+        [2, body @ ..] => decode(body).map(|(line, trace)| (line, Some(trace), 0)),
+        _ => read_v1(bytes).map(|line| (line, None, 0)),
+    })
+}
+
 pub fn find_line(journal: &mut dyn Journal, account: PublicKey, number: u64) -> Option<Line> {
-    let (v1::Line { number, at, key, posting, memo }, trace) =
-        Place::Line(account, number).load(journal, |bytes| match bytes {
-            [2, body @ ..] => decode(body).map(|(line, trace)| (line, Some(trace))),
-            _ => read_v1(bytes).map(|line| (line, None)),
-        })?;
+    let (v1::Line { number, at, key, posting, memo }, trace, _) = load_line(journal, account, number)?;
     let trace = trace.map(|trace| match trace {
         v1::Trace::Wanted => Trace::Wanted,
         v1::Trace::Returns(key) => Trace::Returns(key),
@@ -40,15 +49,28 @@ pub fn find_line(journal: &mut dyn Journal, account: PublicKey, number: u64) -> 
     Some(Line { number, at, key, posting: posting.into(), memo, trace })
 }
 
-pub fn keep_line(cx: &mut Context<'_>, account: PublicKey, line: Line) {
-    let Line { number, at, key, posting, memo, trace } = line;
-    let (place, line) =
-        (Place::Line(account, number), v1::Line { number, at, key, posting: posting.into(), memo });
-    match trace {
-        None => place.store(cx, 1, &line),
-        Some(Trace::Wanted) => place.store(cx, 2, &(line, v1::Trace::Wanted)),
-        Some(Trace::Returns(key)) => place.store(cx, 2, &(line, v1::Trace::Returns(key))),
+/// How many of its `lines` the account had when the whole ledger had `all`.
+pub fn lines_up_to(journal: &mut dyn Journal, account: PublicKey, lines: u64, all: u64) -> u64 {
+    let (mut least, mut most) = (0, lines);
+    while least < most {
+        let middle = most - (most - least) / 2;
+        if load_line(journal, account, middle).is_some_and(|(.., place)| place > all) {
+            most = middle - 1;
+        } else {
+            least = middle;
+        }
     }
+    least
+}
+
+pub fn keep_line(cx: &mut Context<'_>, account: PublicKey, line: Line, place: u64) {
+    let Line { number, at, key, posting, memo, trace } = line;
+    let trace = trace.map(|trace| match trace {
+        Trace::Wanted => v1::Trace::Wanted,
+        Trace::Returns(key) => v1::Trace::Returns(key),
+    });
+    let line = v1::Line { number, at, key, posting: posting.into(), memo };
+    Place::Line(account, number).store(cx, 3, &(line, trace, place));
 }
 
 pub fn find_deposit(journal: &mut dyn Journal, node: PublicKey, key: MovementKey) -> Option<Tracked> {

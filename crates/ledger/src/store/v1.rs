@@ -25,6 +25,8 @@ pub enum Change {
     Operator(PublicKey),
     KeysImported,
     InOffice(PublicKey),
+    Run { at: WallTime, from: (u64, u128), is_doubtful: bool, accepts_loss: bool },
+    Lost(WallTime),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -100,7 +102,8 @@ pub struct Line {
     pub memo: Option<Name>,
 }
 
-/// Version 2 of a line is version 1 followed by this.
+/// Version 2 of a line is version 1 followed by this. Version 3 has an optional one, and then how many lines the whole
+/// ledger had with this one.
 #[derive(Serialize, Deserialize)]
 pub enum Trace {
     Wanted,

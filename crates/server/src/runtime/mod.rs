@@ -93,11 +93,12 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
         driver.finish(&mut process)?;
         permit.spend_if(process.is_ready());
         let status = process.status(driver.now().time);
+        let has_handed_over = process.machine().is_handing_over() && status.lag.is_zero();
+        let status = process.machine_mut().note_journal(status);
         monitor.answer(|| Vitals::Hub(status.clone()));
-        if process.machine().is_handing_over() && status.lag.is_zero() {
+        if has_handed_over {
             return Ok(Ending::HandedOver);
         }
-        process.machine_mut().note_journal(status);
     }
 }
 

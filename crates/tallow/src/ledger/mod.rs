@@ -128,7 +128,8 @@ impl Operator {
         ];
         let behind = journal.mirrors.iter().filter(|mirror| !mirror.caught_up);
         let behind = behind.map(|mirror| row![if mirror.connected { "Behind" } else { "Down" }, mirror.key]);
-        let text = columns(totals.into_iter().chain(standby::rows(&journal)).chain(behind));
+        let stopped = journal.waiting_for.iter().map(|what| row!["Stopped", format!("it waits for {what}")]);
+        let text = columns(totals.into_iter().chain(stopped).chain(standby::rows(&journal)).chain(behind));
         self.format.show(&json!({"name": self.name, "journal": journal}), |_| text)
     }
 

@@ -65,8 +65,12 @@ impl Booking {
 
     fn explain(&self, error: HubError) -> anyhow::Error {
         match error {
-            // A busy hub has not looked at the key, under which an earlier try may have been booked.
-            HubError::Refused(refusal) if refusal != Refusal::Busy => Exit::Refused.because(refusal),
+            // A hub that is busy or stopped has not looked at the key, under which an earlier try may have been booked.
+            HubError::Refused(refusal)
+                if !matches!(refusal, Refusal::Busy | Refusal::Other { temporary: true, .. }) =>
+            {
+                Exit::Refused.because(refusal)
+            }
             other => Exit::unknown(other, &self.key),
         }
     }

@@ -45,6 +45,8 @@ pub struct HubAccount {
     has_heard: bool,
     /// The sum of the statement lines that the books account for. Unknown until they first had them all.
     pub posted: Option<i128>,
+    /// What that would be with the lines that the hub has lost, until the difference has been told.
+    before_loss: Option<i128>,
     pub outbox: Outbox,
     /// A payout was left out of the last batch for want of money.
     payouts_wait: bool,
@@ -87,6 +89,7 @@ impl HubAccount {
             decimals,
             has_heard: false,
             posted: None,
+            before_loss: None,
             outbox: Outbox::default(),
             payouts_wait: false,
             capital: None,
@@ -327,7 +330,7 @@ impl HubAccount {
                 usage.release_to = Total::ZERO;
             }
             let (payer, counters) = (books[id].peer, books[id].counters());
-            let earned = counters.earned.round_to(self.decimals, Round::Down);
+            let earned = books[id].capturable().round_to(self.decimals, Round::Down);
             if earned > counters.hold_in.captured {
                 orders.push(Order::Capture { payer, asset, total: earned });
             }

@@ -67,14 +67,31 @@ impl HubAccount {
 
     /// The books have accounted for a statement line of this amount.
     pub fn post(&mut self, cx: &mut Context<'_>, change: i128) {
-        if let Some(posted) = self.posted {
+        if let Some(sum) = &mut self.before_loss {
+            *sum += change;
+        } else if let Some(posted) = self.posted {
             self.set_posted(cx, posted + change);
         }
     }
 
     /// Only while the books have every line and every hold that the hub's balance reflects.
     pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books) {
-        self.set_posted(cx, signed(self.balance.available) + self.put_into_holds(books));
+        let sum = signed(self.balance.available) + self.put_into_holds(books);
+        self.set_posted(cx, sum);
+        if let Some(before) = self.before_loss.take().filter(|before| *before != sum) {
+            let (amount, less) = (Total(before.abs_diff(sum)), if sum < before { "less" } else { "more" });
+            tracing::error!(
+                "by the lines that its hub lost, the node has {amount} {} {less} there than its books had. Customers' \
+                 balances stand, so its equity bears that until the hub's operator makes it good",
+                self.method
+            );
+        }
+    }
+
+    /// The hub has lost something for good. Nothing counts as the node's own until it has reconciled.
+    pub fn rewind(&mut self, cx: &mut Context<'_>) {
+        (self.balance, self.before_loss) = (Default::default(), self.before_loss.or(self.posted));
+        self.set_posted(cx, -signed(Total::MAX));
     }
 
     fn set_posted(&mut self, cx: &mut Context<'_>, sum: i128) {

@@ -5,6 +5,7 @@ mod own_money;
 mod payouts;
 mod reclaiming;
 mod refunds;
+mod restores;
 mod rollback;
 mod shortage;
 mod world;

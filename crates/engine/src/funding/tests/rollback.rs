@@ -1,8 +1,7 @@
 //! A hub whose every copy goes back to a snapshot.
 
-use tallow_ledger::{Mark, Movement, Order, Reply, Request};
+use tallow_ledger::Movement;
 use tallow_money::Total;
-use tallow_wire::WallTime;
 
 use super::world::*;
 use crate::event::Event;
@@ -153,31 +152,4 @@ fn a_node_that_accepts_its_loss_goes_on_from_the_hubs_batch_for_good() {
         world.disconnect();
         world.crash_node();
     }
-}
-
-#[test]
-fn p7_a_hub_that_is_shown_to_have_gone_back_moves_nobodys_money_and_no_forged_mark_stops_it() {
-    let moves_money = |world: &mut World| {
-        let order = Order::Fund { payee: key(0), asset: method().asset(), total: usd("1") };
-        matches!(world.ask(WALLET, Request::Batch { sequence: 0, orders: vec![order] }), Reply::Batch(_))
-    };
-    let mut world = World::new(1, "1000");
-    let snapshot = world.hub.journal.clone();
-    deposit(&mut world, "5");
-    world.run(1.0);
-    let latest = std::mem::replace(&mut world.hub.journal, snapshot);
-    world.crash_hub();
-    world.node.journal.commit();
-    world.crash_node();
-    world.ask(0, Request::WentBack(Mark { run: WallTime(1), height: (u64::MAX, 0), seal: [0; 32] }));
-    assert!(moves_money(&mut world));
-    world.connect();
-    world.run(1.0);
-    assert!(!moves_money(&mut world));
-
-    world.hub.journal = latest;
-    world.crash_hub();
-    world.connect();
-    world.run(1.0);
-    assert!(moves_money(&mut world) && hub_is_up(&world));
 }

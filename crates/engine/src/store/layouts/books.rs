@@ -27,6 +27,8 @@ layout!(
         drift: Total,
         #[since(3, Total::ZERO)]
         withheld: Total,
+        #[since(3, Total::ZERO)]
+        lost_in: Total,
     }
 );
 layout!(

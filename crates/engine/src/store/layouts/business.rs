@@ -125,5 +125,7 @@ layout!(
     struct HubDeposit {
         line: u64,
         from: Option<PublicKey>,
+        #[since(3, 0)]
+        rewinds: u32,
     }
 );

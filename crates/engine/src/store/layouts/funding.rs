@@ -30,6 +30,8 @@ layout!(
         retired_key: Option<PublicKey>,
         #[since(3, None)]
         mark: Option<Mark>,
+        #[since(3, 0)]
+        rewinds: u32,
         #[since(3, false)]
         is_guest: bool,
         #[since(3, false)]
@@ -39,6 +41,7 @@ layout!(
 layout!(
     struct Mark {
         run: WallTime,
+        base: (WallTime, (u64, u128)),
         height: (u64, u128),
         seal: [u8; 32],
     }

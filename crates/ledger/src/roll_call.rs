@@ -1,0 +1,48 @@
+//! A hub whose copies may have gone back moves no money until its nodes have had the time to show that.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tallow_journal::Context;
+use tallow_wire::{PublicKey, Time, redial_pause};
+
+use crate::Ledger;
+use crate::store::rows;
+
+/// For a node that joined after the data was saved, and so is on no list.
+const SHORTEST: Duration = Duration::from_millis(1500);
+/// Beyond a node's pause: for a call that was made just too early and hangs, and for a crowd's handshakes.
+const TO_CONNECT: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct RollCall {
+    absent: BTreeSet<PublicKey>,
+    earliest_end: Time,
+    latest_end: Time,
+}
+
+impl RollCall {
+    pub fn begin(cx: &mut Context<'_>, ledger: &Ledger) -> Self {
+        if ledger.accounts().next().is_none() {
+            return Self::default();
+        }
+        // Only nodes number their batches.
+        let nodes = || ledger.accounts().filter(|(_, account)| account.sequence > 0);
+        let lines = nodes().filter_map(|(key, account)| rows::find_line(cx.journal, *key, account.lines));
+        let last_alive = lines.map(|line| line.at).chain(ledger.runs().last().map(|run| run.at)).max();
+        let pause = redial_pause(cx.now.wall.since(last_alive.unwrap_or_default()));
+        Self {
+            absent: nodes().map(|(key, _)| *key).collect(),
+            earliest_end: cx.now.time + SHORTEST,
+            latest_end: cx.now.time + pause + TO_CONNECT,
+        }
+    }
+
+    pub fn hear(&mut self, node: PublicKey) {
+        self.absent.remove(&node);
+    }
+
+    pub fn is_open(&self, now: Time) -> bool {
+        now < if self.absent.is_empty() { self.earliest_end } else { self.latest_end }
+    }
+}
