@@ -165,7 +165,7 @@ PATCHES = [
     ),
     (
         "funding/hub_account/mod.rs",
-        "let earned = counters.earned.round_to(self.decimals, Round::Down);",
+        "let earned = books[id].capturable().round_to(self.decimals, Round::Down);",
         """$0
         let earned = if crate::broken("capture-unearned") { counters.hold_in.credit() } else { earned };
         let first = crate::broken("release-what-is-in-use") && counters.released > counters.hold_in.released;
