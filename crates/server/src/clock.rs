@@ -1,7 +1,8 @@
-//! The host's wall clock.
+//! The host's clocks.
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
 use tallow_wire::WallTime;
 
 pub fn since_1970() -> Duration {
@@ -10,4 +11,13 @@ pub fn since_1970() -> Duration {
 
 pub fn wall_time() -> WallTime {
     WallTime(0) + since_1970()
+}
+
+/// It never steps, and unlike `Instant` it counts the time for which the machine was suspended.
+pub fn since_boot() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = ClockId::Monotonic;
+    clock_gettime(clock).try_into().expect("it counts from zero")
 }

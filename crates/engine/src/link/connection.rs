@@ -29,6 +29,7 @@ const MAX_WAITING_BYTES: usize = 8 << 20;
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub conn: Conn,
+    pub opened_at: Time,
     /// The peer's clock was at least the first time when ours was the second.
     reading: Option<(Time, Time)>,
     quiet_since: Time,
@@ -69,6 +70,7 @@ impl Connection {
     pub fn new(conn: Conn, now: Time) -> Self {
         Self {
             conn,
+            opened_at: now,
             reading: None,
             quiet_since: now,
             pinged: None,

@@ -6,6 +6,7 @@ mod reply_cache;
 mod window;
 
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use rustc_hash::FxHashMap;
@@ -28,6 +29,8 @@ const MAX_UNSENT: usize = 512 << 10;
 const FORGET_BATCH: usize = 512;
 /// Beyond this the connection is closed, which ends the wait for its answers.
 const MAX_BARRED: usize = 65_536;
+/// By then a new connection has brought the peer's repeats.
+const SETTLED: Duration = Duration::from_secs(2);
 const ERRANDS: Budget = Budget::new(2_000, 4_000);
 /// An answer that says more than this is bulky, and its bytes come out of the link's budget for such.
 const ORDINARY_ANSWER: usize = 256;
@@ -54,6 +57,11 @@ pub(crate) struct Link {
     pub errands: Budget,
     pub flood: FloodMeter,
     shunned_at: Option<Time>,
+    /// When the peer last spoke. A connection that ends at once may not have brought its repeats, so the first moments
+    /// of one count only if a new bundle comes.
+    heard_at: Time,
+    /// The same, before this connection.
+    pub heard_before: Time,
     /// Its last connection was closed for its silence.
     was_hung: bool,
     bulky_bytes: Budget,
@@ -161,6 +169,10 @@ impl Link {
         self.connection.as_ref().is_some_and(|connection| connection.barred.contains(&id))
     }
 
+    pub fn hear_new_bundle(&mut self, now: Time) {
+        self.heard_at = now;
+    }
+
     /// Nothing follows a Reject, whereas a Fulfill may come twice.
     pub fn hear_reject(&mut self, id: BundleId) {
         self.connection.iter_mut().for_each(|connection| _ = connection.barred.remove(&id));
@@ -255,6 +267,8 @@ impl Links {
                     errands: ERRANDS,
                     flood: FloodMeter::default(),
                     shunned_at: None,
+                    heard_at: Time(0),
+                    heard_before: Time(0),
                     was_hung: false,
                     bulky_bytes: BULKY_BYTES,
                     connection: None,
@@ -296,6 +310,7 @@ impl Links {
         let shunned_at = self[id].shunned_at.filter(|at| cx.now.time < *at + DEAD);
         shunned_at.into_iter().for_each(|at| connection.shun(cx, at));
         self[id].connection = Some(connection);
+        self[id].heard_before = self[id].heard_at;
         if shunned_at.is_none() {
             self[id].ping(cx);
         }
@@ -327,8 +342,12 @@ impl Links {
         if connection.is_silent {
             self.turned.push(id);
         }
+        let is_settled = now >= connection.opened_at + SETTLED;
         if connection.heard(now) {
             self.schedule(id);
+        }
+        if is_settled {
+            self[id].heard_at = now;
         }
         Some(id)
     }

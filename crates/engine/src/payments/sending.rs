@@ -65,6 +65,8 @@ pub(super) struct Sending {
     pub redated: bool,
     /// Tries in a row that moved nothing.
     pub setbacks: u32,
+    /// Those of them that an outside payment was told not to repeat.
+    pub final_rejects: u32,
     pub failing_since: Option<Time>,
     /// What the next try takes from the retry budget.
     pub retry_cost: u32,
@@ -89,6 +91,8 @@ pub(super) struct Sending {
     pub packet: Amount,
     /// The most that an outside receiver has room for, by its last reply.
     pub room: Amount,
+    /// After this, the last packet with money can no longer reach an outside receiver.
+    pub packet_expires: Time,
     narrowest: Amount,
     smallest_packet: Amount,
 }
@@ -143,6 +147,7 @@ impl Sending {
             closed: false,
             redated: false,
             setbacks: 0,
+            final_rejects: 0,
             failing_since: None,
             retry_cost: 0,
             met_busy: false,
@@ -158,6 +163,7 @@ impl Sending {
             proven: None,
             window: Amount::MAX,
             room: Amount::MAX,
+            packet_expires: Time(0),
             narrowest: Amount::ZERO,
             smallest_packet: Amount::ZERO,
         }
@@ -168,7 +174,7 @@ impl Sending {
     }
 
     pub fn recover(&mut self, now: Time) {
-        self.recover_outside();
+        self.recover_outside(now);
         self.phase = Phase::Recovering { until: now + RECOVERY_PATIENCE };
     }
 

@@ -6,7 +6,7 @@
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Ppm, Total};
-use tallow_wire::Now;
+use tallow_wire::Time;
 
 use super::Payments;
 use super::envelope::Envelope;
@@ -141,7 +141,7 @@ impl Payments {
             if sending.flights.iter().any(|flight| flight.number == attempt.number) {
                 continue;
             }
-            let may_arrive = attempt.value == Amount::ZERO || sending.may_still_pay(cx.now, host);
+            let may_arrive = attempt.value == Amount::ZERO || sending.may_still_pay(cx.now.time, host);
             if attempt.route.is_empty() && !may_arrive {
                 sending.progress.attempts.retain(|kept| kept.number != attempt.number);
                 continue;
@@ -249,11 +249,12 @@ impl Payments {
         attempt: &Attempt,
         plan: Option<Plan>,
     ) -> Result<(), Rejection> {
-        let (now, number, progress) = (cx.now.time, attempt.number, &mut sending.progress);
+        let (now, number) = (cx.now.time, attempt.number);
         let nonce = || host.switch.outgoing_id(key, !cx.now.wall.0).0;
-        let deadline = progress
-            .begin_packet(cx.now, attempt, plan.is_none(), nonce)
+        let deadline = sending
+            .begin_packet(now, attempt, plan.is_none(), nonce)
             .unwrap_or(now + expiry(attempt.route.len()));
+        let progress = &mut sending.progress;
         plan.iter().for_each(|plan| progress.expect(plan, attempt));
         let mut sealed_ahead = Vec::new();
         if let Some((_, sealing)) = self.sealing.take_if(|(of, _)| *of == key) {
@@ -305,11 +306,12 @@ impl Payments {
 }
 
 impl Sending {
-    /// Whether a repeat may bring money that its first copy did not. That copy may have ended long ago.
-    fn may_still_pay(&self, now: Now, host: &Host<'_>) -> bool {
-        !self.is_closing(now.time)
+    /// Whether a repeat may bring money that its first copy did not. That copy may have ended long ago, and an outside
+    /// receiver would take both.
+    fn may_still_pay(&self, now: Time, host: &Host<'_>) -> bool {
+        !self.is_closing(now)
             && host.parts.obstacle_to_paying(self.progress.payment.order.account).is_none()
-            && self.progress.outside.as_ref().is_none_or(|outside| outside.has_time_left(now))
+            && self.progress.outside.is_none()
     }
 }
 

@@ -16,7 +16,7 @@ pub(crate) struct Outside {
     /// Makes the payment's packets differ from all others under the same secret. Its first new packet draws it.
     pub nonce: Option<u64>,
     pub stage: Stage,
-    /// After this, the last packet with money can no longer arrive.
+    /// Only version 2 went by this.
     pub expires: WallTime,
     /// The receiver's total for the stream, in its own units, while that shows what this payment has brought.
     pub total: Option<u64>,

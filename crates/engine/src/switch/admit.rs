@@ -91,6 +91,19 @@ impl Switch {
             return None;
         }
 
+        if bundle.resent {
+            // The peer's clock may have stood still while it was away, and any Fulfill of the first copy is soon forgotten.
+            let latest = (parts.links[link].heard_before + LONGEST_EXPIRY).max(self.deferred.resuming_until);
+            if latest <= now {
+                let rejection =
+                    Rejection::new(Code::R00_TRANSFER_TIMED_OUT, "the bundle is too old to send again");
+                self.refuse_peer(cx, parts, (link, conn, id), rejection, None);
+                return None;
+            }
+            bundle.deadline = bundle.deadline.min(latest + MARGIN);
+        } else {
+            parts.links[link].hear_new_bundle(now);
+        }
         bundle.resent &= self.is_resuming(now);
         let resent = bundle.resent.then_some(frame);
         // One that has expired may have waited out a pause, long after the peer gave it up.

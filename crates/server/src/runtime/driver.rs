@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Wake, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -18,7 +18,7 @@ use tallow_wire::{Now, SecretKey, Time, earliest};
 
 use super::pacing::Pace;
 use super::{Harness, cpus};
-use crate::clock::wall_time;
+use crate::clock::{since_boot, wall_time};
 use crate::storage::{DataFolder, ThreadedDisk};
 
 /// One mirror's answer gets no round of its own for this long, while the commit waits for another's.
@@ -50,7 +50,7 @@ pub struct Driver<'a> {
     disk: ThreadedDisk,
     bell: Arc<Bell>,
     was_called: bool,
-    started: Instant,
+    started: Duration,
     pace: Pace,
     /// When the next full round may begin. It is not known until the last has ended.
     rest_until: Option<Time>,
@@ -82,7 +82,7 @@ impl<'a> Driver<'a> {
             was_called: false,
             net: harness.transport(sockets),
             disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
-            started: Instant::now(),
+            started: since_boot(),
             pace: Pace::new(longest_round),
             rest_until: None,
             ready: false,
@@ -101,7 +101,7 @@ impl<'a> Driver<'a> {
     }
 
     pub fn now(&self) -> Now {
-        self.harness.clock(Now { time: Time(0) + self.started.elapsed(), wall: wall_time() })
+        self.harness.clock(Now { time: Time(0) + since_boot() - self.started, wall: wall_time() })
     }
 
     pub fn io(&mut self) -> Io<'_> {
@@ -192,7 +192,7 @@ impl<'a> Driver<'a> {
         }
         if !self.ready && service.is_ready() {
             self.ready = true;
-            tracing::info!(after = ?self.started.elapsed(), "ready");
+            tracing::info!(after = ?since_boot().saturating_sub(self.started), "ready");
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use tallow_ilp::Code;
 use tallow_ilp::stream::Packet;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Round, Total};
-use tallow_wire::{Now, Time, sha256};
+use tallow_wire::{Time, sha256};
 
 use super::packets;
 use crate::address::{Address, INVITATION_MARK};
@@ -27,7 +27,7 @@ use crate::payments::sending::Sending;
 use crate::request::Refusal;
 use crate::routes::NodeInfo;
 use crate::store::{Outside, Stage};
-use crate::switch::{LONGEST_EXPIRY, Switch};
+use crate::switch::{LONGEST_EXPIRY, MARGIN, Switch};
 
 /// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
 const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
@@ -104,7 +104,9 @@ enum Finding {
 
 impl Sending {
     /// An attempt in the journal may have been in flight at the crash. Only one with money is worth repeating.
-    pub(in crate::payments) fn recover_outside(&mut self) {
+    pub(in crate::payments) fn recover_outside(&mut self, now: Time) {
+        // No clock says how long ago the last run sent it.
+        self.packet_expires = now + LONGEST_EXPIRY + MARGIN;
         let is_probing = self.progress.needs_rate();
         let Progress { outside: Some(outside), attempts, reached, payment, .. } = &mut self.progress else {
             return;
@@ -141,9 +143,10 @@ impl Sending {
     }
 
     /// `asked_at` is when the question left.
-    fn read_total(&mut self, asked_at: Now, reply: &Packet) -> Finding {
+    fn read_total(&mut self, asked_at: Time, reply: &Packet) -> Finding {
         let (least, most) =
             (self.progress.least_to_reach(self.progress.reached), self.progress.most_in_doubt());
+        let may_yet_arrive = asked_at < self.packet_expires;
         let outside = self.outside();
         // Somebody else pays on this connection too.
         if let (Some(known), Some(total)) = (outside.total, packets::total(reply))
@@ -162,9 +165,7 @@ impl Sending {
                 outside.stage = Stage::AskingByName;
                 Finding::NotYetKnown
             }
-            (Some(known), Some(total), _) if total == known && asked_at.wall < outside.expires => {
-                Finding::NotYetKnown
-            }
+            (Some(known), Some(total), _) if total == known && may_yet_arrive => Finding::NotYetKnown,
             // A receiver that counts nothing, or has restarted, also says zero of a stream that it is told about.
             (Some(known), Some(total), stage) if total == known && (known > 0 || stage == Stage::Asking) => {
                 Finding::Lost
@@ -276,8 +277,7 @@ impl Payments {
         since: Time,
         reply: &Packet,
     ) {
-        let asked_at = Now { time: since, wall: cx.now.wall - cx.now.time.since(since) };
-        match sending.read_total(asked_at, reply) {
+        match sending.read_total(since, reply) {
             Finding::Arrived(arrived) if sending.outside().has_carrier() => {
                 sending.reimburse(arrived);
                 sending.record(cx);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
 use tallow_money::{Amount, Round, SCALE, Total};
-use tallow_wire::{Now, Time, hmac};
+use tallow_wire::{Time, hmac};
 
 use crate::frame::{Handover, PacketId, Part};
 use crate::order::DEFAULT_SLIPPAGE;
@@ -12,6 +12,7 @@ use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::plan::Plan;
 use crate::payments::progress::Attempt;
+use crate::payments::sending::Sending;
 use crate::store::{Outside, Stage};
 use crate::switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 use crate::switch::{Outcome, Switch, owed_data};
@@ -77,11 +78,6 @@ impl Outside {
         }
     }
 
-    /// A packet has one life, restarts or not: the nodes on its way remember it only a little longer.
-    pub(in crate::payments) fn has_time_left(&self, now: Now) -> bool {
-        self.expires.since(now.wall) > REPEAT_EXPIRY
-    }
-
     /// Each payment starts elsewhere, so that no hop can pass off a reply to an earlier one with the same secret.
     fn sequence(&self, attempt: &Attempt) -> u64 {
         self.nonce.unwrap_or(0) % MAX_FIRST_SEQUENCE + u64::from(attempt.number) + 1
@@ -138,19 +134,20 @@ impl Progress {
             outside.expected = plan.delivered.share(attempt.value, plan.value, Round::Down);
         }
     }
+}
 
-    /// Readies an outside payment for a new attempt or a repeated one, and gives the packet's deadline.
+impl Sending {
+    /// Readies an outside payment for a new attempt or a repeated one, and says how long to wait for its answer.
     pub(in crate::payments) fn begin_packet(
         &mut self,
-        now: Now,
+        now: Time,
         attempt: &Attempt,
         is_repeat: bool,
         nonce: impl FnOnce() -> u64,
     ) -> Option<Time> {
-        let (outside, from) = (self.outside.as_mut()?, self.payment.order.from);
+        let (outside, from) = (self.progress.outside.as_mut()?, self.progress.payment.order.from);
         if is_repeat {
-            // With a later deadline, a packet that had timed out at the connector would be delivered again.
-            return Some(now.time + outside.expires.since(now.wall).max(REPEAT_EXPIRY));
+            return Some(self.packet_expires.max(now + REPEAT_EXPIRY));
         }
         outside.nonce.get_or_insert_with(nonce);
         // Each connector of another network takes about a second, so the packet gets all the time there is.
@@ -161,9 +158,9 @@ impl Progress {
             None => LONGEST_EXPIRY,
         } + MARGIN;
         if attempt.value > Amount::ZERO {
-            outside.expires = now.wall + lifetime;
+            self.packet_expires = now + lifetime;
         }
-        Some(now.time + lifetime)
+        Some(now + lifetime)
     }
 }
 

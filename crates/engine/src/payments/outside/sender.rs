@@ -144,7 +144,7 @@ impl Sending {
                 format!("the receiver counts in {asset}, for which this node has no quote: give a minimum");
             return self.stop(now, Code::F00_BAD_REQUEST, cause);
         }
-        self.setbacks = 0;
+        (self.setbacks, self.final_rejects) = (0, 0);
         let outside = self.outside();
         (outside.scale, outside.total) =
             (Some(scale), reply.and_then(packets::total).filter(|_| !outside.is_shared));
@@ -174,7 +174,8 @@ impl Sending {
         payment.delivered = (payment.delivered + arrived.max(least)).min(Total::MAX);
         payment.packets += 1;
         *told = payment.sent;
-        (self.setbacks, self.window) = (0, Amount(self.window.0.saturating_mul(2)));
+        (self.setbacks, self.final_rejects) = (0, 0);
+        self.window = Amount(self.window.0.saturating_mul(2));
         if self.progress.goal().is_some_and(|goal| self.progress.payment.delivered >= goal) {
             self.progress.lower_minimum();
         }
@@ -253,7 +254,10 @@ impl Sending {
                 self.fit_packet(attempt.value, rejection);
                 self.set_back(now, None, rejection);
             }
-            code if code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT => {
+            // A pause or a slow commit makes any hop say that a packet is late.
+            code if code.is_temporary()
+                || matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::R02_INSUFFICIENT_TIMEOUT) =>
+            {
                 // A smaller packet is no help against a limit on their number.
                 if code == Code::T04_INSUFFICIENT_LIQUIDITY {
                     self.narrow(attempt.value, rejection);
@@ -274,7 +278,8 @@ impl Sending {
     /// Any hop may be lying, so even a final Reject gets a few more tries, on other routes.
     fn fail(&mut self, now: Time, plan: Option<&Plan>, code: Code, cause: &str) {
         self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, cause));
-        if self.setbacks > 2 * PROMPT_RETRIES {
+        self.final_rejects += 1;
+        if self.final_rejects > 2 * PROMPT_RETRIES {
             self.give_up(now);
         }
     }

@@ -196,6 +196,12 @@ impl Mesh {
         self.update_reach(id);
     }
 
+    /// Takes the last `span` off the monotonic clock of a process that was paused for it, as a hypervisor may.
+    pub fn hide_pause(&mut self, process: Process, span: Duration) {
+        let life = self.hosts[self.ids[&process]].life.as_mut().expect("only the living are paused");
+        life.born = life.born + span;
+    }
+
     /// Takes the copy that a later kill with an old disk brings back.
     pub fn copy_disk(&mut self, instance: Instance) {
         let id = self.id_of(instance);

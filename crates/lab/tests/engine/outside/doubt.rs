@@ -1,5 +1,7 @@
 //! Payments through a connector that loses, repeats and misreports answers.
 
+mod clocks;
+
 use std::collections::HashSet;
 
 use tallow_engine::frame::{Bundle, Handover, Proof};
