@@ -16,7 +16,7 @@ from machine import Machine
 from plan import DOOMED, PLAIN, STANDBYS, TRIALS, UPGRADE, Plan
 from programs import Programs
 from record import Record, read_events
-from run import Load, Run
+from run import BUSY_S, QUIET_S, Load, Run
 from trials import TRIAL_NODES, Trials
 from verdict import judge
 
@@ -33,6 +33,9 @@ def _parser() -> argparse.ArgumentParser:
     forms.add_argument("--upgrade-from", type=Path, help="an older program to begin with")
     forms.add_argument("--standbys", action="store_true", help="give every hub and honest node a standby")
     forms.add_argument("--doomed", action="store_true", help="the same, and lose the last of --hosts for good")
+    run.add_argument(
+        "--quiet", action="store_true", help="with quiet spells, long outages, hung disks and late clients"
+    )
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--nodes", type=int, default=8, help="honest nodes, 6 or more")
     run.add_argument("--seconds", type=float, default=60, help="of traffic and faults")
@@ -88,7 +91,7 @@ def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     if form == UPGRADE and not record.earlier_of("upgrade"):
         programs.old = options.upgrade_from.resolve()
     machine = Machine(Plan(**network), options.index, programs, root, record)
-    asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap)).run())
+    asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap, options.quiet)).run())
     if options.index == 0 and form == PLAIN:
         shutil.rmtree(root / "trials", ignore_errors=True)
         plan = Plan(options.seed, TRIAL_NODES, _loopback(TRIAL_NODES), TRIALS)
@@ -122,6 +125,8 @@ def main() -> bool:
         return _check(options.records, options.doctor)
     if options.hosts and not options.dir:
         sys.exit("--hosts needs --dir")
+    if options.quiet and options.seconds < BUSY_S + QUIET_S:
+        sys.exit(f"--quiet needs {BUSY_S + QUIET_S} --seconds or more")
     if options.machines and (options.hosts or options.record):
         sys.exit("--machines takes neither --hosts nor --record")
     if options.doomed and (options.machines or len((options.hosts or "").split(","))) < 2:

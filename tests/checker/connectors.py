@@ -4,8 +4,9 @@ import asyncio
 import hashlib
 import itertools
 import time
+from functools import partial
 
-from btp import Btp
+from btp import Btp, Handler
 from ilp import FULFILLED, Prepare, condition_of, fulfill, outcome, reject
 from machine import Machine
 from plan import ANSWERER, ASKER, WALLET, Node, worth
@@ -20,6 +21,8 @@ TAKE, REFUSE, RECONNECT = "take", "refuse", "reconnect"
 HABITS = {TAKE: 16, REFUSE: 2, RECONNECT: 2}
 # So that the sender is back before the answer is.
 RECONNECT_S = 0.5
+# Of the answers of clients that dawdle, those that come up to so many seconds before or after the expiry.
+LATE_SHARE, LATE_S = 0.1, 1.5
 
 
 def _preimage(name: str) -> bytes:
@@ -27,14 +30,18 @@ def _preimage(name: str) -> bytes:
 
 
 class Connectors:
-    def __init__(self, machine: Machine) -> None:
+    def __init__(self, machine: Machine, dawdles: bool) -> None:
         self._machine, self._rng = machine, machine.draws("connectors")
         self._names = (f"{machine.life}-{number}" for number in itertools.count())
+        self._trades_until = 0.0
         self._askers = [Btp(node, ASKER, self._answer) for node in machine.honest]
-        handlers = {ANSWERER: self._answer, WALLET: Wallet(machine).answer}
+        handlers: dict[str, Handler] = {ANSWERER: self._answer, WALLET: Wallet(machine).answer}
+        if dawdles:
+            handlers = {name: partial(self._dawdle, handler) for name, handler in handlers.items()}
         self.links = self._askers + [Btp(node, *role) for node in machine.honest for role in handlers.items()]
 
     async def trade(self, until: float) -> None:
+        self._trades_until = until
         async with asyncio.TaskGroup() as group:
             for link in self.links:
                 group.create_task(self._keep_hanging_up(link, until))
@@ -72,6 +79,12 @@ class Connectors:
         result = outcome(answer, prepare) if (answer := await asking) else None
         record.add("packet answer", id=name, outcome=result)
         return result
+
+    async def _dawdle(self, handler: Handler, link: Btp, prepare: Prepare) -> bytes:
+        answer = await handler(link, prepare)
+        if time.time() < self._trades_until and self._rng.random() < LATE_SHARE:
+            await asyncio.sleep(prepare.expiry - time.time() + self._rng.uniform(-LATE_S, LATE_S))
+        return answer
 
     async def _answer(self, link: Btp, prepare: Prepare) -> bytes:
         name, habit = prepare.data.decode().split()

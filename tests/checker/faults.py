@@ -6,7 +6,7 @@ import functools
 import shutil
 import signal
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
@@ -20,7 +20,12 @@ from web import RETRY_S, get
 
 # Ranges of seconds, and their weights.
 LENGTHS = {(0.1, 2.5): 70, (3.5, 5.5): 15, (6, 20): 15}
+# Longer than any wait, hold-down or memory of a process.
+OUTAGE_S = (46, 55)
+OUTAGES_AT_ONCE = 4
 RESYNC_S = 90
+DISKS = ("empty", "old", "damaged")
+OLD_S = 2
 # Longer than a commit waits before its journal counts as stalled, and than a busy lane's credit lasts.
 STALL_S, BROKE_S = 1.5, 6
 # Longer than a round runs before it commits as it goes.
@@ -51,6 +56,7 @@ class Faults:
         self._spoilt: set[Family] = set()
         self._family = {process: family for family in machine.plan.families for process in family.fragile}
         self._takeovers = Takeovers(machine, self._alone)
+        self._undealt: list[Card] = []
         self._cards = self._deck(Hostile(machine, market))
 
     def _deck(self, hostile: Hostile) -> list[Card]:
@@ -73,7 +79,7 @@ class Faults:
                 Card(f"pause {role}", targets, self._pause),
                 Card(f"cut {role}", targets, self._cut),
             ]
-            for disk in ("empty", "old", "damaged"):
+            for disk in DISKS:
                 act = functools.partial(self._bad_disk, disk)
                 cards.append(Card(f"{disk} disk {role}", fragile, act, True))
             if role != "mirror":
@@ -87,9 +93,55 @@ class Faults:
                 cards.append(Card(f"kill both mirrors of {role}", near, self._kill_mirrors, takes_mirrors=True))
         return [card for card in cards if card.targets]
 
+    def _outages(self) -> list[Card]:
+        acts = {"kill": self._kill, "pause": self._pause, "cut": self._cut, "hung disk of": self._processes.hang_disk}
+        own = [p for p in self._machine.own if p not in self._machine.plan.hostile]
+        return [
+            Card(f"long {name} {role}", [p for p in own if p.role == role], act)
+            for name, act in acts.items()
+            for role in ("node", "hub", "mirror")
+        ]
+
+    async def deal_outages(self, until: float) -> None:
+        """Starts a few long faults by then, one of them a hung disk."""
+        cards = self._rng.sample(self._outages(), len(self._outages()))
+        cards.insert(0, cards.pop(next(at for at, card in enumerate(cards) if "hung" in card.name)))
+        gap_s = (until - time.time()) / (OUTAGES_AT_ONCE + 1)
+        async with asyncio.TaskGroup() as running:
+            for _ in range(OUTAGES_AT_ONCE):
+                await asyncio.sleep(gap_s)
+                if card := next(filter(self._free_targets, cards), None):
+                    cards.remove(card)
+                    target = self._rng.choice(self._free_targets(card))
+                    running.create_task(self._play(card, target, self._rng.uniform(*OUTAGE_S)))
+
+    async def spoil_mirror_in_takeover(self) -> None:
+        """The mirror gets its bad disk while an instance is being lost."""
+        firsts = [
+            p for p in self._machine.own if p.pair[:1] == [p] and {*p.pair, p.mirrors[0]} <= set(self._machine.own)
+        ]
+        if not (firsts := [p for p in firsts if p.mirrors[0] in self._family]):
+            return
+        first, (name, lose) = self._rng.choice(firsts), self._rng.choice(list(self._takeovers.losing_acts().items()))
+        disk, mirror = self._rng.choice(DISKS), first.mirrors[0]
+
+        async def spoil() -> None:
+            async with self._alone([mirror]):
+                self._machine.record.add(
+                    "fault", fault=f"{disk} disk mirror in a takeover", target=mirror.name, seconds=0
+                )
+                await self._bad_disk(disk, mirror, self._rng.random())
+
+        async with self._alone(first.pair), asyncio.TaskGroup() as group:
+            group.create_task(spoil())
+            # An old disk is put back only once it has aged.
+            await asyncio.sleep(self._rng.random() + (OLD_S - 0.5 if disk == "old" else 0))
+            self._machine.record.add("fault", fault=f"{name} {first.role}", target=first.name, seconds=0)
+            await lose(first, 0)
+
     async def deal(self, gap_s: float, until: float) -> None:
         """Starts a fault about every `gap_s`. They overlap, and all end soon after `until`."""
-        deck: list[Card] = []
+        deck = self._undealt
         async with asyncio.TaskGroup() as running:
             while self._cards and (left := until - time.time()) > 0:
                 if not any(map(self._free_targets, deck)):
@@ -112,14 +164,19 @@ class Faults:
             return [t for t in free if self._family[t] not in self._spoilt]
         return free
 
-    async def _play(self, card: Card, target: Process, seconds: float) -> None:
+    def _play(self, card: Card, target: Process, seconds: float) -> Coroutine[Any, Any, None]:
+        """Takes its processes at once, since several may be dealing."""
         spoilt = {self._family[target]} if card.spoils_a_copy else set()
         self._spoilt |= spoilt
         self._busy |= card.taken(target)
         self._machine.record.add("fault", fault=card.name, target=target.name, seconds=seconds)
-        await card.act(target, seconds)
-        self._busy -= card.taken(target)
-        self._spoilt -= spoilt
+
+        async def play() -> None:
+            await card.act(target, seconds)
+            self._busy -= card.taken(target)
+            self._spoilt -= spoilt
+
+        return play()
 
     @contextlib.asynccontextmanager
     async def _alone(self, processes: list[Process]) -> AsyncIterator[None]:
@@ -216,7 +273,7 @@ class Faults:
     async def _bad_disk(self, disk: str, target: Process, seconds: float) -> None:
         if disk == "old":
             await self._processes.back_up(target)
-            await asyncio.sleep(2)
+            await asyncio.sleep(OLD_S)
         await self._processes.stop(target)
         if disk == "damaged":
             self._damage(target)

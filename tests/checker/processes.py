@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import os
 import re
 import shutil
 import signal
@@ -17,6 +18,7 @@ from record import Record
 PR_SET_PDEATHSIG = 1
 LIBC = ctypes.CDLL(None)
 WATCH_S = 0.5
+HUNG_DISK_SHIM = Path(__file__).parents[1] / "hung-disk.c"
 
 
 def _die_with_parent() -> None:
@@ -28,12 +30,25 @@ class Processes:
         self._programs, self.root, self._record = programs, root, record
         self._running: dict[Process, subprocess.Popen[bytes]] = {}
         self.restarted_at: dict[Process, float] = {}
+        self._preload: dict[str, str] = {}
+
+    def make_disks_hangable(self) -> None:
+        """For the processes that start from now on. It needs `cc`."""
+        shim = self.root / "hung-disk.so"
+        subprocess.run(["cc", "-shared", "-fPIC", HUNG_DISK_SHIM, "-o", shim, "-ldl"], check=True)
+        self._preload = {"LD_PRELOAD": str(shim)}
+
+    async def hang_disk(self, process: Process, seconds: float) -> None:
+        self.disk(process, "hung").touch()
+        await asyncio.sleep(seconds)
+        self.disk(process, "hung").unlink()
 
     def write_files(self, plan: Plan) -> None:
         """Writes every machine's files, since `tallow ledger` finds a hub by its config."""
         for process in plan.processes:
             folder = self.root / process.name
             folder.mkdir(parents=True, exist_ok=True)
+            self.disk(process, "hung").unlink(missing_ok=True)
             _write_private(folder / "key", process.key.file_text)
             _write_private(folder / "tallow.toml", config_text(plan, process))
             (folder / "first-start").touch()
@@ -75,6 +90,7 @@ class Processes:
         with (folder / "log").open("ab") as log:
             return subprocess.Popen(
                 [self._programs.of(process), process.command, "--config", folder / config],
+                env=os.environ | self._preload | {"HUNG_DISK": str(self.disk(process, "hung"))},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -35,6 +35,8 @@ REPLAYS = 300
 STEPS_BEFORE_TRAFFIC = 2
 # How long the old release runs, beside the new one.
 OLD_SHARE = 0.5
+# With quiet spells: how long traffic runs and rests, and how many times rarer faults are at rest.
+BUSY_S, QUIET_S, RARER = 15, 55, 10
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,7 @@ class Load:
     seconds: float
     rate: float
     fault_gap_s: float
+    quiet: bool
 
 
 class Run:
@@ -51,12 +54,15 @@ class Run:
         self._orders = Orders(machine)
         self._customers = Customers(machine, self._orders)
         self._steps = Steps(machine)
-        self._connectors = Connectors(machine)
+        self._connectors = Connectors(machine, dawdles=load.quiet)
         self._webhooks = Webhooks(machine)
+        self._gap_s = load.fault_gap_s * machine.plan.drivers
 
     async def run(self) -> None:
         machine = self._machine
         machine.processes.write_files(machine.plan)
+        if self._load.quiet:
+            machine.processes.make_disks_hangable()
         await self._steps.listen()
         await machine.proxies.listen(machine.plan, machine.index)
         for serve, ports in ((serve_sink, machine.plan.sink_ports), (self._webhooks.serve, machine.plan.webhook_ports)):
@@ -159,8 +165,7 @@ class Run:
                 await asyncio.gather(self._customers.offer(self._load.rate, time.time() + 1), asyncio.sleep(1))
 
     async def _deal_faults(self, until: float) -> None:
-        gap_s = self._load.fault_gap_s * self._machine.plan.drivers
-        await Faults(self._machine, self._market).deal(gap_s, until)
+        await Faults(self._machine, self._market).deal(self._gap_s, until)
 
     async def _old_traffic(self) -> None:
         await self._under_load(self._deal_faults(time.time() + self._load.seconds * OLD_SHARE))
@@ -181,19 +186,44 @@ class Run:
             await self._customers.place(
                 [[orders.deposit(node, NOBODY)], [orders.payout_to_a_node(node, ACCOUNT, NOBODY)]]
             )
-        async with asyncio.TaskGroup() as group:
-            changes = (terms.raise_ceiling, terms.shut_and_reopen)
-            operators = [group.create_task(change(machine, node)) for change in changes for node in machine.honest]
-            await asyncio.gather(
-                self._customers.offer(self._load.rate, until),
-                self._deal_faults(until),
-                Merchants(machine, orders, self._customers).trade(until),
-                self._connectors.trade(until),
-            )
-            for operator in operators:
-                operator.cancel()
+        merchants = Merchants(machine, orders, self._customers)
+        if self._load.quiet:
+            await self._trade_in_spells(merchants, until)
+        else:
+            await self._changing_terms(asyncio.gather(self._trade(merchants, until), self._deal_faults(until)))
         self._market.stalling = self._webhooks.moody = False
         machine.record.add("commit bytes", **{way: machine.proxies.bytes_to[way] for way in ("gateway", "mirror")})
+
+    async def _trade(self, merchants: Merchants, until: float) -> None:
+        offer = self._customers.offer(self._load.rate, until)
+        await asyncio.gather(offer, merchants.trade(until), self._connectors.trade(until))
+
+    async def _changing_terms(self, work: Awaitable[object]) -> None:
+        machine, changes = self._machine, (terms.raise_ceiling, terms.shut_and_reopen)
+        async with asyncio.TaskGroup() as group:
+            operators = [group.create_task(change(machine, node)) for change in changes for node in machine.honest]
+            await work
+            for operator in operators:
+                operator.cancel()
+
+    async def _trade_in_spells(self, merchants: Merchants, until: float) -> None:
+        """Long outages begin under traffic, and end while every lane is idle. Terms change only in the first spell."""
+        faults = Faults(self._machine, self._market)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._change_terms_once())
+            while (began := time.time()) < until - BUSY_S:
+                rest = began + BUSY_S
+                group.create_task(self._trade(merchants, rest))
+                group.create_task(faults.spoil_mirror_in_takeover())
+                group.create_task(faults.deal_outages(rest))
+                group.create_task(faults.deal(self._gap_s, rest))
+                await asyncio.sleep(BUSY_S)
+                group.create_task(faults.deal(self._gap_s * RARER, rest + QUIET_S))
+                await asyncio.sleep(QUIET_S)
+
+    async def _change_terms_once(self) -> None:
+        await self._changing_terms(asyncio.sleep(BUSY_S))
+        await _each(self._machine.honest, terms.reopen)
 
     async def _last_answers(self) -> None:
         await _each(self._machine.honest, terms.reopen)

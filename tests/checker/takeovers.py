@@ -29,8 +29,10 @@ class Takeovers:
         self._machine, self._processes, self._alone = machine, machine.processes, alone
 
     def acts(self) -> dict[str, Act]:
-        acts = {f"take over from a {name}": partial(self._lose_each, loss) for name, loss in self._losses().items()}
-        return {**acts, "hand over": self._hand_over}
+        return {**self.losing_acts(), "hand over": self._hand_over}
+
+    def losing_acts(self) -> dict[str, Act]:
+        return {f"take over from a {name}": partial(self._lose_each, loss) for name, loss in self._losses().items()}
 
     def gateway_acts(self) -> dict[str, Act]:
         return {f"commit past a {name} gateway": partial(self._bypass, loss) for name, loss in self._losses().items()}
