@@ -10,6 +10,17 @@ use crate::market::{MAX_CONVERSIONS, Market};
 use crate::plan::{DEAREST_SWAP, Plan, RELAY_FEE};
 use crate::traffic::Payment;
 
+fn left(ppm: Ppm) -> f64 {
+    1.0 - f64::from(ppm.0) / 1e6
+}
+
+/// What the slippage and the dearest honest route leave of a payment's worth.
+pub fn least_share(plan: &Plan) -> f64 {
+    left(Ppm(plan.scenario.traffic.slippage_ppm))
+        * left(RELAY_FEE).powi(MAX_HOPS as i32)
+        * left(DEAREST_SWAP).powi(MAX_CONVERSIONS as i32)
+}
+
 /// Whether a payment that ended at `at` delivered less than its slippage under the worst quote that it could
 /// honestly have got.
 pub fn is_breached(
@@ -20,10 +31,7 @@ pub fn is_breached(
     [sent, delivered]: [Total; 2],
 ) -> bool {
     let usd = |amount: Total, node: usize| amount.to_f64() * market.usd(plan.nodes[node].home, payment.due);
-    let left = |ppm: Ppm| 1.0 - f64::from(ppm.0) / 1e6;
-    let share = left(Ppm(plan.scenario.traffic.slippage_ppm))
-        * left(RELAY_FEE).powi(MAX_HOPS as i32)
-        * left(DEAREST_SWAP).powi(MAX_CONVERSIONS as i32);
+    let share = least_share(plan);
     let (least_usd, delivered_usd) = (usd(sent, payment.sender) * share, usd(delivered, payment.receiver));
     if delivered_usd >= least_usd || plan.relies_on_a_hostile_maker(payment.sender) {
         return false;

@@ -16,6 +16,7 @@ mod supply;
 use std::collections::BTreeMap;
 
 pub use evidence::{Claim, Customer, Evidence, LaneEnd};
+pub(crate) use floor::least_share;
 pub use payouts::Payouts;
 pub use supply::{CashBook, Ledger, Supply};
 

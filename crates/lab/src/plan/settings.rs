@@ -148,7 +148,7 @@ impl Plan {
     }
 
     /// A quote needs a second opinion, and each peer gives one at most. Where that leaves too few, it trusts all.
-    fn trusted_makers(&self, node: usize) -> impl Iterator<Item = usize> {
+    pub fn trusted_makers(&self, node: usize) -> impl Iterator<Item = usize> {
         let makers = self.makers().len();
         let has_few_opinions = makers <= FEW_MAKERS || self.nodes[node].peers.len() < FEW_MAKERS;
         0..if self.scenario.limits.sizing == Sizing::Planned && has_few_opinions { makers } else { 0 }

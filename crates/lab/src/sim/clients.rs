@@ -7,7 +7,7 @@ use tallow_engine::{AccountView, Minimum, Order, PaymentState, Refusal, Reply, R
 use tallow_money::Total;
 
 use super::mesh::Mesh;
-use crate::audit::Evidence;
+use crate::audit::{Evidence, least_share};
 use crate::market::Market;
 use crate::plan::{Plan, Process, customer};
 use crate::report::{Answer, Tally};
@@ -37,9 +37,7 @@ struct Customer {
     confirmed: VecDeque<(Payment, Box<tallow_engine::Payment>)>,
     /// The smallest payment that has got through, and so must get through again once the faults are over.
     proven: Option<Payment>,
-    /// What that payment delivered.
-    delivered: Total,
-    /// Its slippage was refused for want of a second opinion, in a network that may have none to give.
+    /// Its slippage was refused for want of a second opinion, in a network that may have none to give, and it trusts no maker.
     needs_minimum: bool,
 }
 
@@ -86,14 +84,12 @@ impl<'a> Clients<'a> {
     }
 
     /// Sends again each customer's proven payment, unless a probe of it has got through or is under way.
-    pub fn probe(&mut self, mesh: &mut Mesh) {
+    pub fn probe(&mut self, mesh: &mut Mesh, at: Duration) {
         for node in 0..self.customers.len() {
             if let Some(proven) =
                 self.customers[node].proven.filter(|_| self.customers[node].asked.is_empty())
             {
-                let Customer { delivered, needs_minimum, .. } = self.customers[node];
-                // The market has moved since.
-                let minimum = needs_minimum.then_some(Total(delivered.0 / 2));
+                let minimum = self.customers[node].needs_minimum.then(|| self.minimum(&proven, at));
                 self.ask(
                     mesh,
                     node,
@@ -101,6 +97,14 @@ impl<'a> Clients<'a> {
                 );
             }
         }
+    }
+
+    /// What a customer would ask for, who knows the market at that time.
+    fn minimum(&self, payment: &Payment, at: Duration) -> Total {
+        let [from, to] =
+            [payment.sender, payment.receiver].map(|node| self.market.usd(self.plan.nodes[node].home, at));
+        let share = least_share(self.plan) / self.market.play(at, at);
+        Total((payment.amount().0 as f64 * from / to * share) as u128)
     }
 
     /// The payments that no probe has repeated.
@@ -166,6 +170,7 @@ impl<'a> Clients<'a> {
                 self.evidence.add_payment(self.plan, self.market, &payment, at, &told);
                 let unconfirmed = prices::Refusal::Unconfirmed.to_string();
                 self.customers[node].needs_minimum |= self.plan.makers().len() <= 2
+                    && self.plan.trusted_makers(node).next().is_none()
                     && told.failure.as_ref().is_some_and(|it| it.message == unconfirmed);
                 self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
             }
@@ -211,11 +216,11 @@ impl<'a> Clients<'a> {
         let fulfilled = payment.packets_in(told.sent);
         self.count(&payment, &Answer { at, fulfilled, code: Some(code), hops: told.hops.into(), cost_ppm });
 
-        let Customer { confirmed, proven, delivered, .. } = &mut self.customers[payment.sender];
+        let Customer { confirmed, proven, .. } = &mut self.customers[payment.sender];
         if told.state == PaymentState::Complete
             && proven.is_none_or(|other| payment.amount() < other.amount())
         {
-            (*proven, *delivered) = (Some(payment), told.delivered);
+            *proven = Some(payment);
         }
         if confirmed.len() == REPEATS {
             confirmed.pop_front();

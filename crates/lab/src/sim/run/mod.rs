@@ -148,7 +148,8 @@ impl Run<'_> {
             return;
         }
         self.wait(LONGEST_PHASE, |run| {
-            run.clients.probe(&mut run.mesh);
+            let at = run.clock();
+            run.clients.probe(&mut run.mesh, at);
             run.clients.is_idle()
         });
         self.wait(LONGEST_PHASE, |run| run.clients.is_idle());
