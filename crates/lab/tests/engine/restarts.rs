@@ -1,5 +1,8 @@
 //! P2 and P7: a crash at any moment costs time, never a right answer.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tallow_engine::frame::{Bundle, Frame};
@@ -151,15 +154,14 @@ fn what_a_checkpoint_and_a_start_must_handle_does_not_grow_with_history() {
 }
 
 /// Sends its first Prepare once more on the peer's next connection, as if that had never been answered.
-#[derive(Default)]
 struct Replayer {
     first: Option<(Conn, Vec<u8>)>,
-    done: bool,
+    done: Arc<AtomicBool>,
 }
 
 impl Layer for Replayer {
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
-        if self.done || wire.conns().get(&conn) != Some(&Rig::endpoint(Process::Node(1)).key) {
+        if self.done.load(Relaxed) || wire.conns().get(&conn) != Some(&Rig::endpoint(Process::Node(1)).key) {
             return Verdict::Pass;
         }
         match (decode(bytes), &self.first) {
@@ -169,7 +171,7 @@ impl Layer for Replayer {
                 wire.net.send(conn, &encode(&Frame::Forget(vec![bundle.id])));
                 let again = Bundle { resent: true, deadline: Time(0) + SECOND * 1_000, ..bundle };
                 wire.net.send(conn, &encode(&Frame::Prepare(again)));
-                self.done = true;
+                self.done.store(true, Relaxed);
             }
             _ => {}
         }
@@ -179,13 +181,16 @@ impl Layer for Replayer {
 
 #[test]
 fn a_replay_just_after_a_restart_counts_for_nothing() {
-    let mut rig = Rig::line(3).layer(0, Replayer::default).start(4);
+    let done = Arc::new(AtomicBool::new(false));
+    let replayed = done.clone();
+    let mut rig = Rig::line(3).layer(0, move || Replayer { first: None, done: done.clone() }).start(4);
     let payment = rig.pay(0, 2, units(50));
     let (sent, delivered) = (payment.sent, payment.delivered);
     rig.kill(Process::Node(1), Disk::Kept);
     rig.heal(Process::Node(1));
     rig.run(SECOND * 30);
 
+    assert!(replayed.load(Relaxed), "nothing was replayed");
     assert_eq!(rig.hold(0, 1).captured, sent);
     assert_eq!(rig.lane(1, 2).counters.owed, delivered);
     assert_eq!(rig.lane(2, 1).counters.earned, delivered);
