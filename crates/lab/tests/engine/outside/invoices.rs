@@ -193,14 +193,14 @@ fn what_a_stream_brings_a_screened_account_pays_its_invoice_only_once_all_is_rel
 #[test]
 fn a_last_packet_that_is_rounded_up_is_all_the_accounts() {
     let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(19), 1));
-    let [_, reply] = [(); 2].map(|()| offer(&mut rig, &name, 1, "19.1").unwrap());
+    let [_, reply] = [(); 2].map(|()| offer_from(&mut rig, 1, &name, 1, "19.1").unwrap());
     let (invoice, arrived) = (read(&mut rig, &name).unwrap(), "19.1".parse::<Total>().unwrap());
     assert_eq!(
         (invoice.state, invoice.received, Amount(reply.amount).total()),
         (InvoiceState::Paid, arrived, arrived)
     );
-    // The account has paid itself, so the node has kept nothing.
-    assert_eq!(gain(&mut rig, PAYEE), 0);
+    assert_eq!(rig.lane(PAYEE, 1).counters.earned, arrived);
+    assert_eq!(gain(&mut rig, PAYEE), arrived.0 as i128);
 }
 
 #[test]
@@ -268,6 +268,16 @@ fn an_invoice_is_paid_from_its_own_node_and_a_refusal_there_has_its_reason() {
 
 /// One packet from a client of the payee's node, with a minimum of 99%. Gives the reply, or the Reject that has none.
 fn offer(rig: &mut Rig, name: &str, connection: u8, amount: &str) -> Result<Packet, Reject> {
+    offer_from(rig, PAYEE, name, connection, amount)
+}
+
+fn offer_from(
+    rig: &mut Rig,
+    node: usize,
+    name: &str,
+    connection: u8,
+    amount: &str,
+) -> Result<Packet, Reject> {
     let StreamDetails { destination, secret, .. } =
         invitations().invite_to_invoice(&Rig::address(PAYEE), [connection; 16], name);
     let (keys, Amount(amount)) = (Keys::new(&secret), amount.parse().unwrap());
@@ -278,7 +288,7 @@ fn offer(rig: &mut Rig, name: &str, connection: u8, amount: &str) -> Result<Pack
     );
     let condition = condition_of(&keys.preimage(&data));
     let prepare = Prepare { amount, expires_at_ms: u64::MAX >> 16, condition, destination, data };
-    match rig.ask(PAYEE, Request::Send { account: customer(), prepare }) {
+    match rig.ask(node, Request::Send { account: customer(), prepare }) {
         Ok(Reply::Packet(Ok(fulfill))) => Ok(keys.open_packet(Kind::Fulfill, &fulfill.data).unwrap()),
         Ok(Reply::Packet(Err(reject))) => keys.open_packet(Kind::Reject, &reject.data).ok_or(reject),
         other => panic!("{other:?}"),
