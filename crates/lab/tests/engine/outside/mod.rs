@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};
 use tallow_engine::{
-    Invitations, Minimum, Mode, Order, Output, Payee, PaymentState, Request, StreamDetails, Ticket,
+    Invitations, Minimum, Mode, Order, Output, Payee, Payment, PaymentState, Request, StreamDetails, Ticket,
 };
 use tallow_ilp::stream::{self, Keys, Kind, Packet};
 use tallow_ilp::{Fulfill, Prepare};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
-use tallow_money::{Amount, SCALE};
+use tallow_money::{Amount, SCALE, Total};
 
 use crate::support::*;
 
@@ -114,33 +114,56 @@ fn no_packet_reaches_a_client_of_the_same_node_before_its_payment_is_durable() {
     rig.run_until(|rig| has_left(rig));
 }
 
-#[test]
-fn a_receiver_that_takes_less_than_the_minimum_does_not_make_a_payment_complete() {
-    let mut rig = Rig::line(2).start(4);
-    let details = StreamDetails::new(format!("{}.client", Rig::address(0)), [0; 32]);
+/// Sends 10 to a client of `node` that takes whatever comes, and reports one such `part` of it.
+fn pay_a_lax_receiver(rig: &mut Rig, node: usize, minimum: u32, part: u64) -> Payment {
+    let details = StreamDetails::new(format!("{}.client", Rig::address(node)), [0; 32]);
     let order = Order {
         mode: Mode::Streamed,
-        minimum: Minimum::Amount(units(10).total()),
+        minimum: Minimum::Amount(units(minimum).total()),
         ..Order::new(customer(), "key", Rig::method(), Payee::Outside("$wallet.example".into()), units(10))
     };
     let keys = Keys::new(&details.secret);
     let ticket = rig.send(0, Request::PayOutside { order, details: details.into(), wait: SECOND * 60 });
 
     for _greeting_then_money in 0..2 {
-        let (id, prepare) = next_delivery(&mut rig);
+        let (id, prepare) = next_delivery(rig);
         let request = keys.open_packet(Kind::Prepare, &prepare.data).unwrap();
         let frames = vec![stream::Frame::ConnectionAssetDetails { code: "EUR".into(), scale: SCALE }];
-        let reply = Packet { kind: Kind::Fulfill, amount: prepare.amount / 2, frames, ..request };
+        let reply = Packet { kind: Kind::Fulfill, amount: prepare.amount / part, frames, ..request };
         let fulfill =
             Fulfill { preimage: keys.preimage(&prepare.data), data: keys.seal_packet([0; 12], &reply) };
-        rig.send(0, Request::Answer { id, answer: Ok(fulfill) });
+        rig.send(node, Request::Answer { id, answer: Ok(fulfill) });
     }
-    let payment = rig.payment(ticket);
+    rig.payment(ticket)
+}
+
+#[test]
+fn a_receiver_that_takes_less_than_the_minimum_does_not_make_a_payment_complete() {
+    let payment = pay_a_lax_receiver(&mut Rig::line(2).start(4), 0, 10, 2);
     assert_eq!(
         (payment.state, payment.delivered, code(&payment)),
         (PaymentState::Partial, units(10).total(), "F04")
     );
     assert!(payment.failure.unwrap().message.ends_with("and then reported 5.00"));
+}
+
+/// Nothing tells this from a receiver that lies, so the payment counts the minimum and gives the receiver's figure.
+#[test]
+fn a_payment_that_a_hop_halved_and_its_receiver_took_says_what_arrived() {
+    let halve = || {
+        Tamper(|frame| {
+            if let Frame::Prepare(bundle) = frame {
+                bundle.parts[0].amount = Amount(bundle.parts[0].amount.0 / 2);
+            }
+            true
+        })
+    };
+    let mut rig = Rig::line(3).layer(1, halve).start(4);
+    let payment = pay_a_lax_receiver(&mut rig, 2, 9, 1);
+    let got = Total(gain(&mut rig, 2) as u128);
+    assert!(Total::ZERO < got && got <= units(5).total(), "{got}");
+    assert_eq!((payment.state, code(&payment)), (PaymentState::Partial, "F04"));
+    assert!(payment.failure.unwrap().message.ends_with(&format!("and then reported {got}")));
 }
 
 fn next_delivery(rig: &mut Rig) -> (BundleId, Prepare) {
