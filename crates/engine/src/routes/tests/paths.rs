@@ -232,13 +232,16 @@ fn a_node_that_delivers_nothing_stops_searching_but_still_offers_first_choices()
             count += 1;
             false
         });
-        assert!(count > 1 || found == Err(NoRoute::Unexplored), "a search that was cut short must say so");
-        assert!(matches!(found, Err(NoRoute::Refused | NoRoute::Unexplored)));
-        count
+        (count, found.unwrap_err())
     };
-    assert!(offers(after(0)) > 3);
-    assert_eq!((0..5_000).map(|_| offers(after(0))).last(), Some(1));
-    assert!(offers(after(1_000)) > 3);
+    let whole = offers(after(0));
+    assert!(matches!(whole, (4.., NoRoute::Refused)), "{whole:?}");
+    let later = Vec::from_iter((0..5_000).map(|_| offers(after(0))));
+    for search in later.iter().filter(|search| **search != whole) {
+        assert_eq!(search.1, NoRoute::Unexplored, "a search that was cut short must say so");
+    }
+    assert_eq!(later.last(), Some(&(1, NoRoute::Unexplored)));
+    assert_eq!(offers(after(1_000)), whole);
 }
 
 #[test]
