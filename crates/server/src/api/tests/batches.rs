@@ -116,10 +116,11 @@ async fn an_accounts_batches_cannot_fill_the_queue_for_others() {
     };
     // The engine takes nothing, so the first outcome is a refusal for want of room.
     let mut floods = stream::select_all(futures_util::future::join_all([(); 8].map(|()| flood())).await);
-    assert!(
-        String::from_utf8_lossy(&floods.next().await.unwrap().unwrap())
-            .contains("too many of your requests are waiting")
-    );
+    let first = floods.next().await.unwrap().unwrap();
+    let first: serde_json::Value =
+        serde_json::Deserializer::from_slice(&first).into_iter().next().unwrap().unwrap();
+    assert_eq!(first["error"]["code"], "unavailable", "an unread line may repeat a payment that was sent");
+    assert!(first["error"]["message"].as_str().unwrap().contains("too many of your requests are waiting"));
 
     let rent = rig.request(Verb::POST, "/v1/accounts/bruno/payments", BRUNO).body(line("rent")).send();
     let rent = tokio::spawn(rent);
