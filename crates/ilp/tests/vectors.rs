@@ -2,6 +2,7 @@
 //!
 //! `TALLOW_VECTORS` names the folder that holds them. Without it these tests are skipped.
 
+use std::io::{Write as _, stderr};
 use std::path::Path;
 
 use data_encoding::{BASE64, HEXLOWER};
@@ -13,7 +14,8 @@ use tallow_ilp::{Code, Fulfill, Prepare, Reject, address, btp, ccp, timestamp};
 /// The cases in one file, which holds either a list of them or a single one.
 fn cases(file: &str) -> Vec<Value> {
     let Some(folder) = std::env::var_os("TALLOW_VECTORS") else {
-        eprintln!("skipped {file}: TALLOW_VECTORS is not set");
+        // Not `eprintln!`, which the test harness would hide.
+        _ = writeln!(stderr(), "SKIPPED the vectors in {file}: name their folder in TALLOW_VECTORS");
         return Vec::new();
     };
     match serde_json::from_slice(&std::fs::read(Path::new(&folder).join(file)).unwrap()).unwrap() {
