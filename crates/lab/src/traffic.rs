@@ -54,6 +54,11 @@ impl Payment {
         }
     }
 
+    /// Whether both of its ends are.
+    pub fn is_honest(&self, plan: &Plan) -> bool {
+        !plan.schedule.is_hostile(self.sender) && !plan.schedule.is_hostile(self.receiver)
+    }
+
     pub fn amount(&self) -> Amount {
         Amount(self.packet.0 * u64::from(self.packets))
     }

@@ -118,9 +118,8 @@ impl<'a> Clients<'a> {
 
     /// Whether the honest nodes have answered everything.
     pub fn is_idle(&self) -> bool {
-        let schedule = &self.plan.schedule;
         self.customers.iter().flat_map(|customer| customer.asked.values()).all(|ask| match ask {
-            Ask::Pay(payment) => schedule.is_hostile(payment.sender) || schedule.is_hostile(payment.receiver),
+            Ask::Pay(payment) => !payment.is_honest(self.plan),
             _ => false,
         })
     }
@@ -218,6 +217,7 @@ impl<'a> Clients<'a> {
 
         let Customer { confirmed, proven, .. } = &mut self.customers[payment.sender];
         if told.state == PaymentState::Complete
+            && payment.is_honest(self.plan)
             && proven.is_none_or(|other| payment.amount() < other.amount())
         {
             *proven = Some(payment);

@@ -20,6 +20,7 @@ use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
 use crate::plan::{HEALING, Plan, Process, WARM_UP};
 use crate::report::{Report, judge_takeovers};
+use crate::scenario::Act;
 use crate::traffic::Traffic;
 use crate::treasury::Treasury;
 
@@ -144,7 +145,10 @@ impl Run<'_> {
     /// What got through once must get through again, unless something that never heals is in its way.
     fn demand_progress(&mut self) {
         let dead_lanes = audit(self.plan, &self.evidence(), Moment::Settled).lanes_dead != Some(0);
-        if !self.all_honest() || dead_lanes || self.plan.scenario.network.funding < 1.0 {
+        // A node that has only pretended to fund its holds goes on believing that it did.
+        let never_funds =
+            (0..self.plan.nodes.len()).any(|node| self.plan.schedule.ever_performs(node, Act::NeverFund));
+        if dead_lanes || never_funds || self.plan.scenario.network.funding < 1.0 {
             return;
         }
         self.wait(LONGEST_PHASE, |run| {
@@ -230,17 +234,12 @@ impl Run<'_> {
         }
     }
 
-    /// A hostile node that stands on every route can keep a payment from ending.
+    /// Hostile acts have ended too, so no node on the way can keep a payment between honest ones from ending.
     fn give_up(&mut self) {
-        let all_honest = self.all_honest();
-        for payment in self.clients.give_up(self.clock()).into_iter().filter(|_| all_honest) {
+        for payment in self.clients.give_up(self.clock()).into_iter().filter(|it| it.is_honest(self.plan)) {
             let (sender, key) = (Process::Node(payment.sender), payment.key());
             self.violations.push(format!("P7: payment {key} at {sender} never ended"));
         }
-    }
-
-    fn all_honest(&self) -> bool {
-        !self.plan.schedule.has_hostile_nodes()
     }
 
     /// The wall time at which the run's clock started.
