@@ -8,8 +8,10 @@ use tallow_money::Total;
 
 use super::{Claim, Evidence, Findings, Moment};
 use crate::plan::{Plan, PlannedMethod, Process};
-use crate::scenario::Sizing;
+use crate::scenario::{Act, Sizing};
 use crate::witness::LaneTally;
+
+const MAKERS_PLAY: f64 = 1.1;
 
 /// One direction of a lane.
 struct Flow<'a> {
@@ -58,12 +60,11 @@ impl AtStake {
 pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findings) {
     // The loss and the bound of each payer, with each peer, on each hub.
     let mut stakes = BTreeMap::<_, (f64, f64)>::new();
-    // Just after a restart, a hostile node's replay can be counted by the payer alone on an honest lane.
-    let has_replays = plan.schedule.has_hostile_nodes();
     let mut at_stake = BTreeMap::<_, AtStake>::new();
+    let replayed_usd = replayed_usd(plan, evidence);
     for flow in flows(plan, evidence) {
-        if !has_replays && moment == Moment::Settled {
-            flow.check_agreement(found);
+        if flow.payer.honest && flow.payee.honest && moment == Moment::Settled {
+            flow.check_agreement(replayed_usd.get(&flow.payer.node).copied().unwrap_or_default(), found);
         }
         if flow.payer.honest {
             flow.check_payer(found);
@@ -90,6 +91,21 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
                 .push(format!("P1: {payer} lost {loss:.2} USD to {payee} on {hub}, over {bound:.2}"));
         }
     }
+}
+
+/// By node: what it has earned again, for bundles that it had answered already. Just after a start it can pass a replay
+/// on as re-sent, and count it on the next lane too, at the replayer's cost.
+fn replayed_usd(plan: &Plan, evidence: &Evidence) -> BTreeMap<usize, f64> {
+    let has_replays = (0..plan.nodes.len()).any(|node| plan.schedule.ever_performs(node, Act::Replay));
+    let mut replayed = BTreeMap::new();
+    for Flow { method, payee, .. } in flows(plan, evidence).filter(|_| has_replays) {
+        let answered = payee.tally.map_or(Total::ZERO, |tally| tally.answered);
+        let again = payee.claim.map_or(Total::ZERO, |claim| claim.earned.saturating_sub(answered));
+        // A maker may have converted it, at a price that has moved since the opening.
+        let play = if plan.traded(payee.node).is_empty() { 1.0 } else { MAKERS_PLAY };
+        *replayed.entry(payee.node).or_default() += method.in_usd(again) * play;
+    }
+    replayed
 }
 
 /// By hostile node: what it took from its honest peers' holds unearned, and the sum of their bounds for it.
@@ -214,10 +230,10 @@ impl Flow<'_> {
         }
     }
 
-    /// Drift runs one way only: a payer counts nothing that its payee has not.
-    fn check_agreement(&self, found: &mut Findings) {
+    /// Drift runs one way only: a payer counts nothing that its payee has not, unless a replay has paid it for that.
+    fn check_agreement(&self, replayed_usd: f64, found: &mut Findings) {
         if let (Some(Claim { owed, .. }), Some(Claim { earned, .. })) = (self.payer.claim, self.payee.claim)
-            && owed > earned
+            && self.method.in_usd(owed.saturating_sub(earned)) > replayed_usd
         {
             self.report(
                 found,

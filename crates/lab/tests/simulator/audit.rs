@@ -61,6 +61,21 @@ fn books_that_forget_what_was_acknowledged_are_found() {
 }
 
 #[test]
+fn a_payee_that_ends_short_is_found_though_another_node_is_hostile() {
+    let scenario = format!(
+        "{SCENARIO}\nevent = [{{ at_s = 1, for_s = 1, kind = \"hostile\", count = 1, acts = [\"replay\"] }}]"
+    );
+    let plan = Plan::new(scenario.parse().unwrap(), 1);
+    let mut evidence = run(&plan, Options::default()).unwrap().evidence;
+    assert_eq!(audit(&plan, &evidence, Moment::Settled).violations, [""; 0]);
+    let is_honest = |lane: usize| !plan.lanes[lane].ends.iter().any(|&node| plan.schedule.is_hostile(node));
+    let (_, claim) = evidence.claims.iter_mut().find(|((lane, _), _)| is_honest(*lane)).unwrap();
+    claim.owed += Total(1);
+    let violations = audit(&plan, &evidence, Moment::Settled).violations;
+    assert!(violations.iter().any(|it| it.contains("the payee earned only")), "{violations:?}");
+}
+
+#[test]
 fn earnings_that_no_hold_covers_are_found() {
     let found = doctored(|evidence, payer, _| {
         let hold = evidence.holds.get_mut(&payer).unwrap();
