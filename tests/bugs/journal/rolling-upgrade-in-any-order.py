@@ -1,0 +1,87 @@
+"""A node with a standby, two mirrors and a spare goes from 4724764 to this version under load, and loses nothing.
+
+The processes are upgraded in three orders, and the primary is killed after each step, so that takeovers meet mirrors
+and logs of both versions. With --control all begin on this version.
+"""
+
+import os
+import threading
+import time
+from pathlib import Path
+
+from journal_rig import Instance, Process, Site, run
+from operators import Network, need
+
+ORDERS = [[0, 1, 2, 4, 3], [3, 0, 4, 2, 1], [1, 4, 2, 3, 0]]
+
+
+class Credits(threading.Thread):
+    """Credits of 1, each sent under one key until an instance confirms it."""
+
+    def __init__(self, instances: list[Instance]) -> None:
+        super().__init__(daemon=True)
+        self.instances, self.confirmed, self.is_to_end = instances, 0, False
+
+    def run(self) -> None:
+        while not self.is_to_end:
+            body = {"key": f"credit-{self.confirmed}", "amount": "1"}
+            while all(it.api("POST", "/v1/accounts/main/credits", body, 2)[0] != 200 for it in self.instances):
+                time.sleep(0.05)
+            self.confirmed += 1
+            time.sleep(0.005)
+
+
+def upgrade(net: Network, site: Site, order: list[int], old: Path, new: Path) -> tuple[int, float]:
+    instances = [site.primary, *site.standbys]
+    processes = [*site.mirrors, *site.spares, *instances]
+    programs, credits = dict.fromkeys(processes, old), Credits(instances)
+
+    def restart(process: Process) -> None:
+        process.kill()
+        net.binary = programs[process]
+        process.start()
+
+    def is_well() -> bool:
+        # The old version exits once the new has written to the journal.
+        for instance in instances:
+            if instance.process.poll() is not None:
+                programs[instance] = new
+                restart(instance)
+        return any(it.is_mirrored() and it.can_take_over() for it in instances)
+
+    def settle() -> Instance:
+        time.sleep(1)
+        before = credits.confirmed
+        need("a primary and its standby", lambda: is_well() and credits.confirmed > before + 5, 60)
+        return next(it for it in instances if it.is_ready())
+
+    credits.start()
+    for process in (processes[place] for place in order):
+        programs[process] = new
+        restart(process)
+        primary = settle()
+        primary.kill()
+        time.sleep(1)
+        restart(primary)
+        settle()
+    credits.is_to_end = True
+    credits.join()
+    return credits.confirmed, settle_balance(instances)
+
+
+def settle_balance(instances: list[Instance]) -> float:
+    need("a primary", lambda: any(it.is_ready() for it in instances))
+    return next(it for it in instances if it.is_ready()).balance()
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    new = net.binary
+    old = net.binary = new if control else Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    hub, seen = net.hub("york", "USD:2"), []
+    for number, order in enumerate(ORDERS):
+        net.binary = old
+        seen.append(upgrade(net, Site(net, hub, f"n{number}", spares=1, standbys=1).start(), order, old, new))
+    return any(confirmed != balance for confirmed, balance in seen), f"expected as much as was confirmed; seen: {seen}"
+
+
+run(case)
