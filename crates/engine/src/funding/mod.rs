@@ -114,7 +114,8 @@ impl Funding {
         // Without mirrors no start is witnessed, and none could do without a hub.
         let is_in_doubt = cx.journal.has_mirrors() && !cx.journal.is_witnessed();
         for client in self.hubs.values_mut().filter(|client| client.progress.has_account()) {
-            let is_doubted = client.progress.is_awaited || is_in_doubt;
+            // One that has given no mark may be of an earlier release, and unable to answer until it is upgraded.
+            let is_doubted = client.progress.is_awaited || is_in_doubt && client.progress.mark.is_some();
             client.set_awaited(cx, is_doubted && !cx.journal.has_accepted_loss());
         }
     }
