@@ -26,6 +26,11 @@ pub enum Lack {
          start that instance, on an empty disk if need be"
     )]
     LastPrimary(u8),
+    #[error(
+        "instance {0}, the last primary, with every standby, or for the third mirror: a mirror has restarted since \
+         it served, and may have lost commits"
+    )]
+    ThirdMirror(u8),
     #[error("a copy of the journal: none has been found, and this is not its first start")]
     Journal,
     #[error("spare {0} to be listed among the mirrors, since it holds more of the journal than they do")]
@@ -101,6 +106,7 @@ pub fn judge(
             && reports.iter().all(|report| mirrors.others_stand_by(report, furthest.epoch));
         match unheard {
             _ if is_witnessed || is_last => {}
+            Some(Lack::Answers) => return Err(writer.map_or(Lack::Answers, Lack::ThirdMirror)),
             Some(lack) => return Err(lack),
             None if reports.len() == 3 || is_writer => {}
             None => return Err(writer.map_or(Lack::SecondCopy, Lack::LastPrimary)),
