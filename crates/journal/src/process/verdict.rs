@@ -27,8 +27,8 @@ pub enum Lack {
     )]
     LastPrimary(u8),
     #[error(
-        "instance {0}, the last primary, with every standby, or for the third mirror: a mirror has restarted since \
-         it served, and may have lost commits"
+        "instance {0}, the last primary: a mirror has restarted since it served, and may have lost commits; \
+         start that instance and every standby, or the third mirror"
     )]
     ThirdMirror(u8),
     #[error("a copy of the journal: none has been found, and this is not its first start")]

@@ -134,11 +134,7 @@ fn on_the_standbys_word_the_last_primary_starts_after_a_power_cut_without_the_th
     (0..2).for_each(|mirror| restart_mirror(&mut world, mirror));
     world.boot(0);
     world.run(5 * SECOND);
-    assert!(waits_for(
-        &world,
-        0,
-        "instance 1, the last primary, with every standby, or for the third mirror"
-    ));
+    assert!(waits_for(&world, 0, "every standby, or the third mirror"));
     world.boot(1);
     time_until_ready(&mut world, 0);
 }
