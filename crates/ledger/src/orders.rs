@@ -89,7 +89,11 @@ impl Hub {
         }
         let posting = self.posting(caller, movement)?;
         self.check_amount(posting.asset, posting.amount)?;
-        if !self.has_room_for(cx, caller, posting.to) {
+        // What will be refused anyway takes none of the payee's room.
+        let is_payable =
+            |from| (Total(1)..=self.ledger.balance(from, posting.asset).available).contains(&posting.amount);
+        let payee = posting.to.filter(|_| posting.from.is_none_or(is_payable));
+        if !self.has_room_for(cx, caller, payee) {
             return Err(Refusal::Busy);
         }
         let line = Line::new(cx.now.wall, key, posting);

@@ -500,14 +500,16 @@ impl HubClient {
             Some(Activity::Payout(it)) if (it.method, it.amount, it.to) == (method, amount, to) => Some(it),
             _ => None,
         };
-        let is_own_money = if is_receipt {
+        let owner = if is_receipt {
             self.open_account(method)?;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
-            self.deposits.book(cx, parts, outbox, method, line)? == Owner::Node
+            self.deposits.book(cx, parts, outbox, method, line)?
+        } else if payout.as_ref().is_none_or(Payout::is_capital) {
+            Owner::Node
         } else {
-            payout.as_ref().is_none_or(Payout::is_capital)
+            Owner::Customer
         };
-        if is_own_money {
+        if owner == Owner::Node {
             self.own_money.push((method, change, line.at));
         }
         if self.accounts.contains_key(&method.asset()) {
@@ -516,7 +518,7 @@ impl HubClient {
                 if payout.is_none() || account.outbox.answered(cx, parts, line.key, Ok(amount)) == amount {
                     account.post(cx, change);
                 }
-                if change > 0 {
+                if change > 0 && owner != Owner::Sender {
                     account.outbox.note_deposit(now, amount);
                 }
                 account.reconsider(now);

@@ -69,6 +69,11 @@ impl Node {
             if way.to.is_some() {
                 return invalid("a deposit goes back through the hub to its sender, and takes no address");
             }
+            if matches!(Activity::find(cx, &id.bytes), Some(Activity::Payout(_))) {
+                return invalid(
+                    "this is the account's own payout, which came back: reopen the account or make room, and release it",
+                );
+            }
             if state == ReviewState::Held {
                 self.funding.send_back(cx, method, amount, deposit)?;
                 self.accounts.debit(cx, account, method, amount);

@@ -264,7 +264,7 @@ fn a_payout_that_comes_back_to_a_closed_or_full_account_is_held_until_there_is_r
         rig.heal(Process::Node(1));
         rig.run(SECOND * 5);
         let [review] = &open_reviews(&mut rig, 0)[..] else { panic!("it was not held") };
-        assert!(rig.ask(0, release(review.id)).is_err());
+        assert!(rig.ask(0, release(review.id)).is_err() && rig.ask(0, send_back(review.id, None)).is_err());
         assert_eq!(gain(&mut rig, 0), -i128::from(units(7).0));
 
         let again = if is_closed {

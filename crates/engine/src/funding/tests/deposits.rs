@@ -204,3 +204,42 @@ fn traced_transfers_beyond_what_memory_holds_go_back_one_by_one_and_hold_up_no_d
     let returned: BTreeSet<_> = world.batches.concat().into_iter().filter_map(line_of).collect();
     assert_eq!((returned.len(), world.available(WALLET)), (1_300, usd("9993")));
 }
+
+#[test]
+fn transfers_that_go_back_save_nothing_for_a_payout_that_waits() {
+    let mut world = World::new(0, "1000");
+    let big = "big".parse().unwrap();
+    world.credit(big, "5000");
+    world.credit_customer("300");
+    world.payout_by(big, "house", "5000", None).unwrap();
+    for _ in 0..30 {
+        let (to, asset, memo) = (key(NODE), method().asset(), Some("nobody".parse().unwrap()));
+        world.make(WALLET, Movement::Transfer { to, asset, amount: usd("100"), memo });
+        world.run(0.4);
+    }
+    world.payout("rent", "300", None).unwrap();
+    world.run(2.0);
+    assert_eq!(world.payout("rent", "300", None), Ok(PayoutState::Paid));
+}
+
+#[test]
+fn transfers_that_are_refused_take_none_of_the_payees_room() {
+    let mut world = World::new(8, "0");
+    let transfer = |number: u128, amount| Order::Move {
+        key: number.to_le_bytes(),
+        movement: Movement::Transfer {
+            to: key(NODE),
+            asset: method().asset(),
+            amount: usd(amount),
+            memo: None,
+        },
+    };
+    for (peer, amount) in (0..8).zip(["0", "20000"].into_iter().cycle()) {
+        world.ask(peer, Request::Batch { sequence: 0, orders: vec![transfer(1, amount); 1024] });
+    }
+    let orders = (0..100).map(|number| transfer(number, "1")).collect();
+    assert_eq!(
+        world.ask(WALLET, Request::Batch { sequence: 0, orders }),
+        Reply::Batch(vec![Ok(usd("1")); 100])
+    );
+}
