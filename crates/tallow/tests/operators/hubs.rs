@@ -134,8 +134,8 @@ fn p7_a_hub_whose_every_copy_went_back_is_shown_as_down() {
             fs::remove_dir_all(copy).and_then(|()| fs::rename(copy.with_extension("old"), copy)).unwrap();
         }
     });
-    let deposit = world.json("hub", "tallow ledger deposit $ALICE_INVITE 7000 KES --customer main");
-    assert_ne!(deposit["state"], "credited");
+    let deposit = world.output("hub", "tallow ledger deposit $ALICE_INVITE 7000 KES --customer main", 4);
+    assert!(String::from_utf8_lossy(&deposit.stderr).contains("hub_went_back"), "{deposit:?}");
     eventually("the node says so", || world.log("alice").contains("the hub has gone back"));
     assert_eq!(world.json("alice", "tallow status")["hub_accounts"][0]["hub_up"], false);
 }
