@@ -117,13 +117,14 @@ function decide(review, action, warning) {
   ask({ ...question, title: `${question.verb} ${inFull(amount, method)}`, subject }, async (edits) => {
     const to = action === "return" && (edits.to ?? address);
     const query = new URLSearchParams({ amount, ...edits, ...(to && { to }) });
-    /** @type {{ payment?: Api.Payment | null }} */
-    const { payment } = await call(`${path}/${action}?${query}`, {}).catch(askAgainIfGrown);
+    /** @type {{ payment?: Api.Payment | null, state?: string }} */
+    const { payment, state } = await call(`${path}/${action}?${query}`, {}).catch(askAgainIfGrown);
     if (payment && payment.state !== "complete") {
       throw new Unfinished(
         `The payment back is ${payment.state}${payment.failure ? `: ${payment.failure.message}` : ""}. It is safe to repeat.`,
       );
     }
+    if (state === "returning") throw new Unfinished("It is still on its way back. It is safe to repeat.");
   });
 }
 
