@@ -14,8 +14,8 @@ use crate::roll_call::RollCall;
 use crate::sessions::Sessions;
 use crate::store::{records, rows};
 use crate::{
-    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, PAGE, Refusal, Reply, Request, Settings,
-    SettingsError, Subscription, ToHub, wire,
+    Earlier, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, Naming, PAGE, Refusal, Reply, Request,
+    Settings, SettingsError, Subscription, ToHub, wire,
 };
 
 /// A hub whose disk is further behind than this takes no more work.
@@ -25,7 +25,7 @@ pub struct Hub {
     /// With the operator that is in office.
     pub(crate) settings: Settings,
     /// The operator that the config names, and whether its last reading changed that.
-    pub(crate) configured: PublicKey,
+    pub(crate) configured: Naming,
     pub(crate) was_edited: bool,
     /// What its methods carry after the `@`.
     pub(crate) name: Option<Name>,
@@ -46,7 +46,7 @@ impl Hub {
         settings.check()?;
         let (name, ledger, sessions, budgets, to_import, journal) = Default::default();
         Ok(Self {
-            configured: settings.operator,
+            configured: Naming { key: settings.operator, earlier: Earlier::Nothing, has_standbys: false },
             was_edited: false,
             settings,
             name,
@@ -144,6 +144,7 @@ impl Hub {
         if !self.allowance(conn, caller).take_frame(cx.now.time, bytes.len()) {
             return self.sessions.dismiss(cx, conn);
         }
+        self.note_caller(cx, caller);
         let id = match wire::request_id(bytes) {
             Ok(id) => id,
             Err(error) => {

@@ -46,6 +46,19 @@ pub(crate) enum Change {
     Run(Run),
     /// A member has proved that the ledger lacks some of the run that began then.
     Lost(WallTime),
+    /// Of the key in office.
+    Standing(Standing),
+}
+
+/// How sure it is that the key in office is the right one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// Nobody has been seen to hold it, so it may be a slip.
+    #[default]
+    Unused,
+    Used,
+    /// It is one of several that format version 2 listed, which did not say whose config was right.
+    Assumed,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -57,6 +70,9 @@ pub struct Ledger {
     operators: BTreeSet<PublicKey>,
     /// Those of them that took office since format version 2, oldest first.
     succession: Vec<PublicKey>,
+    standing: Standing,
+    /// The key that format version 2 added last, if no checkpoint has hidden that.
+    newest: Option<PublicKey>,
     has_imported_keys: bool,
     /// Oldest first.
     runs: Vec<Run>,
@@ -138,6 +154,14 @@ impl Ledger {
         &self.succession
     }
 
+    pub(crate) fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub(crate) fn newest_operator(&self) -> Option<PublicKey> {
+        self.newest
+    }
+
     pub(crate) fn has_imported_keys(&self) -> bool {
         self.has_imported_keys
     }
@@ -170,14 +194,21 @@ impl Ledger {
             Change::Sequence(key, sequence) => {
                 self.accounts.get_mut(key).ok_or(Refusal::NoAccount)?.sequence = *sequence;
             }
-            Change::Operator(key) => _ = self.operators.insert(*key),
+            Change::Operator(key) => {
+                self.operators.insert(*key);
+                self.newest = self.has_imported_keys.then_some(*key);
+            }
             Change::KeysImported => self.has_imported_keys = true,
-            Change::InOffice(key) => self.succession.push(*key),
             Change::Run(run) => {
                 self.runs.push(*run);
                 self.lost_run.take_if(|_| run.accepts_loss);
             }
             Change::Lost(run) => self.lost_run = Some(*run),
+            Change::InOffice(key) => {
+                self.succession.push(*key);
+                (self.standing, self.newest) = (Standing::Unused, None);
+            }
+            Change::Standing(standing) => self.standing = *standing,
         }
         let after = self.tally(change);
         assert_eq!(

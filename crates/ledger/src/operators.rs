@@ -6,38 +6,102 @@
 use tallow_journal::{Context, Journal};
 use tallow_wire::PublicKey;
 
-use crate::ledger::{Account, Change};
+use crate::ledger::{Account, Change, Standing};
 use crate::store::rows::{self, Done};
 use crate::{Hub, Line, Movement, MovementKey, Posting};
 
 const IMPORTED_PER_ROUND: usize = 4096;
 
+/// What a hub's data folder knows of the config's `operator` before it named the key that it names now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Earlier {
+    /// The folder was empty, so the config may come from a backup.
+    Nothing,
+    /// It has not changed since format version 2 used the folder.
+    Inherited,
+    Key(PublicKey),
+}
+
+/// What the config says of the operator.
+#[derive(Clone, Copy, Debug)]
+pub struct Naming {
+    pub key: PublicKey,
+    pub earlier: Earlier,
+    /// Another instance's config may name another key.
+    pub has_standbys: bool,
+}
+
 impl Hub {
-    /// Takes the key from a config that was read again. A hub that has started must then [`Hub::record_operator`].
-    pub fn set_operator(&mut self, key: PublicKey) {
-        self.was_edited = std::mem::replace(&mut self.configured, key) != key;
+    /// Takes the key from a config that was read. A hub that has started must then call [`Hub::find_operator`], or
+    /// after a reload [`Hub::record_operator`].
+    pub fn set_operator(&mut self, naming: Naming) {
+        self.was_edited = std::mem::replace(&mut self.configured, naming).key != naming.key;
     }
 
     /// Puts the config's key in office. The old one is refused from its next request.
     ///
-    /// A former key returns only by an edit, since a config from a backup may name one that has leaked.
+    /// A config from a backup may name a key that has leaked, so a former key returns only by a reload: after an
+    /// edit since the start, after one that mends a slip, or where it is not known to have been replaced.
     pub fn record_operator(&mut self, cx: &mut Context<'_>) -> Result<(), &'static str> {
-        let (key, in_office) = (self.configured, self.ledger.succession().last().copied());
-        let (was_edited, known) = (std::mem::take(&mut self.was_edited), self.ledger.operators());
+        let may_return = match (self.configured.earlier, self.ledger.standing()) {
+            (Earlier::Key(slip), Standing::Unused) => self.ledger.succession().last() == Some(&slip),
+            (Earlier::Inherited | Earlier::Key(_), Standing::Assumed) => true,
+            _ => false,
+        };
+        let was_edited = std::mem::take(&mut self.was_edited);
+        self.appoint(cx, was_edited || may_return)
+    }
+
+    /// For a start, and so a takeover.
+    pub fn find_operator(&mut self, cx: &mut Context<'_>) {
+        self.was_edited = false;
+        let (Naming { key, has_standbys, .. }, known) = (self.configured, self.ledger.operators());
+        if has_standbys && self.ledger.succession().is_empty() && known.len() > 1 && known.contains(&key) {
+            self.put_in_office(cx, self.ledger.newest_operator().unwrap_or(key), Standing::Assumed);
+        }
+        if let Err(cause) = self.appoint(cx, false) {
+            tracing::error!(cause, operator = %self.settings.operator, "the operator's key stays as it was");
+        }
+    }
+
+    fn appoint(&mut self, cx: &mut Context<'_>, may_return: bool) -> Result<(), &'static str> {
+        let (Naming { key, earlier, .. }, in_office) =
+            (self.configured, self.ledger.succession().last().copied());
+        let is_known = self.ledger.operators().contains(&key);
         self.settings.operator = in_office.unwrap_or(key);
         if in_office == Some(key) {
             return Ok(());
         }
-        if in_office.is_some() && known.contains(&key) && !was_edited {
+        if in_office.is_some() && is_known && !may_return {
             return Err("the config names a key that was replaced");
         }
-        if in_office.is_some() && !known.contains(&key) && self.ledger.account(key).is_some() {
+        if in_office.is_some() && !is_known && self.ledger.account(key).is_some() {
             return Err("the config names a member's key");
         }
+        let is_assumed = self.ledger.standing() == Standing::Assumed && earlier == Earlier::Inherited;
+        self.put_in_office(
+            cx,
+            key,
+            if is_assumed && is_known { Standing::Assumed } else { Standing::Unused },
+        );
+        Ok(())
+    }
+
+    fn put_in_office(&mut self, cx: &mut Context<'_>, key: PublicKey, standing: Standing) {
         self.settings.operator = key;
         self.note_operator(cx, key);
         self.write(cx, Change::InOffice(key)).expect("it moves no money");
-        Ok(())
+        if standing != Standing::Unused {
+            self.write(cx, Change::Standing(standing)).expect("it moves no money");
+        }
+    }
+
+    /// A key that somebody holds is no slip.
+    pub(crate) fn note_caller(&mut self, cx: &mut Context<'_>, caller: PublicKey) {
+        let has_replaced = self.ledger.succession().len() > 1;
+        if caller == self.settings.operator && has_replaced && self.ledger.standing() == Standing::Unused {
+            self.write(cx, Change::Standing(Standing::Used)).expect("it moves no money");
+        }
     }
 
     /// What lies in a former operator's account stays there, until the new one withdraws it.
@@ -51,10 +115,7 @@ impl Hub {
     }
 
     pub(crate) fn start_operator(&mut self, cx: &mut Context<'_>) {
-        self.was_edited = false;
-        if let Err(cause) = self.record_operator(cx) {
-            tracing::error!(cause, operator = %self.settings.operator, "the operator's key stays as it was");
-        }
+        self.find_operator(cx);
         if !self.ledger.has_imported_keys() {
             self.to_import = self.ledger.accounts().map(|(key, account)| (*key, account.lines)).collect();
             self.import_keys(cx);

@@ -5,7 +5,7 @@ use tallow_wire::{Malformed, decode, encode};
 
 use super::unknown_version;
 use super::v1::{self, Record};
-use crate::ledger::{Account, Change, Ledger};
+use crate::ledger::{Account, Change, Ledger, Standing};
 use crate::marks::Run;
 
 pub fn append(cx: &mut Context<'_>, change: Change) {
@@ -37,6 +37,8 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
     assert_eq!(ledger.unbalanced_asset(), None, "money was created or destroyed");
     let operators = ledger.operators().iter().copied().map(v1::Change::Operator);
     let operators = operators.chain(ledger.succession().iter().copied().map(v1::Change::InOffice));
+    let standing = Some(ledger.standing()).filter(|it| *it != Standing::Unused);
+    let operators = operators.chain(standing.map(|it| Change::Standing(it).into()));
     let changes = operators.chain(ledger.has_imported_keys().then_some(v1::Change::KeysImported));
     let runs = ledger.runs().iter().copied().map(Change::Run).chain(ledger.lost_run().map(Change::Lost));
     let changes = changes.chain(runs.map(Into::into));
@@ -67,6 +69,11 @@ impl From<Change> for v1::Change {
                 Self::Run { at, from, is_doubtful, accepts_loss }
             }
             Change::Lost(run) => Self::Lost(run),
+            Change::Standing(standing) => Self::Standing(match standing {
+                Standing::Unused => v1::Standing::Unused,
+                Standing::Used => v1::Standing::Used,
+                Standing::Assumed => v1::Standing::Assumed,
+            }),
         }
     }
 }
@@ -84,6 +91,11 @@ impl From<v1::Change> for Change {
                 Self::Run(Run { at, from, is_doubtful, accepts_loss })
             }
             v1::Change::Lost(run) => Self::Lost(run),
+            v1::Change::Standing(standing) => Self::Standing(match standing {
+                v1::Standing::Unused => Standing::Unused,
+                v1::Standing::Used => Standing::Used,
+                v1::Standing::Assumed => Standing::Assumed,
+            }),
         }
     }
 }

@@ -27,6 +27,14 @@ pub enum Change {
     InOffice(PublicKey),
     Run { at: WallTime, from: (u64, u128), is_doubtful: bool, accepts_loss: bool },
     Lost(WallTime),
+    Standing(Standing),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Standing {
+    Unused,
+    Used,
+    Assumed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,10 +1,21 @@
 //! Which key is the operator's, and what a former one may still do.
 
 use super::*;
+use crate::ledger::Change;
+use crate::{Earlier, Naming};
 
 fn reload(hub: &mut Rig, who: u8) -> Result<(), &'static str> {
-    hub.0.machine.set_operator(key(who));
+    hub.0.machine.set_operator(Naming { key: key(who), ..hub.0.machine.configured });
     hub.0.call(Hub::record_operator)
+}
+
+/// One of several instances starts.
+fn start(hub: &mut Rig, who: u8, earlier: Earlier) {
+    hub.0.settle();
+    let mut next = Hub::new(Settings { operator: key(who), assets: [(usd(), 2)].into() }).unwrap();
+    next.set_operator(Naming { key: key(who), earlier, has_standbys: true });
+    hub.0.restart(next);
+    hub.connect();
 }
 
 fn is_operator(hub: &mut Rig, who: u8) -> bool {
@@ -25,6 +36,42 @@ fn a_replaced_key_returns_by_an_edit_and_never_by_an_old_config() {
     }
     reload(&mut hub, STRANGER).and_then(|()| reload(&mut hub, OPERATOR)).unwrap();
     assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [true, false]);
+}
+
+#[test]
+fn a_slip_is_mended_by_a_reload_unless_somebody_holds_its_key() {
+    for is_held in [false, true] {
+        let mut hub = Rig::opened();
+        start(&mut hub, STRANGER, Earlier::Key(key(OPERATOR)));
+        assert!(!is_held || is_operator(&mut hub, STRANGER));
+        hub.0.settle();
+        hub.0.checkpoint();
+        start(&mut hub, OPERATOR, Earlier::Key(key(STRANGER)));
+        assert!(!is_operator(&mut hub, OPERATOR));
+        assert_eq!(reload(&mut hub, OPERATOR).is_err(), is_held);
+        assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [!is_held, is_held]);
+    }
+}
+
+#[test]
+fn a_standbys_stale_config_does_not_bar_the_key_that_format_2_had_put_in_its_place() {
+    for has_checkpoint in [false, true] {
+        let mut hub = Rig::opened();
+        hub.0.call(|hub, cx| hub.write(cx, Change::Operator(key(STRANGER)))).unwrap();
+        hub.0.settle();
+        has_checkpoint.then(|| hub.0.checkpoint());
+        // Format 2 had no such record.
+        let in_office = tallow_wire::encode(&([1u8, 0, 5], key(OPERATOR)));
+        hub.0.journal.records.retain(|(_, record)| record[..] != in_office[..]);
+
+        start(&mut hub, OPERATOR, Earlier::Inherited);
+        assert!(has_checkpoint || !is_operator(&mut hub, OPERATOR));
+        start(&mut hub, STRANGER, Earlier::Inherited);
+        reload(&mut hub, STRANGER).unwrap();
+        start(&mut hub, OPERATOR, Earlier::Nothing);
+        assert!(reload(&mut hub, OPERATOR).is_err());
+        assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
+    }
 }
 
 #[test]

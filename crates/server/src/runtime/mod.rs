@@ -25,7 +25,7 @@ use tallow_wire::{Now, SecretKey};
 
 use crate::api::{Monitor, Vitals};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
-use crate::storage::{DataFolder, Device, Files, HistoryIndex};
+use crate::storage::{DataFolder, Device, Files, HistoryIndex, OperatorFile};
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
@@ -67,6 +67,7 @@ pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
 
 fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::Result<Ending> {
     let (fixed, HubConfig { process: config, hub, monitor: listener }) = (config.fixed(), config);
+    let (mut named, operator) = (OperatorFile::read(&config), hub.operator);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let monitor = Monitor::new(driver.waker());
@@ -74,7 +75,8 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
     let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), || serving)?;
     let mut process =
         journalled(Hub::new(hub)?.named(config.name).sealing(&key), key, &config, data.history()?);
-    let mut permit = Permit::find(&config);
+    process.machine_mut().set_operator(named.name(operator));
+    let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
@@ -82,7 +84,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
             Some(Signal::Stop) => return Ok(Ending::Stopped),
             Some(Signal::Reload(config)) => {
                 set_mirrors(&mut process, &mut driver, config.process);
-                process.machine_mut().set_operator(config.hub.operator);
+                process.machine_mut().set_operator(named.name(config.hub.operator));
                 match process.call(&mut driver.io(), Hub::record_operator) {
                     Some(Err(cause)) => tracing::error!(cause, "the operator's key stays as it was"),
                     _ => tracing::info!("the operator's key is in force"),
@@ -91,6 +93,15 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
             None => {}
         }
         driver.finish(&mut process)?;
+        // A takeover reads the config as any start does.
+        if process.is_ready()
+            && std::mem::take(&mut may_take_over)
+            && let Ok(HubConfig { hub, .. }) = HubConfig::read(path)
+            && !named.is_last(hub.operator)
+        {
+            process.machine_mut().set_operator(named.name(hub.operator));
+            process.call(&mut driver.io(), Hub::find_operator);
+        }
         permit.spend_if(process.is_ready());
         let status = process.status(driver.now().time);
         let has_handed_over = process.machine().is_handing_over() && status.lag.is_zero();

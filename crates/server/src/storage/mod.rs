@@ -3,6 +3,7 @@
 mod disk;
 mod files;
 mod history;
+mod operator;
 mod stamps;
 
 use std::fs::{self, File, TryLockError};
@@ -19,6 +20,7 @@ use crate::config::{read_key, write_key};
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
 pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch};
+pub use operator::OperatorFile;
 pub use stamps::StampFile;
 
 /// Present while the process that has the folder drains, so that its successor waits for it.
