@@ -1,6 +1,7 @@
 //! The simulator and the audit, and the bugs that they have found.
 
 mod audit;
+mod edge;
 mod found;
 mod overload;
 mod prices;
