@@ -24,6 +24,20 @@ offers it in every case until the last node takes or refuses it.
 - Only packets marked `Once` are known by their condition. A client may send one condition many times, as a ping does, and pays for each.
 - Paid packets are remembered only in memory. Only a dishonest relay sends one again, and it pays for each copy.
 
+## In the simulator
+
+Seeds 1 to 30,000 of [the edge's runs](../docs/internals/simulator.md#the-interledger-edge) were clean at the first try. So five rules were taken out in turn, and 3,000 seeds run without each.
+
+| Without | Seeds that failed |
+|---|---|
+| The refusal of a packet that is on record or re-sent | 72 |
+| R00 for any Reject of a repeat | 110 |
+| A repeat's first deadline | 2 |
+| The list of unpaid packets | 1,222 |
+| The note that a reimbursement was paid | 979 |
+
+The runs do not build against 4724764, which has no list. They have no conversion, standby, wrong clock or dishonest node.
+
 ## Costs
 
 Each packet with money for a client waits for one more commit, and so does a client's Reject of one. That is not measured. Relays write nothing new.

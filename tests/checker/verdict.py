@@ -89,7 +89,7 @@ CHECKS: dict[Check, str] = {
     check_money.hubs_conserve_money: "hub",
 }
 # Checks that are expected to fail in some runs, each with its open bug.
-OPEN: dict[Check, str] = {check_interledger.an_incoming_payment_is_not_overpaid: "racing-payer-overpays-invoice"}
+OPEN: dict[Check, str] = {}
 SHOWN = 5
 
 

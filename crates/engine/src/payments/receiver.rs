@@ -257,7 +257,10 @@ fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bo
     }
     let last = last || opened.terms.exact() == Some(delivered);
     (receipt.taken, receipt.delivered, receipt.closed, receipt.volley) = (taken, delivered, last, volley);
+    // The account may have acted on it by the next piece.
+    if receipt.packets == 0 {
+        receipt.memo.clone_from(memo);
+    }
     receipt.packets = receipt.packets.saturating_add(parts.into());
-    receipt.memo.clone_from(memo);
     Verdict::Taken
 }

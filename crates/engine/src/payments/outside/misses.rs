@@ -1,7 +1,7 @@
 //! Packets that miss what an invoice lacks by a little.
 //!
 //! Such a packet is declined once, and the reply says what is due. A sender that can do better then does. One that comes
-//! again cannot, since it counts in larger units or keeps to one rate, and it would try for ever. So its packet is taken.
+//! again no nearer cannot, since it counts in larger units or keeps to one rate, and it would try for ever. So its packet is taken.
 
 use std::collections::VecDeque;
 
@@ -18,9 +18,9 @@ const CRUMB_PART: u128 = 100_000;
 /// To forget one only costs its sender another packet.
 const REMEMBERED: usize = 1_024;
 
-/// The latest that were declined: the connection, and what the packet would have left due.
+/// The latest that were declined: the connection, what was due, and what the packet brought.
 #[derive(Debug, Default)]
-pub(in crate::payments) struct Misses(VecDeque<(EntryKey, Amount)>);
+pub(in crate::payments) struct Misses(VecDeque<(EntryKey, Amount, Amount)>);
 
 impl Misses {
     /// Whether the invoice takes a packet that brings `arrived`, and is not too large for it. A surplus under `dust` is no miss.
@@ -31,14 +31,17 @@ impl Misses {
         arrived: Amount,
         dust: Amount,
     ) -> bool {
-        let (rest, surplus) =
-            (invoice.room().saturating_sub(arrived), arrived.saturating_sub(invoice.room()));
+        let (due, surplus) = (invoice.room(), arrived.saturating_sub(invoice.room()));
         let is_miss = (surplus > Amount::ZERO && surplus >= dust) || invoice.is_left_a_crumb_by(arrived);
-        if !is_miss || self.0.contains(&(connection, rest)) {
+        // If another has paid meanwhile, this sender has not been told what is due.
+        let is_no_nearer = |&(by, was_due, brought): &(EntryKey, Amount, Amount)| {
+            (by, was_due) == (connection, due) && (brought == arrived || (due < brought && brought < arrived))
+        };
+        if !is_miss || self.0.iter().any(is_no_nearer) {
             return true;
         }
         self.0.truncate(REMEMBERED - 1);
-        self.0.push_front((connection, rest));
+        self.0.push_front((connection, due, arrived));
         false
     }
 }

@@ -26,7 +26,9 @@ use crate::switch::{Outcome, lesson};
 
 /// An amount in the receiver's units must fit 64 bits, which at a finer scale is less than one whole unit.
 const MAX_SCALE: u8 = 19;
-/// Room at the receiver for less than one such part of the payment is not worth a packet.
+/// A packet that fills the receiver's room is at least this at both ends, or rounding would spoil its rate.
+const SMALLEST_PACKET: Total = Total(10_000);
+/// But it need be no more than one such part of the payment.
 const DUST: u128 = 1_000_000;
 
 impl Payments {
@@ -223,13 +225,13 @@ impl Sending {
 
     /// Keeps the next packet to the room that the receiver has advertised. Rounded up, so that it leaves no crumb.
     fn fit_window(&mut self, attempt: &Attempt, reply: &Packet) {
-        let fits = attempt.value.total().scale(
-            packets::room(reply).total(),
-            Amount(reply.amount).total(),
-            Round::Up,
-        );
-        let fits = fits.filter(|fits| fits.0 > self.progress.payment.order.amount.0 / DUST);
-        self.room = fits.map_or(Amount::MAX, Total::saturating_amount);
+        let (value, brought) = (attempt.value.total(), self.outside().in_billionths(reply.amount));
+        let fits = value.scale(packets::room(reply).total(), Amount(reply.amount).total(), Round::Up);
+        let passes =
+            value.scale(SMALLEST_PACKET, brought, Round::Up).unwrap_or_default().max(SMALLEST_PACKET);
+        let least = passes.min(Total(self.progress.payment.order.amount.0 / DUST));
+        let fits = fits.filter(|fits| *fits > Total::ZERO);
+        self.room = fits.map_or(Amount::MAX, |fits| fits.max(least).saturating_amount());
     }
 
     /// Stops the payment if the receiver has closed, or has changed what it counts in.

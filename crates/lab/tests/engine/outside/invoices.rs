@@ -319,3 +319,22 @@ fn a_sender_that_shares_an_invoice_is_told_what_is_left_and_then_that_it_is_paid
     let (_, name) = opened(Some(50), 2);
     assert_eq!([(); 2].map(|()| closes(offer(&mut rig, &name, 1, "49.999999975").unwrap())), [false, true]);
 }
+
+#[test]
+fn a_large_payment_that_finds_a_small_rest_sends_only_that() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(100), 1));
+    assert_eq!(offer(&mut rig, &name, 1, "99.997").unwrap().kind, Kind::Fulfill);
+    let ticket = begin(&mut rig, &name, 2, 4_000, Minimum::Amount(Total::ZERO));
+    let (payment, invoice) = (rig.payment(ticket), read(&mut rig, &name).unwrap());
+    assert_eq!((invoice.received, payment.delivered), (Total::whole(100), "0.003".parse().unwrap()));
+}
+
+#[test]
+fn a_sender_whose_second_packet_is_smaller_or_was_overtaken_is_declined_again() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 1));
+    let offers = [(1, "50.4"), (1, "50.2"), (2, "0.3"), (1, "50.2"), (1, "49.7")];
+    let taken =
+        offers.map(|(sender, amount)| offer(&mut rig, &name, sender, amount).unwrap().kind == Kind::Fulfill);
+    assert_eq!(taken, [false, false, true, false, true]);
+    assert_eq!(read(&mut rig, &name).unwrap().received, Total::whole(50));
+}
