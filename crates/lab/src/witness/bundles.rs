@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tallow_engine::Limits;
 use tallow_engine::frame::{Bundle, Proof};
 use tallow_money::{Amount, Method, Ppm, Total};
-use tallow_wire::{Now, PublicKey, Time, sha256};
+use tallow_wire::{NodeId, Now, PublicKey, Time, sha256};
 
 use super::clock::Expiry;
 use super::lag::Lag;
@@ -48,8 +48,10 @@ pub struct Bundles {
     /// Those of flying bundles, up to `listed_until`. An overspender breaches with each bundle, so no scan will do.
     expiries: BinaryHeap<Reverse<(Time, Key)>>,
     listed_until: Time,
-    /// A forward does not wait, so it can only be of the bundle that the node is dealing with.
+    /// A forward that does not wait is of the bundle that the node is dealing with.
     last_received: Option<(Key, Received)>,
+    /// Each copy that has a next hop and has not left for it, oldest first. The node may be waiting for its disk.
+    waiting: FxHashMap<Conditions, Vec<(Key, Received)>>,
     /// The node has fired every timer up to here.
     last_round: Now,
     next_sweep: Time,
@@ -62,6 +64,8 @@ struct Received {
     conditions: Conditions,
     at: Time,
     forward: Option<Key>,
+    next_hop: Option<(NodeId, Method)>,
+    had_stale_prices: bool,
 }
 
 struct Sent {
@@ -83,7 +87,7 @@ enum Stage {
 }
 
 /// Stands for a bundle's conditions, in order, without keeping them.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Conditions(u64);
 
 impl Conditions {
@@ -148,6 +152,7 @@ impl Bundles {
             expiries: BinaryHeap::new(),
             listed_until: Time(0),
             last_received: None,
+            waiting: FxHashMap::default(),
             last_round: Now::default(),
             next_sweep: Time(0),
         }
@@ -163,14 +168,42 @@ impl Bundles {
             None => (value, value),
         };
         self.record.set_mark(key, Some(Mark::Received { least, most }));
-        let received = Received { lane, value, conditions: Conditions::of(bundle), at: now, forward: None };
+        let received = Received {
+            lane,
+            value,
+            conditions: Conditions::of(bundle),
+            at: now,
+            forward: None,
+            next_hop: bundle.route.first().map(|hop| (hop.node, hop.method)),
+            had_stale_prices: self.prices.is_stale(now),
+        };
         self.received.entry(key).or_insert(received);
         self.last_received = Some((key, received));
     }
 
-    /// A bundle that was not forwarded at once was a duplicate, or ended here, and causes nothing that follows.
     pub fn handled(&mut self) {
-        self.last_received = None;
+        if let Some((key, copy)) = self.last_received.take().filter(|(_, copy)| copy.next_hop.is_some())
+            && self.received.get(&key).is_some_and(|received| received.forward.is_none())
+        {
+            self.waiting.entry(copy.conditions).or_default().push((key, copy));
+        }
+    }
+
+    /// The bundle that one of `value`, which leaves on `out`, forwards. Of several it takes one that clears the node.
+    fn take_cause(&mut self, out: usize, value: Amount, conditions: Conditions) -> Option<(Key, Received)> {
+        if let Some(at_once) = self.last_received.take_if(|(_, received)| received.conditions == conditions) {
+            return Some(at_once);
+        }
+        let Entry::Occupied(mut entry) = self.waiting.entry(conditions) else { return None };
+        let (copies, hop) = (entry.get_mut(), Some((self.lanes[out].peer.node_id(), self.lanes[out].method)));
+        copies.retain(|(key, _)| self.received.get(key).is_some_and(|received| received.forward.is_none()));
+        let places = (0..copies.len()).filter(|place| copies[*place].1.next_hop == hop);
+        let place = places.min_by_key(|place| self.fee.take_from(copies[*place].1.value) != value);
+        let cause = place.map(|place| copies.remove(place));
+        if copies.is_empty() {
+            entry.remove();
+        }
+        cause
     }
 
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Expiry) {
@@ -188,7 +221,8 @@ impl Bundles {
             // A new bundle under an old id.
             self.end(key);
         }
-        let forwarded = self.last_received.take_if(|(_, received)| received.conditions == conditions);
+        let forwarded = self.take_cause(lane, value, conditions);
+        let is_stale = forwarded.is_some_and(|(_, it)| it.had_stale_prices) && self.prices.is_stale(now);
         let cause = forwarded.map(|(cause, received)| {
             self.received.insert(cause, Received { forward: Some(key), ..received });
             self.lanes[received.lane].flying_in += received.value;
@@ -196,7 +230,7 @@ impl Bundles {
         });
         self.lanes[lane].flying_out += value;
         let sent = Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying };
-        if sent.conversion(&self.lanes).is_some() && self.prices.is_stale(now) {
+        if sent.conversion(&self.lanes).is_some() && is_stale {
             self.record.count_prices(|tally| tally.stale_swaps += 1);
         }
         if let Some((from, taken)) = cause
@@ -331,6 +365,10 @@ impl Bundles {
         if now >= self.next_sweep {
             self.next_sweep = now + PATIENCE;
             self.received.retain(|_, received| now < received.at + PATIENCE);
+            self.waiting.retain(|_, copies| {
+                copies.retain(|(key, _)| self.received.contains_key(key));
+                !copies.is_empty()
+            });
             for (_, mut sent) in self.sent.extract_if(|_, sent| now >= sent.expiry.latest + PATIENCE) {
                 sent.leave_flight(&mut self.lanes, Stage::Doubtful);
             }
