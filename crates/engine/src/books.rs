@@ -1,4 +1,4 @@
-//! The books: a node's own count of each lane, and the five rules that bound its loss.
+//! The books: a node's own count of each lane, and the six rules that bound its loss.
 //!
 //! 1. Fund only up to `credit <= owed + H` ([`Lane::fund_limit`]), and keep the sum of [`Lane::committed`] over a
 //!    method's lanes within its capital.
@@ -6,11 +6,14 @@
 //! 3. Admit only within the credit that the hub has reported, and the cap ([`Lane::can_admit`]).
 //! 4. Count a Fulfill once, and let nothing that depends on it out before it is durable (`switch`).
 //! 5. Capture up to `earned`; release only what is unused, and journal it first (`Books::release`).
+//! 6. Relay only what the bound of the lane that it came from still covers (`stakes`, `blame`).
 //!
 //! The counters here run ahead of the disk. Whoever acts on one holds the act until
 //! `Journal::flush` has committed.
 
+mod blame;
 mod earnings;
+mod stakes;
 mod unpaid;
 
 use std::collections::BTreeMap;
@@ -23,6 +26,9 @@ use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
+pub use self::blame::Charge;
+pub(crate) use self::stakes::Ending;
+use self::stakes::{Relayed, Stakes};
 pub use self::unpaid::UnpaidPacket;
 use crate::business::{Earnings, Totals};
 use crate::settings::Limits;
@@ -58,6 +64,11 @@ pub struct Lane {
     pub peak_credit_in: Total,
     pub flying_out: Load,
     pub flying_in: Load,
+    relayed: Relayed,
+    /// How much of its loss and write-offs was known when bundles that left on it were last judged.
+    judged: Total,
+    /// Its loss at the start, while more may only be bundles of the last run that will be sent again and counted.
+    sure_loss: Option<Total>,
     counters: Counters,
     changed: bool,
     /// Since the last checkpoint that was replayed.
@@ -88,6 +99,7 @@ pub struct Books {
     by_peer: BTreeMap<(PublicKey, Method), LaneId>,
     changed: Vec<LaneId>,
     shortfalls: Vec<Shortfall>,
+    stakes: Stakes,
     /// Those that are in no lane's.
     earnings: Totals,
 }
@@ -139,7 +151,7 @@ impl Lane {
 
     /// `H`, or zero while the lane may not be funded.
     pub fn hold_limit(&self) -> Total {
-        self.open_limits().filter(|_| self.agreed).map_or(Total::ZERO, |limits| limits.hold)
+        if self.agreed && !self.frozen { self.allowed_hold() } else { Total::ZERO }
     }
 
     /// What rule 1 leaves for a top-up.
@@ -203,6 +215,15 @@ impl Lane {
         let Counters { hold_out, owed, drift, .. } = self.counters;
         // What the peer has earned and not yet captured hides a loss, so the most that was seen counts too.
         hold_out.captured.saturating_sub(owed + self.flying_out.value).max(drift.min(self.exposure()))
+    }
+
+    fn known_loss(&self) -> Total {
+        self.loss().min(self.sure_loss.unwrap_or(Total::MAX))
+    }
+
+    /// Whether packets in flight may still add to the loss.
+    fn may_hide_loss(&self) -> bool {
+        self.counters.hold_out.captured > self.counters.owed + self.loss()
     }
 
     /// What the peer has taken beyond its due, or keeps though it was asked to release it.
@@ -273,6 +294,9 @@ impl Books {
                 peak_credit_in: Total::ZERO,
                 flying_out: Load::default(),
                 flying_in: Load::default(),
+                relayed: Relayed::default(),
+                judged: Total::ZERO,
+                sure_loss: None,
                 counters: Counters::default(),
                 changed: false,
                 earnings: Earnings::default(),
@@ -370,7 +394,7 @@ impl Books {
     pub(crate) fn note_loss(&mut self, cx: &mut Context<'_>, id: LaneId) -> bool {
         let loss = self[id].loss();
         self.amend(cx, id, |counters| counters.drift = loss);
-        self[id].counters.hold_out.captured > self[id].counters.owed + loss
+        self[id].may_hide_loss()
     }
 
     /// A bundle that was sent again has been counted. If the peer had captured for it, that only looked like a loss.
@@ -423,9 +447,13 @@ impl Books {
         amount
     }
 
-    /// The operator accepts the lane's known loss, which lets rule 1 fund that much again.
+    /// The operator accepts the lane's known loss, which lets rule 1 fund that much again. What is beyond that loss
+    /// comes off the lane's blame.
     pub(crate) fn write_off(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {
-        assert!(amount <= self[id].loss(), "only a known loss is written off");
+        assert!(amount <= self.cost(id), "only a known loss is written off");
+        self.forgive(cx, id, amount.saturating_sub(self[id].known_loss()));
+        let amount = amount.min(self[id].known_loss());
+        self[id].sure_loss = self[id].sure_loss.map(|sure| sure - amount);
         self.amend(cx, id, |counters| {
             counters.owed += amount;
             counters.written_off += amount;

@@ -8,7 +8,7 @@ use tallow_wire::{NodeId, PublicKey};
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::books::{Counters, Lane, Load};
+use crate::books::{Books, Charge, Counters, LaneId, Load};
 use crate::business::FeeSchedule;
 use crate::history::{Credit, Payout};
 
@@ -146,8 +146,11 @@ pub struct LaneView {
     pub bound: Total,
     /// What the peer could take beyond what it is owed, with any top-up that the hub has yet to answer.
     pub exposure: Total,
-    /// What it has taken beyond what it is owed.
+    /// What it has taken beyond what it is owed, and what its packets are blamed for on other lanes.
     pub loss: Total,
+    /// What its packets have cost on other lanes, or may have. The same money is in those lanes' `loss`.
+    #[serde(default)]
+    pub charges: Vec<Charge>,
     pub sendable: Total,
     pub receivable: Total,
     /// On a closed lane, what has yet to go back at the hub: to this node, and to the peer.
@@ -189,14 +192,20 @@ pub struct BalanceView {
 }
 
 impl LaneView {
-    pub(crate) fn of(lane: &Lane, (unreturned_to_node, unreturned_to_peer): (Total, Total)) -> Self {
+    pub(crate) fn of(
+        books: &Books,
+        id: LaneId,
+        (unreturned_to_node, unreturned_to_peer): (Total, Total),
+    ) -> Self {
+        let (lane, loss) = (&books[id], books.cost(id));
         Self {
             method: lane.method,
             limits: lane.limits,
             agreed: lane.agreed,
-            bound: lane.limits.map_or(Total::ZERO, |limits| limits.bound()).max(lane.committed()),
+            bound: lane.limits.map_or(Total::ZERO, |limits| limits.bound()).max(lane.committed()).max(loss),
             exposure: lane.committed(),
-            loss: lane.loss(),
+            loss,
+            charges: books.charges(id),
             sendable: lane.sendable(),
             receivable: lane.unused(),
             unreturned_to_node,

@@ -175,6 +175,10 @@ impl Funding {
         (movable(lane.exposure() - lane.loss()), movable(hold_in.credit().saturating_sub(earned)))
     }
 
+    pub fn hears_hub(&self, method: Method) -> bool {
+        self.hubs.get(&method.hub()).is_some_and(HubClient::is_up)
+    }
+
     pub fn asked_to_release(&mut self, lane: LaneId, total: Total) {
         self.asked_to_release.push((lane, total));
     }

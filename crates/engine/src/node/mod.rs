@@ -61,7 +61,7 @@ pub trait Engine: Machine {
 ///    2. expires bundles, notices silent links, and offers deferred bundles again;
 ///    3. lets payments try again, polls prices, and hands payments their bundles' outcomes. That comes last of the
 ///       three, so that a Fulfill and its payment's progress commit together;
-///    4. polls routes, and lets funding act on the books as they now stand;
+///    4. polls routes, judges bundles in doubt, and lets funding act on the books as they now stand;
 ///    5. opens the gate again, for what needed no commit.
 /// 3. The caller takes the outputs, starts one commit, and sleeps until [`Machine::deadline`] or more input.
 pub struct Node {
@@ -375,6 +375,7 @@ impl Machine for Node {
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
+        self.books.doubt_last_run(cx.now.time);
         self.with_switch(|switch, parts| switch.revive(cx, parts));
         if self.announcer.last.is_some() {
             self.routes.note_restart(cx.now);
@@ -422,6 +423,7 @@ impl Machine for Node {
         self.poll_prices(cx);
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
         self.poll_routes(cx);
+        self.books.judge(cx, |method| self.funding.hears_hub(method));
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
         self.accounts.end_round(cx, &self.settings.accounts);
         self.audit(cx);
@@ -430,7 +432,8 @@ impl Machine for Node {
         for event in std::mem::take(&mut self.events) {
             self.gate.pass(Output::Event(event));
         }
-        if self.switch.in_flight() == 0 {
+        if self.switch.in_flight() == 0 && self.draining.is_some() {
+            self.books.lower_ceilings(cx, true);
             for ticket in self.draining.as_mut().map(std::mem::take).unwrap_or_default() {
                 self.gate.reply(cx, ticket, Ok(Reply::Done));
             }
@@ -442,6 +445,7 @@ impl Machine for Node {
     fn deadline(&self) -> Option<Time> {
         earliest([
             self.switch.deadline(),
+            self.books.deadline(),
             self.links.deadline(),
             self.removed.deadline(),
             self.reloads.deadline(),

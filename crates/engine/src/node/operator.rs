@@ -260,7 +260,7 @@ impl Node {
         let lane = self.books.find(self.peer(name)?.key, method);
         let lane =
             lane.ok_or_else(|| Refusal::NotFound(format!("there is no lane {method} with peer {name}")))?;
-        let loss = self.books[lane].loss();
+        let loss = self.books.cost(lane);
         if amount > loss {
             return Err(Refusal::Invalid(format!("the known loss on this lane is only {loss}")));
         }

@@ -29,6 +29,7 @@ impl Node {
                 number.into_iter().for_each(|id| self.books.add(id, peer, method));
                 self.lane(peer, method);
             }
+            Record::Stake(record) => self.books.replay_stake(record),
             Record::LaneForgotten(lane) => self.forget_lane(lane),
             Record::Counters(lane, counters) => self.books.replay(lane, counters),
             Record::Balance { account, method, credited, debited } => {
@@ -77,6 +78,7 @@ impl Node {
             write(Record::Lane(lane.peer, lane.method, Some(id)));
             write(Record::Counters(id, *lane.counters()));
         }
+        self.books.stake_records().map(Record::Stake).for_each(&mut write);
         let from_nothing = |settings: &Settings| {
             let others = Settings { accounts: OpenAccounts::default(), ..settings.clone() };
             others.changes_since(&Settings::default()).into_iter().map(Cow::Owned)

@@ -86,8 +86,7 @@ impl Node {
             lanes: link
                 .lanes
                 .iter()
-                .map(|(_, id)| &self.books[*id])
-                .map(|lane| LaneView::of(lane, self.funding.unreturned(lane)))
+                .map(|(_, id)| LaneView::of(&self.books, *id, self.funding.unreturned(&self.books[*id])))
                 .collect(),
         });
         views.collect()

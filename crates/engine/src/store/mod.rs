@@ -16,6 +16,7 @@ mod periods;
 mod record;
 mod rows;
 mod spill;
+mod stakes;
 #[cfg(test)]
 mod tests;
 mod unpaid;
@@ -32,4 +33,5 @@ pub(crate) use self::record::{
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
+pub(crate) use self::stakes::{Listed, Pair, PairCounters, Stake, StakeRecord};
 pub(crate) use self::unpaid::{Unpaid, UnpaidList};

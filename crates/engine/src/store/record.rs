@@ -10,7 +10,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
-use super::{Handed, Outside, UnpaidList};
+use super::{Handed, Outside, StakeRecord, UnpaidList};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
@@ -66,6 +66,7 @@ pub(crate) enum Record<'a> {
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),
     LowFee(LowFee),
+    Stake(StakeRecord),
     /// Packets that were paid for: by version 2, or since while its packets are `Inherited`.
     Carried(Vec<PacketId>),
     /// A packet for an ILP client, by its outgoing id. `None` once it is paid, or cannot come again.

@@ -9,6 +9,7 @@ use tallow_wire::{Conn, encode, with_encoded};
 
 use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch, lesson};
 use crate::address::PREFIX;
+use crate::books::Ending;
 use crate::frame::{BundleId, Frame, Proof, Rejection};
 use crate::gate::Held;
 use crate::link::LinkId;
@@ -41,6 +42,9 @@ impl Switch {
                 parts.links[link].bar(cx, id);
             }
             self.conclude(cx, parts, id, flight, answer);
+        } else {
+            let lanes = parts.links[link].lanes.iter().map(|(_, lane)| *lane);
+            parts.books.hear_late(cx, id, lanes, answer.is_ok());
         }
     }
 
@@ -53,6 +57,12 @@ impl Switch {
         answer: Answer<'_>,
     ) {
         self.land(parts, cx.now.time, &flight);
+        let ending = match answer {
+            Ok(_) if cx.now.time > flight.deadline => Ending::Late,
+            // With other preimages, it may be the answer to another bundle that had this id.
+            Ok(_) => Ending::Unknown,
+            Err(_) => Ending::Void,
+        };
         let rejection = match answer {
             // The timer may not have fired yet, after a pause.
             _ if cx.now.time > flight.deadline => self.counted(expired()),
@@ -81,6 +91,7 @@ impl Switch {
                     self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
                 }
                 let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
+                flight.end_stake(cx, parts, id, Ending::Counted(durable_at));
                 if let Downstream::Peer { link, lane } = flight.downstream {
                     if flight.is_repeat {
                         parts.books.note_repeat(cx, lane, passage.given);
@@ -118,6 +129,7 @@ impl Switch {
                 Rejection { distance: rejection.distance.saturating_add(1), ..rejection }
             }
         };
+        flight.end_stake(cx, parts, id, ending);
         self.abort(cx, parts, id, flight, rejection);
     }
 
@@ -132,6 +144,7 @@ impl Switch {
                 parts.links[link].bar(cx, id);
             }
             self.land(parts, cx.now.time, &flight);
+            flight.end_stake(cx, parts, id, if flight.held { Ending::Void } else { Ending::Unknown });
             let rejection = self.counted(expired());
             self.abort(cx, parts, id, flight, rejection);
         }

@@ -10,6 +10,7 @@ use tallow_wire::{Time, decode, encode};
 use super::admit::no_lane;
 use super::client::{RATE_PROBE, passable};
 use super::owed::Debt;
+use super::staking::check_stake;
 use super::{
     Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Parts, Passage, Switch,
 };
@@ -182,10 +183,19 @@ impl Switch {
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
                     parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
                 }
+                let mut durable_at = None;
+                if let Some((pair, stake)) = passage.stake(downstream) {
+                    check_stake(cx, parts.books, &bundle, (pair, stake))?;
+                    durable_at = parts.books.put_at_stake(cx, id, pair, stake);
+                }
                 let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
                 bundle.deadline = if only_asks { PASSED } else { on_peer_clock };
                 let frame = encode(&Frame::Prepare(bundle));
-                if !held {
+                if let Some(durable_at) = durable_at {
+                    parts.gate.hold(durable_at, Held::Launch(id));
+                    parts.links[link].promised += frame.len();
+                    held = true;
+                } else if !held {
                     parts.links[link].send(cx, &frame);
                 }
                 frame
@@ -277,6 +287,7 @@ impl Switch {
             flying.remove(passage.load_in());
         }
         Self::flying_out(parts, *downstream).remove(passage.load_out());
+        flight.end_hold(parts);
         flight.delivery.inspect(|delivery| _ = self.deliveries.remove(delivery));
         if let Downstream::Peer { link, lane } = *downstream {
             let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
@@ -315,6 +326,7 @@ impl Switch {
     /// What is journalled of this bundle is durable, so it may leave.
     pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
         if let Some(flight) = self.flights.get_mut(id).filter(|it| it.held && cx.now.time < it.deadline) {
+            flight.end_hold(parts);
             flight.held = false;
             self.send_prepare(cx, parts, id, false);
         }

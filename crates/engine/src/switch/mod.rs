@@ -1,8 +1,8 @@
 //! The switch: takes a bundle from one party, passes it to another, and counts both when it is fulfilled.
 //!
 //! A bundle in flight lives in memory only. After a crash its upstream peer sends it again, it gets the same
-//! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal, and
-//! packets for ILP clients, which cannot tell a duplicate.
+//! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal,
+//! packets for ILP clients, which cannot tell a duplicate, and what rule 6 must know of relayed ones.
 //!
 //! It never calls the payments above it. A bundle for this node's receiver is returned as a [`Delivery`], and the
 //! answer to a payment's bundle waits as an [`Outcome`].
@@ -20,6 +20,7 @@ mod outcome;
 mod owed;
 mod parts;
 mod shares;
+mod staking;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

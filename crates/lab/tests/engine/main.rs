@@ -3,6 +3,7 @@
 mod accounts;
 mod agreement;
 mod attempts;
+mod blame;
 mod choices;
 mod crowding;
 mod dust;

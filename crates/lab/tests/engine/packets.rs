@@ -17,7 +17,7 @@ use tallow_wire::{Conn, NetEvent, decode, encode};
 
 use crate::support::*;
 
-const PREIMAGE: [u8; 32] = [7; 32];
+pub const PREIMAGE: [u8; 32] = [7; 32];
 
 fn send_with(rig: &mut Rig, from: usize, to: usize, edit: impl FnOnce(&mut Prepare)) -> Ticket {
     let mut prepare = Prepare {
@@ -31,11 +31,11 @@ fn send_with(rig: &mut Rig, from: usize, to: usize, edit: impl FnOnce(&mut Prepa
     rig.send(from, Request::Send { account: customer(), prepare })
 }
 
-fn send(rig: &mut Rig, from: usize, to: usize, amount: Amount) -> Ticket {
+pub fn send(rig: &mut Rig, from: usize, to: usize, amount: Amount) -> Ticket {
     send_with(rig, from, to, |prepare| prepare.amount = amount.0)
 }
 
-fn delivery(rig: &mut Rig) -> (BundleId, Prepare) {
+pub fn delivery(rig: &mut Rig) -> (BundleId, Prepare) {
     let mut found = None;
     rig.run_until(|rig| {
         found = rig.outputs.extract_if(.., |(_, output)| matches!(output, Output::Deliver { .. })).next();
@@ -45,11 +45,11 @@ fn delivery(rig: &mut Rig) -> (BundleId, Prepare) {
     (id, prepare)
 }
 
-fn fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) {
+pub fn fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) {
     _ = rig.ask(node, Request::Answer { id, answer: Ok(Fulfill { preimage, data: b"thanks".into() }) });
 }
 
-fn answer(rig: &mut Rig, ticket: Ticket) -> Answer {
+pub fn answer(rig: &mut Rig, ticket: Ticket) -> Answer {
     let Ok(Reply::Packet(answer)) = rig.wait(ticket) else { panic!("no answer") };
     answer
 }

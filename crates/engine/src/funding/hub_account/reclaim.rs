@@ -74,7 +74,6 @@ impl HubAccount {
 
 /// What the peer holds above the lane's limit, now that it was lowered or the lane closed, or has withheld.
 pub(super) fn overdue(lane: &Lane) -> Total {
-    let hold_limit = lane.limits.map_or(Total::ZERO, |limits| limits.hold);
-    let above_limit = lane.exposure().saturating_sub(hold_limit);
+    let above_limit = lane.exposure().saturating_sub(lane.allowed_hold());
     above_limit.max(lane.counters().withheld).min(lane.exposure() - lane.loss())
 }

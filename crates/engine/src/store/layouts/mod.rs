@@ -12,6 +12,7 @@ mod history;
 mod payments;
 mod prices;
 mod settings;
+mod stakes;
 
 use std::borrow::Cow;
 
@@ -21,8 +22,8 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{
-    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, Transfer,
-    UnpaidList,
+    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, StakeRecord,
+    Transfer, UnpaidList,
 };
 use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
@@ -70,6 +71,7 @@ layout!(enum<'a> Record<'a> {
     40 => Handed(id: BundleId, handed: Option<Cow<'a, Handed>>),
     41 => Unpaid(list: UnpaidList),
     42 => Inherited(until: Option<WallTime>),
+    50 => Stake(record: StakeRecord),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
 });

@@ -1,0 +1,382 @@
+//! Rule 6: a bundle that this node relays counts against the bound of the lane that it came from, until it is known
+//! to have cost nothing.
+//!
+//! If the next hop counts a Fulfill and this node does not, the loss shows on the next hop's lane, though the previous
+//! hop may have arranged it. So a bundle is *at stake* until its Fulfill is durable or it is rejected. One that ends in
+//! any other way is *in doubt*, until [`super::blame`] has judged it.
+//!
+//! A crash must not wipe that out. So the journal has a ceiling for each pair, which costs no wait, and all of which is
+//! in doubt after a crash. Ceilings cover only part of a lane, or an honest peer would have no room left then. A bundle
+//! beyond that part is *listed*: it waits for a record of its own, which its repeat takes over.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tallow_journal::{Context, Position, Urgency};
+use tallow_money::{Round, Total};
+use tallow_wire::{Time, WallTime};
+
+use super::{Books, Lane, LaneId};
+use crate::frame::BundleId;
+use crate::store::{Listed, Pair, PairCounters, Record, Stake, StakeRecord};
+use crate::switch::LONGEST_EXPIRY;
+
+/// A ceiling comes down to the most that it has covered in this time.
+const CEILING_KEPT: Duration = Duration::from_secs(10);
+/// With this many bundles listed, one that falls into doubt is only added to its pair's sum.
+const MAX_LISTED: usize = 65_536;
+
+#[derive(Debug, Default)]
+pub(super) struct Stakes {
+    pub pairs: BTreeMap<Pair, Tally>,
+    pub listed: FxHashMap<BundleId, (Listed, Stage)>,
+    /// Bundles that stay at stake until a record is durable, and whether each was listed.
+    landing: VecDeque<(Position, Pair, Total, bool)>,
+    /// When the last run's bundles will have expired, until that has come.
+    pub resumed_at: Option<Time>,
+    pub lower_at: Option<Time>,
+    /// The lanes on which bundles in doubt have left, and when each is to be judged, once that is known.
+    pub trials: BTreeMap<LaneId, Option<Time>>,
+}
+
+/// Sums over the pairs that begin with one lane.
+#[derive(Debug, Default)]
+pub(super) struct Relayed {
+    at_stake: Total,
+    unlisted: Total,
+    /// What is blamed, or in doubt bundle by bundle.
+    charged: Total,
+    /// The most that earlier runs had unlisted and is not yet judged. The pairs' ceilings can add up to more.
+    pub forgotten: Total,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Tally {
+    pub counters: PairCounters,
+    /// The listed bundles that are not in flight.
+    pub listed_doubt: Stake,
+    at_stake: Total,
+    unlisted: Total,
+    peak: Total,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Flying,
+    InDoubt,
+    /// The next hop has sent a Fulfill that was not counted.
+    Claimed,
+}
+
+/// How a relayed bundle's flight has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// Its Fulfill is durable at this position.
+    Counted(Position),
+    /// It was rejected, or never left.
+    Void,
+    /// Its Fulfill came too late to count.
+    Late,
+    Unknown,
+}
+
+impl Add for Stake {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self { taken: self.taken + other.taken, given: self.given + other.given }
+    }
+}
+
+impl Sub for Stake {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self { taken: self.taken - other.taken, given: self.given - other.given }
+    }
+}
+
+impl Stake {
+    /// Another amount at the same rate.
+    fn resized(self, taken: Total) -> Self {
+        Self { taken, given: self.given.scale(taken, self.taken, Round::Down).unwrap_or(taken) }
+    }
+}
+
+impl Tally {
+    fn doubted_bundles(&self) -> Stake {
+        self.counters.doubt + self.listed_doubt
+    }
+
+    pub fn in_doubt(&self) -> Total {
+        self.doubted_bundles().taken + self.counters.forgotten.taken
+    }
+
+    fn charged(&self) -> Total {
+        self.doubted_bundles().taken + self.counters.blamed
+    }
+}
+
+impl Lane {
+    /// `H`, less what must give way so that a lane that is charged keeps room to relay. Zero on a closed lane.
+    pub fn allowed_hold(&self) -> Total {
+        let Some(limits) = &self.limits else { return Total::ZERO };
+        if self.charged() == Total::ZERO {
+            return limits.hold;
+        }
+        let left = limits.bound().saturating_sub(self.charged());
+        limits.hold.min(left - Total((limits.cap_in().0 / 2).min(left.0 / 3)))
+    }
+
+    fn charged(&self) -> Total {
+        self.relayed.charged + self.relayed.forgotten
+    }
+
+    fn most_unlisted(&self) -> Total {
+        Total(self.cap_in().0 / 2)
+    }
+}
+
+impl Books {
+    /// What more the pair may put at stake: now, and once all is quiet. `id` is the bundle's that would.
+    pub(crate) fn room_to_relay(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: BundleId,
+        pair: Pair,
+        stake: Stake,
+    ) -> (Total, Total) {
+        self.finish_landings(cx);
+        let lane = &self[pair.from];
+        let Some(limits) = &lane.limits else { return Default::default() };
+        let tally = self.stakes.pairs.get(&pair).copied().unwrap_or_default();
+        if self.is_repeat(cx, id, pair, stake) {
+            return (stake.taken, stake.taken);
+        }
+        // Or a next hop with a small bound could tie up much of a large one, by never answering.
+        if self[pair.to].limits.is_some_and(|limits| tally.doubted_bundles().given > limits.bound()) {
+            return Default::default();
+        }
+        let bound = limits.bound();
+        // What no one next hop can use up, so that the peer's other routes stay open.
+        let spared = Total((limits.hold.0 / 2).max(bound.0 / 8));
+        let of_pair = (bound - spared)
+            .saturating_sub(tally.charged() + tally.counters.forgotten.taken.min(lane.relayed.forgotten));
+        let of_lane = bound.saturating_sub(lane.charged());
+        let held = lane.committed().min(limits.hold);
+        (
+            of_pair.saturating_sub(tally.at_stake).min(of_lane.saturating_sub(held + lane.relayed.at_stake)),
+            of_pair.min(of_lane.saturating_sub(held.min(lane.allowed_hold()))),
+        )
+    }
+
+    /// Whether the next hop's answer to this bundle will be its answer to one from before the restart.
+    fn is_repeat(&self, cx: &Context<'_>, id: BundleId, pair: Pair, stake: Stake) -> bool {
+        self.stakes.listed.get(&id).is_some_and(|(old, _)| {
+            (old.pair, old.stake.taken) == (pair, stake.taken) && cx.now.wall < old.repeats_until
+        })
+    }
+
+    /// Returns the position that must be durable before the bundle leaves, if it has to wait.
+    pub(crate) fn put_at_stake(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: BundleId,
+        pair: Pair,
+        stake: Stake,
+    ) -> Option<Position> {
+        let is_repeat = self.is_repeat(cx, id, pair, stake);
+        if is_repeat {
+            self.set_stage(id, Stage::Flying);
+        } else if let Some((old, _)) = self.unlist(cx, id) {
+            // From here on, an answer with this id says nothing of the earlier bundle.
+            self.amend_pair(cx, old.pair, |tally| tally.counters.doubt = tally.counters.doubt + old.stake);
+        }
+        if stake.taken == Total::ZERO {
+            return None;
+        }
+        self.stakes.lower_at.get_or_insert(cx.now.time + CEILING_KEPT);
+        let (most_unlisted, relayed) = (self[pair.from].most_unlisted(), &mut self[pair.from].relayed);
+        let is_unlisted = !is_repeat && relayed.forgotten + relayed.unlisted + stake.taken <= most_unlisted;
+        let unlisted = if is_unlisted { stake.taken } else { Total::ZERO };
+        (relayed.at_stake, relayed.unlisted) = (relayed.at_stake + stake.taken, relayed.unlisted + unlisted);
+        let tally = self.stakes.pairs.entry(pair).or_default();
+        (tally.at_stake, tally.unlisted) = (tally.at_stake + stake.taken, tally.unlisted + unlisted);
+        tally.peak = tally.peak.max(tally.unlisted);
+        if tally.unlisted > tally.counters.ceiling.taken {
+            // A quarter more, so that a growing load writes few records.
+            tally.counters.ceiling = stake.resized(tally.unlisted + Total(tally.unlisted.0 / 4));
+            write(cx, Urgency::Now, StakeRecord::Pair(pair, tally.counters));
+        }
+        if is_repeat || is_unlisted {
+            return None;
+        }
+        let listed = Listed { pair, stake, repeats_until: cx.now.wall + LONGEST_EXPIRY };
+        self.stakes.listed.insert(id, (listed, Stage::Flying));
+        Some(write(cx, Urgency::Now, StakeRecord::Listed(id, Some(listed))))
+    }
+
+    pub(crate) fn end_stake(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: BundleId,
+        (pair, stake): (Pair, Stake),
+        ending: Ending,
+    ) {
+        if stake.taken == Total::ZERO {
+            return;
+        }
+        let was_listed = self.unlist(cx, id).is_some();
+        let durable_at = match ending {
+            Ending::Void => return self.free_stake(pair, stake.taken, was_listed),
+            Ending::Counted(durable_at) => durable_at,
+            _ if self.stakes.listed.len() >= MAX_LISTED => {
+                self.amend_pair(cx, pair, |tally| tally.counters.doubt = tally.counters.doubt + stake);
+                cx.journal.flush()
+            }
+            Ending::Late | Ending::Unknown => {
+                let listed = Listed { pair, stake, repeats_until: WallTime(0) };
+                self.stakes.listed.insert(id, (listed, Stage::Flying));
+                self.set_stage(id, if ending == Ending::Late { Stage::Claimed } else { Stage::InDoubt });
+                write(cx, Urgency::Now, StakeRecord::Listed(id, Some(listed)))
+            }
+        };
+        if !matches!(ending, Ending::Counted(_)) {
+            self.stakes.trials.insert(pair.to, None);
+        }
+        self.stakes.landing.push_back((durable_at, pair, stake.taken, was_listed));
+    }
+
+    /// The peer with these lanes has answered a bundle that is not in flight.
+    pub(crate) fn hear_late(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: BundleId,
+        mut lanes: impl Iterator<Item = LaneId>,
+        is_fulfilled: bool,
+    ) {
+        let Some((listed, Stage::InDoubt)) = self.stakes.listed.get(&id) else { return };
+        match (lanes.any(|lane| lane == listed.pair.to), is_fulfilled) {
+            (false, _) => {}
+            (true, true) => self.set_stage(id, Stage::Claimed),
+            (true, false) => _ = self.unlist(cx, id),
+        }
+    }
+
+    pub(super) fn finish_landings(&mut self, cx: &Context<'_>) {
+        while let Some((_, pair, taken, was_listed)) =
+            self.stakes.landing.pop_front_if(|(at, ..)| *at <= cx.journal.committed())
+        {
+            self.free_stake(pair, taken, was_listed);
+        }
+    }
+
+    fn free_stake(&mut self, pair: Pair, taken: Total, was_listed: bool) {
+        let unlisted = if was_listed { Total::ZERO } else { taken };
+        let relayed = &mut self[pair.from].relayed;
+        (relayed.at_stake, relayed.unlisted) = (relayed.at_stake - taken, relayed.unlisted - unlisted);
+        let tally = self.stakes.pairs.get_mut(&pair).expect("a pair is kept while it has a stake");
+        (tally.at_stake, tally.unlisted) = (tally.at_stake - taken, tally.unlisted - unlisted);
+    }
+
+    /// A node that `is_stopping` keeps only what is in use, so its next run has nothing to doubt.
+    pub(crate) fn lower_ceilings(&mut self, cx: &mut Context<'_>, is_stopping: bool) {
+        self.finish_landings(cx);
+        for pair in Vec::from_iter(self.stakes.pairs.keys().copied()) {
+            self.amend_pair(cx, pair, |tally| {
+                let needed = if is_stopping { tally.unlisted } else { tally.peak };
+                let ceiling = &mut tally.counters.ceiling;
+                *ceiling = ceiling.resized(needed.min(ceiling.taken));
+                tally.peak = tally.unlisted;
+            });
+        }
+        let is_used = |tally: &Tally| tally.at_stake + tally.counters.ceiling.taken > Total::ZERO;
+        self.stakes
+            .pairs
+            .retain(|_, tally| is_used(tally) || tally.in_doubt() + tally.counters.blamed > Total::ZERO);
+        self.stakes.lower_at = self.stakes.pairs.values().any(is_used).then_some(cx.now.time + CEILING_KEPT);
+    }
+
+    /// Whatever the last run may have had in flight is now in doubt.
+    pub(crate) fn doubt_last_run(&mut self, now: Time) {
+        self.stakes.resumed_at = Some(now + LONGEST_EXPIRY);
+        self.lanes.values_mut().for_each(|lane| lane.sure_loss = Some(lane.loss()));
+        for id in Vec::from_iter(self.stakes.listed.keys().copied()) {
+            self.set_stage(id, Stage::InDoubt);
+        }
+        for pair in Vec::from_iter(self.stakes.pairs.keys().copied()) {
+            // This needs no record: a replay comes to the same.
+            self.change_pair(pair, |Tally { counters, .. }| {
+                counters.forgotten = counters.forgotten + std::mem::take(&mut counters.ceiling);
+            });
+            let (tally, lane) = (self.stakes.pairs[&pair], &mut self[pair.from]);
+            lane.relayed.forgotten =
+                (lane.relayed.forgotten + tally.counters.forgotten.taken).min(lane.most_unlisted());
+            if tally.in_doubt() > Total::ZERO {
+                self.stakes.trials.insert(pair.to, None);
+            }
+        }
+    }
+
+    fn set_stage(&mut self, id: BundleId, new: Stage) {
+        let (Listed { pair, stake, .. }, stage) = self.stakes.listed.get_mut(&id).expect("it is listed");
+        let (pair, stake, old) = (*pair, *stake, std::mem::replace(stage, new));
+        let doubt = |stage| if stage == Stage::Flying { Stake::default() } else { stake };
+        if doubt(old) != doubt(new) {
+            self.change_pair(pair, |tally| tally.listed_doubt = tally.listed_doubt + doubt(new) - doubt(old));
+        }
+    }
+
+    pub(super) fn unlist(&mut self, cx: &mut Context<'_>, id: BundleId) -> Option<(Listed, Stage)> {
+        let entry = *self.stakes.listed.get(&id)?;
+        self.set_stage(id, Stage::Flying);
+        self.stakes.listed.remove(&id);
+        write(cx, Urgency::Soon, StakeRecord::Listed(id, None));
+        Some(entry)
+    }
+
+    pub(super) fn amend_pair(&mut self, cx: &mut Context<'_>, pair: Pair, change: impl FnOnce(&mut Tally)) {
+        if let Some(counters) = self.change_pair(pair, change) {
+            write(cx, Urgency::Soon, StakeRecord::Pair(pair, counters));
+        }
+    }
+
+    /// Keeps the lane's sums in step. Returns the pair's counters if they have changed.
+    fn change_pair(&mut self, pair: Pair, change: impl FnOnce(&mut Tally)) -> Option<PairCounters> {
+        let tally = self.stakes.pairs.entry(pair).or_default();
+        let old = *tally;
+        change(tally);
+        let (new, lane) = (*tally, &mut self[pair.from]);
+        lane.relayed.charged = lane.relayed.charged + new.charged() - old.charged();
+        if new.charged() != old.charged() {
+            self.touch(pair.from);
+        }
+        (new.counters != old.counters).then_some(new.counters)
+    }
+
+    pub(crate) fn replay_stake(&mut self, record: StakeRecord) {
+        match record {
+            StakeRecord::Pair(pair, counters) => {
+                _ = self.change_pair(pair, |tally| tally.counters = counters)
+            }
+            StakeRecord::Listed(id, Some(listed)) => {
+                _ = self.stakes.listed.insert(id, (listed, Stage::Flying))
+            }
+            StakeRecord::Listed(id, None) => _ = self.stakes.listed.remove(&id),
+            StakeRecord::Judged(lane, lost) => self[lane].judged = lost,
+        }
+    }
+
+    pub(crate) fn stake_records(&self) -> impl Iterator<Item = StakeRecord> {
+        let pairs = self.stakes.pairs.iter().filter(|(_, tally)| tally.counters != PairCounters::default());
+        let listed = BTreeMap::from_iter(self.stakes.listed.iter().map(|(id, (listed, _))| (*id, *listed)));
+        let judged = self.iter().filter(|(_, lane)| lane.judged > Total::ZERO);
+        (pairs.map(|(pair, tally)| StakeRecord::Pair(*pair, tally.counters)))
+            .chain(listed.into_iter().map(|(id, listed)| StakeRecord::Listed(id, Some(listed))))
+            .chain(judged.map(|(id, lane)| StakeRecord::Judged(id, lane.judged)))
+    }
+}
+
+pub(super) fn write(cx: &mut Context<'_>, urgency: Urgency, record: StakeRecord) -> Position {
+    Record::Stake(record).append(cx, urgency)
+}

@@ -1,0 +1,35 @@
+use super::*;
+use crate::store::{Listed, Pair, PairCounters, Stake};
+
+layout!(
+    struct Pair {
+        from: LaneId,
+        to: LaneId,
+    }
+);
+layout!(
+    struct Stake {
+        taken: Total,
+        given: Total,
+    }
+);
+layout!(
+    struct PairCounters {
+        ceiling: Stake,
+        forgotten: Stake,
+        doubt: Stake,
+        blamed: Total,
+    }
+);
+layout!(
+    struct Listed {
+        pair: Pair,
+        stake: Stake,
+        repeats_until: WallTime,
+    }
+);
+layout!(enum StakeRecord {
+    0 => Pair(pair: Pair, counters: PairCounters),
+    1 => Listed(id: BundleId, listed: Option<Listed>),
+    2 => Judged(lane: LaneId, lost: Total),
+});

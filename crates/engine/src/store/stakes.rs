@@ -1,0 +1,50 @@
+//! What is stored of bundles that this node has relayed and may have paid for in vain.
+
+use tallow_money::Total;
+use tallow_wire::WallTime;
+
+use super::LaneId;
+use crate::frame::BundleId;
+
+/// The lane that bundles come in on, and the lane that they leave on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Pair {
+    pub from: LaneId,
+    pub to: LaneId,
+}
+
+/// What relayed bundles are worth on each lane of their pair.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Stake {
+    pub taken: Total,
+    pub given: Total,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct PairCounters {
+    /// At least what is in flight without being listed.
+    pub ceiling: Stake,
+    /// The ceilings of earlier runs, until they are judged.
+    pub forgotten: Stake,
+    /// Bundles in doubt that are no longer listed one by one.
+    pub doubt: Stake,
+    pub blamed: Total,
+}
+
+/// A bundle that has a record of its own.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Listed {
+    pub pair: Pair,
+    pub stake: Stake,
+    /// Until then the next hop would give a repeat the answer of the first copy.
+    pub repeats_until: WallTime,
+}
+
+#[derive(Debug)]
+pub(crate) enum StakeRecord {
+    Pair(Pair, PairCounters),
+    /// By its outgoing id.
+    Listed(BundleId, Option<Listed>),
+    /// How much of all that this lane has ever lost has been judged.
+    Judged(LaneId, Total),
+}

@@ -1,0 +1,71 @@
+//! Rule 6 in the switch: which flights are at stake, and whether their lanes have room for that.
+
+use tallow_ilp::{Code, Reject};
+use tallow_journal::Context;
+use tallow_money::Round;
+
+use super::{Downstream, Flight, Parts, Passage};
+use crate::books::{Books, Ending};
+use crate::frame::{Bundle, BundleId, Rejection};
+use crate::store::{Pair, Stake};
+use crate::upstream::Upstream;
+
+/// Senders are not told to make their packets smaller than this part of a lane's largest. They wait, or go round.
+const SMALLEST_PART: u128 = 8;
+
+impl Passage {
+    /// Only for a bundle that goes from peer to peer.
+    pub(super) fn stake(&self, downstream: Downstream) -> Option<(Pair, Stake)> {
+        let (Upstream::Peer { lane: from, .. }, Downstream::Peer { lane: to, .. }) =
+            (self.upstream, downstream)
+        else {
+            return None;
+        };
+        Some((Pair { from, to }, Stake { taken: self.taken.total(), given: self.given.total() }))
+    }
+}
+
+impl Flight {
+    pub(super) fn end_stake(
+        &self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        ending: Ending,
+    ) {
+        if let Some(stake) = self.passage.stake(self.downstream) {
+            parts.books.end_stake(cx, id, stake, ending);
+        }
+    }
+
+    /// Gives back the room that a held flight has in its link's window.
+    pub(super) fn end_hold(&self, parts: &mut Parts<'_>) {
+        if let (Upstream::Peer { .. }, Downstream::Peer { link, .. }) =
+            (self.passage.upstream, self.downstream)
+            && self.held
+        {
+            parts.links[link].promised -= self.frame.len();
+        }
+    }
+}
+
+/// `bundle` is as it would leave.
+pub(super) fn check_stake(
+    cx: &mut Context<'_>,
+    books: &mut Books,
+    bundle: &Bundle<'_>,
+    (pair, stake): (Pair, Stake),
+) -> Result<(), Rejection> {
+    let (room, lasting_room) = books.room_to_relay(cx, bundle.id, pair, stake);
+    if stake.taken <= room {
+        return Ok(());
+    }
+    let largest = stake.taken.share(bundle.largest_part().total(), stake.given, Round::Up);
+    let usual = books[pair.from].limits.map_or(0, |limits| limits.largest_packet.total().0);
+    if largest > lasting_room && lasting_room.0 > usual / SMALLEST_PART && !bundle.resent {
+        return Err(
+            Reject::too_large("", largest.saturating_amount().0, lasting_room.saturating_amount().0).into()
+        );
+    }
+    Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the lane's bound leaves no room to relay this"))
+}

@@ -1,0 +1,181 @@
+//! A loss that a peer's packets cause on another lane counts against that peer's own bound.
+
+use std::time::Duration;
+
+use tallow_engine::frame::{BundleId, Frame};
+use tallow_engine::{Limits, Output, PaymentState, Request};
+use tallow_lab::layer::{Layer, Verdict, Wire};
+use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::{Amount, Total};
+use tallow_wire::{Conn, decode};
+
+use crate::packets::{PREIMAGE, answer, delivery, fulfill, send};
+use crate::support::*;
+
+const RELAY: Process = Process::Node(1);
+const MOMENT: Duration = Duration::from_millis(100);
+const CAP: Total = Total::whole(40);
+
+/// A peer that never sends a bundle again, and releases nothing.
+struct Cheat;
+
+impl Layer for Cheat {
+    fn inbound(&mut self, _: &mut Wire<'_>, event: tallow_wire::NetEvent<'_>) -> Verdict {
+        let tallow_wire::NetEvent::Frame(_, bytes) = event else { return Verdict::Pass };
+        if matches!(decode(bytes), Ok(Frame::Release(..))) { Verdict::Drop } else { Verdict::Pass }
+    }
+
+    fn outbound(&mut self, _: &mut Wire<'_>, _: Conn, bytes: &[u8]) -> Verdict {
+        if matches!(decode(bytes), Ok(Frame::Prepare(it)) if it.resent) {
+            Verdict::Drop
+        } else {
+            Verdict::Pass
+        }
+    }
+}
+
+/// Node 0 pays node 2 through node 1, which gives it a bound of 120.
+fn cheat_and_relay(seed: u64) -> Rig {
+    let mut layout = Rig::line(3).layer(0, || Cheat);
+    *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+    layout.start(seed)
+}
+
+/// Sends packets of this size until the relay takes no more, and gives those that have arrived.
+fn fill(rig: &mut Rig, size: Amount, count: usize) -> Vec<BundleId> {
+    (0..count).for_each(|_| _ = send(rig, 0, 2, size));
+    rig.run(MOMENT);
+    let delivered = rig.outputs.drain(..).filter_map(|(_, output)| match output {
+        Output::Deliver { id, .. } => Some(id),
+        _ => None,
+    });
+    delivered.collect()
+}
+
+fn restart_relay(rig: &mut Rig) {
+    rig.kill(RELAY, Disk::Kept);
+    rig.run(MOMENT);
+    rig.heal(RELAY);
+    rig.run(SECOND * 2);
+}
+
+/// What the relay has lost on its honest lane is within the cheat's cap, and the cheat's lane shows it.
+#[track_caller]
+fn check_cost(rig: &mut Rig) {
+    rig.run(SECOND * 40);
+    let (lost, lane) = (drift(rig, 1, 2), rig.lane(1, 0));
+    assert!(lost > Total(CAP.0 / 2) && lost <= CAP, "{lost}");
+    assert!(lane.loss + Total::unit(2) >= lost && lane.exposure + lane.loss <= lane.bound, "{lane:?}");
+    assert_eq!(lane.bound, CAP + CAP + CAP);
+}
+
+#[test]
+fn crashes_do_not_add_up_past_the_bound_however_they_are_spaced() {
+    for (seed, between) in [(1, SECOND * 30), (2, Duration::ZERO)] {
+        let (mut rig, mut held) = (cheat_and_relay(seed), Vec::new());
+        for crash in 1..=12 {
+            held.extend(fill(&mut rig, units(5), 8));
+            restart_relay(&mut rig);
+            // With no pause, several crashes go by before anything shows at the hub.
+            if between > Duration::ZERO || crash % 4 == 0 {
+                held.drain(..).for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            }
+            rig.run(between);
+        }
+        check_cost(&mut rig);
+    }
+}
+
+#[test]
+fn packets_that_leave_with_no_record_of_their_own_are_charged_too() {
+    let mut rig = cheat_and_relay(3);
+    for _ in 0..20 {
+        fill(&mut rig, units(1), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(MOMENT);
+        let held = fill(&mut rig, units(1), 5);
+        restart_relay(&mut rig);
+        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 30);
+    }
+    check_cost(&mut rig);
+}
+
+#[test]
+fn late_fulfills_do_not_add_up_past_the_bound_until_the_blame_is_written_off() {
+    let mut rig = cheat_and_relay(4);
+    for _ in 0..6 {
+        let held = fill(&mut rig, units(5), 3);
+        rig.run(SECOND * 13);
+        pause(&mut rig, 1);
+        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 3);
+        rig.heal(RELAY);
+        rig.run(SECOND * 10);
+    }
+    check_cost(&mut rig);
+    restart_relay(&mut rig);
+    assert_eq!(fill(&mut rig, units(5), 1), []);
+
+    let (peer, method, amount) = (Process::Node(0).name(), Rig::method(), rig.lane(1, 0).loss);
+    rig.ask(1, Request::WriteOff { key: None, peer, method, amount }).unwrap();
+    assert_eq!((rig.lane(1, 0).loss, rig.lane(1, 0).counters.owed), (Total::ZERO, Total::ZERO));
+    assert_eq!(fill(&mut rig, units(5), 7).len(), 7);
+}
+
+/// Node 0 reaches nodes 2 and 3 through node 1. Node 2 has this hold, takes every packet and never says so.
+fn with_a_thieving_next_hop(hold: Total) -> Rig {
+    let keeps_fulfills = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
+    let mut layout = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer(2, keeps_fulfills);
+    *limits(&mut layout, 1, 2) = Limits { largest_packet: units(20), ..Limits::for_hold(hold) };
+    *limits(&mut layout, 2, 1) = Limits::for_hold(Total::whole(100_000));
+    let mut rig = layout.start(5);
+    for _ in 0..20 {
+        fill(&mut rig, units(20), 20).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 30);
+    }
+    rig
+}
+
+#[test]
+fn one_dishonest_next_hop_cannot_shut_an_honest_peers_other_routes() {
+    let mut rig = with_a_thieving_next_hop(Total::whole(100_000));
+    assert!(rig.lane(1, 0).loss > Total::whole(999), "it has done all that it can");
+    assert_eq!(fill(&mut rig, units(20), 1), []);
+
+    let largest = send(&mut rig, 0, 3, units(100));
+    let (id, _) = delivery(&mut rig);
+    fulfill(&mut rig, 3, id, PREIMAGE);
+    assert!(answer(&mut rig, largest).is_ok());
+    for (from, to) in [(0, 3), (3, 0), (0, 1)] {
+        let order = tallow_engine::Order { mode: tallow_engine::Mode::Auto, ..rig.order(to, units(2_000)) };
+        assert_eq!(pay(&mut rig, from, order).state, PaymentState::Complete, "{from} to {to}");
+    }
+}
+
+#[test]
+fn a_next_hop_gets_a_peer_blamed_for_no_more_than_its_own_hold() {
+    let mut rig = with_a_thieving_next_hop(Total::whole(100));
+    let (blamed, lost) = (rig.lane(1, 0).loss, rig.lane(1, 2).loss);
+    assert!(lost > Total::whole(50) && blamed <= Total::whole(100), "{blamed}, {lost}");
+}
+
+#[test]
+fn twenty_restarts_under_honest_load_shut_no_lane_and_blame_nobody() {
+    for (seed, between) in [(6, Duration::ZERO), (7, SECOND * 25)] {
+        let mut layout = Rig::line(3);
+        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+        let mut rig = layout.start(seed);
+        for restart in 0..20 {
+            let held = fill(&mut rig, units(1), 60);
+            assert!(held.len() >= 20, "restart {restart}: {}", held.len());
+            restart_relay(&mut rig);
+            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND + between);
+        }
+        rig.run(SECOND * 30);
+        assert_eq!((drift(&mut rig, 1, 2), rig.lane(1, 0).charges), (Total::ZERO, Vec::new()));
+        assert_eq!(fill(&mut rig, units(1), 60).len(), 40);
+    }
+}

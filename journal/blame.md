@@ -1,0 +1,29 @@
+# Charging a loss to the lane that the packets came from
+
+A relay loses money when the next hop counts a Fulfill and it does not. That shows on the next hop's lane, but the previous hop can arrange it: by not
+sending a bundle again after a crash, or by making an answer late with a flood, a cut or a stall. Four bugs were different ways to do that, so closing each
+way was not enough. The relay cannot tell which neighbour is at fault, so rule 6 of [the bound](../docs/internals/bound.md) counts the loss against both.
+
+## Choices
+
+- **Doubt counts at once.** The hub shows a loss only after the next hop has captured, and a neighbour can hold its packets for 15 s. Several crashes fit in that time.
+- **Ceilings and listing together.** A ceiling alone costs no wait, but after a crash an honest peer that had filled its cap looks like a thief, and a few quick restarts shut its lane.
+  Listing alone is exact, and costs every hop a second commit. So ceilings cover half of `cap_in`, and the rest is listed.
+- **Only the same id clears a listed bundle.** Taking re-sent value off a pair's doubt would let a peer clear it with other bundles marked `resent`.
+- **The hold gives way.** The bound stays `H + C`. If charges came only out of `C`, one next hop could use all of that in one go, and shut the peer's other routes.
+- **Each suspect is blamed for all that it could explain.** A share would let a thief hide among honest peers.
+
+## Turned down
+
+- The first version made a bundle wait until its pair's ceiling was durable, and kept a lane's ceilings to a quarter of `cap_in` in all. With many thin pairs nearly every bundle waited:
+  on disks of 40 ms the median payment took 500 ms in place of 270. A ceiling is now written as its bundle leaves, so a crash within that one commit goes uncharged.
+- Charging the previous hop for a late Fulfill moves the loss to the sender, who has been told R00 and may have paid again.
+- Asking the next hop what it has earned would be exact, but no frame carries a balance, and older peers would not answer.
+- Keeping a doubt until the lane is idle would close the gap that the bound's page describes. A busy lane is never idle, so each outage of a next hop would shrink it for good.
+
+## Costs
+
+- A bundle that takes a lane past half of its `cap_in` waits for one more commit at the relay. One that raises a ceiling starts a commit, and does not wait.
+- For 20 s after a crash a lane relays up to half less at once.
+- An honest peer is blamed for drift that its packets met in a long outage, and has that much less room until a write-off.
+- Two dishonest next hops together can stop an honest peer's packets from being relayed, until a write-off.
