@@ -22,28 +22,32 @@ impl HistoryReader {
     /// The place that parts the rows which were written before `time` from the rest.
     ///
     /// If the clock was ever wrong, several may seem to. It is then the one that leaves least on the wrong side, not
-    /// counting rows that are dated in the future. A later time never gets an earlier place, so periods adjoin.
+    /// counting rows that are dated in the future, or by a clock that is known to have been behind.
+    /// A later time never gets an earlier place, so periods adjoin.
     pub fn place_of(&self, time: WallTime) -> io::Result<u64> {
+        let now = wall_time();
         let spans = {
             let recent = &self.layers().recent;
-            recent.steps.spans(recent.end())
+            recent.steps.spans(recent.end(), now)
         };
-        let future = WallTime(wall_time().0 + 1);
+        let future = WallTime(now.0 + 1);
         // What lies on the wrong side of the span's beginning, less a sum that is the same for all.
         let (mut misplaced, mut places) = (0, Vec::new());
         for span in &spans {
             let place = self.place_in(span, time)?;
             let past = self.place_in(span, future)?;
-            misplaced -= i128::from(place.min(past) - span.start);
+            let right = self.place_in(span, span.right_from)?.min(past);
+            let parting = place.clamp(right, past);
+            misplaced -= i128::from(parting - right);
             places.push((misplaced, place));
-            misplaced += i128::from(past.saturating_sub(place));
+            misplaced += i128::from(past - parting);
         }
         Ok(places.into_iter().min().expect("there is always a span").1)
     }
 
     /// Of the span's first row that was written at `time` or later, or else its end.
     fn place_in(&self, span: &Span, time: WallTime) -> io::Result<u64> {
-        if !(span.earliest..=span.latest).contains(&time) {
+        if time == WallTime(0) || !(span.earliest..=span.latest).contains(&time) {
             return Ok(if time > span.latest { span.end } else { span.start });
         }
         let (mut earlier, mut later) = (span.start, span.end);

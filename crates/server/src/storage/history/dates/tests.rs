@@ -50,7 +50,8 @@ fn rows_of_a_wrong_clock_hide_no_others() {
     const YEAR: u64 = 365 * 86_400_000;
     let start = crate::clock::wall_time().0 - YEAR;
     // The clock is years behind, or ahead of the present, or a month ahead of what was then the present.
-    for (wrong, rows) in [(0, 50), (start + 2 * YEAR, 20_000), (start + YEAR / 12, 50)] {
+    let behind = [(0, 50), (0, 20_000), (start - YEAR / 12, 20_000)];
+    for (wrong, rows) in behind.into_iter().chain([(start + 2 * YEAR, 20_000), (start + YEAR / 12, 50)]) {
         let folder = tempfile::tempdir().unwrap();
         let is_right = |number: &u64| !(1_000..1_000 + rows).contains(number);
         let dated = |number| {
