@@ -1,12 +1,15 @@
 //! The node's running totals as they stood at the end of each quarter of an hour in which they changed.
 //!
 //! Income for a period is the difference of two of those, so periods that adjoin add up exactly.
+//!
+//! When the clock goes back, either it is wrong now or it was before. So nothing that is closed is overwritten: the node
+//! waits for a clock that is up to a day behind, and otherwise keeps the totals from there on under other keys.
 
 use tallow_journal::{Context, Entry, EntryKey, Urgency};
 use tallow_money::Method;
 use tallow_wire::WallTime;
 
-use super::codec::{read_whole, with_written};
+use super::codec::{Stored, read_whole, with_written};
 use super::{Periods, Record, entry_key};
 use crate::business::{Earnings, Income, IncomeStatement, Totals};
 use crate::history::own_account;
@@ -14,26 +17,79 @@ use crate::history::own_account;
 /// Every time zone's midnight falls on a multiple of this.
 const PERIOD_MS: u64 = 15 * 60_000;
 const PERIODS_A_DAY: u64 = 96;
+const MAX_TURNS: usize = 256;
+
+/// The times that the clock went far back, oldest first. Each hides what was closed earlier from its `first` period on.
+#[derive(Debug, Default)]
+pub(super) struct Turns {
+    pub standing: Vec<Turn>,
+    /// The one that the clock last came back from, and the period that it had reached.
+    pub undone: Option<(Turn, u64)>,
+    pub count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Turn {
+    /// Part of its keys. Zero stands for the time before any turn.
+    pub number: u32,
+    pub first: u64,
+    /// The period that the clock left, and how far it went back.
+    pub from: u64,
+    pub length: u64,
+}
+
+impl Turns {
+    fn find(cx: &mut Context<'_>) -> Self {
+        find(cx, key_of("turns", 0, 0)).unwrap_or_default()
+    }
+
+    /// The period that is current once the clock has moved from `current` to `to`.
+    fn follow(&mut self, mut current: u64, to: u64) -> u64 {
+        // It leaps forward about as far as it went back, so it was wrong meanwhile.
+        let leap = to.saturating_sub(current);
+        while let Some(turn) = self.standing.pop_if(|turn| current < turn.from && 2 * leap >= turn.length) {
+            (self.undone, current) = (Some((turn, current)), turn.from);
+        }
+        if !is_far_back(current, to) {
+            return current.max(to);
+        }
+        if self.standing.len() < MAX_TURNS {
+            self.count += 1;
+            // Or it was that leap which was wrong.
+            let resumed = self.undone.take().filter(|(turn, reached)| (*reached..turn.from).contains(&to));
+            let (number, first) = resumed.map_or((self.count, to), |(turn, _)| (turn.number, turn.first));
+            self.standing.push(Turn { number, first, from: current, length: current - to });
+        }
+        to
+    }
+}
 
 impl Periods {
     /// What the totals already hold belongs to no period.
     pub fn begin(cx: &mut Context<'_>, totals: &Totals) -> Self {
         let first = number(cx.now.wall).max(1);
         if !totals.is_empty() {
-            write(cx, first - 1, totals);
+            write_totals(cx, 0, first - 1, totals);
         }
         Self { first, current: first }.recorded(cx)
     }
 
     pub fn is_over(&self, now: WallTime) -> bool {
-        number(now).max(self.first) != self.current
+        let period = number(now).max(self.first);
+        period > self.current || is_far_back(self.current, period)
     }
 
     pub fn close(self, cx: &mut Context<'_>, totals: &Totals) -> Self {
+        let mut turns = Turns::find(cx);
         if *totals != self.totals_before(cx, self.current + 1) {
-            write(cx, self.current, totals);
+            write_totals(cx, turns.standing.last().map_or(0, |turn| turn.number), self.current, totals);
         }
-        Self { current: number(cx.now.wall).max(self.first), ..self }.recorded(cx)
+        let before = (turns.count, turns.standing.len());
+        let current = turns.follow(self.current, number(cx.now.wall).max(self.first));
+        if (turns.count, turns.standing.len()) != before {
+            write(cx, key_of("turns", 0, 0), &turns);
+        }
+        Self { current, ..self }.recorded(cx)
     }
 
     /// `live` are the totals now.
@@ -50,12 +106,21 @@ impl Periods {
     }
 
     /// It looks at that day's periods, and then at each earlier day's last.
-    fn totals_before(&self, cx: &mut Context<'_>, period: u64) -> Totals {
-        let day = period / PERIODS_A_DAY;
-        let periods = (day * PERIODS_A_DAY..period).rev().map(|period| key_of("period", period));
-        let days = ((self.first - 1) / PERIODS_A_DAY..day).rev().map(|day| key_of("day", day));
-        let found = periods.chain(days).find_map(|key| cx.journal.find(&key));
-        found.map(|value| read_whole(&value).expect("the history holds what we wrote")).unwrap_or_default()
+    fn totals_before(&self, cx: &mut Context<'_>, mut period: u64) -> Totals {
+        let origin = Turn { first: self.first - 1, ..Turn::default() };
+        for turn in Turns::find(cx).standing.into_iter().rev().chain([origin]) {
+            if period <= turn.first {
+                continue;
+            }
+            let day = period / PERIODS_A_DAY;
+            let periods = (day * PERIODS_A_DAY..period).rev().map(|it| key_of("period", turn.number, it));
+            let days = (turn.first / PERIODS_A_DAY..day).rev().map(|it| key_of("day", turn.number, it));
+            if let Some(totals) = periods.chain(days).find_map(|key| find(cx, key)) {
+                return totals;
+            }
+            period = turn.first;
+        }
+        Totals::default()
     }
 
     fn recorded(self, cx: &mut Context<'_>) -> Self {
@@ -68,14 +133,26 @@ fn number(time: WallTime) -> u64 {
     time.0 / PERIOD_MS
 }
 
-fn write(cx: &mut Context<'_>, period: u64, totals: &Totals) {
-    for key in [key_of("period", period), key_of("day", period / PERIODS_A_DAY)] {
-        let value = with_written(totals, <[u8]>::to_vec);
-        // It has no owner, so no history or stream of events lists it.
-        cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value });
-    }
+fn is_far_back(from: u64, to: u64) -> bool {
+    to + PERIODS_A_DAY < from
 }
 
-fn key_of(unit: &str, number: u64) -> EntryKey {
-    entry_key("income", own_account(), &format!("{unit} {number}"))
+fn write_totals(cx: &mut Context<'_>, turn: u32, period: u64, totals: &Totals) {
+    write(cx, key_of("period", turn, period), totals);
+    write(cx, key_of("day", turn, period / PERIODS_A_DAY), totals);
+}
+
+fn write<'a>(cx: &mut Context<'_>, key: EntryKey, value: &impl Stored<'a>) {
+    let value = with_written(value, <[u8]>::to_vec);
+    // It has no owner, so no history or stream of events lists it.
+    cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value });
+}
+
+fn find<T: for<'a> Stored<'a>>(cx: &mut Context<'_>, key: EntryKey) -> Option<T> {
+    cx.journal.find(&key).map(|value| read_whole(&value).expect("the history holds what we wrote"))
+}
+
+fn key_of(unit: &str, turn: u32, number: u64) -> EntryKey {
+    let name = if turn == 0 { format!("{unit} {number}") } else { format!("{unit} {number} in turn {turn}") };
+    entry_key("income", own_account(), &name)
 }

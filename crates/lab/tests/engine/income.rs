@@ -3,7 +3,8 @@
 use tallow_engine::business::{self, Earnings, IncomeStatement};
 use tallow_engine::frame::Frame;
 use tallow_engine::{Minimum, Order, PaymentState, Reply, Request};
-use tallow_lab::plan::Process;
+use tallow_lab::plan::{Condition, Process};
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::{Method, Signed, Total};
 use tallow_wire::WallTime;
@@ -78,6 +79,45 @@ fn periods_that_adjoin_have_each_fee_once() {
         .windows(2)
         .map(|it| income(&mut rig, 1, [it[0], it[1]], Rig::method()).forwarding_fees.to_string());
     assert_eq!(Vec::from_iter(fees), ["0.01", "0.02", "0.03", "0.04"]);
+}
+
+/// The relay earns a fee at each of these hours, by its clock. Returns how many each day from the first has.
+fn fees_by_day(hours: &[i64]) -> Vec<i128> {
+    const HOUR: i64 = 3_600_000;
+    let (mut rig, relay) = (Rig::line(3).start(1), Process::Node(1));
+    let start = rig.mesh.wall(relay).0 as i64;
+    let midnight = start + 240 * HOUR - start % (24 * HOUR);
+    for (step, hour) in hours.iter().enumerate() {
+        let skew_ms = midnight + hour * HOUR - start;
+        if step % 3 == 2 {
+            rig.kill(relay, Disk::Kept);
+        }
+        rig.mesh.set_condition(relay, Condition { skew_ms, ..Condition::default() });
+        rig.run(SECOND * 5);
+        assert_eq!(rig.pay(0, 2, units(100)).state, PaymentState::Complete);
+    }
+    let fees = |day: i64| {
+        let bounds = [day, day + 1].map(|day| WallTime((midnight + day * 24 * HOUR) as u64));
+        income(&mut rig, 1, bounds, Rig::method()).forwarding_fees.0 / 10_000_000
+    };
+    Vec::from_iter((0..=hours[hours.len() - 1] / 24).map(fees))
+}
+
+#[test]
+fn a_clock_that_was_behind_rewrites_no_day() {
+    const IN_1970: i64 = -400_000;
+    for wrong in [&[2][..], &[60], &[IN_1970], &[2, 3, 26], &[IN_1970, 2], &[26, IN_1970], &[2, 73, 3]] {
+        let hours = [&[1, 25, 49, 73], wrong, &[74, 97]].concat();
+        assert_eq!(fees_by_day(&hours), [1, 1, 1, 2 + wrong.len() as i128, 1], "{wrong:?}");
+    }
+}
+
+#[test]
+fn days_are_kept_apart_after_a_clock_that_was_ahead() {
+    const YEAR: i64 = 365 * 24;
+    assert_eq!(fees_by_day(&[1, YEAR, YEAR + 1, 25, 49, 73]), [1, 3, 1, 1]);
+    assert_eq!(fees_by_day(&[1, YEAR, 25, 49, YEAR + 50, 73, 97]), [1, 2, 1, 2, 1]);
+    assert_eq!(fees_by_day(&[1, 97, 25, 49, 73, 98, 121]), [1, 2, 1, 1, 1, 1]);
 }
 
 #[test]

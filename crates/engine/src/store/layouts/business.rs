@@ -5,6 +5,7 @@ use crate::address::Address;
 use crate::business::{
     Action, FeeSchedule, HubDeposit, Id, Invoice, InvoiceState, Opener, Payer, QuoteId, ReviewState, Tariff,
 };
+use crate::store::periods::{Turn, Turns};
 
 layout!(
     struct Policy {
@@ -96,6 +97,21 @@ layout!(
         losses: Signed,
         bought: Signed,
         sold: Signed,
+    }
+);
+layout!(
+    struct Turns {
+        standing: Vec<Turn>,
+        undone: Option<(Turn, u64)>,
+        count: u32,
+    }
+);
+layout!(
+    struct Turn {
+        number: u32,
+        first: u64,
+        from: u64,
+        length: u64,
     }
 );
 layout!(
