@@ -4,20 +4,21 @@
 //! flight back after a restart. If no clear answer comes it is listed, and that is all that a later payment can go by.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, Position, Urgency};
 use tallow_money::Name;
-use tallow_wire::{Budget, Time, WallTime};
+use tallow_wire::{Budget, Time};
 
+use super::LONGEST_EXPIRY;
 use super::inherited::Inherited;
 use crate::allowance::Allowance;
 use crate::frame::{BundleId, PacketId};
 use crate::store::{Fate, Handed, Party, Record, Source, Unpaid, UnpaidList};
 
 /// How long after its expiry a packet that has ended stays in memory.
-const KEPT: Duration = super::LONGEST_EXPIRY.saturating_mul(2);
+const KEPT: Duration = LONGEST_EXPIRY.saturating_mul(2);
 const MAX_ENDED: usize = 65_536;
 const MAX_PAID: usize = 1 << 18;
 /// A listed packet costs its sender nothing, and takes disk for good. So one party may leave only so many with one
@@ -30,7 +31,8 @@ pub(crate) struct HandedPackets {
     /// By outgoing id.
     by_id: BTreeMap<BundleId, Handed>,
     once: BTreeSet<(PacketId, BundleId)>,
-    ended: BTreeSet<(WallTime, BundleId)>,
+    /// Each with a time by which it has expired.
+    ended: VecDeque<(Time, BundleId)>,
     paid: Paid,
     pub unpaid: UnpaidList,
     /// From a party's first unpaid packet with an account. Each packet takes one, and a clear answer gives it back.
@@ -114,15 +116,23 @@ impl HandedPackets {
             self.earn(&handed, 1);
         }
         let fate = fate.filter(|fate| handed.is_once || !matches!(fate, Fate::Rejected));
+        self.ended.extend(fate.is_some().then_some((cx.now.time + LONGEST_EXPIRY, id)));
         Some(self.write(cx, id, fate.map(|fate| Handed { fate, ..handed })))
+    }
+
+    /// Those that had ended are kept as if they were new, since no clock says how long the node was down.
+    pub(super) fn start(&mut self, now: Time) {
+        let ended = self.iter().filter(|(_, handed)| !matches!(handed.fate, Fate::Open { .. }));
+        self.ended = ended.map(|(id, _)| (now + LONGEST_EXPIRY, id)).collect();
     }
 
     /// It rides on rounds that happen anyway.
     pub(super) fn sweep(&mut self, cx: &mut Context<'_>) {
         self.inherited.sweep(cx);
-        while let Some(&(expires, id)) = self.ended.first()
-            && (expires + KEPT <= cx.now.wall || self.ended.len() > MAX_ENDED)
+        while let Some(&(expires, id)) = self.ended.front()
+            && (expires + KEPT <= cx.now.time || self.ended.len() > MAX_ENDED)
         {
+            self.ended.pop_front();
             self.write(cx, id, None);
         }
     }
@@ -135,23 +145,11 @@ impl HandedPackets {
 
     pub fn replay(&mut self, id: BundleId, handed: Option<Handed>) {
         if let Some(old) = self.by_id.remove(&id) {
-            self.index(id, &old, false);
+            self.once.remove(&(PacketId::of(&old.condition), id));
         }
         if let Some(handed) = handed {
-            self.index(id, &handed, true);
+            self.once.extend(handed.is_once.then(|| (PacketId::of(&handed.condition), id)));
             self.by_id.insert(id, handed);
-        }
-    }
-
-    fn index(&mut self, id: BundleId, handed: &Handed, is_in: bool) {
-        fn set<T: Ord>(set: &mut BTreeSet<T>, item: T, is_in: bool) {
-            _ = if is_in { set.insert(item) } else { set.remove(&item) };
-        }
-        if handed.is_once {
-            set(&mut self.once, (PacketId::of(&handed.condition), id), is_in);
-        }
-        if !matches!(handed.fate, Fate::Open { .. }) {
-            set(&mut self.ended, (handed.expires, id), is_in);
         }
     }
 

@@ -30,6 +30,7 @@ impl Switch {
         if parts.announcer.predates_records {
             self.handed.inherited.begin(cx);
         }
+        self.handed.start(cx.now.time);
         let open = self.handed.iter().filter(|(_, handed)| matches!(handed.fate, Fate::Open { .. }));
         for (id, handed) in Vec::from_iter(open.map(|(id, handed)| (id, handed.clone()))) {
             let Handed { account, method, amount, condition, expires, .. } = handed;

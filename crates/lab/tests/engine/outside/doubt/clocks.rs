@@ -41,6 +41,26 @@ fn a_clock_that_steps_forward_does_not_expire_a_packet() {
     world.assert_paid_once("key");
 }
 
+#[test]
+fn a_last_node_whose_clock_is_ahead_still_reimburses_a_connector_that_rejected() {
+    for restarts in [false, true] {
+        let (mut world, exit) = (World::new(2, Counting::Remembers), Process::Node(2));
+        world.pay("key");
+        let (id, prepare) = world.hold_money();
+        world.receive(&prepare).unwrap();
+        world.answer(id, Err(Reject::new(Code::T01_PEER_UNREACHABLE, "", "")));
+        let (id, question) = world.carry(|_, delivery| delivery.cloned());
+        let answer = world.receive(&question);
+        if restarts {
+            world.rig.kill(exit, Disk::Kept);
+        }
+        set_skew(&mut world.rig, exit, 60_000);
+        world.answer(id, answer);
+        world.assert_paid_once("key");
+        world.assert_connector_paid();
+    }
+}
+
 /// `go_away` takes a node out for a while, at each of several moments of a payment to a Tallow STREAM receiver.
 fn assert_told_right(go_away: impl Fn(&mut Rig)) {
     for moment in 0..16 {
