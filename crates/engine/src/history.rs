@@ -103,7 +103,12 @@ pub enum PaymentState {
 }
 
 /// A payment that is still arriving after this long can be decided on or refunded, so that no payer can put that off.
-pub(crate) const MAX_ARRIVING: Duration = Duration::from_secs(60);
+const MAX_ARRIVING: Duration = Duration::from_secs(60);
+
+/// A date far ahead is from a wrong clock, and is not waited for.
+pub(crate) fn has_just_begun(at: WallTime, now: WallTime) -> bool {
+    now.since(at).max(at.since(now)) < MAX_ARRIVING
+}
 
 /// A payment as its receiver sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

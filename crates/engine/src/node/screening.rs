@@ -7,7 +7,7 @@ use tallow_money::{Name, Total};
 
 use super::Node;
 use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
-use crate::history::{Activity, Credit, MAX_ARRIVING, Receipt, own_account};
+use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
 use crate::request::{Refusal, Reply, Ticket};
 
 impl Node {
@@ -115,7 +115,7 @@ pub(super) fn check_amount(
 }
 
 fn close(cx: &Context<'_>, review: &mut Review) -> Result<(), Refusal> {
-    if std::mem::take(&mut review.is_arriving) && cx.now.wall < review.at + MAX_ARRIVING {
+    if std::mem::take(&mut review.is_arriving) && has_just_begun(review.at, cx.now.wall) {
         return Err(Refusal::Busy("the payment is still arriving: ask again within a minute"));
     }
     Ok(())

@@ -10,7 +10,7 @@ use super::host::Host;
 use super::prepared::PreparedOrder;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, WayBack};
-use crate::history::{MAX_ARRIVING, OWN_ACCOUNT, Payment, Receipt, own_account};
+use crate::history::{OWN_ACCOUNT, Payment, Receipt, has_just_begun, own_account};
 use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
@@ -27,7 +27,7 @@ impl Payments {
         wait: Duration,
     ) -> Result<(), Refusal> {
         let receipt = Receipt::find(cx, account, id)?;
-        if !receipt.closed && cx.now.wall < receipt.at + MAX_ARRIVING {
+        if !receipt.closed && has_just_begun(receipt.at, cx.now.wall) {
             return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
         let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));

@@ -4,7 +4,7 @@ use tallow_engine::business::{self, Id, InvoiceState, Review, ReviewState, WayBa
 use tallow_engine::{
     Account, Address, Change, Doubt, Mode, Order, PaymentState, PayoutState, Refusal, Reply, Request,
 };
-use tallow_lab::plan::{Process, customer};
+use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::Total;
@@ -184,6 +184,22 @@ fn a_return_can_be_tried_any_number_of_times() {
         assert_eq!(rig.payment(ticket).delivered, Total::whole(20));
     }
     assert_eq!((gain(&mut rig, 0), open_reviews(&mut rig, 1)), (0, Vec::new()));
+}
+
+#[test]
+fn a_review_that_a_fast_clock_dated_is_not_arriving_until_that_date() {
+    let mut rig = Rig::line(2).start(1);
+    screen(&mut rig, 1);
+    rig.mesh.set_condition(Process::Node(1), Condition { skew_ms: 86_400_000, ..Condition::default() });
+    let order = refundable(&mut rig, 1, 4_000);
+    rig.begin(0, order);
+    rig.run_until(|rig| !open_reviews(rig, 1).is_empty());
+    rig.kill(Process::Node(0), Disk::Kept);
+    let id = open_reviews(&mut rig, 1)[0].id;
+    assert!(matches!(rig.ask(1, release(id)), Err(Refusal::Busy(_))));
+    rig.heal(Process::Node(1));
+    rig.run(SECOND * 60);
+    rig.ask(1, release(id)).unwrap();
 }
 
 #[test]
