@@ -144,7 +144,7 @@ impl Deposits {
             let Posting { from, to, asset, amount } = line.posting;
             let is_due = to == Some(own) && line.memo.is_some() && !self.sent_back.contains(&line.number);
             let to = from.filter(|_| is_due && Method::new(asset.as_str(), hub.as_str()).is_err())?;
-            let key = entry_key("payout", own_account(), &key_of_line(hub, self.rewinds, line.number));
+            let key = Payout::refund_key(hub, self.rewinds, line.number);
             Some(Order::Move { key, movement: Movement::Refund { to, asset, amount, line: line.number } })
         };
         lines.iter().filter_map(refund).take(MAX_SENT_BACK_AT_ONCE).collect()

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use tallow_journal::Context;
+use tallow_ledger::MovementKey;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
@@ -15,6 +16,7 @@ use super::Funding;
 use crate::business::HubDeposit;
 use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
+use crate::store::entry_key;
 
 const MAX_IN_OUTBOX: usize = 16;
 pub const MAX_SENDERS: usize = 4_096;
@@ -45,6 +47,13 @@ pub struct Refunds {
 /// Names what a statement line led to, in the node's history.
 pub fn key_of_line(hub: Name, rewinds: u32, line: u64) -> String {
     if rewinds == 0 { format!("{hub}/{line}") } else { format!("{hub}/{rewinds}/{line}") }
+}
+
+impl Payout {
+    /// What the hub knows the refund of that line by.
+    pub fn refund_key(hub: Name, rewinds: u32, line: u64) -> MovementKey {
+        entry_key("payout", own_account(), &key_of_line(hub, rewinds, line))
+    }
 }
 
 /// The first statement line that a refund is for.

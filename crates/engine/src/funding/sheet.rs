@@ -18,6 +18,11 @@ impl Funding {
         self.hubs.get(&method.hub()).is_some_and(|client| client.is_current())
     }
 
+    /// All that the hub account ever had deposited and withdrawn.
+    pub fn outside_totals(&self, method: Method) -> (Total, Total) {
+        self.account(method).map(|it| (it.balance.deposited, it.balance.withdrawn)).unwrap_or_default()
+    }
+
     /// What the node may sell now, and leave its customers backed.
     pub fn own_money(&self, books: &Books, accounts: &Accounts, method: Method) -> Total {
         let Some(account) = self.account(method) else { return Total::ZERO };

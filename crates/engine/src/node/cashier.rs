@@ -40,6 +40,7 @@ impl Node {
             return Err(Refusal::Invalid(format!("the account's ceiling leaves room for only {room}")));
         }
         self.accounts.credit(cx, account, method, amount);
+        self.prices.note_credit(method, amount.0.cast_signed());
         self.auditor.hurry();
         self.recount_own_money();
         let credit = Credit { account, key, method, amount, at: cx.now.wall };

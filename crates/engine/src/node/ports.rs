@@ -97,8 +97,9 @@ impl Node {
     }
 
     pub(super) fn poll_prices(&mut self, cx: &mut Context<'_>) {
-        for (method, change, at) in self.funding.take_own_money() {
-            self.prices.note_own_money(method, change, at);
+        for (method, change, at) in Vec::from_iter(self.funding.take_own_money()) {
+            let totals = self.funding.outside_totals(method);
+            self.prices.note_own_money(crate::prices::OwnMoney { method, change, at, totals });
         }
         let Self { prices, links, routes, funding, books, accounts, gate, settings, .. } = self;
         let mut port =

@@ -28,7 +28,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tallow_money::{Amount, Method, Ppm, Total};
-use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, WallTime, earliest};
+use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, earliest};
 
 pub use board::{Board, Ladder, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
 pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
@@ -38,7 +38,7 @@ pub use panel::Quoted;
 pub use port::{Halt, Port, PriceEvent, Record};
 pub use price::{Price, PriceError, Reading};
 pub(crate) use risk::Holding;
-pub use risk::{Adjustment, Fill, Positions};
+pub use risk::{Adjustment, Fill, OwnMoney, Positions};
 pub use sequence::first_number;
 pub use settings::{MIN_REPRICE_MS, MakerSettings};
 pub use snapshot::{CLOCK_TOLERANCE, Head, MAX_VALIDITY, Message, Parcel, Sealed, Snapshot};
@@ -83,9 +83,13 @@ impl Prices {
         self.maker.adjust(adjustment);
     }
 
-    /// The node's own money, and no customer's, came into its hub account or left it. `at` is the hub's date.
-    pub fn note_own_money(&mut self, method: Method, change: i128, at: WallTime) {
-        self.maker.risk.rebalance(method, change, at);
+    pub fn note_own_money(&mut self, money: OwnMoney) {
+        self.maker.risk.rebalance(money);
+    }
+
+    /// The operator has credited a customer with money that it took outside the hub, or has taken such a credit back.
+    pub fn note_credit(&mut self, method: Method, change: i128) {
+        self.maker.risk.note_credit(method, change);
     }
 
     /// A record from [`Port::commit`] is on disk.

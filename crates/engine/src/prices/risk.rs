@@ -42,6 +42,17 @@ pub enum Adjustment {
     Resume,
 }
 
+/// The node's own money, and no customer's, that came into its hub account or left it.
+#[derive(Clone, Copy, Debug)]
+pub struct OwnMoney {
+    pub method: Method,
+    pub change: i128,
+    /// The hub's date.
+    pub at: WallTime,
+    /// All that the account ever had deposited and withdrawn, by now.
+    pub totals: (Total, Total),
+}
+
 /// The journalled part of a maker's risk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Positions {
@@ -51,6 +62,10 @@ pub struct Positions {
     /// When each method was first traded. Money that moved in it before then was capital, and covers no position.
     pub(crate) traded_since: BTreeMap<Method, WallTime>,
     pub(crate) is_paused: bool,
+    /// What the operator has credited to customers and not yet paid in at a hub, by asset. That money covers no position.
+    pub(crate) unbanked: BTreeMap<Name, Total>,
+    /// The hub's totals of deposits and withdrawals, as far as the first release counted them. It had no `traded_since`.
+    pub(crate) counted: BTreeMap<Method, (Total, Total)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -152,14 +167,32 @@ impl Risk {
     }
 
     /// Counts the maker's own money, which came or went outside the mesh.
-    pub fn rebalance(&mut self, method: Method, change: i128, at: WallTime) {
-        let Positions { assets, traded_since, .. } = &mut self.positions;
-        if traded_since.get(&method).is_some_and(|since| *since <= at)
-            && let Some(held) = assets.get_mut(&method.asset())
-        {
-            let before = held.quantity;
-            held.work_off(change);
-            self.unsaved |= held.quantity != before;
+    pub fn rebalance(&mut self, OwnMoney { method, change, at, totals }: OwnMoney) {
+        let Positions { assets, traded_since, unbanked, counted, .. } = &mut self.positions;
+        let mut amount = Total(change.unsigned_abs());
+        if traded_since.get(&method).is_some_and(|since| *since <= at) {
+            counted.remove(&method);
+        } else if let Some((deposited, withdrawn)) = counted.get_mut(&method) {
+            let (counted, total) = if change > 0 { (deposited, totals.0) } else { (withdrawn, totals.1) };
+            amount = amount.min(total.saturating_sub(*counted));
+            *counted += amount;
+        } else {
+            return;
+        }
+        if let Some(unbanked) = unbanked.get_mut(&method.asset()).filter(|_| change > 0) {
+            let banked = amount.min(*unbanked);
+            (*unbanked, amount) = (*unbanked - banked, amount - banked);
+        }
+        if let Some(held) = assets.get_mut(&method.asset()) {
+            held.work_off(signed(amount) * change.signum());
+        }
+        self.unsaved = true;
+    }
+
+    pub fn note_credit(&mut self, method: Method, change: i128) {
+        if self.positions.traded_since.contains_key(&method) {
+            let unbanked = self.positions.unbanked.entry(method.asset()).or_default();
+            (*unbanked, self.unsaved) = (positive(signed(*unbanked) + change), true);
         }
     }
 
@@ -246,6 +279,7 @@ impl Risk {
             Adjustment::Pause => self.positions.is_paused = true,
             Adjustment::Resume => self.positions.is_paused = false,
             Adjustment::ClearPosition(asset) => {
+                self.positions.unbanked.remove(&asset);
                 if let Some(held) = self.positions.assets.get_mut(&asset) {
                     held.work_off(-held.quantity);
                 }
@@ -260,5 +294,22 @@ impl Positions {
     fn differs_beyond_marks(&self, other: &Self) -> bool {
         let open = |held: &Holding| (held.quantity, held.value, held.mark.is_some());
         self.loss != other.loss || !self.assets.values().map(open).eq(other.assets.values().map(open))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_the_first_release_only_deposits_that_it_had_not_counted_work_a_position_off() {
+        let (mut risk, method): (_, Method) = (Risk::default(), "KES@york".parse().unwrap());
+        risk.positions.assets.insert(method.asset(), Holding { quantity: -50, ..Holding::default() });
+        risk.positions.counted.insert(method, (Total(200), Total::ZERO));
+        risk.positions.traded_since.insert(method, WallTime(9));
+        for change in [200, 20] {
+            risk.rebalance(OwnMoney { method, change, at: WallTime(1), totals: (Total(220), Total::ZERO) });
+        }
+        assert_eq!(risk.positions.assets[&method.asset()].quantity, -30);
     }
 }

@@ -170,7 +170,18 @@ impl Mesh {
     /// The maker's own money comes into its hub account, or leaves it.
     pub fn rebalance(&mut self, node: usize, method: Method, units: i128) {
         let now = self.now(node);
-        self.nodes[node].prices.note_own_money(method, units * i128::from(Amount::whole(1).0), now.wall);
+        self.read_line(node, method, units, now.wall);
+    }
+
+    /// The same, at the hub's date.
+    pub fn read_line(&mut self, node: usize, method: Method, units: i128, at: WallTime) {
+        let (change, totals) = (units * i128::from(Amount::whole(1).0), Default::default());
+        self.nodes[node].prices.note_own_money(tallow_engine::prices::OwnMoney {
+            method,
+            change,
+            at,
+            totals,
+        });
     }
 
     pub fn now(&self, node: usize) -> Now {

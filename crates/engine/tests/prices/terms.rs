@@ -50,7 +50,7 @@ fn a_method_that_was_funded_earlier_moves_no_position_when_it_is_added() {
     terms.methods.insert(lyon);
     change(&mut mesh, terms);
     // The node joins that hub only now, and reads its old statement.
-    mesh.nodes[0].prices.note_own_money(lyon, Amount::whole(1_000).0.into(), funded_at);
+    mesh.read_line(0, lyon, 1_000, funded_at);
     mesh.run(1000);
     assert_eq!(risk(&mesh).positions[0].short, Total::whole(100));
     assert_eq!(mesh.convert(0, usd(), lyon, Amount::whole(1)), Err(Refusal::PositionLimit));
@@ -105,4 +105,16 @@ fn quotes_stay_pulled_through_a_change_of_terms_and_a_restart() {
     mesh.nodes[0].prices.adjust(Adjustment::Resume);
     mesh.settle_down();
     assert!(mesh.convert(0, usd(), eur(), Amount::whole(1)).is_ok());
+}
+
+#[test]
+fn money_that_backs_the_operators_credits_works_no_position_off() {
+    let mut mesh = short_of_euros();
+    for credited in [80, -30] {
+        mesh.nodes[0].prices.note_credit(eur(), credited * i128::from(Amount::whole(1).0));
+    }
+    for short in [100, 70] {
+        mesh.rebalance(0, eur(), 40);
+        assert_eq!(risk(&mesh).positions[0].short, Total::whole(short));
+    }
 }

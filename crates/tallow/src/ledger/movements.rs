@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use clap::Args;
 use serde_json::json;
+use tallow_engine::Payout;
 use tallow_ledger::{CustomerDeposit, Fate, Movement, MovementKey, Refusal};
 use tallow_money::{Name, Total};
 use tallow_server::HubError;
@@ -119,6 +120,7 @@ impl Operator {
             amount: booking.amount,
             key_is_checked: booking.owner.is_checked,
         });
+        let is_back = matches!(fate, Ok(Fate::Booked)) && self.went_back_untracked(&booking);
         drop(waiting);
         let refused = format!(
             "the node has no account named {customer}, or none with room for this, or has screened it out"
@@ -132,6 +134,11 @@ impl Operator {
                     booking.key
                 ),
             ),
+            Ok(Fate::Booked) if is_back => {
+                return Err(Exit::Refused.because(format!(
+                    "{refused}. The deposit was returned to the operator's account at the hub"
+                )));
+            }
             Ok(fate @ (Fate::Booked | Fate::Unread)) => (
                 fate,
                 format!(
@@ -176,6 +183,17 @@ impl Operator {
             }
         }
         known
+    }
+
+    /// The first release tracked no deposit, but the node's statement has the refund, under a key made from its line.
+    fn went_back_untracked(&mut self, booking: &Booking) -> bool {
+        let (Some(hub), key) = (self.name, booking.key_of_step(2)) else { return false };
+        let mut lines = self.hub.statement_pages(booking.owner.key, 0).map_while(Result::ok).flatten();
+        // Its lines come before any that is traced.
+        let deposit = lines.find(|line| line.key == key || line.trace.is_some());
+        let refund =
+            deposit.filter(|line| line.trace.is_none()).map(|line| Payout::refund_key(hub, 0, line.number));
+        refund.is_some_and(|refund| lines.any(|line| line.key == refund))
     }
 
     fn booking(&self, args: MovementArgs) -> anyhow::Result<Booking> {

@@ -25,23 +25,27 @@ layout!(
 
 impl<'a> Stored<'a> for Positions {
     fn write(&self, out: &mut Vec<u8>) {
-        let Self { unit, loss, assets, traded_since, is_paused } = self;
+        let Self { unit, loss, assets, traded_since, is_paused, unbanked, counted } = self;
         (*unit, *loss).write(out);
         assets.write(out);
         traded_since.write(out);
         is_paused.write(out);
+        unbanked.write(out);
+        counted.write(out);
     }
 
     fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
         let ((unit, loss), assets) = Stored::read(from)?;
-        let (traded_since, is_paused) = if from.version == 1 {
-            // The hub's totals of deposits and withdrawals, which could not tell whose money had moved.
-            BTreeMap::<Method, (Total, Total)>::read(from)?;
-            Default::default()
+        let mut positions = Self { unit, loss, assets, ..Self::default() };
+        if from.version == 1 {
+            positions.counted = Stored::read(from)?;
         } else {
-            Stored::read(from)?
-        };
-        Ok(Self { unit, loss, assets, traded_since, is_paused })
+            (positions.traded_since, positions.is_paused) = Stored::read(from)?;
+        }
+        if from.version >= 3 {
+            (positions.unbanked, positions.counted) = Stored::read(from)?;
+        }
+        Ok(positions)
     }
 }
 
