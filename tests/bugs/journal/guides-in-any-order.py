@@ -17,6 +17,7 @@ ORDERS = [
     ["upgrade", "leave", "erase", "stop"],
     ["leave", "upgrade", "leave", "erase"],
     ["erase", "erase", "upgrade", "erase"],
+    ["leave", "leave", "upgrade"],
     ["stop", "leave", "upgrade", "leave"],
 ]
 CURES = ["the config does not name", "no copy has the journal", "no connection", "two copies of the journal"]
