@@ -41,6 +41,9 @@ impl Node {
             Request::BookedBalance { account, method } => {
                 Ok(Reply::Balance(self.accounts.booked_balance(account, method)))
             }
+            Request::Freeze { account, frozen: true } if account == own_account() => Err(Refusal::Invalid(
+                format!("{account} only sends back what was screened, and cannot be frozen"),
+            )),
             Request::Freeze { account, frozen } => {
                 self.account_view(cx, account)?;
                 self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);
@@ -71,7 +74,10 @@ impl Node {
                 .reverse(cx, account, key)
                 .map(|credit| Reply::Credit(CreditView { credit, reversed: true })),
             Request::SetFee { account, fee } => {
-                self.account_view(cx, account)?;
+                // A closed account keeps its fee, though it may have no books to view.
+                if fee.is_some() || !self.accounts.policies.has(account) {
+                    self.account_view(cx, account)?;
+                }
                 if let Some(fee) = &fee {
                     fee.check().map_err(Refusal::Invalid)?;
                     if self.account(fee.credit_to)?.ceiling.is_some() {

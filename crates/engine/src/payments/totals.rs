@@ -65,7 +65,8 @@ impl Progress {
 
     pub(super) fn believe(&mut self, tally: &Tally) {
         let taken = tally.taken.min(self.reached);
-        if taken < self.told {
+        // Of nothing, nothing has arrived, whatever the receiver says.
+        if taken < self.told || taken == Total::ZERO {
             return;
         }
         let unproven = taken.saturating_sub(self.told.max(self.payment.sent));
@@ -140,5 +141,13 @@ mod tests {
             (0..5).for_each(|_| take_and_deny(&mut progress, Amount::whole(100), fulfils));
             assert_eq!(progress.payment.delivered, Total::whole(495));
         }
+    }
+
+    #[test]
+    fn nothing_has_arrived_of_nothing() {
+        let mut progress = payment(Mode::Whole, Minimum::Amount(Total(1)));
+        let (taken, delivered) = (Total::ZERO, Total::whole(9));
+        progress.believe(&Tally { verdict: Verdict::Taken, taken, delivered, packets: 1, closed: false });
+        assert_eq!(progress.payment.delivered, Total::ZERO);
     }
 }

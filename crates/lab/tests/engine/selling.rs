@@ -329,3 +329,18 @@ fn a_refund_crosses_a_dear_route_only_on_terms_that_were_stated() {
     });
     assert_eq!(delivered, ["0", "0", "0", "81", "81"].map(total));
 }
+
+#[test]
+fn the_account_that_sends_returns_cannot_be_frozen() {
+    let mut rig = Rig::line(2).start(1);
+    crate::screening::screen(&mut rig, 1);
+    for _ in 0..2 {
+        let order = Order { refundable: true, ..rig.order(1, units(20)) };
+        let id = pay(&mut rig, 0, order).id.unwrap();
+        let account = tallow_engine::own_account();
+        assert!(ask(&mut rig, 1, business::Request::Freeze { account, frozen: true }).is_err());
+        let (account, amount, way) = (customer(), None, WayBack::default());
+        ask(&mut rig, 1, business::Request::Return { account, id, amount, way, wait: SECOND }).unwrap();
+    }
+    assert_eq!(gain(&mut rig, 0), 0);
+}

@@ -59,7 +59,7 @@ impl<'a> Keys<'a> {
             Some("") => bail!("the key is empty"),
             Some(key) if !self.are_verbatim && is_reformatted(key) => bail!(
                 "a spreadsheet takes the key {key:?} for a number or a date, and if it changes a key, that row is \
-                 paid again. In a new file, begin each key with a letter. To go on with one that has been run, \
+                 paid again. In a new file, begin each key with a word that is no month. To go on with one that has been run, \
                  give it the keys of its first run, and say --verbatim-keys"
             ),
             Some(key) => match self.seen.insert(digest(key), line.try_into()?) {
@@ -108,15 +108,23 @@ fn id(number: u128) -> Id {
     format!("{number:032x}").parse().expect("it has 32 digits")
 }
 
-/// Whether a spreadsheet would save the cell differently, or has done so: `0017`, `17.0`, `2.02701E+14`, `2027-01`.
+/// Whether a spreadsheet would save the cell differently, or has done so: `0017`, `17.0`, `2.02701E+14`, `2027-01`, `may-17`.
 fn is_reformatted(key: &str) -> bool {
     let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
     if is_digits(key) {
         return key.len() > MOST_DIGITS_KEPT || (key.len() > 1 && key.starts_with('0'));
     }
-    let is_number =
-        key.replace(',', ".").parse::<f64>().is_ok() && key.contains(|it: char| it.is_ascii_digit());
-    is_number || key.splitn(3, ['-', '/', '.', ':']).all(|part| is_digits(part) && part.len() <= 4)
+    let is_number = key.replace(',', ".").parse::<f64>().is_ok();
+    let is_date_part = |part: &str| (is_digits(part) && part.len() <= 4) || is_month(part);
+    let is_date = key.splitn(3, ['-', '/', '.', ':', ' ']).all(is_date_part);
+    (is_number || is_date) && key.contains(|it: char| it.is_ascii_digit())
+}
+
+/// A month's name in English, or its beginning, with any day or year that is joined to it: `Sept`, `mar1`.
+fn is_month(part: &str) -> bool {
+    let name = part.trim_matches(|it: char| it.is_ascii_digit()).to_lowercase();
+    let months = "january february march april may june july august september october november december";
+    name.len() >= 3 && part.len() <= name.len() + 4 && months.split(' ').any(|month| month.starts_with(&name))
 }
 
 fn digest(text: &str) -> [u8; 12] {
@@ -131,11 +139,33 @@ mod tests {
     fn a_key_that_a_spreadsheet_would_change_is_refused() {
         let key = |cell, are_verbatim| Keys::new(Some("may"), are_verbatim).next(2, Some(cell), "", false);
         let changed = ["0017", "202701060000123", "2.02701E+14", "2,02701E+14", "17.0", "+254700", "12e3"];
-        for cell in changed.into_iter().chain(["2027-01", "1/17/2027", "3-4", "10:30"]) {
+        for cell in changed.into_iter().chain([
+            "2027-01",
+            "1/17/2027",
+            "3-4",
+            "10:30",
+            "may-17",
+            "17 Sept 2027",
+            "MAR1",
+        ]) {
             assert!(key(cell, false).unwrap_err().to_string().contains("spreadsheet"), "{cell}");
             assert_eq!(key(cell, true).unwrap(), format!("may/{cell}"));
         }
-        for cell in ["0", "17", "20270106001", "E0017", "rent/1", "2027-01-00017", "1-2-3-4", "nan", "inf"] {
+        for cell in [
+            "0",
+            "17",
+            "20270106001",
+            "E0017",
+            "rent/1",
+            "2027-01-00017",
+            "1-2-3-4",
+            "nan",
+            "inf",
+            "may",
+            "may-rent-17",
+            "mayo-17",
+            "jan-00017",
+        ] {
             assert_eq!(key(cell, false).unwrap(), format!("may/{cell}"));
         }
     }
