@@ -37,17 +37,21 @@ def main():
                 response.begin()
                 response.read()
                 line.close()
+        heard = dict.fromkeys(lines, b"")
         for _ in range(1 if CONTROL else 13):  # Past the 30 s after which a connection that reads nothing is closed.
             time.sleep(3)
             for line in lines:
                 with suppress(BlockingIOError):  # Its page may be waiting for a turn.
-                    line.recv(8192, socket.MSG_DONTWAIT)
+                    heard[line] += line.recv(8192, socket.MSG_DONTWAIT)
             peak = max(peak, resident_mib(node.process))
         after = resident_mib(node.process)
         print(
             f"expected memory to stay flat; saw {before} MiB before, {peak} at most, and {after} at the end, for {CONNECTIONS} requests"
         )
-        return int(after > before + 500)
+        pages = sum(answer.startswith(b"HTTP/1.1 200") for answer in heard.values())
+        busy = sum(answer.startswith(b"HTTP/1.1 429") and b'"busy"' in answer for answer in heard.values())
+        print(f"expected a page for some, and busy for the rest; saw {pages} pages and {busy} busy, of {len(lines)}")
+        return int(after > before + 500 or not (CONTROL or 0 < pages == len(lines) - busy))
 
 
 if __name__ == "__main__":
