@@ -69,6 +69,13 @@ fn a_snapshot_that_a_crash_caught_waiting_for_its_commit_may_be_taken_again() {
 }
 
 #[test]
+fn a_replay_after_a_start_is_counted_twice_only_at_the_replayers_cost() {
+    for seed in [356, 1337, 2006] {
+        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn every_node_pays_again_past_makers_with_no_price_and_prices_that_nobody_confirms() {
     for seed in [901, 1393, 1993, 5637, 6497, 507_053, 511_209, 513_522, 7_310_331] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
