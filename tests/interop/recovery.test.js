@@ -96,9 +96,8 @@ test("a client's packet is delivered once though the exit node is killed", async
   release();
   entry.children.forEach((child) => child.kill("SIGCONT"));
 
-  const isPaid = (await answer).fulfillment !== undefined;
-  assert.deepEqual([delivered, await shop.balance()], [2, isPaid ? 2000n : 1000n]);
-  t.diagnostic(isPaid ? "the Fulfill was in time" : "the packet expired during the restart");
+  assert.deepEqual((await answer).fulfillment, fulfillment);
+  assert.deepEqual([delivered, await shop.balance(), await payer.balance()], [2, 2000n, units("5") - 2000n]);
 });
 
 for (const [name, receive, settle] of [
