@@ -8,7 +8,6 @@ use tallow_money::Total;
 use super::{Customer, Evidence, Findings, Payouts};
 use crate::market::Market;
 use crate::plan::{Plan, Process};
-use crate::scenario::Act;
 use crate::traffic::Traffic;
 
 /// No payment of the traffic is still on its way this long after that ends.
@@ -18,9 +17,8 @@ const BEST_LIE: f64 = 4.0;
 
 pub fn check(plan: &Plan, market: &Market, evidence: &Evidence, found: &mut Findings) {
     let unheard_usd = unheard_usd(plan, evidence);
-    let has_liars = plan.makers().any(|maker| plan.schedule.ever_performs(maker, Act::LyingPrices));
-    let play =
-        market.play(Duration::ZERO, plan.end() + MAX_PAYMENT_TIME) * if has_liars { BEST_LIE } else { 1.0 };
+    let play = market.play(Duration::ZERO, plan.end() + MAX_PAYMENT_TIME)
+        * if plan.has_liars() { BEST_LIE } else { 1.0 };
     for (&node, customer) in evidence.customers.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node)) {
         let Customer { credited, sent, received, balance: Some(balance), wallet: Some(wallet), .. } =
             *customer

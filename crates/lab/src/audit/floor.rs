@@ -33,7 +33,7 @@ pub fn is_breached(
     let usd = |amount: Total, node: usize| amount.to_f64() * market.usd(plan.nodes[node].home, payment.due);
     let share = least_share(plan);
     let (least_usd, delivered_usd) = (usd(sent, payment.sender) * share, usd(delivered, payment.receiver));
-    if delivered_usd >= least_usd || plan.relies_on_a_hostile_maker(payment.sender) {
+    if delivered_usd >= least_usd || plan.relies_on_a_liar(payment.sender) {
         return false;
     }
 
@@ -41,7 +41,6 @@ pub fn is_breached(
     let step_usd = plan.methods.iter().map(|method| method.in_usd(Total(1))).fold(0.0, f64::max);
     let rounding_usd = step_usd * f64::from(payment.packets) * 2.0 * MAX_HOPS as f64;
     // A sender believes a price that is within its band of other makers'.
-    let believed =
-        if plan.schedule.has_hostile_nodes() { left(Settings::default().quote_band_ppm) } else { 1.0 };
+    let believed = if plan.has_liars() { left(Settings::default().quote_band_ppm) } else { 1.0 };
     delivered_usd + rounding_usd < least_usd * believed / market.play(payment.due, at)
 }

@@ -30,7 +30,7 @@ pub fn check(plan: &Plan, market: &Market, evidence: &Evidence, found: &mut Find
                 let method = plan.methods[method].name;
                 found.violations.push(format!("flow: {name} gave out {given} {method}, and took in {taken}"));
             }
-        } else if !plan.follows_a_hostile_maker(node) {
+        } else if !plan.follows_a_liar(node) {
             // What a maker took counts at the highest price of the run, and what it gave at the lowest.
             let gain_usd = |(&method, Flow { taken, given }): (&usize, &Flow)| {
                 let [lowest, highest] = prices[method];

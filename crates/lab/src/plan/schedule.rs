@@ -106,8 +106,9 @@ impl Schedule {
         episodes.iter().any(|episode| matches!(&episode.fault, Fault::Hostile(acts) if acts.contains(&act)))
     }
 
-    pub fn has_hostile_nodes(&self) -> bool {
-        self.episodes.values().flatten().any(|episode| matches!(episode.fault, Fault::Hostile(_)))
+    /// Whether a node ever signs a price that is not its feed's.
+    pub fn lies_about_prices(&self, node: usize) -> bool {
+        [Act::LyingPrices, Act::ManyMakers].into_iter().any(|act| self.ever_performs(node, act))
     }
 
     /// Whether a node is hostile at any time.

@@ -158,19 +158,22 @@ impl Plan {
         0..self.nodes.partition_point(PlannedNode::is_maker)
     }
 
-    /// Such a maker has chosen to take a liar's word, up to its loss budget.
-    pub fn follows_a_hostile_maker(&self, node: usize) -> bool {
-        let Pricing::Follower(leaders) = &self.nodes[node].pricing else { return false };
-        leaders.iter().any(|&leader| self.schedule.is_hostile(leader))
+    pub fn has_liars(&self) -> bool {
+        (0..self.nodes.len()).any(|node| self.schedule.lies_about_prices(node))
     }
 
-    /// Whether a node has no way to tell a hostile maker's price from the market's: its settings tell it to believe
-    /// one, or half of all makers are hostile or follow one that is.
-    pub fn relies_on_a_hostile_maker(&self, node: usize) -> bool {
-        let misleads =
-            |&maker: &usize| self.schedule.is_hostile(maker) || self.follows_a_hostile_maker(maker);
+    /// Such a maker has chosen to take a liar's word, up to its loss budget.
+    pub fn follows_a_liar(&self, node: usize) -> bool {
+        let Pricing::Follower(leaders) = &self.nodes[node].pricing else { return false };
+        leaders.iter().any(|&leader| self.schedule.lies_about_prices(leader))
+    }
+
+    /// Whether a node has no way to tell a liar's price from the market's: its settings tell it to believe
+    /// one, or half of all makers lie or follow one that does.
+    pub fn relies_on_a_liar(&self, node: usize) -> bool {
+        let misleads = |&maker: &usize| self.schedule.lies_about_prices(maker) || self.follows_a_liar(maker);
         let misleading = self.makers().filter(misleads).count();
-        self.follows_a_hostile_maker(node)
+        self.follows_a_liar(node)
             || self.trusted_makers(node).any(|maker| misleads(&maker))
             || misleading > 0 && 2 * misleading >= self.makers().len()
     }
