@@ -29,6 +29,10 @@ async def review(machine: Machine, node: Node) -> None:
 
 async def _decide(machine: Machine, node: Node, review: Event, is_new: bool) -> None:
     name, rng = review["id"], random.Random(review["id"])
+    if review["account"] != SCREENED:
+        # A payout came back while its account was closed. It is refused until that has opened again.
+        await call(node, f"POST {path_of(review['account'])}/reviews/{name}/{RELEASE}")
+        return
     if is_new:
         reply = await call(node, f"GET {path_of(SCREENED)}/receipts/{name}", holder=SCREENED)
         machine.record.add("held", node=node.name, id=name, state=review["state"], has_receipt=reply.status == 200)
