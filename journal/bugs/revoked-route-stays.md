@@ -5,4 +5,4 @@
 - **Cause:** Only routes within the present list were ever removed.
 - **Fix:** The edit of the account removes them, in the same commit. Routes in the config file stay.
 - **Test:** `tests/bugs/connectors/revoked-route-stays.py`.
-- **Cost:** A route within the old list that a command had added goes too.
+- **Cost:** At first [the operator's own routes](account-edit-deletes-static-route.md) went too.

@@ -187,6 +187,8 @@ pub enum Request {
     Settings,
     /// The routes to other networks, without the rest of the settings.
     Routes,
+    /// One that a connector has announced.
+    LearnRoute(String, Gateway),
 }
 
 #[derive(Clone, Debug)]

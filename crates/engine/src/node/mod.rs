@@ -18,7 +18,7 @@ use crate::gate::{Gate, Held};
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
-use self::operator::{Reloads, RemovedPeers, Unapplied};
+use self::operator::{Reloads, RemovedPeers, RouteOrigins, Unapplied};
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::bookmarks::Bookmarks;
@@ -89,6 +89,7 @@ pub struct Node {
     periods: Option<Periods>,
     tokens: Tokens,
     bookmarks: Bookmarks,
+    route_origins: RouteOrigins,
 
     gate: Gate,
     /// This round's, which come out at its end.
@@ -128,6 +129,7 @@ impl Node {
             periods: None,
             tokens: Tokens::default(),
             bookmarks: Bookmarks::default(),
+            route_origins: RouteOrigins::new(),
             gate: Gate::default(),
             events: Vec::new(),
 
@@ -325,6 +327,7 @@ impl Engine for Node {
             Request::Accounts { after } => Ok(Some(Reply::Accounts(self.account_views(cx, after)))),
             Request::Prices => Ok(Some(Reply::Prices(Box::new(self.prices.view(cx.now))))),
             Request::FetchPrices => Ok(Some(Reply::Prices(Box::new(self.fetch_prices(cx))))),
+            Request::LearnRoute(prefix, gateway) => self.learn_route(cx, prefix, gateway).map(done),
             Request::Routes => Ok(Some(Reply::Routes(self.settings.routes.clone()))),
             Request::Settings => Ok(Some(Reply::Settings(Box::new(self.settings.clone())))),
         };

@@ -1,6 +1,7 @@
 //! What an operator does to a running node. All of it is journalled, and nothing else changes a limit.
 
 mod file;
+mod learned;
 mod reload;
 mod removed;
 mod retired;
@@ -12,11 +13,11 @@ mod traces;
 
 use std::borrow::Cow;
 
-use tallow_ilp::address::has_prefix;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
+pub(crate) use self::learned::RouteOrigins;
 pub(crate) use self::reload::Reloads;
 pub(crate) use self::removed::RemovedPeers;
 pub(crate) use self::start::Unapplied;
@@ -24,7 +25,7 @@ use crate::books::{Lane, LaneId};
 use crate::history::own_account;
 use crate::node::Node;
 use crate::request::{Output, Refusal, check_key};
-use crate::settings::{Account, Change, Gateway, Peer, Settings};
+use crate::settings::{Account, Change, Peer, Settings};
 use crate::store::{Memo, Record, entry_key};
 
 impl Node {
@@ -135,6 +136,7 @@ impl Node {
         let mut removed = None;
         match &change {
             Change::Hub(name, hub) => self.funding.set_hub(cx, *name, hub.as_ref()),
+            Change::Route(prefix, gateway) => self.note_origin(cx, prefix.clone(), gateway.map(|_| false)),
             Change::Peer(_, Some(peer)) => dial(cx, peer),
             Change::Peer(name, None) => removed = self.settings.peers.get(name).map(|peer| peer.key),
             Change::Account(name, None) => {
@@ -154,22 +156,6 @@ impl Node {
             self.begin_parting(cx, peer);
         }
         self.announcer.reconsider(cx.now.time);
-    }
-
-    /// The routes that a connector has announced, and could no longer withdraw. The file's own stay.
-    fn routes_revoked_by(&self, change: &Change) -> Vec<String> {
-        let Change::Account(name, after) = change else { return Vec::new() };
-        let before = self.settings.accounts.get(name).filter(|it| !it.interledger.accept_routes.is_empty());
-        let Some(before) = before else { return Vec::new() };
-        let accepts = |account: &Account, prefix: &str| {
-            account.interledger.accept_routes.iter().any(|within| has_prefix(prefix, within))
-        };
-        let is_revoked =
-            |prefix: &str| accepts(before, prefix) && !after.iter().any(|it| accepts(it, prefix));
-        (self.settings.routes.iter().filter(|(_, to)| **to == Gateway::Account(*name)))
-            .filter(|(prefix, to)| is_revoked(prefix) && self.filed.routes.get(*prefix) != Some(to))
-            .map(|(prefix, _)| prefix.clone())
-            .collect()
     }
 
     /// Brings the links, the books and the prices into line with a change. Replay comes here too.

@@ -51,6 +51,7 @@ impl Node {
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
             Record::Carried(packets) => self.switch.handed.inherited.replay_paid(packets),
             Record::Inherited(until) => self.switch.handed.inherited.replay(until),
+            Record::RouteOrigin(prefix, is_learned) => self.replay_origin(prefix, is_learned),
             Record::Unpaid(list) => self.switch.handed.unpaid = list,
             Record::Handed(id, handed) => self.switch.handed.replay(id, handed.map(Cow::into_owned)),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
@@ -99,6 +100,9 @@ impl Node {
         self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
         self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
+        for (prefix, is_learned) in &self.route_origins {
+            write(Record::RouteOrigin(prefix.clone(), Some(*is_learned)));
+        }
         self.books
             .earned()
             .into_iter()

@@ -74,6 +74,8 @@ pub(crate) enum Record<'a> {
     Unpaid(UnpaidList),
     /// Until when a packet with no record may be one that version 2 gave to a client.
     Inherited(Option<WallTime>),
+    /// Whether the route for this prefix was learned from a connector. `None` once there is no route.
+    RouteOrigin(String, Option<bool>),
 }
 
 /// The quarters of an hour for which totals are kept, numbered from 1970.

@@ -49,7 +49,7 @@ impl FromParty for Request {
             Self::Defaulted(ref request) => request.party(),
             Self::Business(business::Request::Incoming(_)) => Party::Strangers,
             Self::Business(ref request) => request.customer().map_or(Party::Operator, Party::Account),
-            Self::Change(Change::Route(..)) => Party::Routes,
+            Self::Change(Change::Route(..)) | Self::LearnRoute(..) => Party::Routes,
             _ => Party::Operator,
         }
     }

@@ -146,6 +146,7 @@ struct Speaker {
     heard: Table,
     /// An update has joined on since the last heartbeat.
     in_step: bool,
+    has_learned: bool,
     /// What the connector last asked for.
     mode: Mode,
     /// All that this run has advertised, so that what the operator takes off the list is withdrawn.
@@ -155,7 +156,7 @@ struct Speaker {
 impl Speaker {
     fn new(links: Arc<Links>, name: Name) -> Self {
         let (terms, heard, advertised) = Default::default();
-        Self { links, name, terms, heard, in_step: false, mode: Mode::Sync, advertised }
+        Self { links, name, terms, heard, in_step: false, has_learned: false, mode: Mode::Sync, advertised }
     }
 
     async fn run(mut self, mut inbox: mpsc::Receiver<News>) {
@@ -254,8 +255,18 @@ impl Speaker {
             let Reply::Routes(routes) = self.links.node.ask(Request::Routes).await?? else {
                 unreachable!("the engine answers with its routes");
             };
-            let changes = self.heard.changes(&routes, allowed, Gateway::Account(self.name));
-            for reply in self.links.node.ask_all(changes.into_iter().map(Request::Change).collect()).await? {
+            let gateway = Gateway::Account(self.name);
+            let changes =
+                self.heard.changes(&routes, allowed, gateway).into_iter().map(|change| match change {
+                    Change::Route(prefix, Some(gateway)) => Request::LearnRoute(prefix, gateway),
+                    withdrawal => Request::Change(withdrawal),
+                });
+            // An earlier release did not note which routes it had learned.
+            let is_first = !std::mem::replace(&mut self.has_learned, true);
+            let known =
+                self.heard.prefixes.iter().filter(|prefix| is_first && routes.get(*prefix) == Some(&gateway));
+            let known = known.map(|prefix| Request::LearnRoute(prefix.clone(), gateway));
+            for reply in self.links.node.ask_all(changes.chain(known).collect()).await? {
                 reply?;
             }
         }

@@ -51,6 +51,7 @@ impl Reloads {
         let may_conflict = matches!(
             request,
             Request::Change(_)
+                | Request::LearnRoute(..)
                 | Request::Reopen(..)
                 | Request::Reload(_)
                 | Request::Business(

@@ -72,6 +72,7 @@ layout!(enum<'a> Record<'a> {
     41 => Unpaid(list: UnpaidList),
     42 => Inherited(until: Option<WallTime>),
     50 => Stake(record: StakeRecord),
+    47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
 });
