@@ -23,8 +23,8 @@ A start, a takeover and a reload all use it, in `crates/engine/src/node/operator
   that the journal once had are no edits.
 - Each start and reload names the entries in which the file still differs from the journal's copy.
 
-**What was revoked is remembered,** in rows of the history: closed names, removed peers and hubs, and replaced tokens. An admin or read token is revoked when the config of
-an instance that had it gets another, so each instance may have its own.
+**What was revoked is remembered,** in rows of the history: closed names, removed peers and hubs, and replaced tokens. An admin or read token is revoked when an
+instance that has run with it gets another, so each instance may have its own.
 
 ## What cannot be known
 

@@ -56,6 +56,8 @@ pub(crate) struct Seen {
     pub trails: Arc<Vec<(Place, Trail)>>,
     /// Each with the reading that brought it. The last are the config's now.
     pub api_tokens: Vec<(ApiTokens, u64)>,
+    /// Those that a process has run with. Any others may be another instance's, in a config that was copied.
+    pub used_tokens: Vec<(ApiTokens, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,7 +82,13 @@ impl Stamps {
         Self { last: Some(baseline), ..Self::new(WallTime(0)) }
     }
 
-    /// Notes a reading of the config.
+    /// For another instance's folder, which gets a copy of the config.
+    pub fn copied(mut self) -> Self {
+        self.seen.used_tokens.clear();
+        self
+    }
+
+    /// Notes a reading of the config that the process goes by.
     pub fn stamp(
         &mut self,
         settings: Settings,
@@ -88,6 +96,14 @@ impl Stamps {
         api_tokens: ApiTokens,
         now: WallTime,
     ) -> SettingsFile {
+        self.look_at(&settings, api_tokens, now);
+        let reading = self.seen.reading();
+        note_tokens(&mut self.seen.used_tokens, api_tokens, reading);
+        SettingsFile { settings, instance, stamps: self.seen.clone() }
+    }
+
+    /// Notes a reading that is put to no use.
+    pub fn look_at(&mut self, settings: &Settings, api_tokens: ApiTokens, now: WallTime) {
         let seen = &mut self.seen;
         let reading = now.0.max(seen.reading() + 1);
         push(&mut seen.readings, reading);
@@ -101,10 +117,7 @@ impl Stamps {
             trails.sort_by_cached_key(|(place, _)| settings.entry(place).rank());
             seen.trails = trails.into();
         }
-        if seen.api_tokens.last().is_none_or(|(last, _)| *last != api_tokens) {
-            push(&mut seen.api_tokens, (api_tokens, reading));
-        }
-        SettingsFile { settings, instance, stamps: seen.clone() }
+        note_tokens(&mut seen.api_tokens, api_tokens, reading);
     }
 
     /// Forgets the edits that the journal has. If a crash comes first, the journal itself knows that it has them.
@@ -117,8 +130,9 @@ impl Stamps {
             (taken < trail.len()).then(|| (place.clone(), trail[taken..].to_vec()))
         };
         seen.trails = Vec::from_iter(seen.trails.iter().filter_map(later)).into();
-        let taken = seen.api_tokens.partition_point(|(_, from)| *from <= reading);
-        seen.api_tokens.drain(..taken.saturating_sub(1));
+        for tokens in [&mut seen.api_tokens, &mut seen.used_tokens] {
+            tokens.drain(..tokens.partition_point(|(_, from)| *from <= reading).saturating_sub(1));
+        }
     }
 }
 
@@ -134,6 +148,7 @@ impl Seen {
             readings: Vec::new(),
             trails: Arc::default(),
             api_tokens: Vec::new(),
+            used_tokens: Vec::new(),
         }
     }
 }
@@ -141,6 +156,12 @@ impl Seen {
 impl From<Settings> for SettingsFile {
     fn from(settings: Settings) -> Self {
         Self { settings, instance: 1, stamps: Seen::new(Since::Always) }
+    }
+}
+
+fn note_tokens(earlier: &mut Vec<(ApiTokens, u64)>, tokens: ApiTokens, reading: u64) {
+    if earlier.last().is_none_or(|(last, _)| *last != tokens) {
+        push(earlier, (tokens, reading));
     }
 }
 

@@ -407,6 +407,17 @@ fn a_standby_learns_from_the_log_that_its_admin_token_was_replaced() {
 }
 
 #[test]
+fn a_takeover_revokes_no_token_that_the_standby_never_ran_with() {
+    let mut site = Site::new(8);
+    let Folder { config, admin_token, stamps, .. } = site.folders[0].clone();
+    (site.folders[1].stamps, site.folders[1].admin_token) = (stamps.copied(), TokenHash::of("its own"));
+    site.restart_standby();
+    site.folders[1].stamps.look_at(&config, [Some(admin_token), None], site.node.now.wall);
+    site.take_over();
+    assert_eq!(site.revoked, []);
+}
+
+#[test]
 fn a_read_token_that_is_put_back_stays_off_and_spoils_no_edit() {
     let (mut site, token) = (Site::new(6), TokenHash::of("a monitor's"));
     for read_token in [Some(token), None] {

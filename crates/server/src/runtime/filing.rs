@@ -11,14 +11,12 @@ use rustix::process::{Signal, getpid, kill_process};
 use tallow_engine::{Reply, Request, SettingsFile};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::NodeHandle;
-use crate::Unavailable;
 use crate::config::{Config, NodeConfig};
 use crate::storage::StampFile;
 
-const RETRY: Duration = Duration::from_millis(10);
 /// How often a standby looks at its config.
 const WATCH: Duration = Duration::from_millis(100);
 
@@ -88,21 +86,14 @@ impl Filing {
             tracing::info!("the settings under [node] are kept for this instance's start");
             return Ok(());
         };
-        loop {
-            match node.ask(Request::Reload(Box::new(file.clone()))).await {
-                Ok(Ok(_)) => tracing::info!("the edited settings under [node] are in force"),
-                Ok(Err(refusal)) => {
-                    tracing::error!(%refusal, "the edited settings under [node] were refused")
-                }
-                Err(Unavailable::Stopping) => {}
-                Err(_) => {
-                    sleep(RETRY).await;
-                    continue;
-                }
-            }
-            spawn_blocking(move || drop(file));
-            return Ok(());
+        // A node that waits for a hub may need the edit to find it.
+        match node.ask_even_if_starting(Request::Reload(Box::new(file.clone()))).await {
+            Ok(Ok(_)) => tracing::info!("the edited settings under [node] are in force"),
+            Ok(Err(refusal)) => tracing::error!(%refusal, "the edited settings under [node] were refused"),
+            Err(_) => {}
         }
+        spawn_blocking(move || drop(file));
+        Ok(())
     }
 
     /// A standby notes each version of its config, reloaded or not. Otherwise a value that is changed in both configs
@@ -114,7 +105,7 @@ impl Filing {
             && std::mem::replace(&mut state.watched, modified) != modified
             && let Ok(config) = NodeConfig::read(&state.path)
         {
-            state.stamps.stamp(&config);
+            state.stamps.look_at(&config);
         }
     }
 

@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallow_engine::{SettingsFile, Stamps, Taken};
 use tallow_journal::FileId;
-use tallow_wire::sha256;
+use tallow_wire::{TokenHash, sha256};
 
 use super::{Device, Files, files};
 use crate::clock::wall_time;
-use crate::config::{NodeConfig, hash_with_role, write_private};
+use crate::config::{ApiConfig, NodeConfig, hash_with_role, write_private};
 
 const FILE: &str = "stamps.json";
 /// In its place, format version 2 kept the settings that the folder last served with.
@@ -66,7 +66,7 @@ impl StampFile {
 
     /// For a config that is copied, with any edits that have not been taken yet.
     pub fn copy(from: &Path, to: &Path) -> anyhow::Result<()> {
-        Self::create(to, Self::read(from).stamps)
+        Self::create(to, Self::read(from).stamps.copied())
     }
 
     fn create(folder: &Path, stamps: Stamps) -> anyhow::Result<()> {
@@ -75,12 +75,16 @@ impl StampFile {
     }
 
     pub fn stamp(&mut self, NodeConfig { api, node, process, .. }: &NodeConfig) -> SettingsFile {
-        let tokens = [(true, Some(&api.admin_token)), (false, api.read_token.as_ref())];
-        let tokens = tokens.map(|(is_admin, token)| Some(hash_with_role(is_admin, token?.as_str())));
         // A process that gets a standby becomes the first instance.
-        let file = self.stamps.stamp(node.clone(), process.instance.unwrap_or(1), tokens, wall_time());
+        let file =
+            self.stamps.stamp(node.clone(), process.instance.unwrap_or(1), hash_tokens(api), wall_time());
         self.keep();
         file
+    }
+
+    pub fn look_at(&mut self, NodeConfig { api, node, .. }: &NodeConfig) {
+        self.stamps.look_at(node, hash_tokens(api), wall_time());
+        self.keep();
     }
 
     pub fn settle(&mut self, receipt: Taken) {
@@ -101,4 +105,9 @@ impl StampFile {
         fs::remove_file(self.folder.join(BASELINE)).ok();
         Ok(())
     }
+}
+
+fn hash_tokens(api: &ApiConfig) -> [Option<TokenHash>; 2] {
+    let tokens = [(true, Some(&api.admin_token)), (false, api.read_token.as_ref())];
+    tokens.map(|(is_admin, token)| Some(hash_with_role(is_admin, token?.as_str())))
 }

@@ -109,7 +109,7 @@ impl Node {
         }
     }
 
-    /// Revokes the tokens that this instance's config once had and has no more, and tells the API. A token that is
+    /// Revokes the tokens that this instance has run with and has no more, and tells the API. A token that is
     /// itself revoked replaces none. Returns the readings that put such a token in the place of another.
     pub(super) fn take_api_tokens(&mut self, cx: &mut Context<'_>, file: &SettingsFile) -> BTreeSet<u64> {
         let (memo, seen) = (Memo::new(Trace::ApiTokens.key()), &file.stamps.api_tokens);
@@ -132,7 +132,12 @@ impl Node {
                 if is_revoked(token) || (is_old && token.is_none()) {
                     continue;
                 }
-                let had = seen.iter().map(|(tokens, _)| tokens[role]).chain([std::mem::replace(last, token)]);
+                let had = file
+                    .stamps
+                    .used_tokens
+                    .iter()
+                    .map(|(tokens, _)| tokens[role])
+                    .chain([std::mem::replace(last, token)]);
                 for old in had.filter(|old| *old != token).flatten() {
                     revoked.extend((!revoked.contains(&old)).then_some(old));
                 }
