@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from evidence import Evidence
-from takeovers import TAKEOVER_S
+from record import Event
+from takeovers import TAKEOVER_S, UNWITNESSED_S, WITNESSED_S
 
 # Of the bytes that its users send towards their mirrors. Less would be only the tests of a way that never opened.
 MIN_GATEWAY_SHARE = 0.05
@@ -15,6 +16,12 @@ def _unserved(evidence: Evidence, kind: str) -> Iterator[str]:
             yield f"nothing served for {event['seconds']:.0f} s without {event['lost']}"
 
 
+def _follows_a_restart(evidence: Evidence, loss: Event) -> bool:
+    mirrors = {mirror.name for it in evidence.plan.processes if it.name == loss["lost"] for mirror in it.mirrors}
+    since = loss["since"] - (WITNESSED_S if loss["steady"] else UNWITNESSED_S)
+    return any(event["process"] in mirrors and since < event["t"] < loss["t"] for event in evidence.of("restart"))
+
+
 def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
     """It may wait for the lost instance only just after a mirror's restart, and must then show that it can do without."""
     losses = evidence.of("takeover")
@@ -22,6 +29,8 @@ def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
         yield "no instance was lost without a wait for it"
     for place, wait in enumerate(losses):
         again = (loss for loss in losses[place:] if loss["lost"] == wait["lost"] and loss["steady"])
+        if wait["waited"] and not _follows_a_restart(evidence, wait):
+            yield f"its standby waited for {wait['lost']}, though no mirror had just restarted"
         if wait["waited"] and not any(not loss["waited"] for loss in again):
             yield f"its standby waited for {wait['lost']}, and took over no later"
     yield from _unserved(evidence, "takeover")

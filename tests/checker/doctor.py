@@ -338,6 +338,14 @@ def a_standby_that_only_waited(evidence: Evidence) -> Check:
     return check_outages.a_standby_takes_over
 
 
+def a_standby_that_waited_with_no_cause(evidence: Evidence) -> Check:
+    last = evidence.of("takeover")[-1]
+    evidence.of("takeover").append(last | {"steady": True})
+    last["waited"] = True
+    evidence.of("restart").clear()
+    return check_outages.a_standby_takes_over
+
+
 def a_stream_packet_that_arrived_twice(evidence: Evidence) -> Check:
     receipt = next(receipt for node in evidence.books for receipt in evidence.history(node, "received", SHOP))
     receipt["delivered"] = str(Decimal(receipt["delivered"]) + CENT)
@@ -649,6 +657,7 @@ OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     *OF_THIS_RELEASE,
     a_standby_that_stayed_one,
     a_standby_that_only_waited,
+    a_standby_that_waited_with_no_cause,
     a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {

@@ -7,7 +7,6 @@ import re
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 from configs import config_text
@@ -29,7 +28,7 @@ class Processes:
     def __init__(self, programs: Programs, root: Path, record: Record) -> None:
         self._programs, self.root, self._record = programs, root, record
         self._running: dict[Process, subprocess.Popen[bytes]] = {}
-        self.restarted_at: dict[Process, float] = {}
+        self._started: set[Process] = set()
         self._preload: dict[str, str] = {}
 
     def make_disks_hangable(self) -> None:
@@ -57,7 +56,9 @@ class Processes:
         _write_private(self.root / "operator.key", plan.operator.file_text)
 
     def start(self, process: Process) -> None:
-        self.restarted_at[process] = time.time() if process in self.restarted_at else 0
+        if process in self._started or self._record.earlier:
+            self._record.add("restart", process=process.name)
+        self._started.add(process)
         self._running[process] = self._spawn(process, "tallow.toml")
 
     def log(self, process: Process) -> str:

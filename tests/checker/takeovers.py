@@ -17,6 +17,7 @@ TAKEOVER_S = 90
 UNWITNESSED_S = 30
 # For a primary to dial such a mirror again and bring it up to date.
 WITNESSED_S = 10
+STEADY_TRIES = 3
 WAITS = "the last primary: a mirror has restarted"
 Act = Callable[[Process, float], Awaitable[None]]
 # Keeps other faults off some processes.
@@ -50,11 +51,14 @@ class Takeovers:
 
     async def _lose_each(self, loss: Loss, first: Process, _seconds: float) -> None:
         """Whichever was the primary, one of the two losses needs a takeover. A wait only puts that off."""
-        if any([await self._lose(loss, first, instance, steady=False) for instance in first.pair]):
+        waited = any([await self._lose(loss, first, instance, steady=False) for instance in first.pair])
+        # Faults on other machines may still restart a mirror.
+        for _ in range(STEADY_TRIES):
+            if not waited:
+                return
             async with self._alone(first.mirrors):
                 await asyncio.sleep(WITNESSED_S)
-                for instance in first.pair:
-                    await self._lose(loss, first, instance, steady=True)
+                waited = any([await self._lose(loss, first, instance, steady=True) for instance in first.pair])
 
     async def _lose(self, loss: Loss, first: Process, lost: Process, steady: bool) -> bool:
         """A mirror that has restarted may have lost commits. Says whether the standby waited for the lost instance."""
@@ -62,8 +66,7 @@ class Takeovers:
         since, logged = time.time(), len(self._processes.log(other))
 
         def may_wait() -> bool:
-            restarted = any(self._processes.restarted_at.get(m, 0) > since - UNWITNESSED_S for m in first.mirrors)
-            return not steady and restarted and WAITS in self._processes.log(other)[logged:]
+            return WAITS in self._processes.log(other)[logged:]
 
         serving = asyncio.create_task(self._served(first, lost))
         async with loss(lost):
@@ -74,7 +77,7 @@ class Takeovers:
             await asyncio.wait([serving], timeout=since + TAKEOVER_S - time.time())
         facts = {"served": serving.done() and not serving.exception(), "waited": waited, "steady": steady}
         serving.cancel()
-        self._machine.record.add("takeover", lost=lost.name, seconds=time.time() - since, **facts)
+        self._machine.record.add("takeover", lost=lost.name, since=since, seconds=time.time() - since, **facts)
         return waited
 
     async def _bypass(self, loss: Loss, gateway: Process, seconds: float) -> None:
