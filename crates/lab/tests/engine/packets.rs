@@ -45,8 +45,15 @@ pub fn delivery(rig: &mut Rig) -> (BundleId, Prepare) {
     (id, prepare)
 }
 
+/// Whether the node says that it has taken the answer.
+#[must_use]
+fn offer_fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) -> bool {
+    rig.ask(node, Request::Answer { id, answer: Ok(Fulfill { preimage, data: b"thanks".into() }) }).is_ok()
+}
+
+#[track_caller]
 pub fn fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) {
-    _ = rig.ask(node, Request::Answer { id, answer: Ok(Fulfill { preimage, data: b"thanks".into() }) });
+    assert!(offer_fulfill(rig, node, id, preimage), "the Fulfill was refused");
 }
 
 pub fn answer(rig: &mut Rig, ticket: Ticket) -> Answer {
@@ -72,7 +79,7 @@ fn a_fulfill_counts_once_and_only_with_the_right_preimage() {
     let right = send(&mut rig, 0, 2, units(10));
     let (id, prepare) = delivery(&mut rig);
     fulfill(&mut rig, 2, id, PREIMAGE);
-    fulfill(&mut rig, 2, id, PREIMAGE);
+    assert!(!offer_fulfill(&mut rig, 2, id, PREIMAGE), "a second answer was acknowledged");
     assert_eq!(answer(&mut rig, right).unwrap().data, b"thanks");
     assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (-i128::from(units(10).0), prepare.amount.into()));
 }
@@ -90,7 +97,7 @@ fn an_unanswered_packet_expires_frees_its_room_and_cannot_be_fulfilled_later() {
     assert_eq!(rig.lane(1, 2).flying_out.count, 1);
 
     assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
-    fulfill(&mut rig, 2, id, PREIMAGE);
+    assert!(!offer_fulfill(&mut rig, 2, id, PREIMAGE), "a late answer was acknowledged");
     assert_eq!((rig.lane(1, 0).flying_in, rig.lane(1, 2).flying_out), Default::default());
     assert_eq!((gain(&mut rig, 0), gain(&mut rig, 2)), (0, 0));
 }
