@@ -32,12 +32,15 @@ impl Payments {
         }
         let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
         // A connection that was left open may bring another payment to the same receipt.
-        let amount = match self.find(cx, account, &format!("{key}:1")) {
-            Ok(Reply::Payment(first)) if first.order.is_way_back() => first.order.amount,
-            _ => delivered,
-        };
+        let fixed = Memo::<Total>::new(entry_key("refundable", account, &key));
+        let (known, review) = (fixed.find(cx), Review::find(cx, account, id).ok());
+        let held = review.filter(|it| it.state == ReviewState::Held).map_or(Total::ZERO, |it| it.amount);
+        let amount = known.map_or(delivered, |most| most.min(delivered));
         let series = Series { account, key, method, amount, return_address };
         let order = self.next_try(cx, host, series, way, format!("refund of {id}"))?;
+        if known.is_none() {
+            fixed.write(cx, &(delivered + held));
+        }
         let order = PreparedOrder { is_remainder: order.amount < amount, ..order.into() };
         self.pay(cx, host, ticket, order, None, wait)
     }
