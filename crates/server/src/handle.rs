@@ -17,7 +17,7 @@ pub(crate) use self::queue::{FromParty, Party};
 pub enum Unavailable {
     #[error("too many of your requests are waiting: try again shortly")]
     Busy,
-    #[error("the node is still catching up with its mirrors: try again shortly")]
+    #[error("the node is still starting: try again shortly")]
     Starting,
     /// The request may or may not have taken effect.
     #[error("the node is stopping: ask again, with the same idempotency key, once it is back")]
