@@ -1,31 +1,27 @@
 # Checks that were changed while fixing bugs
 
-A second reader, who wrote none of them, judged each by reading. Those marked eased or doubtful are still to be made strict.
-
+A second reader, who wrote none of them, judged each by reading. Those that were eased or doubtful have since been looked at again.
 
 From diffs and code only. Nothing was built or run. "Could hide" means that the check would pass such a fault, not that the fault exists.
 A star marks a change that its author had not pointed out.
 
-## Eased
+## Eased or doubtful, and what they demand now
 
-| Commit | Check | Verdict | Reason | Strict form |
-|---|---|---|---|---|
-| 729f6b3 | Checker, `a_standby_takes_over` | eased | The old check was wrong for a mirror that restarts with no primary left to witness it. The excuse is wider: any restart from 30 s *before* the loss, even if the mirror was witnessed since, and one log line, even a passing one. The lost instance is then brought back at once. No check reads `waited`, so a run with no real takeover passes. Could hide: a mirror that never becomes a witness again (O43, C59). | Excuse only a mirror that was not shown as caught up between its restart and the loss. After a wait, lose the instance again with steady mirrors and demand the takeover. Fail a run in which all waited. |
-| b4b4ad1 | Witness, expiry of a repeat with deadline 0 | eased | The old witness could not read the new frame. But it now allows 15 s, where the node waits 4 s + 0.5 s a hop (`progress.rs:27`). Could hide: a Fulfill up to about 10 s late counted as owed (rule 4, C20). Also, `earliest` is already past, so the bundle drops out of the witness's checks of cap and credit at once. | Set both ends from the time of sending, plus the node's real wait for that route. Accept deadline 0 only on a re-sent bundle. |
-| 584bff9 | Simulator, probe for progress | eased | Removing the added trust and pinning the seeds is right. But the fallback tests only `makers <= 2`, not the sizing. With `Planned` sizing those nodes still trust their makers, had to pass by slippage, and are now excused too. One passing `Unconfirmed` switches for good to a minimum of half. Could hide: a trusted maker that is never heard again after faults (the new refusal at `panel.rs:287`). | Fall back only if the node trusts no maker. Take the minimum from the present market, less the slippage. |
-| 1422ec1 | `two-old-copies-start-silently.py` | eased | The workload was changed so that it passes. The argument holds: with no hub account, the copies cannot be told from an earlier crash. But the first case still loses 300 of 400, and now has no script. The start waits only 2 s for a hub, and that case has none either. | Keep both: the new case must hold, and the first stays in `open.toml`. Add one with the hub down. Narrow the README's line, do not drop it. |
-| 04aad73 | `packets.rs`, helper `fulfill` | eased | A second or late answer is now refused, so `unwrap` was wrong at two calls. The helper discards the result at all six. Could hide: a counted Fulfill that is refused, or a late one that is acknowledged, which is what this commit promises not to do. Balances are still checked. | Return the result. Assert `Ok` at lines 69, 74 and 398, and `Err` at 75 and 93. |
-| 6107cdc | `unread-pages-fill-memory.py` | eased | Waiting for all 300 pages was wrong. Now no byte need arrive, so a node that serves no page passes. | Require that some connections get a page, and that each of the others gets a page or `busy` in time. |
-| a50afbd | `batches.rs`, a flood's first refusal | eased | `busy` for an unread repeat did break A21 and C28. But the test now matches only the message, so any code passes, `busy` included. A103 still promises `busy` here. | Assert `error.code == "unavailable"` as well. Record the departure from A103. |
-| c54a0c1 | `paths.rs`, `a_node_that_delivers_nothing_stops_searching...` | eased | `Refused` was wrong for a search cut short. But a whole search may now answer `Unexplored` too. Could hide: a payment that waits out its timeout where it should be refused. Lines 89 and 101 still pin `Refused` on other maps. | Assert the exact answer for the first and last calls, which have their full effort (`Refused`), and `Unexplored` for those cut short. |
+| Eased in | Check | What it could hide | Now |
+|---|---|---|---|
+| 729f6b3 | Checker, `a_standby_takes_over` | A mirror that never becomes a witness again | After a wait both instances are lost again with steady mirrors, and the takeover must come. A run in which all waited fails. The first wait still needs only a mirror's restart within 30 s: a hub does not show that a mirror has caught up |
+| b4b4ad1 | Witness, expiry of a repeat with deadline 0 | A Fulfill up to 10 s late that is counted as owed | **Still eased.** The witness allows 15 s. It should allow the sender's wait for that route, or a relay's own deadline, and only on a re-sent bundle |
+| 584bff9 | Simulator, probe for progress | A trusted maker that is never heard again | Only a node that trusts no maker states a minimum. That is the present market, less the slippage and the dearest honest route |
+| 1422ec1 | `two-old-copies-start-silently.py` | The loss with no account at a hub, or with the hub down | The first has `two-old-copies-with-no-witness.py`, and the second `old-books-served-while-hub-is-down.py` |
+| 04aad73 | `packets.rs`, helper `fulfill` | A counted Fulfill that is refused, or a late one that is acknowledged | Every call asserts which it is |
+| 6107cdc | `unread-pages-fill-memory.py` | A node that serves no page | Some readers get a page, and all others `busy` |
+| a50afbd | `batches.rs`, a flood's first refusal | `busy` for a line that was never read | The code must be `unavailable`. The second release promised `busy` here, which wrongly says that nothing was sent |
+| c54a0c1 | `paths.rs`, a node that delivers nothing | A payment that waits where it should be refused | A whole search must answer `Refused`, and one cut short `Unexplored` |
+| b312ee0 | A receiver that takes less than the minimum | Any outside payment under its minimum | A second test has a hop take half, and holds the failure's figure to what the receiver got. That figure is still only in words, and `delivered` still shows the minimum |
+| 6f21528 | A last packet that is rounded up | A peer's surplus that the node keeps | It crosses a lane, and `earned`, `received` and the account's gain are equal |
+| cfffe41 | A replay just after a restart | A replayer that never fires | The test asserts that it did |
 
-## Doubtful
-
-| Commit | Check | Verdict | Reason | Strict form |
-|---|---|---|---|---|
-| b312ee0 | `a_receiver_that_takes_less_than_the_minimum...`: `delivered` 5 to 10 | doubtful | In this test 10 did arrive and the receiver lies, so 10 is true, and `partial` and F04 stay. But `delivered` is now never under the minimum by construction. A lax receiver that truly got 5 is shown as having 10, against A86 and C30. No check of a minimum on an outside payment's `delivered` can fail any more. | Add the case in which a hop takes half and the receiver accepts. Check against what the receiver got. Give the disputed part a field, not only words. |
-| 6f21528 | `a_last_packet_that_is_rounded_up_is_all_the_accounts` | doubtful | The old test needed a node to overpay, which was the bug. The new one has the account pay itself and expects a gain of 0: no lane is crossed, and `earned == gain` is gone. Could hide: a surplus from a peer that the node keeps. Its author had not run it. | Offer the 19.1 from another node. Assert that lane `earned`, invoice `received` and the account's gain are all that amount. |
-| cfffe41 | `a_replay_just_after_a_restart_counts_for_nothing` | doubtful | The old test asserted the double count (against C20), and the new sums are right. But its wait also proved that the replay was sent. A fixed 30 s passes if the replayer never fires. | Assert that `Replayer::done` is set, or that the relay answered the replay. |
+[Strict checks](strict-checks.md) has the checks that were eased before the second release.
 
 ## Confirmed
 
