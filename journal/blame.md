@@ -15,8 +15,9 @@ way was not enough. The relay cannot tell which neighbour is at fault, so rule 6
 
 ## Turned down
 
-- The first version made a bundle wait until its pair's ceiling was durable, and kept a lane's ceilings to a quarter of `cap_in` in all. With many thin pairs nearly every bundle waited:
-  on disks of 40 ms the median payment took 500 ms in place of 270. A ceiling is now written as its bundle leaves, so a crash within that one commit goes uncharged.
+- The first version made a bundle wait until its pair's ceiling was durable, and kept a lane's ceilings to a quarter of `cap_in` in all. With many thin pairs many bundles waited:
+  in the simulator, on disks of 40 ms, the median payment took 504 ms, against 442 without the rule and 446 now, and a test of overload failed. (The choice was made on a comparison with an
+  older build's 270 ms, which overstated that cost.) A ceiling is now written as its bundle leaves, so a crash within that one commit goes uncharged.
 - Charging the previous hop for a late Fulfill moves the loss to the sender, who has been told R00 and may have paid again.
 - Asking the next hop what it has earned would be exact, but no frame carries a balance, and older peers would not answer.
 - Keeping a doubt until the lane is idle would close the gap that the bound's page describes. A busy lane is never idle, so each outage of a next hop would shrink it for good.

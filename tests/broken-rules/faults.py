@@ -47,6 +47,7 @@ FAULTS = {
     "credit-customers-twice": Fault("too much", drill_less_one_record),
     "fund-past-the-capital": Fault("capital:", THIEVES),
     "replace-stolen-capital": Fault("capital:", THIEVES),
+    "relay-past-the-bound": Fault("rule 6:", sim("neighbour.toml")),
     # Not a broken rule, but the simpler design that resumption is measured against.
     "reject-on-disconnect": Fault("MISSED", RESTARTS),
 }
@@ -114,6 +115,12 @@ PATCHES = [
         "switch/admit.rs",
         "let resent = bundle.resent.then_some(frame);",
         """$0 crate::REVIVING.set(bundle.resent && crate::broken("revive-packets-unchecked"));""",
+    ),
+    (
+        "switch/staking.rs",
+        "if stake.taken <= room",
+        """$0 || crate::broken("relay-past-the-bound")
+        || crate::broken("admit-over-the-cap") || crate::REVIVING.get()""",
     ),
     ("node/mod.rs", "self.links.fire_timers(cx);", "crate::REVIVING.set(false); $0"),
     (

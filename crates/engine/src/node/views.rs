@@ -5,9 +5,11 @@ use std::ops::Bound;
 
 use tallow_journal::Context;
 use tallow_money::{Name, Total};
+use tallow_wire::NodeId;
 
 use super::Node;
 use crate::address::Address;
+use crate::frame::BundleId;
 use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
@@ -56,6 +58,11 @@ impl Node {
             hung_hubs: self.funding.hung_hubs(cx.now.time),
             feed_stalled: self.prices.is_feed_stalled(cx.now),
         }
+    }
+
+    /// The id under which the bundle that `peer` calls `id` goes on, if it is in flight.
+    pub fn forwards_as(&self, peer: NodeId, id: BundleId) -> Option<BundleId> {
+        Some(self.switch.outgoing_id(peer.0, id.0)).filter(|outgoing| self.switch.is_flying(*outgoing))
     }
 
     /// An idle connection is otherwise tested only every 20 or 30 s, which keeps an unwatched node asleep.

@@ -1,4 +1,4 @@
-//! The five rules, checked on each direction of each lane.
+//! The six rules, checked on each direction of each lane.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,6 +23,8 @@ struct Flow<'a> {
     hold: Hold,
     hold_limit: Total,
     cap: Total,
+    /// With `cap_in`, which only counts through other lanes.
+    bound: Total,
 }
 
 struct End {
@@ -79,6 +81,7 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
             flow.measure_drift(flow.method.worth(plan.scenario.traffic.packet_usd[1]), found);
         }
     }
+    check_neighbours(plan, evidence, found);
     if plan.scenario.limits.sizing == Sizing::Operator {
         at_stake.into_iter().for_each(|((node, method), sum)| sum.check(plan, node, method, found));
     }
@@ -90,6 +93,28 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
                 .violations
                 .push(format!("P1: {payer} lost {loss:.2} USD to {payee} on {hub}, over {bound:.2}"));
         }
+    }
+}
+
+/// Rule 6. What a node's hostile neighbours took from their holds, and what their bundles made it lose on honest
+/// lanes, is within their own bounds together.
+fn check_neighbours(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
+    let mut costs = BTreeMap::<_, (f64, f64)>::new();
+    for flow in flows(plan, evidence).filter(|flow| flow.payer.honest) {
+        let (cost, bound) = costs.entry(flow.payer.node).or_default();
+        if !flow.payee.honest {
+            *cost += flow.method.in_usd(flow.loss());
+            *bound += flow.method.in_usd(flow.bound);
+        } else if let Some(tally) = flow.payer.tally {
+            let play = if plan.traded(flow.payer.node).is_empty() { 1.0 } else { MAKERS_PLAY };
+            *cost += flow.method.in_usd(flow.loss().saturating_sub(tally.honestly_unended)) / play;
+        }
+    }
+    for (node, (cost, bound)) in costs.into_iter().filter(|(_, (cost, bound))| *bound > 0.0 && cost > bound) {
+        found.violations.push(format!(
+            "rule 6: hostile neighbours cost {} {cost:.2} USD over all its lanes, with bounds of {bound:.2}",
+            Process::Node(node)
+        ));
     }
 }
 
@@ -139,6 +164,7 @@ fn flows<'a>(plan: &'a Plan, evidence: &'a Evidence) -> impl Iterator<Item = Flo
             hold: evidence.holds.get(&(place, side)).copied().unwrap_or_default(),
             hold_limit: lane.hold[side],
             cap: plan.limits(lane, lane.ends[side]).cap,
+            bound: plan.limits(lane, lane.ends[side]).bound(),
         })
     })
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tallow_engine::Limits;
-use tallow_engine::frame::{Bundle, Proof};
+use tallow_engine::frame::{Bundle, BundleId, Proof};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{NodeId, Now, PublicKey, Time, sha256};
 
@@ -30,6 +30,7 @@ pub struct Lane {
     /// one may come between a bundle's check and its leaving.
     pub funded: Option<Total>,
     pub lag: Lag,
+    is_honest: bool,
     limits: Limits,
     flying_out: Total,
     /// Only what was forwarded: the wire does not show when the node admits a bundle that ends there.
@@ -50,8 +51,8 @@ pub struct Bundles {
     listed_until: Time,
     /// A forward that does not wait is of the bundle that the node is dealing with.
     last_received: Option<(Key, Received)>,
-    /// Each copy that has a next hop and has not left for it, oldest first. The node may be waiting for its disk.
-    waiting: FxHashMap<Conditions, Vec<(Key, Received)>>,
+    /// Forwards that wait for the node's disk, by the id that the node says they will leave under.
+    waiting: FxHashMap<BundleId, (Key, Received)>,
     /// The node has fired every timer up to here.
     last_round: Now,
     next_sweep: Time,
@@ -64,7 +65,6 @@ struct Received {
     conditions: Conditions,
     at: Time,
     forward: Option<Key>,
-    next_hop: Option<(NodeId, Method)>,
     had_stale_prices: bool,
 }
 
@@ -87,7 +87,7 @@ enum Stage {
 }
 
 /// Stands for a bundle's conditions, in order, without keeping them.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Conditions(u64);
 
 impl Conditions {
@@ -106,9 +106,10 @@ impl Conditions {
 }
 
 impl Lane {
-    pub fn new(peer: PublicKey, method: Method, limits: Limits) -> Self {
+    pub fn new(peer: PublicKey, is_honest: bool, method: Method, limits: Limits) -> Self {
         Self {
             peer,
+            is_honest,
             method,
             funded: None,
             lag: Lag::default(),
@@ -123,6 +124,14 @@ impl Sent {
     /// The cause, if the node converted it.
     fn conversion(&self, lanes: &[Lane]) -> Option<(usize, Amount)> {
         self.cause.filter(|(lane, value)| lanes[*lane].method != lanes[self.lane].method && value.0 > 0)
+    }
+
+    fn honest_value(&self, lanes: &[Lane]) -> Total {
+        if self.cause.is_none_or(|(lane, _)| lanes[lane].is_honest) {
+            self.value.total()
+        } else {
+            Total::ZERO
+        }
     }
 
     fn is_due(&self, by: Time) -> bool {
@@ -174,36 +183,29 @@ impl Bundles {
             conditions: Conditions::of(bundle),
             at: now,
             forward: None,
-            next_hop: bundle.route.first().map(|hop| (hop.node, hop.method)),
             had_stale_prices: self.prices.is_stale(now),
         };
         self.received.entry(key).or_insert(received);
         self.last_received = Some((key, received));
     }
 
-    pub fn handled(&mut self) {
-        if let Some((key, copy)) = self.last_received.take().filter(|(_, copy)| copy.next_hop.is_some())
+    pub fn handled(&mut self, forwards_as: impl Fn(NodeId, BundleId) -> Option<BundleId>) {
+        if let Some((key, copy)) = self.last_received.take()
             && self.received.get(&key).is_some_and(|received| received.forward.is_none())
+            && let Some(id) = forwards_as(self.lanes[copy.lane].peer.node_id(), key.id)
         {
-            self.waiting.entry(copy.conditions).or_default().push((key, copy));
+            // A duplicate changes nothing of a forward that waits.
+            if self.waiting.get(&id).is_none_or(|(_, first)| first.at < self.received[&key].at) {
+                self.waiting.insert(id, (key, copy));
+            }
         }
     }
 
-    /// The bundle that one of `value`, which leaves on `out`, forwards. Of several it takes one that clears the node.
-    fn take_cause(&mut self, out: usize, value: Amount, conditions: Conditions) -> Option<(Key, Received)> {
-        if let Some(at_once) = self.last_received.take_if(|(_, received)| received.conditions == conditions) {
-            return Some(at_once);
-        }
-        let Entry::Occupied(mut entry) = self.waiting.entry(conditions) else { return None };
-        let (copies, hop) = (entry.get_mut(), Some((self.lanes[out].peer.node_id(), self.lanes[out].method)));
-        copies.retain(|(key, _)| self.received.get(key).is_some_and(|received| received.forward.is_none()));
-        let places = (0..copies.len()).filter(|place| copies[*place].1.next_hop == hop);
-        let place = places.min_by_key(|place| self.fee.take_from(copies[*place].1.value) != value);
-        let cause = place.map(|place| copies.remove(place));
-        if copies.is_empty() {
-            entry.remove();
-        }
-        cause
+    /// The bundle that the one which leaves under `id` forwards.
+    fn take_cause(&mut self, id: BundleId, conditions: Conditions) -> Option<(Key, Received)> {
+        let waited = self.waiting.remove(&id).filter(|(key, _)| self.received.contains_key(key));
+        let at_once = self.last_received.take_if(|(_, received)| received.conditions == conditions);
+        at_once.or(waited.filter(|(_, received)| received.conditions == conditions))
     }
 
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Expiry) {
@@ -221,7 +223,7 @@ impl Bundles {
             // A new bundle under an old id.
             self.end(key);
         }
-        let forwarded = self.take_cause(lane, value, conditions);
+        let forwarded = self.take_cause(key.id, conditions);
         let is_stale = forwarded.is_some_and(|(_, it)| it.had_stale_prices) && self.prices.is_stale(now);
         let cause = forwarded.map(|(cause, received)| {
             self.received.insert(cause, Received { forward: Some(key), ..received });
@@ -239,6 +241,7 @@ impl Bundles {
         {
             self.record.tally_mut(lane).wrong_fee += 1;
         }
+        self.record.tally_mut(lane).honestly_unended += sent.honest_value(&self.lanes);
         self.sent.insert(key, sent);
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
     }
@@ -328,7 +331,9 @@ impl Bundles {
             && entry.get().stage == Stage::Fulfilled
         {
             let sent = entry.remove();
-            self.record.tally_mut(sent.lane).acknowledged += sent.value;
+            let tally = self.record.tally_mut(sent.lane);
+            tally.acknowledged += sent.value;
+            tally.honestly_unended = tally.honestly_unended.saturating_sub(sent.honest_value(&self.lanes));
         }
     }
 
@@ -340,7 +345,9 @@ impl Bundles {
                 tally.unanswered = tally.unanswered.saturating_sub(value.total());
             }
             received.forward.into_iter().for_each(|forward| self.end(forward));
-        } else if self.sent.get(&key).is_some_and(|sent| sent.stage != Stage::Fulfilled) {
+        } else if let Some(sent) = self.sent.get(&key).filter(|sent| sent.stage != Stage::Fulfilled) {
+            let tally = self.record.tally_mut(sent.lane);
+            tally.honestly_unended = tally.honestly_unended.saturating_sub(sent.honest_value(&self.lanes));
             self.end(key);
         }
     }
@@ -365,10 +372,7 @@ impl Bundles {
         if now >= self.next_sweep {
             self.next_sweep = now + PATIENCE;
             self.received.retain(|_, received| now < received.at + PATIENCE);
-            self.waiting.retain(|_, copies| {
-                copies.retain(|(key, _)| self.received.contains_key(key));
-                !copies.is_empty()
-            });
+            self.waiting.retain(|_, (key, _)| self.received.contains_key(key));
             for (_, mut sent) in self.sent.extract_if(|_, sent| now >= sent.expiry.latest + PATIENCE) {
                 sent.leave_flight(&mut self.lanes, Stage::Doubtful);
             }

@@ -69,7 +69,11 @@ impl Witness {
         for peer in settings.peers.values() {
             parties.insert(peer.key, Party::Peer(peers.len()));
             let places = peer.lanes.keys().copied().zip(lanes.len()..).collect();
-            lanes.extend(peer.lanes.iter().map(|(method, limits)| Lane::new(peer.key, *method, *limits)));
+            lanes.extend(
+                peer.lanes
+                    .iter()
+                    .map(|(method, limits)| Lane::new(peer.key, brief.is_honest(peer.key), *method, *limits)),
+            );
             peers.push(Peer {
                 honest: brief.is_honest(peer.key),
                 lanes: places,
@@ -264,7 +268,7 @@ impl Layer for Witness {
     }
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
-        self.bundles.handled();
+        self.bundles.handled(|peer, id| node.node().forwards_as(peer, id));
         self.bundles.prices.judge(now, node.node().prices().counters().accepted, &mut self.bundles.record);
         self.remember_used_snapshots(node);
     }

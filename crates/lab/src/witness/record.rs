@@ -19,7 +19,7 @@ use tallow_wire::{NodeId, WallTime, decode, encode_into};
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
 const SLACK_BYTES: usize = 256 * 1024;
 
@@ -35,6 +35,9 @@ pub struct LaneTally {
     pub answered: Total,
     /// Prepares that it never answered or had before, which it may have earned too.
     pub unanswered: Total,
+    /// Bundles that it sent for itself or an honest peer, and that were neither acknowledged nor rejected: the most
+    /// that it can have lost on the lane with no hostile neighbour's help.
+    pub honestly_unended: Total,
     /// Bundles that it sent or forwarded over one of the lane's caps.
     pub over_cap: u32,
     /// Bundles that it sent beyond the credit that the hub had reported.

@@ -34,3 +34,13 @@ fn thieves_take_no_more_than_the_capital_and_stop_no_other_lane() {
     let violations = audit(&plan, &evidence, Moment::Settled).violations;
     assert!(violations[0].starts_with("capital:"), "{violations:?}");
 }
+
+#[test]
+fn a_neighbour_costs_no_more_than_its_bound_over_all_lanes_however_often_its_victims_crash() {
+    for seed in [1, 4, 6] {
+        let scenario = include_str!("../../../../tests/broken-rules/neighbour.toml").parse().unwrap();
+        let report = run(&Plan::new(scenario, seed), Options::default()).unwrap().report;
+        assert_eq!(report.audit.violations, [""; 0], "seed {seed}");
+        assert!(report.audit.drift_usd > Some(0.0) && report.fulfilled_share >= Some(0.99), "{report}");
+    }
+}
