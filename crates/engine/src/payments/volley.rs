@@ -180,9 +180,13 @@ impl Payments {
                 sending.window.total(),
             );
         }
+        let is_hopeless = |stuck: &Stuck| match stuck {
+            Stuck::ForNow(_) => sending.progress.is_abandoned(),
+            _ => matches!(stuck, Stuck::ForGood(_)),
+        };
         let plan = match host.plan(cx, &shipment) {
             // The packet has arrived, and prices may never return. So it goes as a new payment by slippage would.
-            Err(Stuck::ForGood(_) | Stuck::ForNow(_)) if sending.progress.is_offering() => {
+            Err(stuck) if sending.progress.is_offering() && is_hopeless(&stuck) => {
                 let fee = self.fees.lowest(cx.now.time, &shipment.want, Total::ZERO).unwrap_or_default();
                 let max_fee = combined([fee, DEFAULT_SLIPPAGE]);
                 host.plan(cx, &Shipment { minimum: None, sets_minimum: true, max_fee, ..shipment })

@@ -78,7 +78,7 @@ impl UnpaidList {
             }
             (true, false) => {
                 self.link(cx, row.older, row.newer, row.newer, row.older);
-                self.count -= 1;
+                self.count = self.count.saturating_sub(1);
             }
             _ => {}
         }

@@ -288,7 +288,12 @@ impl Switch {
         Ok(Some(self.handed.open(cx, bundle.id, handed())))
     }
 
-    fn afford_listing(&mut self, cx: &Context<'_>, from: Upstream, account: Name) -> Result<(), Rejection> {
+    pub(super) fn afford_listing(
+        &mut self,
+        cx: &Context<'_>,
+        from: Upstream,
+        account: Name,
+    ) -> Result<(), Rejection> {
         let cause = "too many packets that came this way have had no clear answer from the receiver";
         let has_room = self.handed.afford(cx.now.time, from.party(), account);
         has_room.then_some(()).ok_or_else(|| Rejection::new(Code::T05_RATE_LIMITED, cause))

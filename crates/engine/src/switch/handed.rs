@@ -84,6 +84,10 @@ impl HandedPackets {
         self.allowances.get_mut(&(from, account)).is_none_or(|allowance| allowance.take(now))
     }
 
+    pub(super) fn begin_counting(&mut self, parties: (Party, Name)) {
+        self.allowances.entry(parties).or_insert(Allowance::new(FREE_UNPAID, 1, MAX_EARNED_UNPAID));
+    }
+
     fn earn(&mut self, handed: &Handed, packets: u32) {
         if let Some(allowance) = handed.parties().and_then(|parties| self.allowances.get_mut(&parties)) {
             allowance.earn(packets);
@@ -110,7 +114,7 @@ impl HandedPackets {
     pub(super) fn end(&mut self, cx: &mut Context<'_>, id: BundleId, fate: Option<Fate>) -> Option<Position> {
         let handed = self.by_id.get(&id)?.clone();
         if let Some((Fate::Unknown, parties)) = fate.as_ref().zip(handed.parties()) {
-            self.allowances.entry(parties).or_insert(Allowance::new(FREE_UNPAID, 1, MAX_EARNED_UNPAID));
+            self.begin_counting(parties);
             self.unpaid.put(cx, Unpaid::new(id, &handed));
         } else {
             self.earn(&handed, 1);

@@ -131,6 +131,11 @@ impl Switch {
             let may_pass = rejection.reject.code.is_temporary();
             if may_pass { rejection } else { for_good(rejection, &preimage, &packet.destination) }
         })?;
+        // Each piece writes the row again.
+        if surplus.max(given) < parts.settings.dust_of(method.asset()) {
+            self.handed.begin_counting((passage.upstream.party(), account));
+            self.afford_listing(cx, passage.upstream, account)?;
+        }
         // Of an inherited packet, only the sender knows the amount.
         packet.due = if due == Amount::MAX { Amount::ZERO } else { due.saturating_sub(given) };
         packet.advanced = advanced.saturating_sub(surplus);

@@ -720,3 +720,20 @@ fn a_charge_that_is_repeated_still_pays_the_connector() {
     world.assert_connector_paid();
     assert_eq!(world.reserved(), Total::ZERO);
 }
+
+#[test]
+fn reimbursements_of_next_to_nothing_cannot_fill_the_history() {
+    let as_crumb = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            let packet = tallow_engine::frame::PacketId::of(&bundle.parts[0].condition);
+            let crumb = Handover::Owed { preimage: [7; 32], packet };
+            bundle.handover = if bundle.parts[0].amount == Amount(1) { crumb } else { Handover::Once };
+        }
+        true
+    };
+    let mut rig = Rig::line(2).layer(0, move || Tamper(as_crumb)).start(1);
+    assert_eq!(break_answers(&mut rig, 100, units(1)), 1);
+    break_answers(&mut rig, 21_000, Amount(1));
+    let rows = gain(&mut rig, 1);
+    assert!((19_000..20_200).contains(&rows), "{rows}");
+}
