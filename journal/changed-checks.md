@@ -10,7 +10,7 @@ A star marks a change that its author had not pointed out.
 | Eased in | Check | What it could hide | Now |
 |---|---|---|---|
 | 729f6b3 | Checker, `a_standby_takes_over` | A mirror that never becomes a witness again | After a wait both instances are lost again with steady mirrors, and the takeover must come. A run in which all waited fails. The first wait still needs only a mirror's restart within 30 s: a hub does not show that a mirror has caught up |
-| b4b4ad1 | Witness, expiry of a repeat with deadline 0 | A Fulfill up to 10 s late that is counted as owed | **Still eased.** The witness allows 15 s. It should allow the sender's wait for that route, or a relay's own deadline, and only on a re-sent bundle |
+| b4b4ad1 | Witness, expiry of a repeat with deadline 0 | A Fulfill up to 10 s late that is counted as owed | It allows the sender's wait for that route, or a relay's own deadline, and only on a re-sent bundle. The wire does not show when that wait began, so such a repeat still leaves the checks of cap and credit at once |
 | 584bff9 | Simulator, probe for progress | A trusted maker that is never heard again | Only a node that trusts no maker states a minimum. That is the present market, less the slippage and the dearest honest route |
 | 1422ec1 | `two-old-copies-start-silently.py` | The loss with no account at a hub, or with the hub down | The first has `two-old-copies-with-no-witness.py`, and the second `old-books-served-while-hub-is-down.py` |
 | 04aad73 | `packets.rs`, helper `fulfill` | A counted Fulfill that is refused, or a late one that is acknowledged | Every call asserts which it is |

@@ -23,7 +23,7 @@ Each restored check of the checker has a doctored record whose fault is a billio
 
 ## What the strict checks found
 
-- A node that pays a shared invoice overpays it when a very small rest is due.
+- A node that pays a shared invoice overpaid it when a very small rest was due. That is [fixed](bugs/racing-payer-overpays-invoice.md).
 - A cancelled payment to an outside receiver can end with R00, after an outage of over 30 s.
 - With three mirrors, one lost for good, another that restarts and a standby that is cut off, commits stop. So `--doomed` fails in some runs.
 

@@ -6,8 +6,8 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tallow_engine::Limits;
 use tallow_engine::frame::{Bundle, BundleId, Proof};
+use tallow_engine::{LONGEST_EXPIRY, Limits, MARGIN};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{NodeId, Now, PublicKey, Time, sha256};
 
@@ -18,6 +18,8 @@ use super::record::{Key, Mark, Record, Way};
 
 /// How far the node's own idea of an expiry may lie from the one that its frames show.
 const GRACE: Duration = Duration::from_millis(100);
+/// What a sender gives the last hop of its route.
+const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
 /// A bundle that nothing has been said about for this long is no longer followed.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How far ahead expiries are listed. Nearly every bundle has ended before it comes this near to its own.
@@ -64,6 +66,7 @@ struct Received {
     value: Amount,
     conditions: Conditions,
     at: Time,
+    deadline: Time,
     forward: Option<Key>,
     had_stale_prices: bool,
 }
@@ -182,6 +185,7 @@ impl Bundles {
             value,
             conditions: Conditions::of(bundle),
             at: now,
+            deadline: bundle.deadline,
             forward: None,
             had_stale_prices: self.prices.is_stale(now),
         };
@@ -208,22 +212,32 @@ impl Bundles {
         at_once.or(waited.filter(|(_, received)| received.conditions == conditions))
     }
 
-    pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Expiry) {
+    pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, mut expiry: Expiry) {
         let Ok(value) = bundle.value() else { return };
         let conditions = Conditions::of(bundle);
+        // Such a repeat asks for its first copy's answer. Its sender waits as long as for a new bundle, from a moment
+        // that the wire does not show. A relay waits as long as the hop before it.
+        let only_asks = bundle.resent && bundle.deadline == Time(0);
+        if only_asks {
+            let wait = LAST_HOP_EXPIRY + MARGIN * (bundle.route.len() as u32 + 1);
+            expiry = Expiry { earliest: now, latest: now + wait };
+        }
         self.doubt(now - GRACE);
         if expiry.earliest <= self.listed_until {
             self.expiries.push(Reverse((expiry.earliest, key)));
         }
         if let Some(first) = self.sent.get_mut(&key) {
             if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
-                first.expiry = expiry;
+                first.expiry = if only_asks { first.expiry } else { expiry };
                 return;
             }
             // A new bundle under an old id.
             self.end(key);
         }
         let forwarded = self.take_cause(key.id, conditions);
+        if let Some((_, received)) = forwarded.filter(|_| only_asks) {
+            expiry.latest = received.deadline.min(now + LONGEST_EXPIRY);
+        }
         let is_stale = forwarded.is_some_and(|(_, it)| it.had_stale_prices) && self.prices.is_stale(now);
         let cause = forwarded.map(|(cause, received)| {
             self.received.insert(cause, Received { forward: Some(key), ..received });

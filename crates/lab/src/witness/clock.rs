@@ -36,8 +36,6 @@ impl PeerClock {
     pub fn expiry(&self, deadline: Time) -> Expiry {
         let (theirs, ours) = self.reading.unwrap_or_default();
         let earliest = ours + deadline.since(theirs);
-        // A repeat that only asks for its first copy's answer does not show how long the node waits for that.
-        let wait = if deadline == Time(0) { LONGEST_EXPIRY } else { Duration::ZERO };
-        Expiry { earliest, latest: earliest + self.gained + wait }
+        Expiry { earliest, latest: earliest + self.gained }
     }
 }
