@@ -8,6 +8,7 @@ It outlasts a restart, and is gone when other data is put in its place.
 | The mark | Verdict |
 |---|---|
 | Is within what the ledger had when that run ended | Sound |
+| Rests on an acceptance that gave this data up | The hub stops, and that node never reads this data |
 | Rests on a start that began behind what this ledger had by then | From an abandoned snapshot. It stops nothing |
 | Is older than a run that accepted a loss | The node is told how many lines they share, and goes on from there |
 | Any other | The hub has gone back, and stops |
@@ -16,7 +17,7 @@ The shared lines are found by each line's place in the whole ledger, and not by 
 
 ## Not built
 
-- **Sending lost payouts again.** The payee's node would credit them twice, unless it kept a row for every line. So books stand, and each node logs the sum to make good.
+- **Sending lost payouts again.** The payer does not know which were lost. So books stand, and each node logs the sum to make good. One that does come again is credited once.
 - **Waiting for every node.** One that has left for good would stop the hub at each power cut.
 
 ## What it cannot do

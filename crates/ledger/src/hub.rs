@@ -315,10 +315,8 @@ impl Machine for Hub {
 
     fn start(&mut self, cx: &mut Context<'_>) {
         let is_doubtful = !cx.journal.has_mirrors() || !cx.journal.is_witnessed();
-        if is_doubtful && !cx.journal.has_accepted_loss() {
-            self.roll_call = RollCall::begin(cx, &self.ledger);
-        }
         self.begin_run(cx, is_doubtful);
+        self.roll_call = RollCall::begin(cx, &self.ledger);
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
         self.halted = self.unfit_settings();
         self.start_operator(cx);

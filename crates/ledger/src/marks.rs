@@ -56,18 +56,26 @@ impl Marks {
     }
 
     fn sealed(&self, mark: Mark) -> Option<Mark> {
-        Some(Mark { seal: hmac(&self.key?, &encode(&(mark.run, mark.base, mark.height))), ..mark })
+        Some(Mark {
+            seal: hmac(&self.key?, &encode(&(mark.run, mark.base, mark.accepted, mark.height))),
+            ..mark
+        })
     }
 }
 
 impl Ledger {
-    fn height(&self) -> Height {
+    pub(crate) fn height(&self) -> Height {
         let lines = self.accounts().map(|(_, account)| account.lines).sum();
         (lines, self.holds().map(|(_, hold)| volume(hold)).fold(0, u128::saturating_add))
     }
 
     fn runs_after(&self, time: WallTime) -> &[Run] {
         &self.runs()[self.runs().partition_point(|run| run.at <= time)..]
+    }
+
+    /// Whether a run of another history began behind what this ledger had by then, and so is the one that went back.
+    fn was_ahead_of(&self, &(at, from): &(WallTime, Height)) -> bool {
+        !self.has_run(at) && self.runs_after(at).first().is_some_and(|next| next.from > from)
     }
 
     fn has_run(&self, at: WallTime) -> bool {
@@ -82,9 +90,10 @@ impl Hub {
         let (from, accepts_loss) = (self.ledger.height(), cx.journal.has_accepted_loss());
         let run = Run { at, from, is_doubtful: is_doubtful || accepts_loss, accepts_loss };
         self.write(cx, Change::Run(run)).expect("it moves no money");
+        let accepted = self.ledger.runs().iter().rfind(|run| run.accepts_loss).map(|run| (run.at, run.from));
         let base = self.ledger.runs().iter().rfind(|run| run.is_doubtful).unwrap_or(&self.ledger.runs()[0]);
         self.sessions.marks.present =
-            Mark { run: at, base: (base.at, base.from), height: from, seal: [0; 32] };
+            Mark { run: at, base: (base.at, base.from), accepted, height: from, seal: [0; 32] };
         if self.ledger.lost_run().is_some() {
             tracing::error!("this hub moves no money: it waits for {LATEST_DATA}");
         }
@@ -100,12 +109,18 @@ impl Hub {
     ) -> Standing {
         let mark = mark.filter(|mark| self.sessions.marks.is_genuine(*mark));
         let run = mark.map(|mark| mark.run).or(line_at).unwrap_or_default();
-        // A run that began behind what this ledger had by then is the one that went back.
-        let abandoned = mark.map(|mark| mark.base).filter(|(at, from)| {
-            !self.ledger.has_run(*at) && self.ledger.runs_after(*at).first().is_some_and(|it| it.from > *from)
-        });
+        let abandoned = mark.map(|mark| mark.base).filter(|base| self.ledger.was_ahead_of(base));
         let shared = abandoned.map_or(self.end_of(run), |(_, from)| from);
         let is_accepted = self.ledger.runs_after(run).iter().any(|run| run.accepts_loss);
+        // The member has read its statement anew since this data was given up, and would credit those lines twice.
+        if let Some(mark) = mark.filter(|mark| mark.accepted.is_some_and(|it| self.ledger.was_ahead_of(&it)))
+        {
+            tracing::error!(%member, "the loss of this data was accepted, and that is final: put back the data that accepted it");
+            if !is_accepted {
+                self.stop(cx, member, mark);
+            }
+            return Standing::WentBack;
+        }
         if let Some(mark) = mark.filter(|mark| mark.height > shared) {
             let lines = mark.height.0 - shared.0;
             if is_accepted {
@@ -115,7 +130,7 @@ impl Hub {
                     %member, lines,
                     "a member dealt with this hub while it ran on old data. If that shuts it out, start once with accept_loss"
                 );
-            } else if self.ledger.lost_run().is_none_or(|lost| lost < run) {
+            } else {
                 self.stop(cx, member, mark);
             }
         }
@@ -123,7 +138,13 @@ impl Hub {
             Standing::WentBack
         } else if is_accepted {
             let lines = self.ledger.account(member).map_or(0, |account| account.lines);
-            Standing::LossAccepted { shared_lines: rows::lines_up_to(cx.journal, member, lines, shared.0) }
+            // Only a mark and a place are exact. A line from before marks has no place, and its node may have no mark.
+            let is_later = |at, place| match line_at {
+                Some(last_read) if place == 0 => at > last_read,
+                Some(last_read) if mark.is_none() => at > last_read && place > shared.0,
+                _ => place > shared.0,
+            };
+            Standing::LossAccepted { shared_lines: rows::lines_before(cx.journal, member, lines, is_later) }
         } else {
             Standing::Sound
         }
@@ -146,7 +167,9 @@ impl Hub {
             // They hear of it when they dial again.
             self.sessions.dismiss_members(cx, member);
         }
-        self.write(cx, Change::Lost(mark.run)).expect("it moves no money");
+        if self.ledger.lost_run() < Some(mark.run) {
+            self.write(cx, Change::Lost(mark.run)).expect("it moves no money");
+        }
     }
 }
 

@@ -245,6 +245,8 @@ pub struct Mark {
     pub run: WallTime,
     /// When and from where it last started on data that may have been old.
     pub base: (WallTime, Height),
+    /// The same for its last start that accepted a loss.
+    pub accepted: Option<(WallTime, Height)>,
     pub height: Height,
     pub seal: [u8; 32],
 }
@@ -252,7 +254,8 @@ pub struct Mark {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Sound,
-    /// A member has proved that the hub lacks what it once confirmed, so it moves no money.
+    /// A member has proved that the hub lacks what it once confirmed, so it moves no money. Or the caller has taken
+    /// the loss of this very data as final.
     WentBack,
     /// Since the caller last heard from it, its operator has given up whatever it lacks.
     LossAccepted {

@@ -22,14 +22,18 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
+    /// Only money that has moved since a doubtful start shows that its roll call ended, so no restart cuts one short.
     pub fn begin(cx: &mut Context<'_>, ledger: &Ledger) -> Self {
-        if ledger.accounts().next().is_none() {
+        let height = ledger.height();
+        let (busy, idle) = ledger.runs().split_at(ledger.runs().partition_point(|run| run.from < height));
+        let doubt = idle.iter().rfind(|run| run.is_doubtful);
+        if doubt.is_none_or(|run| run.accepts_loss) || ledger.accounts().next().is_none() {
             return Self::default();
         }
         // Only nodes number their batches.
         let nodes = || ledger.accounts().filter(|(_, account)| account.sequence > 0);
         let lines = nodes().filter_map(|(key, account)| rows::find_line(cx.journal, *key, account.lines));
-        let last_alive = lines.map(|line| line.at).chain(ledger.runs().last().map(|run| run.at)).max();
+        let last_alive = lines.map(|line| line.at).chain(busy.last().map(|run| run.at)).max();
         let pause = redial_pause(cx.now.wall.since(last_alive.unwrap_or_default()));
         Self {
             absent: nodes().map(|(key, _)| *key).collect(),

@@ -37,6 +37,8 @@ struct News {
     assets: BTreeSet<Name>,
     holds: BTreeSet<HoldId>,
     due: Option<Time>,
+    /// It has a mark even for a key with no account, which may have had one.
+    is_first: bool,
 }
 
 #[derive(Default)]
@@ -186,6 +188,7 @@ impl Sessions {
             assets: ledger.balances_after(Some(key), None).map(|((_, asset), _)| asset).collect(),
             holds: holds.filter(|hold| subscriber.watches(key, hold)).copied().collect(),
             due: None,
+            is_first: true,
         };
     }
 
@@ -235,7 +238,7 @@ impl Sessions {
             return;
         };
         let (key, news) = (*key, mem::take(&mut subscriber.news));
-        let mark = (!news.assets.is_empty()).then(|| self.marks.present()).flatten();
+        let mark = (news.is_first || !news.assets.is_empty()).then(|| self.marks.present()).flatten();
         let mut assets = news.assets.into_iter().peekable();
         let mut holds = news.holds.into_iter().peekable();
         while assets.peek().is_some() || holds.peek().is_some() {

@@ -5,12 +5,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallow_journal::Context;
+use tallow_journal::{Context, EntryKey};
 use tallow_ledger::{DepositReport, Line, Movement, Order, PAGE, Posting, Trace};
-use tallow_money::{Method, Name};
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, Time};
 
 use super::Parts;
+use super::crumbs::Crumbs;
 use super::outbox::{NoRoom, Outbox};
 use super::refunds::{Merge, key_of_line};
 use crate::accounts::Accounts;
@@ -20,6 +21,8 @@ use crate::store::entry_key;
 
 /// The wait after the statement's end, so that a trickle of lines shares pages.
 const PACE: Duration = Duration::from_millis(50);
+/// The same after transfers that were added up, so that a flood of them makes few rows.
+const FLOOD_PACE: Duration = Duration::from_secs(1);
 /// The wait after a line that could not be acted on.
 const REREAD_AFTER: Duration = Duration::from_secs(2);
 const MAX_SENT_BACK_AT_ONCE: usize = 256;
@@ -77,8 +80,9 @@ impl Deposits {
         Some(DepositReport { read, returning, held })
     }
 
-    pub fn page_ended(&mut self, now: Time, lines: usize) {
-        self.next_request = if lines < PAGE { now + PACE } else { now };
+    pub fn page_ended(&mut self, now: Time, lines: usize, is_flood: bool) {
+        let pace = if is_flood { FLOOD_PACE } else { PACE };
+        self.next_request = self.next_request.max(if lines < PAGE { now + pace } else { now });
     }
 
     pub fn pause(&mut self, now: Time) {
@@ -91,22 +95,31 @@ impl Deposits {
         &self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
-        outbox: &mut Outbox,
+        (outbox, crumbs): (&mut Outbox, &mut Crumbs),
         method: Method,
         line: &Line,
     ) -> Result<Owner, NoRoom> {
         let (key, at) = (key_of_line(method.hub(), self.rewinds, line.number), cx.now.wall);
         let Posting { from, amount, .. } = line.posting;
         let deposit = HubDeposit { line: line.number, from, rewinds: self.rewinds };
+        // A customer's is named after the transfer and not its line, since one that a hub has lost may be made again.
+        let (account, transfer) = (line.memo.unwrap_or_else(own_account), u128::from_le_bytes(line.key));
+        let sender = from.map(|from| from.to_string()).unwrap_or_default();
+        let entry = match line.memo {
+            Some(_) => entry_key("transfer", account, &format!("{}/{sender}/{transfer}", method.hub())),
+            None => entry_key("deposit", account, &key),
+        };
+        if self.rewinds > 0 && line.memo.is_some() && was_booked(cx, entry, account, (method, amount)) {
+            tracing::warn!(%method, %amount, "a transfer that the hub lost has been made again, and needs no making good");
+            return Ok(Owner::Customer);
+        }
         let has_room = |name| {
-            parts
-                .customers
-                .get(&name)
-                .is_some_and(|account| amount <= parts.accounts.room(name, account, method))
-                && parts.accounts.has_room_for_review(name, method)
+            parts.customers.get(&name).is_some_and(|account| {
+                amount + crumbs.due_to(name, method) <= parts.accounts.room(name, account, method)
+            }) && parts.accounts.has_room_for_review(name, method)
         };
         match (line.memo, line.trace) {
-            (Some(account), _) if has_room(account) => parts.accounts.credit(cx, account, method, amount),
+            (Some(account), _) if has_room(account) => {}
             (Some(_), trace) => {
                 let (account, state) = (own_account(), PayoutState::Pending);
                 let refund = Payout { account, key, method, amount, to: from, memo: None, at, state };
@@ -125,15 +138,16 @@ impl Deposits {
             }
             (None, _) => {}
         }
-        let account = line.memo.unwrap_or_else(own_account);
-        let entry = entry_key("deposit", account, &key);
-        if line.memo.is_some() && parts.accounts.policies.is_screened(account) {
+        if let Some(account) = line.memo.filter(|account| parts.accounts.policies.is_screened(*account)) {
+            parts.accounts.credit(cx, account, method, amount);
             let review = Review::new(Id { bytes: entry }, account, method, amount, at);
             parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });
             return Ok(Owner::Customer);
         }
-        let booking = line.memo.map(|account| parts.accounts.booking(account, method, amount));
-        Activity::Credit(Credit { account, key, method, amount, at }).book(cx, entry, booking);
+        let is_dust = from != self.operator && amount < (parts.dust_of)(method.asset());
+        if !(is_dust && crumbs.add(cx.now.time, (line.memo, method), &key, amount)) {
+            book_credit(cx, parts, line.memo, (key, entry), method, amount);
+        }
         Ok(if line.memo.is_some() { Owner::Customer } else { Owner::Node })
     }
 
@@ -158,4 +172,28 @@ impl Deposits {
     pub fn take_sent_back(&mut self, line: u64) -> bool {
         self.sent_back.remove(&line)
     }
+}
+
+fn was_booked(cx: &mut Context<'_>, entry: EntryKey, account: Name, sum: (Method, Total)) -> bool {
+    match Activity::find(cx, &entry) {
+        Some(Activity::Credit(credit)) => (credit.method, credit.amount) == sum,
+        _ => Review::find(cx, account, Id { bytes: entry }).is_ok_and(|it| (it.method, it.amount) == sum),
+    }
+}
+
+/// For the customer that the memo names, or else the node.
+pub fn book_credit(
+    cx: &mut Context<'_>,
+    parts: &mut Parts<'_>,
+    memo: Option<Name>,
+    (key, entry): (String, EntryKey),
+    method: Method,
+    amount: Total,
+) {
+    let booking = memo.map(|account| {
+        parts.accounts.credit(cx, account, method, amount);
+        parts.accounts.booking(account, method, amount)
+    });
+    let account = memo.unwrap_or_else(own_account);
+    Activity::Credit(Credit { account, key, method, amount, at: cx.now.wall }).book(cx, entry, booking);
 }

@@ -12,6 +12,7 @@ use tallow_money::{Method, Name, SCALE};
 use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
 
 use super::connection::{Channel, HubConnection};
+use super::crumbs::Crumbs;
 use super::deposits::{Deposits, Owner};
 use super::hub_account::HubAccount;
 use super::outbox::NoRoom;
@@ -67,6 +68,7 @@ pub struct HubClient {
     unchecked_mark: Option<Mark>,
     told_went_back: bool,
     pub deposits: Deposits,
+    crumbs: Crumbs,
     /// Orders that did not fit the last batch.
     planned: VecDeque<Order>,
     /// When an account next has something to do.
@@ -97,6 +99,7 @@ impl HubClient {
             unchecked_mark: None,
             told_went_back: false,
             deposits: Deposits::default(),
+            crumbs: Crumbs::default(),
             planned: VecDeque::new(),
             due: None,
             marked: 0,
@@ -401,6 +404,7 @@ impl HubClient {
             let books = (&mut self.progress, &mut *parts.books);
             rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
             self.accounts.values_mut().for_each(|account| account.rewind(cx));
+            self.progress.mark = self.unchecked_mark.or(self.progress.mark);
             Record::Progress(hub, self.progress).append(cx, Urgency::Now);
             // It is checked again, by what the node knows now.
             (self.standing, self.subscribed) = (Some(Standing::Sound), false);
@@ -463,7 +467,6 @@ impl HubClient {
         if lines.is_empty() || !in_order {
             return Err("its statement has a gap".into());
         }
-        self.deposits.page_ended(cx.now.time, lines.len());
         for (index, line) in lines.iter().enumerate() {
             if let Err(NoRoom) = self.on_line(cx, own, line, parts) {
                 // To skip the line would lose a deposit, and to hang up would stop the lanes' top-ups.
@@ -477,6 +480,8 @@ impl HubClient {
             (self.progress.line, self.progress.line_at) = (line.number, Some(line.at));
             self.deposits.owes_report |= line.trace.is_some() && line.posting.to == Some(own);
         }
+        let is_flood = self.crumbs.book(cx, parts);
+        self.deposits.page_ended(cx.now.time, lines.len(), is_flood);
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
         self.reconcile(cx, parts, |_| true);
         Ok(())
@@ -503,7 +508,7 @@ impl HubClient {
         let owner = if is_receipt {
             self.open_account(method)?;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
-            self.deposits.book(cx, parts, outbox, method, line)?
+            self.deposits.book(cx, parts, (outbox, &mut self.crumbs), method, line)?
         } else if payout.as_ref().is_none_or(Payout::is_capital) {
             Owner::Node
         } else {

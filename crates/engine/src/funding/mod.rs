@@ -9,6 +9,7 @@
 
 pub mod allocator;
 mod connection;
+mod crumbs;
 mod deposits;
 mod hub_account;
 mod hub_client;
@@ -52,6 +53,8 @@ pub(crate) struct Parts<'a> {
     pub accounts: &'a mut Accounts,
     /// The accounts that are open, which a transfer's memo may name.
     pub customers: &'a OpenAccounts,
+    /// What counts as next to nothing in an asset.
+    pub dust_of: &'a dyn Fn(Name) -> Total,
     pub events: &'a mut Vec<Event>,
     pub gate: &'a mut Gate,
     /// Lanes whose peer should be asked to release unused credit, until the hold's `released` reaches this total.

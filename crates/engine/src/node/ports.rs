@@ -48,6 +48,7 @@ impl Node {
                 books,
                 accounts,
                 customers: &settings.accounts,
+                dust_of: &|asset| settings.dust_of(asset).total(),
                 events,
                 gate,
                 ask_release: &mut ask_release,

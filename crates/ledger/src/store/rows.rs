@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_journal::{Context, Entry, EntryKey, Journal};
 use tallow_money::Total;
-use tallow_wire::{Malformed, PublicKey, decode, encode, sha256};
+use tallow_wire::{Malformed, PublicKey, WallTime, decode, encode, sha256};
 
 use super::unknown_version;
 use super::v1::{self, Place};
@@ -49,12 +49,17 @@ pub fn find_line(journal: &mut dyn Journal, account: PublicKey, number: u64) -> 
     Some(Line { number, at, key, posting: posting.into(), memo, trace })
 }
 
-/// How many of its `lines` the account had when the whole ledger had `all`.
-pub fn lines_up_to(journal: &mut dyn Journal, account: PublicKey, lines: u64, all: u64) -> u64 {
+/// How many of its `lines` come before the first that `is_later`, by its time and its place.
+pub fn lines_before(
+    journal: &mut dyn Journal,
+    account: PublicKey,
+    lines: u64,
+    is_later: impl Fn(WallTime, u64) -> bool,
+) -> u64 {
     let (mut least, mut most) = (0, lines);
     while least < most {
         let middle = most - (most - least) / 2;
-        if load_line(journal, account, middle).is_some_and(|(.., place)| place > all) {
+        if load_line(journal, account, middle).is_some_and(|(line, _, place)| is_later(line.at, place)) {
             most = middle - 1;
         } else {
             least = middle;

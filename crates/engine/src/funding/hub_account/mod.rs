@@ -341,10 +341,10 @@ impl HubAccount {
     }
 }
 
-/// Whether a lane has refused a bundle, or has used enough of its target to be worth a batch and a wake-up of its peer.
+/// Whether a lane has refused a bundle, is in debt, or has used enough of its target to be worth a batch and a wake-up of its peer.
 /// That is a quarter of a hold limit, but half of a share of the capital, which is smaller and is used up more often.
 fn is_low(usage: &Usage, lane: &Lane, capital: Option<Total>) -> bool {
     let full = usage.full(lane).0;
     let step = if capital.is_some() { full / 2 } else { full / 4 };
-    usage.starved || (full > 0 && usage.credit.0 <= full - step)
+    usage.starved || lane.debt() > Total::ZERO || (full > 0 && usage.credit.0 <= full - step)
 }

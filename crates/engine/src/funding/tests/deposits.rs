@@ -243,3 +243,20 @@ fn transfers_that_are_refused_take_none_of_the_payees_room() {
         Reply::Batch(vec![Ok(usd("1")); 100])
     );
 }
+
+#[test]
+fn beyond_an_allowance_transfers_of_dust_are_added_up_and_none_is_lost() {
+    let mut world = World::new(0, "0");
+    let (to, asset, amount) = (key(NODE), method().asset(), usd("0.01"));
+    for round in 0..130u128 {
+        let order = |number: u128| Order::Move {
+            key: (u128::MAX - round * 90 - number).to_le_bytes(),
+            movement: Movement::Transfer { to, asset, amount, memo: (number % 9 > 0).then(customer) },
+        };
+        world.ask(WALLET, Request::Batch { sequence: 0, orders: (0..90).map(order).collect() });
+        world.run(0.1);
+    }
+    world.run(2.0);
+    assert_eq!([world.customer_balance(), world.own_money()], ["104", "13"].map(usd));
+    assert!(world.node.journal.entries.len() < 10_050, "{}", world.node.journal.entries.len());
+}

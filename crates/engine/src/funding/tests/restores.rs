@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use tallow_journal::memory::MemoryJournal;
-use tallow_ledger::{Mark, Order, Reply, Request, Standing};
+use tallow_ledger::{Mark, Movement, Order, Reply, Request, Standing};
 use tallow_money::Total;
 use tallow_wire::WallTime;
 
 use super::world::*;
 use crate::books::Load;
 use crate::history::Activity;
-use crate::store::entry_key;
 
 /// Starts the hub and its mirrors on this data, and returns what they had. The node is not connected.
 fn restore(world: &mut World, data: &MemoryJournal, accepts_loss: bool) -> MemoryJournal {
@@ -84,6 +83,8 @@ fn p7_a_hub_that_may_have_gone_back_waits_for_its_nodes_as_long_as_they_may_take
         world.hub.advance(Duration::from_secs(gone_s));
         let data = world.hub.journal.clone();
         restore(&mut world, &data, false);
+        world.hub.settle();
+        world.crash_hub();
         world.run(waits_s);
         assert!(!moves_money(&mut world));
         world.run(1.5);
@@ -109,8 +110,10 @@ fn p7_an_accepted_loss_stops_nothing_again_and_the_node_reads_on_from_what_is_le
             assert!(join(&mut world) && moves_money(&mut world));
             assert_eq!((world.customer_balance(), world.own_money()), (usd("875"), usd("995")));
         }
-        let lost = world.node.call(|_, cx| Activity::find(cx, &entry_key("deposit", customer(), "hub/2")));
-        assert!(matches!(lost, Some(Activity::Credit(it)) if it.amount == usd("5")), "its row stays");
+        let rows = world.node.journal.entries.iter().map(|(_, entry)| entry.key).collect::<Vec<_>>();
+        let keys =
+            world.node.call(|_, cx| Vec::from_iter(rows.iter().filter_map(|row| Activity::find(cx, row))));
+        assert_eq!(Vec::from_iter(keys.iter().map(Activity::reference)), ["hub/2", "hub/1/2", "hub/1/3"]);
     }
 }
 
@@ -170,4 +173,51 @@ fn p7_after_an_accepted_loss_the_holds_are_funded_and_captured_again() {
     world.peer_funds(0, "165");
     world.run(3.0);
     assert_eq!([world.hold(0, NODE).captured, world.own_money()], ["65", "905"].map(usd));
+}
+
+#[test]
+fn p7_data_whose_loss_was_accepted_is_never_read_again() {
+    for loses_the_account in [false, true] {
+        let (mut world, latest) = gone_back();
+        if loses_the_account {
+            world.hub.journal = MemoryJournal::default();
+        }
+        accept(&mut world);
+        assert!(join(&mut world));
+        for accepts_loss in [false, true] {
+            restore(&mut world, &latest, accepts_loss);
+            assert_eq!((join(&mut world), moves_money(&mut world)), (false, accepts_loss));
+            assert_eq!(world.customer_balance(), usd("5"));
+        }
+    }
+}
+
+#[test]
+fn p7_the_lost_top_ups_of_a_closed_lane_are_made_again() {
+    let mut world = World::new(1, "1000");
+    let snapshot = world.hub.journal.clone();
+    for _ in 0..4 {
+        assert!(world.send(0, "40"));
+        world.run(1.0);
+    }
+    world.change(0, |books, id| books.set_limits(id, None));
+    world.run(20.0);
+    restore(&mut world, &snapshot, true);
+    assert!(join(&mut world));
+    assert_eq!(world.hold(NODE, 0).credit(), usd("160"));
+}
+
+#[test]
+fn p7_a_lost_transfer_that_is_made_again_is_credited_once() {
+    let mut world = World::new(0, "0");
+    let snapshot = world.hub.journal.clone();
+    let (to, asset, memo) = (key(NODE), method().asset(), Some(customer()));
+    let order =
+        Order::Move { key: [7; 16], movement: Movement::Transfer { to, asset, amount: usd("400"), memo } };
+    world.order(WALLET, order).unwrap();
+    world.run(1.0);
+    restore(&mut world, &snapshot, true);
+    world.order(WALLET, order).unwrap();
+    assert!(join(&mut world));
+    assert_eq!([world.customer_balance(), world.available(NODE)], [usd("400"); 2]);
 }

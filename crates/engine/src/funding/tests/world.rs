@@ -78,7 +78,7 @@ impl Node {
 
     fn split(&mut self) -> (&mut Funding, Parts<'_>) {
         let Self { books, accounts, funding, events, ask_release, customers, gate } = self;
-        (funding, Parts { books, accounts, customers, events, gate, ask_release })
+        (funding, Parts { books, accounts, customers, dust_of: &|_| usd("0.05"), events, gate, ask_release })
     }
 }
 

@@ -42,6 +42,7 @@ layout!(
     struct Mark {
         run: WallTime,
         base: (WallTime, (u64, u128)),
+        accepted: Option<(WallTime, (u64, u128))>,
         height: (u64, u128),
         seal: [u8; 32],
     }

@@ -1,0 +1,73 @@
+"""A hub accepts a loss, and then its latest data turns up and is put back. Each deposit in between is credited twice.
+
+With --control the hub runs on the snapshot without accept_loss before it gets its latest data.
+"""
+
+import shutil
+import time
+import tomllib
+from pathlib import Path
+
+from operators import Hub, Network, Node, need, within
+from wire import CONTROL, run
+
+
+def copies(hub: Hub) -> list[Path]:
+    folders = [hub.folder / "data"]
+    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
+        settings = tomllib.loads(config.read_text())
+        folders.append(config.parent / settings.get("process", settings)["data"])
+    return folders
+
+
+def save(hub: Hub, name: str) -> None:
+    """Stops the hub and its mirrors, and takes a snapshot of all three copies."""
+    hub.stop()
+    hub.stop_mirrors()
+    for number, folder in enumerate(copies(hub)):
+        shutil.copytree(folder, hub.net.folder / f"{name}-{number}")
+
+
+def restore(hub: Hub, name: str) -> None:
+    hub.stop()
+    hub.stop_mirrors()
+    for number, folder in enumerate(copies(hub)):
+        shutil.rmtree(folder)
+        shutil.copytree(hub.net.folder / f"{name}-{number}", folder)
+
+
+def start_accepting_loss(hub: Hub) -> None:
+    hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+    hub.start()
+    hub.edit_config("accept_loss = true\n", "")
+
+
+def has_hub(*nodes: Node) -> bool:
+    return all(node.get("/v1/status")["hub_accounts"][0]["hub_up"] for node in nodes)
+
+
+def case(net: Network) -> tuple[bool, str, str]:
+    hub = net.hub("york", "USD:2")
+    a = net.node("a", hub, "100 USD")
+    save(hub, "old")
+    hub.start()
+    hub.deposit(a, "5000 USD")
+    save(hub, "latest")
+    restore(hub, "old")
+    need("the node to miss its hub", lambda: not has_hub(a))
+    if CONTROL:
+        hub.mirrors = [net.spawn("mirror", it, hub.log, {}) for it in hub.folder.glob("mirror-*/tallow.toml")]
+        hub.process = net.spawn("hub", hub.config, hub.log, {})
+        need("the proof", lambda: "has gone back" in a.log.read_text())
+    else:
+        start_accepting_loss(hub)
+        need("the node to rejoin", lambda: has_hub(a))
+    restore(hub, "latest")
+    need("the node to miss its hub", lambda: not has_hub(a))
+    hub.start()
+    is_up = within(10, lambda: has_hub(a))
+    time.sleep(2)
+    return a.balance() == 5100, "5100 for deposits of 100 and 5000", f"{a.balance()}, with the hub up: {is_up}"
+
+
+run(case)
