@@ -156,6 +156,10 @@ impl Hub {
         for party in [from, to].into_iter().flatten() {
             let number = self.ledger.account(party).expect("it was just posted to").lines;
             rows::keep_line(cx, party, Line { number, ..line }, self.sessions.marks.height().0);
+            // A guest's number shows from now on that the account is a node's.
+            if let (1, sequence @ 1..) = (number, self.guests.sequence(party)) {
+                self.write(cx, Change::Sequence(party, sequence))?;
+            }
             self.sessions.admit(cx, party);
             self.sessions.tell(cx.now.time, party, asset, None, Haste::Now);
         }

@@ -239,6 +239,7 @@ impl Node {
             return Err(Refusal::Insufficient { method, available, needed });
         }
         self.accounts.debit(cx, account, method, needed);
+        self.prices.note_credit(method, -needed.0.cast_signed());
         let reversal = Credit { at: cx.now.wall, ..credit };
         Activity::Reversal(reversal.clone()).book(cx, entry, self.accounts.booking(account, method, -needed));
         Ok(reversal)

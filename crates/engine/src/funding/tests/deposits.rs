@@ -251,7 +251,12 @@ fn beyond_an_allowance_transfers_of_dust_are_added_up_and_none_is_lost() {
     for round in 0..130u128 {
         let order = |number: u128| Order::Move {
             key: (u128::MAX - round * 90 - number).to_le_bytes(),
-            movement: Movement::Transfer { to, asset, amount, memo: (number % 9 > 0).then(customer) },
+            movement: Movement::Transfer {
+                to,
+                asset,
+                amount,
+                memo: (!number.is_multiple_of(9)).then(customer),
+            },
         };
         world.ask(WALLET, Request::Batch { sequence: 0, orders: (0..90).map(order).collect() });
         world.run(0.1);
