@@ -52,6 +52,10 @@ pub struct RouteHop {
 }
 
 impl Failure {
+    pub(crate) fn cancelled() -> Self {
+        Self { code: tallow_ilp::Code::F00_BAD_REQUEST.to_string(), message: CANCELLED.into() }
+    }
+
     /// A failed payment keeps its key, so paying again always takes a new one.
     pub fn advice(&self) -> &'static str {
         let says = |words| self.message.contains(words);

@@ -10,7 +10,7 @@ from simulated import SCENARIOS, report_of
 scenario, options = (SCENARIOS / "short-account.toml").read_text(), []
 if "--control" not in sys.argv:
     if "--operator" in sys.argv:
-        options = ["--set", "limits.sizing=operator"]
+        options = ["--set", 'limits.sizing="operator"']
     else:
         scenario = scenario.replace('kind = "short"', 'kind = "short"\ncount = 8')
 funding = report_of(scenario, *options)["funding"]

@@ -10,7 +10,7 @@ use tallow_wire::{Time, WallTime};
 use super::Payments;
 use super::host::Host;
 use super::sending::Phase;
-use crate::failure::{CANCELLED, Failure};
+use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::request::{PendingCursor, Refusal, Reply, Ticket};
 
@@ -34,8 +34,8 @@ impl Payments {
         }
         let entry = payment.order.entry_key();
         if let Some(sending) = self.sending.get_mut(&entry).filter(|_| !payment.cancelled) {
-            let failure = Failure { code: Code::F00_BAD_REQUEST.to_string(), message: CANCELLED.into() };
-            (sending.progress.payment.cancelled, sending.progress.payment.failure) = (true, Some(failure));
+            (sending.progress.payment.cancelled, sending.progress.payment.failure) =
+                (true, Some(Failure::cancelled()));
             sending.give_up(cx.now.time);
             sending.record(cx);
             self.wake(cx.now.time, entry);

@@ -287,7 +287,10 @@ impl Payments {
             self.complete += 1;
         } else {
             self.incomplete += 1;
-            if state != PaymentState::Abandoned {
+            // A doubt that has cleared since is not why it ended.
+            if state == PaymentState::Failed && payment.cancelled {
+                payment.failure = Some(Failure::cancelled());
+            } else if state != PaymentState::Abandoned {
                 payment.failure.get_or_insert_with(|| Failure {
                     code: Code::R00_TRANSFER_TIMED_OUT.to_string(),
                     message: "the payment's time ran out".into(),

@@ -292,6 +292,29 @@ fn a_packet_is_sent_again_only_once_it_can_no_longer_arrive() {
 }
 
 #[test]
+fn a_cancelled_payment_says_so_once_its_doubt_has_cleared() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.assert_paid_once("first");
+    world.pay("key");
+    world.hold_money();
+    let cancel =
+        tallow_engine::business::Request::Cancel { account: customer(), key: "key".into(), wait: SECOND };
+    world.rig.ask(0, cancel.into()).unwrap();
+    world.rig.kill(Process::Node(2), Disk::Kept);
+    world.rig.run(SECOND * 90);
+    world.rig.heal(Process::Node(2));
+    let mut steps = 0..3_000;
+    world.carry(|_, delivery| (delivery.is_none() && steps.next().is_none()).then_some(()));
+    let ticket = world.pay("key");
+    let payment = world.finish(ticket);
+    assert_eq!(
+        (payment.state, code(&payment), world.received),
+        (PaymentState::Failed, "F00", units(50).0),
+        "{payment:?}"
+    );
+}
+
+#[test]
 fn a_connector_that_delivers_and_then_rejects_does_not_get_the_receiver_paid_twice() {
     for code in [Code::T00_INTERNAL_ERROR, Code::T01_PEER_UNREACHABLE, Code::R00_TRANSFER_TIMED_OUT] {
         let mut world = World::new(2, Counting::Remembers);
