@@ -26,7 +26,7 @@ pub(crate) struct Reviews {
     /// How many are open, and how much of that is held.
     by_balance: BTreeMap<Key, (usize, Total)>,
     /// The deposits that are held, by hub, sender and statement line.
-    deposits: BTreeSet<(Name, Option<PublicKey>, u64)>,
+    deposits: BTreeSet<(Name, Option<PublicKey>, u64, u32)>,
     /// Those on their way back, by hub and their refund's key.
     returning: BTreeMap<(Name, String), ReviewCursor>,
 }
@@ -46,14 +46,16 @@ impl Reviews {
     }
 
     /// In order, the lines of a hub's statement from this sender that are held.
-    pub fn held_lines(&self, hub: Name, sender: PublicKey) -> impl Iterator<Item = u64> {
-        self.deposits.range((hub, Some(sender), 0)..=(hub, Some(sender), u64::MAX)).map(|(.., line)| *line)
+    pub fn held_lines(&self, hub: Name, sender: PublicKey) -> impl Iterator<Item = (u32, u64)> {
+        self.deposits
+            .range((hub, Some(sender), 0, 0)..=(hub, Some(sender), u64::MAX, 0))
+            .map(|(.., line, rewinds)| (*rewinds, *line))
     }
 
     /// The same from every other sender.
-    pub fn other_held_lines(&self, hub: Name, sender: PublicKey) -> impl Iterator<Item = u64> {
-        let at_hub = self.deposits.range((hub, None, 0)..).take_while(move |(at, ..)| *at == hub);
-        at_hub.filter(move |(_, from, _)| *from != Some(sender)).map(|(.., line)| *line)
+    pub fn other_held_lines(&self, hub: Name, sender: PublicKey) -> impl Iterator<Item = (u32, u64)> {
+        let at_hub = self.deposits.range((hub, None, 0, 0)..).take_while(move |(at, ..)| *at == hub);
+        at_hub.filter(move |(_, from, ..)| *from != Some(sender)).map(|(.., line, rewinds)| (*rewinds, *line))
     }
 
     /// Oldest first.
@@ -77,7 +79,7 @@ impl Reviews {
 
     pub fn replay(&mut self, review: Review) {
         let held = |it: &Review| if it.state == ReviewState::Held { it.amount } else { Total::ZERO };
-        if let Some(deposit) = review.deposit.map(|it| (review.method.hub(), it.from, it.line)) {
+        if let Some(deposit) = review.deposit.map(|it| (review.method.hub(), it.from, it.line, it.rewinds)) {
             match review.state {
                 ReviewState::Held => self.deposits.insert(deposit),
                 _ => self.deposits.remove(&deposit),

@@ -41,6 +41,7 @@ pub struct Deposits {
     /// Whose deposits the hub wants a report on.
     pub operator: Option<PublicKey>,
     pub rewinds: u32,
+    pub kept_lines: u64,
     pub last_line: u64,
     pub owes_report: bool,
     pub next_request: Time,
@@ -64,19 +65,24 @@ impl Deposits {
         (hub, accounts): (Name, &Accounts),
     ) -> Option<DepositReport> {
         let operator = self.operator.filter(|_| std::mem::take(&mut self.owes_report))?;
+        // The number of a line that the hub has lost is another's now.
+        let present = |(rewinds, line)| (rewinds == self.rewinds || line <= self.kept_lines).then_some(line);
         let mut returning: Vec<_> =
-            outboxes.clone().flat_map(|outbox| outbox.lines_owed_to(operator)).collect();
+            outboxes.clone().flat_map(|outbox| outbox.lines_owed_to(operator)).filter_map(present).collect();
         returning.sort_unstable();
-        let mut held: Vec<_> = accounts.reviews.held_lines(hub, operator).take(PAGE + 1).collect();
+        let mut held: Vec<_> =
+            accounts.reviews.held_lines(hub, operator).filter_map(present).take(PAGE + 1).collect();
         // A list that is cut short says nothing of the lines after it.
         let left_out = [&returning, &held].into_iter().filter_map(|lines| lines.get(PAGE)).min();
         let read = left_out.map_or(read, |first| first - 1);
         returning.truncate(PAGE);
         held.truncate(PAGE);
         // The operator has had other keys, and may have a new one by now. So others' lines fill the room that is left.
-        let others = outboxes.flat_map(|outbox| outbox.lines_owed_to_others(operator));
+        let others = outboxes.flat_map(|outbox| outbox.lines_owed_to_others(operator)).filter_map(present);
         returning.extend(others.take(PAGE - returning.len()));
-        held.extend(accounts.reviews.other_held_lines(hub, operator).take(PAGE - held.len()));
+        held.extend(
+            accounts.reviews.other_held_lines(hub, operator).filter_map(present).take(PAGE - held.len()),
+        );
         Some(DepositReport { read, returning, held })
     }
 
@@ -162,6 +168,17 @@ impl Deposits {
             Some(Order::Move { key, movement: Movement::Refund { to, asset, amount, line: line.number } })
         };
         lines.iter().filter_map(refund).take(MAX_SENT_BACK_AT_ONCE).collect()
+    }
+
+    /// The refund of a line that the hub has lost names none.
+    pub fn forget_lost_line(&self, hub: Name, order: &mut Order) {
+        if let Order::Move { key, movement: Movement::Refund { line, .. } } = order
+            && self.rewinds > 0
+            && *line > self.kept_lines
+            && *key != Payout::refund_key(hub, self.rewinds, *line)
+        {
+            *line = 0;
+        }
     }
 
     pub fn note_sent_back(&mut self, now: Time, line: u64) {

@@ -419,6 +419,7 @@ impl HubClient {
         }
         (self.deposits.operator, self.deposits.rewinds, self.deposits.owes_report) =
             (Some(subscription.operator), self.progress.rewinds, self.progress.line > 0);
+        self.deposits.kept_lines = self.progress.kept_lines;
         reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
         parts.events.push(Event::HubUp { hub });
         self.reconcile(cx, parts, |_| true);
@@ -635,6 +636,7 @@ impl HubClient {
                 account.plan(cx, parts, identity, &mut orders);
             }
         }
+        orders.iter_mut().for_each(|order| self.deposits.forget_lost_line(self.hub, order));
         // No number of payouts in one asset holds up the lanes in another.
         orders.sort_by_key(|order| order.movement().is_some());
         self.planned = orders.into();

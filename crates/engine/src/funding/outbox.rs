@@ -99,15 +99,18 @@ impl Outbox {
     }
 
     /// The statement lines that have yet to go back to this sender.
-    pub fn lines_owed_to(&self, sender: PublicKey) -> impl Iterator<Item = u64> {
+    pub fn lines_owed_to(&self, sender: PublicKey) -> impl Iterator<Item = (u32, u64)> {
         let begun = self.iter().filter(move |payout| payout.is_refund() && payout.to == Some(sender));
-        begun.chain(self.refunds.to(sender)).map(refunds::line_of)
+        begun.chain(self.refunds.to(sender)).map(refunds::place_of)
     }
 
     /// The same for every other sender.
-    pub fn lines_owed_to_others(&self, sender: PublicKey) -> impl Iterator<Item = u64> {
+    pub fn lines_owed_to_others(&self, sender: PublicKey) -> impl Iterator<Item = (u32, u64)> {
         let begun = self.iter().filter(|payout| payout.is_refund());
-        begun.chain(self.refunds.iter()).filter(move |refund| refund.to != Some(sender)).map(refunds::line_of)
+        begun
+            .chain(self.refunds.iter())
+            .filter(move |refund| refund.to != Some(sender))
+            .map(refunds::place_of)
     }
 
     pub fn checkpoint(&self, method: Method) -> impl Iterator<Item = Record> {

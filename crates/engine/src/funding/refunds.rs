@@ -56,6 +56,20 @@ impl Payout {
     }
 }
 
+/// How often the hub had numbered its lines anew before a refund's line, and that line.
+pub fn place_of(refund: &Payout) -> (u32, u64) {
+    (
+        refund
+            .key
+            .rsplit('/')
+            .nth(1)
+            .filter(|_| refund.key.matches('/').count() == 2)
+            .and_then(|it| it.parse().ok())
+            .unwrap_or(0),
+        line_of(refund),
+    )
+}
+
 /// The first statement line that a refund is for.
 pub fn line_of(refund: &Payout) -> u64 {
     refund

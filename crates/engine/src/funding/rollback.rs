@@ -45,6 +45,7 @@ pub fn rewind(
     known.confirmed = known.confirmed.min(subscription.sequence);
     if shared_lines < known.line {
         tracing::error!(%hub, "the hub has lost lines {} to {} of the node's statement", shared_lines + 1, known.line);
+        known.kept_lines = if known.rewinds == 0 { shared_lines } else { known.kept_lines.min(shared_lines) };
         (known.line, known.line_at, known.rewinds) = (shared_lines, None, known.rewinds + 1);
     }
     for (id, hold_out, hold_in) in Vec::from_iter(lanes_behind(hub, own, books, holds)) {

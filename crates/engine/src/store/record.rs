@@ -237,6 +237,8 @@ pub(crate) struct HubProgress {
     pub mark: Option<Mark>,
     /// How often the hub has accepted the loss of lines that the node had read. It then gives their numbers again.
     pub rewinds: u32,
+    /// The lines that outlived all of those losses.
+    pub kept_lines: u64,
     /// Every batch so far was empty, and the node had no account.
     pub is_guest: bool,
     /// The books may have gone back at a start, and this hub has not answered since.

@@ -32,6 +32,8 @@ layout!(
         mark: Option<Mark>,
         #[since(3, 0)]
         rewinds: u32,
+        #[since(3, 0)]
+        kept_lines: u64,
         #[since(3, false)]
         is_guest: bool,
         #[since(3, false)]
