@@ -25,6 +25,8 @@ pub(super) struct Window {
     /// One for each Pong that is owed.
     marks: VecDeque<Mark>,
     quickest: Duration,
+    /// When the last Pong came, what was ahead of its Ping, and how long it took.
+    last_pong: (Time, usize, Duration),
 }
 
 #[derive(Debug)]
@@ -39,7 +41,14 @@ struct Mark {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: FIRST_BYTES, sent: 0, arrived: 0, marks: VecDeque::new(), quickest: Duration::MAX }
+        Self {
+            bytes: FIRST_BYTES,
+            sent: 0,
+            arrived: 0,
+            marks: VecDeque::new(),
+            quickest: Duration::MAX,
+            last_pong: Default::default(),
+        }
     }
 }
 
@@ -75,6 +84,12 @@ impl Window {
     pub fn ponged(&mut self, now: Time) -> bool {
         let Some(mark) = self.marks.pop_front() else { return false };
         let took = now.since(mark.at);
+        // Of two Pings that were out together, one far behind the other, the difference shows how much was queueing.
+        let (came_at, ahead, first) = std::mem::replace(&mut self.last_pong, (now, mark.ahead, took));
+        if mark.at < came_at && mark.ahead > ahead + ahead / 2 {
+            let queued = took.saturating_sub(first).mul_f64(ahead as f64 / (mark.ahead - ahead) as f64);
+            self.quickest = self.quickest.max(first.saturating_sub(queued));
+        }
         // A Ping with so little ahead of it shows the distance, which may have grown.
         let is_unqueued = self.bytes == MIN_BYTES && mark.ahead <= 2 * MIN_BYTES;
         (self.arrived, self.quickest) = (mark.sent, if is_unqueued { took } else { self.quickest.min(took) });
@@ -133,5 +148,22 @@ mod tests {
     fn a_line_whose_round_trip_has_grown_is_kept_busy_again() {
         let (longest_ms, carried) = flood(1_000, 240, 0);
         assert!(longest_ms < 300 && carried > 900_000, "{longest_ms}, {carried}");
+    }
+
+    #[test]
+    fn one_burst_shows_that_the_round_trip_has_grown() {
+        let mut window = Window::default();
+        window.pinged(Time(0), false);
+        window.ponged(Time(10_000));
+        for second in 1..=8 {
+            for _ in 0..140 {
+                assert!(!window.is_full(), "burst {second}");
+                window.count(&[0; 1_000]);
+                if window.wants_marker() {
+                    window.pinged(Time(second * 1_000_000), true);
+                }
+            }
+            while window.ponged(Time(second * 1_000_000 + 200_000)) {}
+        }
     }
 }
