@@ -19,7 +19,7 @@ use tallow_money::{Round, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::{Books, Lane, LaneId};
-use crate::frame::BundleId;
+use crate::frame::{Bundle, BundleId};
 use crate::store::{Listed, Pair, PairCounters, Record, Stake, StakeRecord};
 use crate::switch::LONGEST_EXPIRY;
 
@@ -138,11 +138,11 @@ impl Lane {
 }
 
 impl Books {
-    /// What more the pair may put at stake: now, and once all is quiet. `id` is the bundle's that would.
+    /// What more the pair may put at stake: now, and once all is quiet.
     pub(crate) fn room_to_relay(
         &mut self,
         cx: &mut Context<'_>,
-        id: BundleId,
+        bundle: &Bundle<'_>,
         pair: Pair,
         stake: Stake,
     ) -> (Total, Total) {
@@ -150,7 +150,7 @@ impl Books {
         let lane = &self[pair.from];
         let Some(limits) = &lane.limits else { return Default::default() };
         let tally = self.stakes.pairs.get(&pair).copied().unwrap_or_default();
-        if self.is_repeat(cx, id, pair, stake) {
+        if self.is_repeat(cx, bundle, pair, stake) {
             return (stake.taken, stake.taken);
         }
         // Or a next hop with a small bound could tie up much of a large one, by never answering.
@@ -163,29 +163,32 @@ impl Books {
         let of_pair = (bound - spared)
             .saturating_sub(tally.charged() + tally.counters.forgotten.taken.min(lane.relayed.forgotten));
         let of_lane = bound.saturating_sub(lane.charged());
-        let held = lane.committed().min(limits.hold);
+        // A hold that is empty now may be filled while the bundle is at stake.
+        let held = lane.committed().min(limits.hold).max(lane.allowed_hold());
         (
             of_pair.saturating_sub(tally.at_stake).min(of_lane.saturating_sub(held + lane.relayed.at_stake)),
-            of_pair.min(of_lane.saturating_sub(held.min(lane.allowed_hold()))),
+            of_pair.min(of_lane.saturating_sub(lane.allowed_hold())),
         )
     }
 
-    /// Whether the next hop's answer to this bundle will be its answer to one from before the restart.
-    fn is_repeat(&self, cx: &Context<'_>, id: BundleId, pair: Pair, stake: Stake) -> bool {
-        self.stakes.listed.get(&id).is_some_and(|(old, _)| {
-            (old.pair, old.stake.taken) == (pair, stake.taken) && cx.now.wall < old.repeats_until
-        })
+    /// Whether the next hop's answer to this bundle will be its answer to one from before the restart. It rejects a
+    /// copy that is not marked `resent`, even if it has fulfilled the first.
+    fn is_repeat(&self, cx: &Context<'_>, bundle: &Bundle<'_>, pair: Pair, stake: Stake) -> bool {
+        bundle.resent
+            && self.stakes.listed.get(&bundle.id).is_some_and(|(old, _)| {
+                (old.pair, old.stake.taken) == (pair, stake.taken) && cx.now.wall < old.repeats_until
+            })
     }
 
     /// Returns the position that must be durable before the bundle leaves, if it has to wait.
     pub(crate) fn put_at_stake(
         &mut self,
         cx: &mut Context<'_>,
-        id: BundleId,
+        bundle: &Bundle<'_>,
         pair: Pair,
         stake: Stake,
     ) -> Option<Position> {
-        let is_repeat = self.is_repeat(cx, id, pair, stake);
+        let (id, is_repeat) = (bundle.id, self.is_repeat(cx, bundle, pair, stake));
         if is_repeat {
             self.set_stage(id, Stage::Flying);
         } else if let Some((old, _)) = self.unlist(cx, id) {

@@ -186,7 +186,7 @@ impl Switch {
                 let mut durable_at = None;
                 if let Some((pair, stake)) = passage.stake(downstream) {
                     check_stake(cx, parts.books, &bundle, (pair, stake))?;
-                    durable_at = parts.books.put_at_stake(cx, id, pair, stake);
+                    durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
                 }
                 let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
                 bundle.deadline = if only_asks { PASSED } else { on_peer_clock };

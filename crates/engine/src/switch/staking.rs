@@ -56,7 +56,7 @@ pub(super) fn check_stake(
     bundle: &Bundle<'_>,
     (pair, stake): (Pair, Stake),
 ) -> Result<(), Rejection> {
-    let (room, lasting_room) = books.room_to_relay(cx, bundle.id, pair, stake);
+    let (room, lasting_room) = books.room_to_relay(cx, bundle, pair, stake);
     if stake.taken <= room {
         return Ok(());
     }
