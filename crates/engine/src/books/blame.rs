@@ -41,7 +41,7 @@ impl Books {
         }
         for (id, at) in std::mem::take(&mut self.stakes.trials) {
             let lane = &self[id];
-            let can_capture = (lane.agreed || lane.limits.is_none()) && hears_hub(lane.method);
+            let can_capture = lane.limits.is_none() || (lane.agreed && hears_hub(lane.method));
             let at = can_capture.then(|| at.unwrap_or(not_before + TIME_TO_CAPTURE));
             if at.is_none_or(|at| now < at) {
                 self.stakes.trials.insert(id, at);
@@ -66,7 +66,7 @@ impl Books {
             self.stakes.listed.iter().filter(|(_, (it, stage))| it.pair.to == to && *stage != Stage::Flying);
         let mut ids = Vec::from_iter(listed.map(|(id, _)| *id));
         ids.sort_unstable();
-        let mut judged = self[to].judged;
+        let mut judged = self[to].judged.max(self[to].counters.written_off);
         // A claim costs nothing to make, so it is believed only as far as the next hop could take the money.
         let most = self[to].exposure() + self[to].counters.written_off;
         for id in ids {

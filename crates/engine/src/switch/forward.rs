@@ -153,7 +153,7 @@ impl Switch {
         passage: Passage,
         downstream: Downstream,
         mut bundle: Bundle<'_>,
-        only_asks: bool,
+        mut only_asks: bool,
     ) -> Result<(), Rejection> {
         let (now, id) = (cx.now.time, bundle.id);
         let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
@@ -185,7 +185,11 @@ impl Switch {
                 }
                 let mut durable_at = None;
                 if let Some((pair, stake)) = passage.stake(downstream) {
-                    check_stake(cx, parts.books, &bundle, (pair, stake))?;
+                    match check_stake(cx, parts.books, &bundle, (pair, stake)) {
+                        // To ask for the first copy's answer begins nothing, so it needs no room.
+                        Err(_) if bundle.resent && parts.books.is_listed(id) => only_asks = true,
+                        checked => checked?,
+                    }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
                 }
                 let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
