@@ -180,10 +180,6 @@ impl Books {
             })
     }
 
-    pub(crate) fn is_listed(&self, id: BundleId) -> bool {
-        self.stakes.listed.contains_key(&id)
-    }
-
     /// Returns the position that must be durable before the bundle leaves, if it has to wait.
     pub(crate) fn put_at_stake(
         &mut self,

@@ -159,7 +159,7 @@ impl Switch {
     ) -> Result<Option<Delivery<'b>>, Rejection> {
         let value = bundle.value().map_err(|limit| Rejection::new(Code::F01_INVALID_PACKET, limit))?;
         let lane = parts.links[link].lane(bundle.method).ok_or_else(no_lane)?;
-        if bundle.deadline <= cx.now.time + MARGIN {
+        if bundle.deadline <= cx.now.time + MARGIN && !bundle.is_question_for_next_hop() {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left"));
         }
         if bundle.route.iter().any(|hop| hop.node == parts.id) {

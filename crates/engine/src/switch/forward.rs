@@ -67,6 +67,11 @@ impl Switch {
         mut bundle: Bundle<'b>,
         taken: Amount,
     ) -> Result<Option<Delivery<'b>>, Rejection> {
+        let is_question = bundle.is_question_for_next_hop();
+        if is_question {
+            // It names no time, so each relay waits a margin longer than the next.
+            bundle.deadline = cx.now.time + MARGIN * (bundle.route.len() as u32 + 3);
+        }
         let (next, method, least) = self.next_stop(cx, parts, &mut bundle)?;
         let relays =
             matches!((upstream, &next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
@@ -85,7 +90,9 @@ impl Switch {
             Next::Local(_) | Next::Owed(_) => Ok(()),
         });
         // The next hop may have taken it at the price of the last run, so it is asked all the same.
-        let only_asks = bundle.resent && given < least && matches!(next, Next::Away(Downstream::Peer { .. }));
+        let is_repriced =
+            bundle.resent && given < least && matches!(next, Next::Away(Downstream::Peer { .. }));
+        let only_asks = is_question || is_repriced;
         let passed = if only_asks { Ok(()) } else { checked }.and_then(|()| match next {
             Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
             Next::Owed(debt) => self.pay_debt(cx, parts, passage, *debt).map(|()| None),
@@ -187,7 +194,7 @@ impl Switch {
                 if let Some((pair, stake)) = passage.stake(downstream) {
                     match check_stake(cx, parts.books, &bundle, (pair, stake)) {
                         // To ask for the first copy's answer begins nothing, so it needs no room.
-                        Err(_) if bundle.resent && parts.books.is_listed(id) => only_asks = true,
+                        Err(_) if bundle.resent => only_asks = true,
                         checked => checked?,
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
@@ -423,6 +430,13 @@ impl Switch {
             ));
         }
         Ok(())
+    }
+}
+
+impl Bundle<'_> {
+    /// A repeat that only asks, at a relay that has restarted and so cannot answer it.
+    pub(super) fn is_question_for_next_hop(&self) -> bool {
+        self.resent && self.deadline == PASSED && !self.route.is_empty()
     }
 }
 
