@@ -238,7 +238,7 @@ impl Bundles {
         if let Some((_, received)) = forwarded.filter(|_| only_asks) {
             expiry.latest = received.deadline.min(now + LONGEST_EXPIRY);
         }
-        let is_stale = forwarded.is_some_and(|(_, it)| it.had_stale_prices) && self.prices.is_stale(now);
+        let is_stale = forwarded.is_some_and(|(_, it)| it.had_stale_prices);
         let cause = forwarded.map(|(cause, received)| {
             self.received.insert(cause, Received { forward: Some(key), ..received });
             self.lanes[received.lane].flying_in += received.value;
