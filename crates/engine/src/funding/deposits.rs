@@ -15,7 +15,7 @@ use super::crumbs::Crumbs;
 use super::outbox::{NoRoom, Outbox};
 use super::refunds::{Merge, key_of_line};
 use crate::accounts::Accounts;
-use crate::business::{HubDeposit, Id, Review};
+use crate::business::{HubDeposit, Id, Review, ReviewState};
 use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
 use crate::store::entry_key;
 
@@ -111,14 +111,17 @@ impl Deposits {
         // A customer's is named after the transfer and not its line, since one that a hub has lost may be made again.
         let (account, transfer) = (line.memo.unwrap_or_else(own_account), u128::from_le_bytes(line.key));
         let sender = from.map(|from| from.to_string()).unwrap_or_default();
-        let entry = match line.memo {
-            Some(_) => entry_key("transfer", account, &format!("{}/{sender}/{transfer}", method.hub())),
-            None => entry_key("deposit", account, &key),
-        };
-        if self.rewinds > 0 && line.memo.is_some() && was_booked(cx, entry, account, (method, amount)) {
+        let named = line
+            .memo
+            .map(|_| entry_key("transfer", account, &format!("{}/{sender}/{transfer}", method.hub())));
+        let earlier = named.filter(|_| self.rewinds > 0).and_then(|entry| kept_under(cx, entry, account));
+        if earlier == Some((method, amount)) {
             tracing::warn!(%method, %amount, "a transfer that the hub lost has been made again, and needs no making good");
             return Ok(Owner::Customer);
         }
+        // The name may belong to another sum, or to one that went back.
+        let entry =
+            named.filter(|_| earlier.is_none()).unwrap_or_else(|| entry_key("deposit", account, &key));
         let has_room = |name| {
             parts.customers.get(&name).is_some_and(|account| {
                 amount + crumbs.due_to(name, method) <= parts.accounts.room(name, account, method)
@@ -191,11 +194,14 @@ impl Deposits {
     }
 }
 
-fn was_booked(cx: &mut Context<'_>, entry: EntryKey, account: Name, sum: (Method, Total)) -> bool {
-    match Activity::find(cx, &entry) {
-        Some(Activity::Credit(credit)) => (credit.method, credit.amount) == sum,
-        _ => Review::find(cx, account, Id { bytes: entry }).is_ok_and(|it| (it.method, it.amount) == sum),
+/// What the account has, or has held for it, of the deposit with this name.
+fn kept_under(cx: &mut Context<'_>, entry: EntryKey, account: Name) -> Option<(Method, Total)> {
+    if let Some(Activity::Credit(credit)) = Activity::find(cx, &entry) {
+        return Some((credit.method, credit.amount));
     }
+    let review = Review::find(cx, account, Id { bytes: entry }).ok()?;
+    let went_back = matches!(review.state, ReviewState::Returning | ReviewState::Returned);
+    Some((review.method, if went_back { Total::ZERO } else { review.amount }))
 }
 
 /// For the customer that the memo names, or else the node.

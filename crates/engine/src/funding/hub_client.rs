@@ -544,7 +544,8 @@ impl HubClient {
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        self.is_unmarked = self.is_up() && cx.journal.history_height() > self.marked;
+        self.is_unmarked =
+            self.progress.has_account() && self.is_up() && cx.journal.history_height() > self.marked;
         if self.next_request_at().is_some_and(|at| at <= cx.now.time) {
             self.ask_next(cx, identity, parts);
         }
