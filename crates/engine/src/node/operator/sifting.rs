@@ -60,6 +60,14 @@ impl Node {
             Since::Filing(own) => {
                 (last.is_some_and(|last| last < own), Some(own).filter(|_| last != Some(own)))
             }
+            // It has missed its first receipt, and the journal has taken no file but its own.
+            Since::Time(_)
+                if known.iter().flat_map(|(_, readings)| readings).all(|(instance, (reading, _))| {
+                    *instance == file.instance && stamps.readings.contains(reading)
+                }) && known.is_some() =>
+            {
+                (false, None)
+            }
             Since::Time(time) => (false, Some(time.0)),
             Since::Always => (true, None),
         };
