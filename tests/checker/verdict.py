@@ -86,10 +86,11 @@ CHECKS: dict[Check, str] = {
     check_interledger.a_wallet_has_what_its_payer_was_told: "ILP",
     check_interledger.an_incoming_payment_has_what_its_payers_were_told: "ILP",
     check_interledger.an_incoming_payment_is_not_overpaid: "ILP",
+    check_interledger.an_incoming_payment_is_not_underpaid: "ILP",
     check_money.hubs_conserve_money: "hub",
 }
 # Checks that are expected to fail in some runs, each with its open bug.
-OPEN: dict[Check, str] = {}
+OPEN: dict[Check, str] = {check_interledger.an_incoming_payment_is_not_underpaid: "shared-invoice-is-paid-a-hair-short"}
 SHOWN = 5
 
 
