@@ -99,12 +99,15 @@ def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
 
 
 def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
+    """A part of an invoice costs less than its amount if other payers have left less to pay."""
+    invoices = (it for node in evidence.plan.honest for it in evidence.history(node.name, "invoice", STORE))
+    paid = {invoice["id"] for invoice in invoices if invoice["state"] == "paid"}
     for case, result in evidence.payments():
         amount, sent = Decimal(case.body["amount"]), Decimal(result["sent"])
         exact = (
             result["delivered"] == case.body["deliver"]
             if "deliver" in case.body
-            else case.order.get("pays_what_is_due")
+            else case.order.get("pays_what_is_due") or case.order.get("invoice") in paid
         )
         sound = {
             "complete": sent <= amount if exact else sent == amount and "deliver" not in case.body,
