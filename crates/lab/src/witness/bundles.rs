@@ -236,7 +236,11 @@ impl Bundles {
         }
         let forwarded = self.take_cause(key.id, conditions);
         if let Some((_, received)) = forwarded.filter(|_| only_asks) {
-            expiry.latest = received.deadline.min(now + LONGEST_EXPIRY);
+            // A question that it passes on brought no time, so it waits a margin longer than the next hop will.
+            expiry.latest = match received.deadline {
+                Time(0) => now + MARGIN * (bundle.route.len() as u32 + 3),
+                deadline => deadline.min(now + LONGEST_EXPIRY),
+            };
         }
         let is_stale = forwarded.is_some_and(|(_, it)| it.had_stale_prices);
         let cause = forwarded.map(|(cause, received)| {
