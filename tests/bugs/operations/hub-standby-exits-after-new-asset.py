@@ -6,7 +6,7 @@ at the journal again until the primary is lost. With --control the standby is re
 
 import signal
 
-from operators import SetupError, network, within
+from operators import SetupError, need, network, within
 from pairs import Pair, run
 
 
@@ -16,9 +16,15 @@ def main(control):
         a = net.node("a", hub, "100 USD")
         pair = Pair(hub)
         pair.edit_both(lambda text: text + "UGX = 0\n")
-        for index in (1, 0) if control else (0,):
-            pair.stop(index, signal.SIGTERM)
-            pair.start(index)
+        if control:
+            pair.stop(1, signal.SIGTERM)
+            pair.start(1)
+        # Or it would take over whenever the machine makes this restart slow.
+        pair.processes[1].send_signal(signal.SIGSTOP)
+        pair.stop(0, signal.SIGTERM)
+        pair.start(0)
+        need("the hub to serve again", lambda: hub.run("status").code == 0)
+        pair.processes[1].send_signal(signal.SIGCONT)
         pair.await_standby()
         if pair.primary() != 0:
             raise SetupError("the standby took over during the restart")
