@@ -87,3 +87,18 @@ Read up to 4c7c215 by a second reader, who wrote none of them. From diffs and co
 - The fixes to the journal's copies (5ea2089, 349b239, f3dedc9, 95ab9cc) weaken no test of an upgrade. f3dedc9 changes the product, and 95ab9cc adds an order of steps.
 - Signatures, moved helpers or messages only: 08642e4, f04da49, 1a6ca6b, f546983, b182f7d, a7ec4e2, 7c75a4f, b35cb79, 414ab9d, feb944d, and parts of 1a3593b, 349b239 and 94da5cb.
 - `scenarios/` is unchanged, and no test file was deleted. New tests and scripts were not judged.
+
+## From 7a2682d to 0eaa85c
+
+By another reader, in the same way.
+
+| Commit | Check | Verdict | Reason |
+|---|---|---|---|
+| a95189d | Checker, `states_mean_what_they_say` | eased | The old demand was wrong for a part that meets a nearly paid invoice (A93). But every part of an invoice that is `paid` by the run's end is now excused, even the first. Strict form: only if the invoice was paid when that payment ended, with a doctored record |
+| 1f299ee | Checker, an invoice's forgiven rest | eased | The one-unit demand can no longer fail a run, and was not shown to be wrong. It is listed as open. Strict form: fix the system, and take the check out of `OPEN` |
+| 4b2c34e | `two-old-copies-with-no-witness.py` | eased | Unchanged, but open again since its fix was undone. Strict form: count batch numbers by the hub's key, and demand that `renamed-unused-hub-halts-node.py` holds too |
+| 4b2c34e | `returned-deposit-repeated-after-accept-vanishes.py` | confirmed | It releases open reviews before the same verdict. The bug leaves no review, so it still fails |
+| 0eaa85c | `hub-standby-exits-after-new-asset.py` | confirmed | The standby is frozen for the restart alone, and still runs with its old assets |
+| 9900d35 | Witness, a question that a relay passes on | confirmed | The old limit was time zero. The new one is the relay's own wait |
+| 6b8e92b | Witness, `stale_swaps` | confirmed | The strict form that was asked for above |
+| dda7d01 | `connector-bears-price-move.py` | confirmed | The script as it stood before 1a41257 |
