@@ -579,7 +579,7 @@ def an_incoming_payment_that_was_paid_a_rounding_unit_short(evidence: Evidence) 
     node, invoice = next((n, it) for n in evidence.plan.honest for it in evidence.history(n.name, "invoice", STORE))
     amount = Decimal(invoice["received"]) + check_interledger.rounding_unit(node.home)
     invoice |= {"amount": str(amount), "state": "paid"}
-    return check_interledger.an_incoming_payment_has_what_its_payers_were_told
+    return check_interledger.an_incoming_payment_is_not_underpaid
 
 
 def a_sale_that_was_refunded_a_billionth_more(evidence: Evidence) -> Check:
