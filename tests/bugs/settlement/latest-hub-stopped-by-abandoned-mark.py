@@ -5,54 +5,26 @@ back and notices, and the hub's operator brings the latest data back, as the gui
 refuses the orders of a and e too, who have lost nothing. With --control c makes no payout on the snapshot.
 """
 
-import shutil
 import signal
 import sys
 import time
-import tomllib
 
 from operators import SetupError, need, network, within
+from restores import has_hub, is_paid, payout, swap
 
 CONTROL = "--control" in sys.argv
-
-
-def swap(net, hub, keep_as, take):
-    """Stops the hub and its mirrors, puts their data aside, and starts them on another copy."""
-    copies = [hub.folder / "data"]
-    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
-        settings = tomllib.loads(config.read_text())
-        copies.append(config.parent / settings.get("process", settings)["data"])
-    hub.stop(signal.SIGTERM)
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies):
-        shutil.move(folder, net.folder / f"{keep_as}{number}")
-        shutil.copytree(net.folder / f"{take}{number}", folder)
-    hub.start()
-
-
-def has_hub(node):
-    return node.get("/v1/status")["hub_accounts"][0]["hub_up"]
-
-
-def payout(node, to, key, amount="10"):
-    order = {"key": key, "amount": amount, "to": to.key, "memo": "main"}
-    return node.api("POST", "/v1/accounts/main/payouts", order)[1]
-
-
-def is_paid(node, to, key, seconds):
-    return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
 
 
 def main() -> int:
     with network() as net:
         hub = net.hub("york", "USD:2")
         a, c, e = [net.node(name, hub, "1000 USD") for name in "ace"]
-        swap(net, hub, "snapshot", "snapshot")
+        swap(hub, "snapshot", "snapshot")
         need("the hub", lambda: all(map(has_hub, (a, c, e))))
         hub.deposit(a, "5 USD")
         time.sleep(1.5)
         a.stop(signal.SIGTERM)
-        swap(net, hub, "latest", "snapshot")
+        swap(hub, "latest", "snapshot")
         need("the hub", lambda: has_hub(c))
         if not CONTROL:
             for key in ("one", "two", "three", "four"):
@@ -65,7 +37,7 @@ def main() -> int:
                 )
         a.start()
         need("a to notice", lambda: "gone back" in a.log.read_text())
-        swap(net, hub, "dropped", "latest")
+        swap(hub, "dropped", "latest")
         need("a and e to have the hub", lambda: has_hub(a) and has_hub(e), 40)
         within(10, lambda: has_hub(c) or "gone back" in c.log.read_text())
         time.sleep(1)

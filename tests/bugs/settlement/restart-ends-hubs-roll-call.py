@@ -4,39 +4,13 @@ The data is two hours old, so it should wait 34 s. The node that knows better ca
 hub is not restarted.
 """
 
-import shutil
 import signal
 import subprocess
 import threading
-import tomllib
-from pathlib import Path
 
-from operators import Clock, Hub, Network, need
+from operators import Clock, Network, need
+from restores import restore, save
 from wire import CONTROL, run
-
-
-def copies(hub: Hub) -> list[Path]:
-    folders = [hub.folder / "data"]
-    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
-        settings = tomllib.loads(config.read_text())
-        folders.append(config.parent / settings.get("process", settings)["data"])
-    return folders
-
-
-def save(hub: Hub, name: str) -> None:
-    """Stops the hub and its mirrors, and takes a snapshot of all three copies."""
-    hub.stop()
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies(hub)):
-        shutil.copytree(folder, hub.net.folder / f"{name}-{number}")
-
-
-def restore(hub: Hub, name: str) -> None:
-    hub.stop()
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies(hub)):
-        shutil.rmtree(folder)
-        shutil.copytree(hub.net.folder / f"{name}-{number}", folder)
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -5,52 +5,24 @@ data, while a is down. The payout is `paid` and credited. Once the latest data i
 c and d are shut out. With --control the hub is not restarted.
 """
 
-import shutil
 import signal
 import sys
 import time
-import tomllib
 
 from operators import SetupError, need, network, within
+from restores import has_hub, is_paid, swap
 
 CONTROL = "--control" in sys.argv
-
-
-def swap(net, hub, keep_as, take):
-    """Stops the hub and its mirrors, puts their data aside, and starts them on another copy."""
-    copies = [hub.folder / "data"]
-    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
-        settings = tomllib.loads(config.read_text())
-        copies.append(config.parent / settings.get("process", settings)["data"])
-    hub.stop(signal.SIGTERM)
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies):
-        shutil.move(folder, net.folder / f"{keep_as}{number}")
-        shutil.copytree(net.folder / f"{take}{number}", folder)
-    hub.start()
-
-
-def has_hub(node):
-    return node.get("/v1/status")["hub_accounts"][0]["hub_up"]
-
-
-def payout(node, to, key, amount="10"):
-    order = {"key": key, "amount": amount, "to": to.key, "memo": "main"}
-    return node.api("POST", "/v1/accounts/main/payouts", order)[1]
-
-
-def is_paid(node, to, key, seconds):
-    return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
 
 
 def main() -> int:
     with network() as net:
         hub = net.hub("york", "USD:2")
         a, c, d = [net.node(name, hub, "1000 USD") for name in "acd"]
-        swap(net, hub, "snapshot", "snapshot")
+        swap(hub, "snapshot", "snapshot")
         need("the hub", lambda: all(map(has_hub, (a, c, d))))
         hub.deposit(a, "5 USD")
-        swap(net, hub, "latest", "snapshot")
+        swap(hub, "latest", "snapshot")
         need("a to notice", lambda: "gone back" in a.log.read_text())
         time.sleep(1)
         print("paid before the restart:", is_paid(c, d, "rent", 4))
@@ -60,7 +32,7 @@ def main() -> int:
             hub.restart()
         paid_on_old = is_paid(c, d, "rent", 12)
         time.sleep(1)
-        swap(net, hub, "dropped", "latest")
+        swap(hub, "dropped", "latest")
         back = within(20, lambda: has_hub(c) and has_hub(d))
         time.sleep(2)
         at_hub = {key[0]: row["available"] for key, row in hub.must("ledger", "balances", "--json").json()}

@@ -3,46 +3,9 @@
 It should go back to the paying customer, but becomes the paying node's own. With --control the hub loses nothing.
 """
 
-import shutil
-import tomllib
-from pathlib import Path
-
-from operators import Hub, Network, Node, need, within
+from operators import Network, need, within
+from restores import has_hub, restore, save, start_accepting_loss
 from wire import CONTROL, run
-
-
-def copies(hub: Hub) -> list[Path]:
-    folders = [hub.folder / "data"]
-    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
-        settings = tomllib.loads(config.read_text())
-        folders.append(config.parent / settings.get("process", settings)["data"])
-    return folders
-
-
-def save(hub: Hub, name: str) -> None:
-    """Stops the hub and its mirrors, and takes a snapshot of all three copies."""
-    hub.stop()
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies(hub)):
-        shutil.copytree(folder, hub.net.folder / f"{name}-{number}")
-
-
-def restore(hub: Hub, name: str) -> None:
-    hub.stop()
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies(hub)):
-        shutil.rmtree(folder)
-        shutil.copytree(hub.net.folder / f"{name}-{number}", folder)
-
-
-def start_accepting_loss(hub: Hub) -> None:
-    hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
-    hub.start()
-    hub.edit_config("accept_loss = true\n", "")
-
-
-def has_hub(*nodes: Node) -> bool:
-    return all(node.get("/v1/status")["hub_accounts"][0]["hub_up"] for node in nodes)
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -3,48 +3,11 @@
 The maker's own KES are the same as before, so the limit should stay shut. With --control the cash was never banked.
 """
 
-import shutil
 import time
-import tomllib
 from decimal import Decimal
-from pathlib import Path
 
-from operators import Feed, Hub, Network, Node, need
+from operators import Feed, Network, need
 from wire import CONTROL, run
-
-
-def copies(hub: Hub) -> list[Path]:
-    folders = [hub.folder / "data"]
-    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
-        settings = tomllib.loads(config.read_text())
-        folders.append(config.parent / settings.get("process", settings)["data"])
-    return folders
-
-
-def save(hub: Hub, name: str) -> None:
-    """Stops the hub and its mirrors, and takes a snapshot of all three copies."""
-    hub.stop()
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies(hub)):
-        shutil.copytree(folder, hub.net.folder / f"{name}-{number}")
-
-
-def restore(hub: Hub, name: str) -> None:
-    hub.stop()
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies(hub)):
-        shutil.rmtree(folder)
-        shutil.copytree(hub.net.folder / f"{name}-{number}", folder)
-
-
-def start_accepting_loss(hub: Hub) -> None:
-    hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
-    hub.start()
-    hub.edit_config("accept_loss = true\n", "")
-
-
-def has_hub(*nodes: Node) -> bool:
-    return all(node.get("/v1/status")["hub_accounts"][0]["hub_up"] for node in nodes)
 
 
 def case(net: Network) -> tuple[bool, str, str]:

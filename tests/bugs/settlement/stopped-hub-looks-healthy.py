@@ -5,42 +5,13 @@ status names no problem. With --control the hub keeps its latest data, and so is
 """
 
 import http.client
-import shutil
-import signal
 import sys
 import time
-import tomllib
 
-from operators import SetupError, need, network, within
+from operators import SetupError, need, network
+from restores import has_hub, is_paid, swap
 
 CONTROL = "--control" in sys.argv
-
-
-def swap(net, hub, keep_as, take):
-    """Stops the hub and its mirrors, puts their data aside, and starts them on another copy."""
-    copies = [hub.folder / "data"]
-    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
-        settings = tomllib.loads(config.read_text())
-        copies.append(config.parent / settings.get("process", settings)["data"])
-    hub.stop(signal.SIGTERM)
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies):
-        shutil.move(folder, net.folder / f"{keep_as}{number}")
-        shutil.copytree(net.folder / f"{take}{number}", folder)
-    hub.start()
-
-
-def has_hub(node):
-    return node.get("/v1/status")["hub_accounts"][0]["hub_up"]
-
-
-def payout(node, to, key, amount="10"):
-    order = {"key": key, "amount": amount, "to": to.key, "memo": "main"}
-    return node.api("POST", "/v1/accounts/main/payouts", order)[1]
-
-
-def is_paid(node, to, key, seconds):
-    return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
 
 
 def main() -> int:
@@ -49,10 +20,10 @@ def main() -> int:
         a, c, d = [net.node(name, hub, "1000 USD") for name in "acd"]
         port = net.ports()
         hub.add_config(f'[monitor]\nlisten = "127.0.0.1:{port}"\ntoken = "{"m" * 32}"')
-        swap(net, hub, "snapshot", "snapshot")
+        swap(hub, "snapshot", "snapshot")
         need("the hub", lambda: all(map(has_hub, (a, c, d))))
         hub.deposit(a, "5 USD")
-        swap(net, hub, "latest", "latest" if CONTROL else "snapshot")
+        swap(hub, "latest", "latest" if CONTROL else "snapshot")
         need("a to connect", lambda: "gone back" in a.log.read_text() or (CONTROL and has_hub(a)))
         time.sleep(1)
         paid = is_paid(c, d, "rent", 35)

@@ -4,49 +4,21 @@ Every node is up throughout. Six quiet nodes are each given a payout while the h
 a are paid, and are shut out once the latest data is back. With --control the payouts are made after a has noticed.
 """
 
-import shutil
 import signal
 import sys
 import time
-import tomllib
 
 from operators import SetupError, need, network, within
+from restores import has_hub, swap
 
 CONTROL = "--control" in sys.argv
-
-
-def swap(net, hub, keep_as, take):
-    """Stops the hub and its mirrors, puts their data aside, and starts them on another copy."""
-    copies = [hub.folder / "data"]
-    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
-        settings = tomllib.loads(config.read_text())
-        copies.append(config.parent / settings.get("process", settings)["data"])
-    hub.stop(signal.SIGTERM)
-    hub.stop_mirrors()
-    for number, folder in enumerate(copies):
-        shutil.move(folder, net.folder / f"{keep_as}{number}")
-        shutil.copytree(net.folder / f"{take}{number}", folder)
-    hub.start()
-
-
-def has_hub(node):
-    return node.get("/v1/status")["hub_accounts"][0]["hub_up"]
-
-
-def payout(node, to, key, amount="10"):
-    order = {"key": key, "amount": amount, "to": to.key, "memo": "main"}
-    return node.api("POST", "/v1/accounts/main/payouts", order)[1]
-
-
-def is_paid(node, to, key, seconds):
-    return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
 
 
 def main() -> int:
     with network() as net:
         hub = net.hub("york", "USD:2")
         a, *quiet = [net.node(name, hub, "1000 USD") for name in "acdefgh"]
-        swap(net, hub, "snapshot", "snapshot")
+        swap(hub, "snapshot", "snapshot")
         need("the hub", lambda: all(map(has_hub, (a, *quiet))))
         hub.deposit(a, "5 USD")
         hub.stop(signal.SIGTERM)
@@ -58,14 +30,14 @@ def main() -> int:
             for node in quiet:
                 withdraw(node)
         time.sleep(4)
-        swap(net, hub, "latest", "snapshot")
+        swap(hub, "latest", "snapshot")
         need("a to notice", lambda: "gone back" in a.log.read_text())
         time.sleep(2)
         for node in quiet:
             withdraw(node)
         time.sleep(3)
         paid = [node.name for node in quiet if withdraw(node) == "paid"]
-        swap(net, hub, "dropped", "latest")
+        swap(hub, "dropped", "latest")
         within(15, lambda: all(map(has_hub, (a, *quiet))))
         out = [node.name for node in quiet if not has_hub(node)]
         others = within(10, lambda: withdraw(a) == "paid")

@@ -1,0 +1,62 @@
+"""Puts a hub and its mirrors back to a snapshot, as its operator would."""
+
+import shutil
+import signal
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from operators import Hub, Node, within
+
+
+def copies(hub: Hub) -> list[Path]:
+    folders = [hub.folder / "data"]
+    for config in sorted(hub.folder.glob("mirror-*/tallow.toml")):
+        settings = tomllib.loads(config.read_text())
+        folders.append(config.parent / settings.get("process", settings)["data"])
+    return folders
+
+
+def save(hub: Hub, name: str) -> None:
+    """Stops the hub and its mirrors, and takes a snapshot of all three copies."""
+    hub.stop()
+    hub.stop_mirrors()
+    for number, folder in enumerate(copies(hub)):
+        shutil.copytree(folder, hub.net.folder / f"{name}-{number}")
+
+
+def restore(hub: Hub, name: str) -> None:
+    hub.stop()
+    hub.stop_mirrors()
+    for number, folder in enumerate(copies(hub)):
+        shutil.rmtree(folder)
+        shutil.copytree(hub.net.folder / f"{name}-{number}", folder)
+
+
+def swap(hub: Hub, keep_as: str, take: str) -> None:
+    """Stops the hub and its mirrors, puts their data aside, and starts them on another copy."""
+    hub.stop(signal.SIGTERM)
+    hub.stop_mirrors()
+    for number, folder in enumerate(copies(hub)):
+        shutil.move(folder, hub.net.folder / f"{keep_as}-{number}")
+        shutil.copytree(hub.net.folder / f"{take}-{number}", folder)
+    hub.start()
+
+
+def start_accepting_loss(hub: Hub) -> None:
+    hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+    hub.start()
+    hub.edit_config("accept_loss = true\n", "")
+
+
+def has_hub(*nodes: Node) -> bool:
+    return all(node.get("/v1/status")["hub_accounts"][0]["hub_up"] for node in nodes)
+
+
+def payout(node: Node, to: Node, key: str, amount: str = "10") -> Any:
+    order = {"key": key, "amount": amount, "to": to.key, "memo": "main"}
+    return node.api("POST", "/v1/accounts/main/payouts", order)[1]
+
+
+def is_paid(node: Node, to: Node, key: str, seconds: float) -> bool:
+    return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
