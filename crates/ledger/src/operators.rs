@@ -11,6 +11,8 @@ use crate::store::rows::{self, Done};
 use crate::{Hub, Line, Movement, MovementKey, Posting};
 
 const IMPORTED_PER_ROUND: usize = 4096;
+const REPLACED: &str = "the config names a key that was replaced. To bring it back, name the key in office and \
+                        reload, then name this one and reload";
 
 /// What a hub's data folder knows of the config's `operator` before it named the key that it names now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,15 +43,19 @@ impl Hub {
     /// Puts the config's key in office. The old one is refused from its next request.
     ///
     /// A config from a backup may name a key that has leaked, so a former key returns only by a reload: after an
-    /// edit since the start, after one that mends a slip, or where it is not known to have been replaced.
+    /// edit since the start, after one that mends a slip, or by the first reload where the key was only assumed.
     pub fn record_operator(&mut self, cx: &mut Context<'_>) -> Result<(), &'static str> {
         let may_return = match (self.configured.earlier, self.ledger.standing()) {
             (Earlier::Key(slip), Standing::Unused) => self.ledger.succession().last() == Some(&slip),
-            (Earlier::Inherited | Earlier::Key(_), Standing::Assumed) => true,
+            (Earlier::Inherited, Standing::Assumed) => true,
             _ => false,
         };
         let was_edited = std::mem::take(&mut self.was_edited);
-        self.appoint(cx, was_edited || may_return)
+        self.appoint(cx, was_edited || may_return)?;
+        if self.ledger.standing() == Standing::Assumed {
+            self.write(cx, Change::Standing(Standing::Used)).expect("it moves no money");
+        }
+        Ok(())
     }
 
     /// For a start, and so a takeover.
@@ -57,7 +63,10 @@ impl Hub {
         self.was_edited = false;
         let (Naming { key, has_standbys, .. }, known) = (self.configured, self.ledger.operators());
         if has_standbys && self.ledger.succession().is_empty() && known.len() > 1 && known.contains(&key) {
-            self.put_in_office(cx, self.ledger.newest_operator().unwrap_or(key), Standing::Assumed);
+            match self.ledger.newest_operator() {
+                Some(newest) => self.put_in_office(cx, newest, Standing::Used),
+                None => self.put_in_office(cx, key, Standing::Assumed),
+            }
         }
         if let Err(cause) = self.appoint(cx, false) {
             tracing::error!(cause, operator = %self.settings.operator, "the operator's key stays as it was");
@@ -73,7 +82,7 @@ impl Hub {
             return Ok(());
         }
         if in_office.is_some() && is_known && !may_return {
-            return Err("the config names a key that was replaced");
+            return Err(REPLACED);
         }
         if in_office.is_some() && !is_known && self.ledger.account(key).is_some() {
             return Err("the config names a member's key");

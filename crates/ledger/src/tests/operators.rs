@@ -53,17 +53,49 @@ fn a_slip_is_mended_by_a_reload_unless_somebody_holds_its_key() {
     }
 }
 
+/// Format 2 has put `STRANGER` in the place of `OPERATOR`.
+fn rotated_by_format_2(has_checkpoint: bool) -> Rig {
+    let mut hub = Rig::opened();
+    hub.0.call(|hub, cx| hub.write(cx, Change::Operator(key(STRANGER)))).unwrap();
+    hub.0.settle();
+    has_checkpoint.then(|| hub.0.checkpoint());
+    // Format 2 had no such record.
+    let in_office = tallow_wire::encode(&([1u8, 0, 5], key(OPERATOR)));
+    hub.0.journal.records.retain(|(_, record)| record[..] != in_office[..]);
+    hub
+}
+
+#[test]
+fn no_stale_config_returns_a_key_once_the_log_or_a_reload_has_named_its_successor() {
+    for (has_checkpoint, first) in [(false, OPERATOR), (false, STRANGER), (true, OPERATOR), (true, STRANGER)]
+    {
+        for earlier in [Earlier::Inherited, Earlier::Key(key(STRANGER))] {
+            let mut hub = rotated_by_format_2(has_checkpoint);
+            start(&mut hub, first, Earlier::Inherited);
+            if has_checkpoint {
+                start(&mut hub, STRANGER, Earlier::Inherited);
+                reload(&mut hub, STRANGER).unwrap();
+            }
+            start(&mut hub, OPERATOR, earlier);
+            assert!(reload(&mut hub, OPERATOR).is_err(), "{has_checkpoint} {first} {earlier:?}");
+            assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
+        }
+    }
+}
+
+#[test]
+fn a_config_from_a_backup_does_not_replace_a_key_that_was_only_assumed() {
+    let mut hub = rotated_by_format_2(true);
+    start(&mut hub, STRANGER, Earlier::Inherited);
+    start(&mut hub, OPERATOR, Earlier::Key(key(STRANGER)));
+    assert!(reload(&mut hub, OPERATOR).is_err());
+    assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
+}
+
 #[test]
 fn a_standbys_stale_config_does_not_bar_the_key_that_format_2_had_put_in_its_place() {
     for has_checkpoint in [false, true] {
-        let mut hub = Rig::opened();
-        hub.0.call(|hub, cx| hub.write(cx, Change::Operator(key(STRANGER)))).unwrap();
-        hub.0.settle();
-        has_checkpoint.then(|| hub.0.checkpoint());
-        // Format 2 had no such record.
-        let in_office = tallow_wire::encode(&([1u8, 0, 5], key(OPERATOR)));
-        hub.0.journal.records.retain(|(_, record)| record[..] != in_office[..]);
-
+        let mut hub = rotated_by_format_2(has_checkpoint);
         start(&mut hub, OPERATOR, Earlier::Inherited);
         assert!(has_checkpoint || !is_operator(&mut hub, OPERATOR));
         start(&mut hub, STRANGER, Earlier::Inherited);
