@@ -4,6 +4,9 @@
 //!
 //! When the clock goes back, either it is wrong now or it was before. So nothing that is closed is overwritten: the node
 //! waits for a clock that is up to a day behind, and otherwise keeps the totals from there on under other keys.
+//!
+//! A clock that was wrong also leapt forward: before it went back if it was ahead, and afterwards if it was behind.
+//! An outage looks like a leap too, so the one is believed that has the clock wrong for less time.
 
 use tallow_journal::{Context, Entry, EntryKey, Urgency};
 use tallow_money::Method;
@@ -20,22 +23,34 @@ const PERIODS_A_DAY: u64 = 96;
 const MAX_TURNS: usize = 256;
 
 /// The times that the clock went far back, oldest first. Each hides what was closed earlier from its `first` period on.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Turns {
     pub standing: Vec<Turn>,
     /// The one that the clock last came back from, and the period that it had reached.
     pub undone: Option<(Turn, u64)>,
     pub count: u32,
+    /// Those of over a day that undid no turn, from and to. Each is longer than all that came after it.
+    pub leaps: Vec<(u64, u64)>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Turn {
     /// Part of its keys. Zero stands for the time before any turn.
     pub number: u32,
     pub first: u64,
-    /// The period that the clock left, and how far it went back.
+    /// The period that the clock left, and how far it went back, less its leaps since.
     pub from: u64,
     pub length: u64,
+    /// How long the clock had been ahead, if an earlier leap can explain the turn.
+    pub ahead_for: Option<u64>,
+}
+
+impl Turn {
+    /// Whether that leap shows that the clock has been behind since this turn.
+    fn is_undone_by(&self, from: u64, to: u64) -> bool {
+        let Some(behind_for) = to.checked_sub(self.from).filter(|_| from < self.from) else { return false };
+        2 * (to - from) >= self.length && self.ahead_for.is_none_or(|ahead_for| behind_for <= ahead_for)
+    }
 }
 
 impl Turns {
@@ -44,23 +59,35 @@ impl Turns {
     }
 
     /// The period that is current once the clock has moved from `current` to `to`.
-    fn follow(&mut self, mut current: u64, to: u64) -> u64 {
-        // It leaps forward about as far as it went back, so it was wrong meanwhile.
-        let leap = to.saturating_sub(current);
-        while let Some(turn) = self.standing.pop_if(|turn| current < turn.from && 2 * leap >= turn.length) {
-            (self.undone, current) = (Some((turn, current)), turn.from);
+    fn follow(&mut self, current: u64, to: u64) -> u64 {
+        if let Some(oldest) = self.standing.iter().position(|turn| turn.is_undone_by(current, to)) {
+            self.undone = Some((self.standing[oldest], current));
+            self.standing.truncate(oldest);
+        } else if is_far_back(to, current) {
+            self.standing.iter_mut().for_each(|turn| turn.length = turn.length.saturating_sub(to - current));
+            self.leaps.retain(|(from, end)| end - from > to - current);
+            self.leaps.truncate(MAX_TURNS - 1);
+            self.leaps.push((current, to));
+        } else if is_far_back(current, to) {
+            self.turn(current, to);
+            return to;
         }
-        if !is_far_back(current, to) {
-            return current.max(to);
+        current.max(to)
+    }
+
+    fn turn(&mut self, from: u64, to: u64) {
+        if self.standing.len() == MAX_TURNS {
+            return;
         }
-        if self.standing.len() < MAX_TURNS {
-            self.count += 1;
-            // Or it was that leap which was wrong.
-            let resumed = self.undone.take().filter(|(turn, reached)| (*reached..turn.from).contains(&to));
-            let (number, first) = resumed.map_or((self.count, to), |(turn, _)| (turn.number, turn.first));
-            self.standing.push(Turn { number, first, from: current, length: current - to });
-        }
-        to
+        self.count += 1;
+        let length = from - to;
+        // Both lengths are rounded to periods.
+        let leap = self.leaps.iter().rfind(|(start, end)| end - start + 1 >= length);
+        let ahead_for = leap.map(|(start, _)| to.saturating_sub(*start));
+        let new = Turn { number: self.count, first: to, from, length, ahead_for };
+        // Or it was the leap that undid the last turn which was wrong.
+        let resumed = self.undone.take().filter(|(turn, reached)| (*reached..turn.from).contains(&to));
+        self.standing.push(resumed.map_or(new, |(turn, _)| Turn { from, length, ..turn }));
     }
 }
 
@@ -84,9 +111,9 @@ impl Periods {
         if *totals != self.totals_before(cx, self.current + 1) {
             write_totals(cx, turns.standing.last().map_or(0, |turn| turn.number), self.current, totals);
         }
-        let before = (turns.count, turns.standing.len());
+        let before = turns.clone();
         let current = turns.follow(self.current, number(cx.now.wall).max(self.first));
-        if (turns.count, turns.standing.len()) != before {
+        if turns != before {
             write(cx, key_of("turns", 0, 0), &turns);
         }
         Self { current, ..self }.recorded(cx)

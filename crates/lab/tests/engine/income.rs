@@ -121,6 +121,15 @@ fn days_are_kept_apart_after_a_clock_that_was_ahead() {
 }
 
 #[test]
+fn an_outage_is_not_taken_for_a_slow_clock_that_came_back() {
+    // The clock is two days ahead for a moment. The outage ends before the date that it showed, or after it.
+    assert_eq!(fees_by_day(&[12, 60, 13, 25, 50, 100]), [3, 1, 1, 0, 1]);
+    assert_eq!(fees_by_day(&[12, 60, 13, 25, 73]), [3, 1, 0, 1]);
+    // After an outage as long as its error, a clock is two days behind for a moment.
+    assert_eq!(fees_by_day(&[1, 61, 73, 25, 74, 97]), [1, 0, 1, 3, 1]);
+}
+
+#[test]
 fn a_loss_counts_once_whether_or_not_it_is_written_off() {
     // Node 1 counts the packet and captures it, and node 0 never hears of it.
     let mute = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));

@@ -104,6 +104,7 @@ layout!(
         standing: Vec<Turn>,
         undone: Option<(Turn, u64)>,
         count: u32,
+        leaps: Vec<(u64, u64)>,
     }
 );
 layout!(
@@ -112,6 +113,7 @@ layout!(
         first: u64,
         from: u64,
         length: u64,
+        ahead_for: Option<u64>,
     }
 );
 layout!(

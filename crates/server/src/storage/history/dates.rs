@@ -22,20 +22,18 @@ impl HistoryReader {
     /// The place that parts the rows which were written before `time` from the rest.
     ///
     /// If the clock was ever wrong, several may seem to. It is then the one that leaves least on the wrong side, not
-    /// counting rows that are dated in the future, or by a clock that is known to have been behind.
+    /// counting rows that are dated in the future, or by a clock that is known to have been wrong.
     /// A later time never gets an earlier place, so periods adjoin.
     pub fn place_of(&self, time: WallTime) -> io::Result<u64> {
-        let now = wall_time();
         let spans = {
             let recent = &self.layers().recent;
-            recent.steps.spans(recent.end(), now)
+            recent.steps.spans(recent.end(), wall_time())
         };
-        let future = WallTime(now.0 + 1);
         // What lies on the wrong side of the span's beginning, less a sum that is the same for all.
         let (mut misplaced, mut places) = (0, Vec::new());
         for span in &spans {
             let place = self.place_in(span, time)?;
-            let past = self.place_in(span, future)?;
+            let past = self.place_in(span, span.right_until)?;
             let right = self.place_in(span, span.right_from)?.min(past);
             let parting = place.clamp(right, past);
             misplaced -= i128::from(parting - right);

@@ -30,6 +30,8 @@ struct Step {
     /// A leap that ends before this shows that the rows after the step were the wrong ones.
     undone_by: WallTime,
     is_undone: bool,
+    /// Where the leap ended that put the clock ahead, unless the step is undone.
+    ahead_from: Option<WallTime>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,6 +61,8 @@ pub struct Span {
     pub latest: WallTime,
     /// Its rows from before this were written on a clock that was behind.
     pub right_from: WallTime,
+    /// Those from this on were written on one that was ahead.
+    pub right_until: WallTime,
 }
 
 impl Steps {
@@ -73,7 +77,8 @@ impl Steps {
         let from = std::mem::replace(&mut self.latest, at);
         let before = self.leaps.iter().rfind(|leap| leap.length() >= from.since(at));
         let ahead_for = before.map_or(from.since(at), |leap| at.since(leap.from));
-        self.steps.push(Step { place, from, to: at, undone_by: from + ahead_for, is_undone: false });
+        let (undone_by, ahead_from) = (from + ahead_for, before.map(|leap| leap.to));
+        self.steps.push(Step { place, from, to: at, undone_by, is_undone: false, ahead_from });
         if self.steps.len() > MAX_STEPS {
             let size = |index: &usize| self.steps[*index].from.since(self.steps[*index].to);
             self.steps.remove((0..self.steps.len()).min_by_key(size).expect("there are steps"));
@@ -89,14 +94,18 @@ impl Steps {
 
     /// They adjoin, from the first row to `end`.
     pub fn spans(&self, end: u64, now: WallTime) -> Vec<Span> {
-        let mut spans =
-            vec![Span { start: 0, end, earliest: WallTime(0), latest: self.latest, right_from: WallTime(0) }];
+        let (earliest, future) = (WallTime(0), WallTime(now.0 + 1));
+        let whole =
+            Span { start: 0, end, earliest, latest: self.latest, right_from: earliest, right_until: future };
+        let mut spans = vec![whole];
         for step in &self.steps {
             let last = spans.last_mut().expect("it began with one");
             let mut next = Span { start: step.place, earliest: step.to, ..*last };
             (last.end, last.latest) = (step.place, step.from);
             if step.is_undone_after(Leap { from: self.latest, to: now }) {
                 next.right_from = next.right_from.max(step.from);
+            } else if let Some(ahead_from) = step.ahead_from {
+                spans.iter_mut().for_each(|span| span.right_until = span.right_until.min(ahead_from));
             }
             spans.push(next);
         }

@@ -51,7 +51,8 @@ fn rows_of_a_wrong_clock_hide_no_others() {
     let start = crate::clock::wall_time().0 - YEAR;
     // The clock is years behind, or ahead of the present, or a month ahead of what was then the present.
     let behind = [(0, 50), (0, 20_000), (start - YEAR / 12, 20_000)];
-    for (wrong, rows) in behind.into_iter().chain([(start + 2 * YEAR, 20_000), (start + YEAR / 12, 50)]) {
+    let ahead = [(start + 2 * YEAR, 20_000), (start + YEAR / 12, 50), (start + YEAR / 12, 20_000)];
+    for (wrong, rows) in behind.into_iter().chain(ahead) {
         let folder = tempfile::tempdir().unwrap();
         let is_right = |number: &u64| !(1_000..1_000 + rows).contains(number);
         let dated = |number| {
