@@ -1,9 +1,9 @@
-# While a trusted maker is down, payments by slippage wait in any pair that it and another source price between them
-
-**Still open.**
+# While a trusted maker was down, payments by slippage waited in any pair that it and another source priced between them
 
 - **Found by:** Independent testing of the fixes to hubs and prices.
-- **Shows as:** A payer trusts a maker of USD/EUR and one of EUR/KES. It pays USD to KES through two other makers, behind two peers, that confirm each other. The EUR/KES maker is killed. Every payment on the default slippage then fails with T99, "too few other makers confirm the price" (watched for 40 s), though that maker is on neither route and does not deal in the pair.
-- **Cause:** `is_half_missing` counts the last snapshot of a trusted maker however old it is. With USD on most boards, one trusted maker's outage holds up every pair between its assets and any other source's. If that is meant, the reference and the error should say so, and name the maker.
-- **Tried:** Nothing yet.
-- **Test:** `payments/down-trusted-maker-stops-another-pair`, which is expected to fail.
+- **Showed as:** A payer trusted makers of USD/EUR and EUR/KES, and paid USD to KES through two others that confirmed each other. With the EUR/KES maker killed, every payment failed with T99.
+- **Cause:** A missing half of a price across two sources counted as a silenced maker of the pair itself, so the peers' vote was never taken.
+- **Fix:** The peers vote. So that a liar gains nothing by the outage, they cannot confirm a quote that is more than the band under what the two sources last said. That old price confirms nothing itself.
+- **Test:** `payments/down-trusted-maker-stops-another-pair`, `the_peers_confirm_a_fair_price_while_half_of_a_trusted_one_is_missing`.
+- **Cost:** One party behind most peers can keep what the market has moved in the payer's favour during the outage. If it has moved against the payer by more than the band, payments wait as before.
+- **Not taken:** Leaving it all to the vote. Two keys then took any amount, which `two_trusted_makers_price_a_pair_between_them` forbids.

@@ -148,6 +148,15 @@ struct Worth {
     cost: u128,
 }
 
+/// What a trusted maker has left unsaid.
+enum Gap {
+    /// It may deal in both assets.
+    Pair,
+    /// It gave half of a price across two sources, which last came to this. That confirms nothing, but the peers may
+    /// confirm no less.
+    Half(Vec<Worth>),
+}
+
 impl Worth {
     fn of(quoted: &Quoted<'_>) -> Self {
         Self { fair: quoted.taken.0.into(), cost: 0 }
@@ -169,9 +178,17 @@ impl Worth {
     }
 
     fn confirms(self, quoted: &Quoted<'_>, band: Ppm) -> bool {
-        let share = |ppm: u128| Round::Up.divide(self.fair * ppm, MILLION) + 1;
-        let under = share(self.cost * u128::from(quoted.conversions) + u128::from(band.0));
-        (self.fair.saturating_sub(under)..=self.fair + share(band.0.into())).contains(&quoted.given.0.into())
+        !self.is_undercut_by(quoted, band)
+            && u128::from(quoted.given.0) <= self.fair + self.share(band.0.into())
+    }
+
+    fn is_undercut_by(self, quoted: &Quoted<'_>, band: Ppm) -> bool {
+        let under = self.share(self.cost * u128::from(quoted.conversions) + u128::from(band.0));
+        u128::from(quoted.given.0) < self.fair.saturating_sub(under)
+    }
+
+    fn share(self, ppm: u128) -> u128 {
+        Round::Up.divide(self.fair * ppm, MILLION) + 1
     }
 }
 
@@ -233,11 +250,15 @@ impl Panel {
             return self.wait(quoted, self.usual_seats(now.time));
         }
         let needs_source = quoted.needs_backing && !trusted.contains(&quoted.maker);
-        let lacks_source = needs_source && self.is_source_missing(cache, trusted, quoted);
-        if lacks_source && self.unanswered > 0 {
+        let gap = needs_source.then(|| self.gap_in_sources(cache, trusted, quoted)).flatten();
+        if gap.is_some() && self.unanswered > 0 {
             return self.wait(quoted, 0);
         }
 
+        let lacks_source = gap.is_some_and(|gap| match gap {
+            Gap::Pair => true,
+            Gap::Half(last) => last.iter().any(|worth| worth.is_undercut_by(quoted, band)),
+        });
         let verdict = self.judge(now, quoted, band, trusted, (own, lacks_source));
         let is_unconfirmed = verdict == Err(Refusal::Unconfirmed);
         if is_unconfirmed {
@@ -270,9 +291,9 @@ impl Panel {
         self.opinions.iter().find(|opinion| opinion.maker() == maker)
     }
 
-    /// Whether a trusted maker that may deal in both assets has given no price for them. One that is out of reach
-    /// counts, as a peer can hide the way to it. One that lost its seat to nearer ones does not.
-    fn is_source_missing(&self, cache: &Cache, trusted: &BTreeSet<NodeId>, quoted: &Quoted<'_>) -> bool {
+    /// A trusted maker that is out of reach counts, as a peer can hide the way to it. One that lost its seat to nearer
+    /// ones does not.
+    fn gap_in_sources(&self, cache: &Cache, trusted: &BTreeSet<NodeId>, quoted: &Quoted<'_>) -> Option<Gap> {
         let is_asked = |maker: &NodeId| self.members.iter().any(|via| via.last() == Some(maker));
         let is_full = trusted.iter().filter(|maker| is_asked(maker)).count() >= WIDE_SEATS;
         let counted =
@@ -283,17 +304,17 @@ impl Panel {
                 |held: &Held| [quoted.from, quoted.to].iter().all(|it| held.snapshot.board.lists(it.asset()));
             self.opinion_of(*maker).and_then(|it| it.worth(quoted)).is_none() && last(maker).is_none_or(lists)
         };
-        // Or it gave one half of a price across two sources.
-        let is_half_missing = || {
-            let known = Vec::from_iter(
-                counted.clone().filter_map(|maker| Some(Opinion::new(vec![*maker], last(maker)?))),
-            );
-            let heard =
-                Vec::from_iter(counted.clone().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own));
-            Worth::by_sources(&heard, quoted).is_empty()
-                && !Worth::by_sources(&Vec::from_iter(known.iter().chain(&self.own)), quoted).is_empty()
-        };
-        counted.clone().any(is_missing) || is_half_missing()
+        if counted.clone().any(is_missing) {
+            return Some(Gap::Pair);
+        }
+        let heard = counted.clone().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
+        if !Worth::by_sources(&Vec::from_iter(heard), quoted).is_empty() {
+            return None;
+        }
+        let known =
+            Vec::from_iter(counted.filter_map(|maker| Some(Opinion::new(vec![*maker], last(maker)?))));
+        let worths = Worth::by_sources(&Vec::from_iter(known.iter().chain(&self.own)), quoted);
+        (!worths.is_empty()).then_some(Gap::Half(worths))
     }
 
     fn wait(&mut self, quoted: &Quoted<'_>, seats: usize) -> Result<(), QuoteError> {

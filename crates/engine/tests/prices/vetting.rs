@@ -205,8 +205,8 @@ fn a_chain_is_held_to_the_price_of_its_ends_and_needs_no_backer_for_them() {
     assert_eq!(vet_offer(&mut panel(&["1"]), chain(100)), Ok(()));
 }
 
-#[test]
-fn two_trusted_makers_price_a_pair_between_them() {
+/// Makers 1 and 2 say 100. Gives a way to vet an offer while 3 and 4, who are trusted, price it between them or 4 is silent.
+fn with_two_halves(dollar: &'static str) -> impl FnMut(u32, bool) -> bool {
     let mut mesh = panel(&["1", "1", "1", "1"]);
     for (maker, asset) in [(3, eur()), (4, usd())] {
         let methods = [asset, method("GBP@paris")];
@@ -214,19 +214,32 @@ fn two_trusted_makers_price_a_pair_between_them() {
         let terms = MakerSettings::new(methods[1].asset(), methods.into(), Amount::MAX, Total::MAX, limits);
         mesh.make(maker, terms, None);
     }
-    let mut vet = |given, is_heard| {
+    move |given, is_heard| {
         let verdicts = [(); 50].map(|()| {
             mesh.read(3, &[("EUR", "1")]).unwrap();
             if is_heard {
-                mesh.read(4, &[("USD", "0.5")]).unwrap();
+                mesh.read(4, &[("USD", dollar)]).unwrap();
             }
             mesh.run(100);
             let now = mesh.now(SENDER);
             mesh.nodes[SENDER].prices.vet(now, &offer(given), Ppm(20_000), &[id(3), id(4)].into())
         });
         verdicts[40..].contains(&Ok(()))
-    };
+    }
+}
+
+#[test]
+fn the_peers_confirm_a_fair_price_while_half_of_a_trusted_one_is_missing() {
+    let mut vet = with_two_halves("1");
+    assert_eq!([vet(100, true), vet(100, false), vet(90, false)], [true, true, false]);
+}
+
+#[test]
+fn two_trusted_makers_price_a_pair_between_them() {
+    let mut vet = with_two_halves("0.5");
     assert_eq!([vet(100, true), vet(200, true), vet(100, false)], [false, true, false]);
+    // The peers say 100, so the last price of the silent one confirms nothing.
+    assert!(!vet(200, false));
 }
 
 #[test]
