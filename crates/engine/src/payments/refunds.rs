@@ -55,8 +55,8 @@ impl Payments {
     ) -> Result<Order, Refusal> {
         let Review { id, account, method, amount, .. } = *review;
         let key = format!("return:{account}:{id}");
-        let series = Series { account: own_account(), key, method, amount, return_address: None };
-        let way = WayBack { to: way.to.or(review.return_address.as_deref().copied()), ..way };
+        let return_address = review.return_address.clone();
+        let series = Series { account: own_account(), key, method, amount, return_address };
         self.next_try(cx, host, series, way, format!("return of {id}"))
     }
 
@@ -74,6 +74,7 @@ impl Payments {
         let shortcut = Memo::<(u64, Total)>::new(entry_key("tries", account, &key));
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
         let (first, mut latest, mut written_off) = (number, None, Vec::new());
+        let mut usual = return_address.map(|it| *it);
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
                 return Ok(it.order);
@@ -82,6 +83,8 @@ impl Payments {
             if written_off.is_empty() {
                 latest = Some((number, sent));
             }
+            // Whoever turned the money away from the payer's address had a reason.
+            usual = it.order.to.address().copied();
             (number, sent) = (number + 1, sent + it.sent);
             written_off.extend((it.written_off > Total::ZERO).then_some(it.order));
         }
@@ -92,7 +95,7 @@ impl Payments {
             return Ok(doubtful);
         }
         let no_address = "the payer gave no return address: say where the money is to go";
-        let to = to.or(return_address.map(|it| *it)).ok_or_else(|| Refusal::Invalid(no_address.into()))?;
+        let to = to.or(usual).ok_or_else(|| Refusal::Invalid(no_address.into()))?;
         let order = Order::new(account, format!("{key}:{number}"), method, to, amount - sent);
         let minimum = minimum.unwrap_or(order.minimum);
         let order = Order { memo, minimum, mode: Mode::Auto, ..order };

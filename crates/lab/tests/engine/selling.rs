@@ -148,6 +148,31 @@ fn a_refund_that_failed_is_tried_again_and_one_needs_a_return_address() {
 }
 
 #[test]
+fn a_refund_or_a_return_that_was_redirected_is_tried_again_at_the_new_address() {
+    for is_return in [false, true] {
+        let mut rig = Rig::line(2).start(1);
+        if is_return {
+            crate::screening::screen(&mut rig, 1);
+        }
+        let order = Order { refundable: true, ..rig.order(1, units(20)) };
+        let (id, heir) = (pay(&mut rig, 0, order).id.unwrap(), "heir".parse().unwrap());
+        let send_back = |rig: &mut Rig, to| {
+            let (account, way, wait) = (customer(), WayBack { to, minimum: None }, SECOND * 60);
+            let request = match is_return {
+                true => business::Request::Return { account, id, amount: None, way, wait },
+                false => business::Request::Refund { account, id, way, wait },
+            };
+            ask(rig, 1, request).unwrap();
+        };
+        send_back(&mut rig, Some(Address { account: heir, ..Rig::address(0) }));
+        rig.ask(0, Request::Change(Change::Account(heir, Some(Account::new(Rig::method(), "heir")))))
+            .unwrap();
+        send_back(&mut rig, None);
+        assert_eq!(held(&mut rig, 0, heir, Rig::method()), Total::whole(20), "a return: {is_return}");
+    }
+}
+
+#[test]
 fn an_invoice_takes_only_its_amount_and_only_once_and_in_time() {
     let mut rig = Rig::line(3).start(1);
     charge(&mut rig, 2);
