@@ -67,7 +67,7 @@ pub enum InvoiceState {
     Open,
     Paid,
     Expired,
-    /// The client that opened it has ended it short of its amount.
+    /// Its owner, or the client that opened it, has ended it short of its amount.
     Closed,
     /// Its owner has withdrawn it.
     Void,
@@ -132,8 +132,8 @@ impl Invoice {
         match self.state {
             InvoiceState::Open => Ok(()),
             InvoiceState::Paid | InvoiceState::Processing => Err(Unpayable::Paid),
-            InvoiceState::Void => Err(Unpayable::Void),
-            InvoiceState::Expired | InvoiceState::Closed => Err(Unpayable::Expired),
+            InvoiceState::Void | InvoiceState::Closed => Err(Unpayable::Void),
+            InvoiceState::Expired => Err(Unpayable::Expired),
         }
     }
 
@@ -151,7 +151,7 @@ impl Unpayable {
             Self::Unknown => "this address has no such invoice",
             Self::Paid => "the invoice has already been paid",
             Self::Expired => "the invoice has expired: ask for a new one",
-            Self::Void => "the invoice has been voided",
+            Self::Void => "the invoice has been voided or closed",
             Self::OtherAmount => "the invoice is for another amount, or a part of it has been paid",
         }
     }
