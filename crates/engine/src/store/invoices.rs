@@ -71,12 +71,6 @@ impl Invoice {
         self.archive(cx);
     }
 
-    /// For a rest that no packet could carry.
-    pub(crate) fn forgive_rest(&mut self, cx: &mut Context<'_>) {
-        self.state = self.state_when_whole();
-        self.archive(cx);
-    }
-
     fn state_when_whole(&self) -> InvoiceState {
         if self.withheld > Total::ZERO { InvoiceState::Processing } else { InvoiceState::Paid }
     }

@@ -1,7 +1,8 @@
 //! Packets that miss what an invoice lacks by a little.
 //!
-//! Such a packet is declined once, and the reply says what is due. A sender that can do better then does. One that comes
-//! again no nearer cannot, since it counts in larger units or keeps to one rate, and it would try for ever. So its packet is taken.
+//! Such a packet is declined, and the reply says what is due. A sender that can do better then does. One that comes again no
+//! nearer counts in larger units or keeps to one rate, and would try for ever. If it is over, its packet is taken. If it is
+//! short, it is first given room to aim higher. Only the whole amount pays an invoice.
 
 use std::collections::VecDeque;
 
@@ -22,27 +23,39 @@ const REMEMBERED: usize = 1_024;
 #[derive(Debug, Default)]
 pub(in crate::payments) struct Misses(VecDeque<(EntryKey, Amount, Amount)>);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ruling {
+    Take,
+    Decline,
+    DeclineWithLeeway,
+}
+
 impl Misses {
-    /// Whether the invoice takes a packet that brings `arrived`, and is not too large for it. A surplus under `dust` is no miss.
-    pub(super) fn admit(
+    /// On a packet that brings `arrived`, and is not too large for the invoice. A surplus under `dust` is no miss.
+    pub(super) fn rule(
         &mut self,
         connection: EntryKey,
         invoice: &Invoice,
         arrived: Amount,
         dust: Amount,
-    ) -> bool {
+    ) -> Ruling {
         let (due, surplus) = (invoice.room(), arrived.saturating_sub(invoice.room()));
-        let is_miss = (surplus > Amount::ZERO && surplus >= dust) || invoice.is_left_a_crumb_by(arrived);
+        let is_short = arrived > Amount::ZERO && invoice.crumb_after(arrived).is_some();
+        if !is_short && (surplus == Amount::ZERO || surplus < dust) {
+            return Ruling::Take;
+        }
         // If another has paid meanwhile, this sender has not been told what is due.
-        let is_no_nearer = |&(by, was_due, brought): &(EntryKey, Amount, Amount)| {
+        let is_no_nearer = |&&(by, was_due, brought): &&(EntryKey, Amount, Amount)| {
             (by, was_due) == (connection, due) && (brought == arrived || (due < brought && brought < arrived))
         };
-        if !is_miss || self.0.iter().any(is_no_nearer) {
-            return true;
-        }
+        let ruling = match self.0.iter().filter(is_no_nearer).count() {
+            0 => Ruling::Decline,
+            1 if is_short => Ruling::DeclineWithLeeway,
+            _ => return Ruling::Take,
+        };
         self.0.truncate(REMEMBERED - 1);
         self.0.push_front((connection, due, arrived));
-        false
+        ruling
     }
 }
 
@@ -61,9 +74,24 @@ impl Invoice {
         self.room().total() + Total(tolerated)
     }
 
-    pub(super) fn is_left_a_crumb_by(&self, arrived: Amount) -> bool {
-        let rest = self.due().unwrap_or_default().saturating_sub(arrived.total());
-        let crumb = CRUMB.min(Total(self.amount.unwrap_or_default().0 / CRUMB_PART));
-        arrived > Amount::ZERO && Total::ZERO < rest && rest < crumb
+    /// What a sender is told to aim at: a little over what is due, if its packet of `arrived` would leave a crumb.
+    pub(super) fn window(&self, arrived: Amount) -> Amount {
+        let leeway = self.crumb_after(arrived).map(|rest| rest + Total(self.crumb().0 / 2));
+        (self.room().total() + leeway.unwrap_or_default()).saturating_amount()
+    }
+
+    /// The account's part of a packet whose sender wants `least` to arrive. Only a larger packet can carry a crumb.
+    pub(super) fn credit_for(&self, arrived: Amount, least: Amount) -> Amount {
+        let is_carrier = self.crumb_after(Amount::ZERO).is_some() && least.total().0 <= 3 * self.crumb().0;
+        arrived.min(if is_carrier { self.room().max(least) } else { self.room() })
+    }
+
+    fn crumb_after(&self, arrived: Amount) -> Option<Total> {
+        let rest = self.room().saturating_sub(arrived).total();
+        (Total::ZERO < rest && rest < self.crumb()).then_some(rest)
+    }
+
+    fn crumb(&self) -> Total {
+        CRUMB.min(Total(self.amount.unwrap_or_default().0 / CRUMB_PART))
     }
 }

@@ -10,6 +10,7 @@ use tallow_money::{Amount, SCALE, Total};
 use tallow_wire::{SecretKey, hmac, sha256};
 
 use super::StreamDetails;
+use super::misses::Ruling;
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice, Unpayable};
 use crate::frame::{Bundle, Part, Rejection};
@@ -71,10 +72,8 @@ impl Payments {
         let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
         let mut invoice = self.invoice_of(cx, &to, bundle.destination);
-        let room_of = |invoice: &Option<Result<Box<Invoice>, Unpayable>>| {
-            invoice.as_ref().map_or(Amount::MAX, |it| it.as_ref().map_or(Amount::ZERO, |it| it.room()))
-        };
-        let (credit, dust) = (amount.min(room_of(&invoice)), host.parts.settings.dust_of(to.method.asset()));
+        let credit = of_invoice(&invoice, amount, |it| it.credit_for(amount, Amount(request.amount)));
+        let dust = host.parts.settings.dust_of(to.method.asset());
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
         let is_sound = sha256(&preimage) == condition && amount.0 >= request.amount && violation.is_none();
         let fits = credit.0 >= request.amount
@@ -83,12 +82,15 @@ impl Payments {
                 .is_none_or(|it| it.as_ref().is_ok_and(|it| amount.total() <= it.largest_packet()));
         // What others pay lowers the limit, but a sender may ignore a limit that falls (RFC 29, 4.4.4). It heeds an F08.
         if is_sound && !fits && credit > Amount::ZERO && !closes(&request) {
-            return Err(Reject::too_large("", amount.0, credit.0).into());
+            let largest = of_invoice(&invoice, credit, |it| it.window(Amount::ZERO));
+            return Err(Reject::too_large("", amount.0, largest.0).into());
         }
-        let is_taken = is_sound
-            && fits
-            && receipt.delivered + amount <= Total::MAX
-            && invoice.iter().flatten().all(|invoice| self.misses.admit(key, invoice, amount, dust));
+        let ruling = match &invoice {
+            _ if !is_sound || !fits || receipt.delivered + amount > Total::MAX => Ruling::Decline,
+            Some(Ok(invoice)) => self.misses.rule(key, invoice, amount, dust),
+            _ => Ruling::Take,
+        };
+        let is_taken = ruling == Ruling::Take;
         let is_paid = is_taken && amount > Amount::ZERO;
         // A sender that counts in larger units must round its last packet up. All but a trace of that is the account's.
         let (arrived, amount) =
@@ -104,17 +106,15 @@ impl Payments {
                 if invoice.opened_by.is_some() && invoice.received == Total::ZERO {
                     self.dust.earn_invoice(invoice.id);
                 }
-                let is_last = invoice.is_left_a_crumb_by(amount);
                 invoice.receive(cx, Id { bytes: key }, amount.total(), is_withheld);
-                if is_last {
-                    invoice.forgive_rest(cx);
-                }
                 receipt.invoice = Some(invoice.id);
             }
         }
         // Deployed senders close with a packet that nothing fulfils.
         receipt.closed = (closes(&request) || violation.is_some()) && receipt.delivered > Total::ZERO;
-        let (room, is_in_vain) = (room_of(&invoice), !is_paid && offers_money(&request));
+        let missed_with = if ruling == Ruling::DeclineWithLeeway { arrived } else { Amount::ZERO };
+        let room = of_invoice(&invoice, Amount::MAX, |it| it.window(missed_with));
+        let is_in_vain = !is_paid && offers_money(&request);
         let ending = violation.or_else(|| end_of_invoice(invoice?, &receipt, is_in_vain));
         let frames = reply_frames(&request, &receipt, room).chain(ending).collect();
         let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };
@@ -137,6 +137,15 @@ impl Payments {
         let is_own = matches!(passage.upstream, Upstream::Payment { .. });
         if is_news || is_own { Ok(Reception::Declined(reject)) } else { Err(reject.into()) }
     }
+}
+
+/// `otherwise` is for a connection that pays no invoice. One that is unknown takes nothing.
+fn of_invoice(
+    invoice: &Option<Result<Box<Invoice>, Unpayable>>,
+    otherwise: Amount,
+    amount: impl FnOnce(&Invoice) -> Amount,
+) -> Amount {
+    invoice.as_ref().map_or(otherwise, |it| it.as_deref().map_or(Amount::ZERO, amount))
 }
 
 /// The receipt of the address's present connection, which is the first that is not closed.
@@ -195,15 +204,10 @@ fn end_of_invoice(
     receipt: &Receipt,
     is_in_vain: bool,
 ) -> Option<Frame> {
-    let has_rest = invoice.as_ref().is_ok_and(|it| it.due() > Some(Total::ZERO));
     let why = invoice.and_then(|it| it.check_open()).err()?;
-    let close = |code| Frame::ConnectionClose { code, message: why.cause().into() };
-    if why != Unpayable::Paid || receipt.delivered == Total::ZERO || is_in_vain {
-        // After a close with no error, `ilp-protocol-stream` first sends all that it still has.
-        return Some(close(ErrorCode::APPLICATION_ERROR));
-    }
-    // The sender would offer the crumb that was forgiven, and a packet so small may not get this far.
-    has_rest.then(|| close(ErrorCode::NO_ERROR))
+    // After a close with no error, `ilp-protocol-stream` first sends all that it still has.
+    (why != Unpayable::Paid || receipt.delivered == Total::ZERO || is_in_vain)
+        .then(|| Frame::ConnectionClose { code: ErrorCode::APPLICATION_ERROR, message: why.cause().into() })
 }
 
 /// The total is always given, so a sender that has lost an answer can learn what arrived.

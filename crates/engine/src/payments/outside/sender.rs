@@ -219,6 +219,10 @@ impl Sending {
         if Amount(reply.amount) > packets::room(reply) && self.room == attempt.value && attempt.value.0 > 1 {
             self.room.0 -= 1;
         }
+        // The receiver's F08 for its own room is out of date, and would keep the next packet just short of it.
+        if Amount(reply.amount) < packets::room(reply) {
+            self.packet = self.progress.payment.order.packet.unwrap_or(Amount::MAX);
+        }
         // It has not closed, so it may make room at any time (RFC 29, 4.4.4).
         self.set_back(now, None, &Rejection::new(Code::F07_CANNOT_RECEIVE, "the receiver takes no more"));
     }
