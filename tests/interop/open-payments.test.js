@@ -173,7 +173,7 @@ for (const [amount, senders] of [["50", 1], ["75.37", 1], ["1000", 1], ["300", 2
     await Promise.all(Array.from({ length: senders }, () => fill(t, payee, invoice)));
     const { received } = await payee.call("GET", `/invoices/${invoice.id}`);
     const miss = units(received) - units(amount);
-    assert.ok(-units("0.001") < miss && miss <= units(amount) / 100n, received);
+    assert.ok(0n <= miss && miss <= units(amount) / 100n, received);
     assert.equal(await payee.balance(), units(received));
   });
 }

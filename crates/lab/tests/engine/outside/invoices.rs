@@ -214,6 +214,18 @@ fn a_void_invoice_takes_no_packet() {
 }
 
 #[test]
+fn the_payer_of_an_invoice_that_was_voided_in_part_is_told_so() {
+    let mut rig = Rig::line(3).start(1);
+    let id = crate::selling::open_invoice(&mut rig, PAYEE, "a", Rig::method(), Total::whole(20)).id;
+    deliver(&mut rig, &id.to_string(), 1, 5);
+    rig.ask(PAYEE, business::Request::VoidInvoice { account: customer(), id }.into()).unwrap();
+    let direct = Order { invoice: Some(id), minimum: exactly(15), ..rig.order(PAYEE, units(16)) };
+    for payment in [deliver(&mut rig, &id.to_string(), 2, 15), pay(&mut rig, 0, direct)] {
+        crate::selling::assert_failed(&payment, "voided");
+    }
+}
+
+#[test]
 fn an_exact_amount_arrives_though_its_estimate_falls_short_several_times() {
     static PACKETS: AtomicU64 = AtomicU64::new(0);
     // Each of the first packets loses a little more than the one before, as with rounding or a moving price.
@@ -296,13 +308,77 @@ fn offer_from(
 }
 
 #[test]
-fn a_packet_that_just_misses_an_invoices_amount_is_taken_when_it_comes_again() {
-    for (nonce, amount) in [(1, "49.999999975"), (2, "50.25")] {
-        let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), nonce));
-        let kinds = [(); 2].map(|()| offer(&mut rig, &name, 1, amount).unwrap().kind);
+fn a_packet_that_is_just_over_an_invoices_amount_is_taken_when_it_comes_again() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 2));
+    let kinds = [(); 2].map(|()| offer(&mut rig, &name, 1, "50.25").unwrap().kind);
+    let invoice = read(&mut rig, &name).unwrap();
+    assert_eq!(kinds, [Kind::Reject, Kind::Fulfill]);
+    assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, "50.25".parse().unwrap()));
+}
+
+/// What the reply says that the sender may still send.
+fn room(reply: &Packet) -> Amount {
+    let window = |frame: &stream::Frame| match frame {
+        stream::Frame::StreamMaxMoney { receive_max, total_received, .. } => {
+            Some(Amount(receive_max - total_received))
+        }
+        _ => None,
+    };
+    reply.frames.iter().find_map(window).unwrap()
+}
+
+#[test]
+fn a_sender_that_keeps_falling_just_short_is_given_room_to_pay_in_full() {
+    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 1));
+    let mut limit = units(50);
+    let kinds = [(); 3].map(|()| {
+        let reply = offer(&mut rig, &name, 1, &Amount(limit.0 - 25).to_string()).unwrap();
+        limit = room(&reply);
+        reply.kind
+    });
+    let invoice = read(&mut rig, &name).unwrap();
+    assert_eq!(kinds, [Kind::Reject, Kind::Reject, Kind::Fulfill]);
+    assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, Total::whole(50)));
+}
+
+#[test]
+fn an_invoice_that_lacks_a_crumb_stays_open_and_anyone_can_pay_the_rest() {
+    let mut rig = Rig::line(3).start(1);
+    for (nonce, is_node) in [(1, true), (2, false)] {
+        let (_, name) = opened(Some(50), nonce);
+        let replies = [(); 3].map(|()| offer(&mut rig, &name, 1, "49.999999999").unwrap());
+        assert_eq!(replies.each_ref().map(|it| it.kind), [Kind::Reject, Kind::Reject, Kind::Fulfill]);
+        assert_eq!(read(&mut rig, &name).unwrap().state, InvoiceState::Open);
+        if is_node {
+            let ticket = begin(&mut rig, &name, 2, 1, Minimum::Exact(Total(1)));
+            assert_eq!(rig.payment(ticket).failure, None);
+        } else {
+            let (_, largest) = offer(&mut rig, &name, 2, "10").unwrap_err().limit().unwrap();
+            assert_eq!(Amount(largest), room(&replies[2]));
+            // Through the relay, whose fee would take all of a billionth.
+            offer_from(&mut rig, 0, &name, 1, &Amount(largest).to_string()).unwrap();
+        }
         let invoice = read(&mut rig, &name).unwrap();
-        assert_eq!(kinds, [Kind::Reject, Kind::Fulfill]);
-        assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, amount.parse().unwrap()));
+        let most = if is_node { "50" } else { "50.0005" }.parse().unwrap();
+        assert_eq!(invoice.state, InvoiceState::Paid);
+        assert!((Total::whole(50)..=most).contains(&invoice.received), "{invoice:?}");
+    }
+}
+
+#[test]
+fn a_node_whose_packet_was_too_large_for_a_shared_invoice_pays_just_what_is_left() {
+    for (nonce, first) in (1..).zip(["99.97", "99.9", "99.5", "99.99831", "96"]) {
+        let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(100), nonce));
+        assert_eq!(offer(&mut rig, &name, 1, first).unwrap().kind, Kind::Fulfill);
+        let due = read(&mut rig, &name).unwrap().due().unwrap();
+        let ticket = begin(&mut rig, &name, 2, 20, Minimum::Amount(Total::whole(19)));
+        let (payment, invoice) = (rig.payment(ticket), read(&mut rig, &name).unwrap());
+        assert_eq!(
+            (invoice.state, invoice.received, payment.delivered),
+            (InvoiceState::Paid, Total::whole(100), due),
+            "after {first}"
+        );
+        assert_eq!(payment.packets, 1, "after {first}");
     }
 }
 
@@ -315,9 +391,6 @@ fn a_sender_that_shares_an_invoice_is_told_what_is_left_and_then_that_it_is_paid
     assert_eq!(offer(&mut rig, &name, 2, "30").unwrap_err().limit(), Some((units(30).0, units(20).0)));
     assert!(!closes(offer(&mut rig, &name, 2, "20").unwrap()));
     assert!(closes(offer(&mut rig, &name, 1, "20").unwrap()));
-
-    let (_, name) = opened(Some(50), 2);
-    assert_eq!([(); 2].map(|()| closes(offer(&mut rig, &name, 1, "49.999999975").unwrap())), [false, true]);
 }
 
 #[test]
