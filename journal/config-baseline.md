@@ -17,7 +17,7 @@ A start, a takeover and a reload all use it, in `crates/engine/src/node/operator
 
 - The data folder keeps the file as it last read it, and a trail of each entry's values since the journal last took that file. A failed start or a refused reload only
   lengthens the trail. A standby looks at its file ten times a second, since a value that is changed and changed back would otherwise leave none.
-- The journal files only what it puts in force, and keeps each entry's last 256 former values as hashes. The two trails are matched in order. What is left is the edit.
+- The journal files only what it puts in force, and keeps each entry's last 256 former values as hashes. The two trails are matched in order, but no edit with a value that the journal had left before it was made. What is left is the edit.
 - A value that nobody touched never counts, so a restored or stale file undoes nothing, and an edit on top of it is applied. A start adds the entries that the node never had.
 - A revoked token shows that an old file was put beside an intact folder. A folder that lacks its instance's last reading was itself restored. In such a reading, values
   that the journal once had are no edits.

@@ -53,9 +53,10 @@ pub(crate) enum Change {
 /// How sure it is that the key in office is the right one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// Nobody has been seen to hold it, so it may be a slip.
+    /// It came with a start, and nobody has been seen to hold it, so it may be a slip.
     #[default]
     Unused,
+    /// Or a reload has named it.
     Used,
     /// It is one of several that format version 2 listed, which did not say whose config was right.
     Assumed,

@@ -34,8 +34,7 @@ pub struct Naming {
 }
 
 impl Hub {
-    /// Takes the key from a config that was read. A hub that has started must then call [`Hub::find_operator`], or
-    /// after a reload [`Hub::record_operator`].
+    /// Takes the key from a config that was read. A hub that has started must then call [`Hub::record_operator`].
     pub fn set_operator(&mut self, naming: Naming) {
         self.was_edited = std::mem::replace(&mut self.configured, naming).key != naming.key;
     }
@@ -52,14 +51,15 @@ impl Hub {
         };
         let was_edited = std::mem::take(&mut self.was_edited);
         self.appoint(cx, was_edited || may_return)?;
-        if self.ledger.standing() == Standing::Assumed {
+        // A reload is the operator's word for the key, as a start is not.
+        if self.ledger.standing() != Standing::Used {
             self.write(cx, Change::Standing(Standing::Used)).expect("it moves no money");
         }
         Ok(())
     }
 
     /// For a start, and so a takeover.
-    pub fn find_operator(&mut self, cx: &mut Context<'_>) {
+    fn find_operator(&mut self, cx: &mut Context<'_>) {
         self.was_edited = false;
         let (Naming { key, has_standbys, .. }, known) = (self.configured, self.ledger.operators());
         if has_standbys && self.ledger.succession().is_empty() && known.len() > 1 && known.contains(&key) {
@@ -74,8 +74,7 @@ impl Hub {
     }
 
     fn appoint(&mut self, cx: &mut Context<'_>, may_return: bool) -> Result<(), &'static str> {
-        let (Naming { key, earlier, .. }, in_office) =
-            (self.configured, self.ledger.succession().last().copied());
+        let (key, in_office) = (self.configured.key, self.ledger.succession().last().copied());
         let is_known = self.ledger.operators().contains(&key);
         self.settings.operator = in_office.unwrap_or(key);
         if in_office == Some(key) {
@@ -87,12 +86,7 @@ impl Hub {
         if in_office.is_some() && !is_known && self.ledger.account(key).is_some() {
             return Err("the config names a member's key");
         }
-        let is_assumed = self.ledger.standing() == Standing::Assumed && earlier == Earlier::Inherited;
-        self.put_in_office(
-            cx,
-            key,
-            if is_assumed && is_known { Standing::Assumed } else { Standing::Unused },
-        );
+        self.put_in_office(cx, key, Standing::Unused);
         Ok(())
     }
 

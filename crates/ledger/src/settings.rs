@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallow_journal::Machine;
 use tallow_money::{Name, SCALE};
 use tallow_wire::PublicKey;
+
+use crate::Hub;
 
 /// So that an account's balances always fit one update.
 pub const MAX_ASSETS: usize = 256;
@@ -35,5 +38,19 @@ impl Settings {
             Some((asset, decimals)) => Err(SettingsError::Decimals(*asset, *decimals)),
             None => Ok(()),
         }
+    }
+}
+
+impl Hub {
+    /// For the round of a takeover, before any member has been told of the assets. Those that do not fit the ledger
+    /// are refused.
+    pub fn set_assets(&mut self, assets: BTreeMap<Name, u8>) -> Result<(), String> {
+        let new = Settings { assets, ..self.settings };
+        new.check().map_err(|error| error.to_string())?;
+        let old = std::mem::replace(&mut self.settings, new);
+        self.check_replayed().map_err(|unfit| {
+            self.settings = old;
+            unfit.0
+        })
     }
 }

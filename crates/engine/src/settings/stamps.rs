@@ -64,17 +64,20 @@ pub(crate) struct Seen {
 pub struct Stamps {
     last: Option<Settings>,
     seen: Seen,
+    /// When the config was last found to be as at its last reading.
+    #[serde(skip)]
+    unchanged_at: u64,
 }
 
 impl Stamps {
     /// For a folder that has never seen a config.
     pub fn new(now: WallTime) -> Self {
-        Self { last: None, seen: Seen::new(Since::Time(now)) }
+        Self { last: None, seen: Seen::new(Since::Time(now)), unchanged_at: 0 }
     }
 
     /// Format version 1 kept nothing.
     pub fn of_first_format(now: WallTime) -> Self {
-        Self { last: None, seen: Seen { is_of_first_format: true, ..Seen::new(Since::Time(now)) } }
+        Self { seen: Seen { is_of_first_format: true, ..Seen::new(Since::Time(now)) }, ..Self::new(now) }
     }
 
     /// Format version 2 kept the settings that the folder last served with.
@@ -102,9 +105,17 @@ impl Stamps {
         SettingsFile { settings, instance, stamps: self.seen.clone() }
     }
 
+    /// The next edit is then known to be later than this.
+    pub fn note_unchanged(&mut self, now: WallTime) {
+        self.unchanged_at = now.0;
+    }
+
     /// Notes a reading that is put to no use.
     pub fn look_at(&mut self, settings: &Settings, api_tokens: ApiTokens, now: WallTime) {
         let seen = &mut self.seen;
+        if (seen.reading() + 1..now.0).contains(&self.unchanged_at) {
+            push(&mut seen.readings, self.unchanged_at);
+        }
         let reading = now.0.max(seen.reading() + 1);
         push(&mut seen.readings, reading);
         if let Some(last) = self.last.replace(settings.clone()) {

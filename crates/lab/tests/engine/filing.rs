@@ -394,6 +394,31 @@ fn an_old_config_undoes_nothing_once_its_revoked_token_is_replaced_or_the_right_
 }
 
 #[test]
+fn an_edit_at_a_standby_is_not_taken_for_one_that_the_journal_had_undone_before() {
+    for was_stopped in [false, true] {
+        let mut site = Site::new(9);
+        let first = site.wanted.fee_ppm.0;
+        for fee in [first + 1, first] {
+            Edit::Fee(fee).apply(&mut site.folders[0].config);
+            site.reload().unwrap();
+        }
+        match was_stopped {
+            true => site.restart_standby(),
+            false => site.folders[1].stamps.note_unchanged(WallTime(site.node.now.wall.0 + 1)),
+        }
+        Edit::Fee(first + 1).apply(&mut site.wanted);
+        site.folders.iter_mut().for_each(|folder| folder.config = site.wanted.clone());
+        site.take_over();
+        assert_eq!(site.live(), site.wanted);
+
+        Edit::Fee(70).apply(&mut site.wanted);
+        site.ask(Request::Change(Change::Fee(Ppm(70)))).unwrap();
+        site.take_over();
+        assert_eq!(site.live(), site.wanted);
+    }
+}
+
+#[test]
 fn a_standby_learns_from_the_log_that_its_admin_token_was_replaced() {
     let mut site = Site::new(7);
     site.replace_admin_token(0, false);

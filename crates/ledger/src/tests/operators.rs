@@ -53,6 +53,18 @@ fn a_slip_is_mended_by_a_reload_unless_somebody_holds_its_key() {
     }
 }
 
+#[test]
+fn a_key_that_a_reload_has_named_is_no_slip_though_it_was_never_used() {
+    for came_with_a_start in [false, true] {
+        let mut hub = Rig::opened();
+        came_with_a_start.then(|| start(&mut hub, STRANGER, Earlier::Key(key(OPERATOR))));
+        reload(&mut hub, STRANGER).unwrap();
+        start(&mut hub, OPERATOR, Earlier::Key(key(STRANGER)));
+        assert!(reload(&mut hub, OPERATOR).is_err());
+        assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
+    }
+}
+
 /// Format 2 has put `STRANGER` in the place of `OPERATOR`.
 fn rotated_by_format_2(has_checkpoint: bool) -> Rig {
     let mut hub = Rig::opened();

@@ -101,10 +101,12 @@ impl Filing {
     fn watch(&self) {
         let mut state = self.state();
         let modified = modified(&state.path);
-        if !state.has_started
-            && std::mem::replace(&mut state.watched, modified) != modified
-            && let Ok(config) = NodeConfig::read(&state.path)
-        {
+        if state.has_started {
+            return;
+        }
+        if std::mem::replace(&mut state.watched, modified) == modified {
+            state.stamps.note_unchanged();
+        } else if let Ok(config) = NodeConfig::read(&state.path) {
             state.stamps.look_at(&config);
         }
     }
@@ -134,6 +136,6 @@ impl State {
 }
 
 /// Unlike the time of the contents, no copy sets this back.
-fn modified(path: &Path) -> Option<(i64, i64)> {
+pub(super) fn modified(path: &Path) -> Option<(i64, i64)> {
     path.metadata().ok().map(|file| (file.ctime(), file.ctime_nsec()))
 }

@@ -77,6 +77,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
         journalled(Hub::new(hub)?.named(config.name).sealing(&key), key, &config, data.history()?);
     process.machine_mut().set_operator(named.name(operator));
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
+    let (mut modified, mut edited) = (None, None);
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
@@ -92,15 +93,22 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
             }
             None => {}
         }
-        driver.finish(&mut process)?;
-        // A takeover reads the config as any start does.
-        if process.is_ready()
-            && std::mem::take(&mut may_take_over)
-            && let Ok(HubConfig { hub, .. }) = HubConfig::read(path)
-            && !named.is_last(hub.operator)
+        // A takeover reads the config as any start does, and may come in any round.
+        if may_take_over
+            && let now = filing::modified(path)
+            && std::mem::replace(&mut modified, now) != now
+            && let Ok(config) = HubConfig::read(path)
         {
-            process.machine_mut().set_operator(named.name(hub.operator));
-            process.call(&mut driver.io(), Hub::find_operator);
+            process.machine_mut().set_operator(named.name(config.hub.operator));
+            edited = Some(config);
+        }
+        driver.finish(&mut process)?;
+        may_take_over &= !process.is_ready();
+        if let Some(config) = edited.take_if(|_| process.is_ready()) {
+            set_mirrors(&mut process, &mut driver, config.process);
+            if let Err(cause) = process.machine_mut().set_assets(config.hub.assets) {
+                tracing::error!(cause, "the assets stay as they were");
+            }
         }
         permit.spend_if(process.is_ready());
         let status = process.status(driver.now().time);

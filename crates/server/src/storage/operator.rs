@@ -31,13 +31,9 @@ impl OperatorFile {
         Self { path, last: last.parse().ok(), earlier, has_standbys: instance.is_some() }
     }
 
-    pub fn is_last(&self, key: PublicKey) -> bool {
-        self.last == Some(key)
-    }
-
     /// Notes a reading of the config.
     pub fn name(&mut self, key: PublicKey) -> Naming {
-        if !self.is_last(key) {
+        if self.last != Some(key) {
             self.earlier = self.last.replace(key).map_or(self.earlier, Earlier::Key);
             let earlier = match self.earlier {
                 Earlier::Nothing => String::new(),

@@ -87,6 +87,10 @@ impl StampFile {
         self.keep();
     }
 
+    pub fn note_unchanged(&mut self) {
+        self.stamps.note_unchanged(wall_time());
+    }
+
     pub fn settle(&mut self, receipt: Taken) {
         self.stamps.settle(receipt);
         self.keep();

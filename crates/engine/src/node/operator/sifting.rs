@@ -25,6 +25,8 @@ pub(super) struct Sifting {
     pub is_whole: bool,
     /// The journal may have taken other files after this filing.
     others_since: Option<u64>,
+    /// Each edit came between the reading that found it and the one before.
+    readings: Vec<u64>,
     /// `None` stands for an entry that has not changed.
     unseen: Box<dyn Iterator<Item = Option<(Change, Trail)>>>,
     /// With those of their fields that go back to a former value, and the reading in which each did.
@@ -100,6 +102,7 @@ impl Node {
             receipt: Taken { reading, filing },
             filings: (filing, readings),
             others_since: others_since.filter(|_| !is_whole),
+            readings: file.stamps.readings,
             file: file.settings,
             found: VecDeque::new(),
             is_whole,
@@ -144,7 +147,7 @@ impl Node {
             let mut taken = sifting.others_since.map_or(Vec::new(), |_| steps_of(&former, &filed, field));
             let earlier = taken.partition_point(|(_, filing)| Some(*filing) <= sifting.others_since);
             taken.drain(..earlier.saturating_sub(1));
-            let (base, untaken) = pass_over(&steps, &taken);
+            let (base, untaken) = pass_over(&steps, &taken, &sifting.readings);
             if let (Change::Account(name, _), TOKEN) = (&edit.entry, field) {
                 let revived = untaken
                     .iter()
@@ -192,9 +195,12 @@ fn steps_of(trail: &Trail, now: &Marks, field: usize) -> Vec<Step> {
 
 /// Follows a field's steps in the file through those that the journal has taken, both in order. Returns the last value
 /// on which the two met, and the steps away from such values.
-fn pass_over(steps: &[Step], mut taken: &[Step]) -> (Option<u64>, Vec<Step>) {
+fn pass_over(steps: &[Step], mut taken: &[Step], readings: &[u64]) -> (Option<u64>, Vec<Step>) {
     let (mut base, mut untaken) = (steps[0].0, Vec::new());
     for (next, &(value, reading)) in (2..).zip(&steps[1..]) {
+        // A value that the journal had left again before this edit was made came from an earlier one.
+        let made_after = readings.iter().rfind(|it| **it < reading);
+        taken = &taken[taken.partition_point(|(_, filing)| Some(filing) <= made_after).saturating_sub(1)..];
         // A slip that was taken back is not the edit that another file made later.
         let until = steps.get(next).map_or(u64::MAX, |(_, reading)| *reading);
         match taken.iter().position(|&(it, filing)| it == value && filing <= until) {
