@@ -30,7 +30,33 @@ impl fmt::Display for Failure {
 
 impl std::error::Error for Failure {}
 
+/// The node did not accept the token.
+#[derive(Debug)]
+struct Unheard(String);
+
+impl fmt::Display for Unheard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Unheard {}
+
 impl Exit {
+    /// A refusal, unless [`Exit::of_repeat`] says otherwise.
+    pub fn unheard(cause: String) -> anyhow::Error {
+        Unheard(cause).into()
+    }
+
+    /// A node that did not accept the token has not looked at the key, under which money may have moved before.
+    pub fn of_repeat(error: anyhow::Error) -> anyhow::Error {
+        if !error.is::<Unheard>() {
+            return error;
+        }
+        Self::Unknown
+            .because(format!("{error:#}: to learn the outcome, run the command again with a good token"))
+    }
+
     pub fn because(self, cause: impl fmt::Display) -> anyhow::Error {
         Failure(self, cause.to_string()).into()
     }
@@ -41,6 +67,7 @@ impl Exit {
     }
 
     pub fn code(error: &anyhow::Error) -> u8 {
-        error.downcast_ref::<Failure>().map_or(1, |failure| failure.0 as u8)
+        let failure = error.downcast_ref::<Failure>().map(|failure| failure.0);
+        failure.or(error.is::<Unheard>().then_some(Self::Refused)).map_or(1, |exit| exit as u8)
     }
 }

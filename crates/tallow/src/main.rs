@@ -20,7 +20,7 @@ mod sum;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
 use tallow_server::{Direct, run_hub, run_mirror, run_node};
 
@@ -117,8 +117,22 @@ fn local_address(listen: SocketAddr) -> SocketAddr {
     }
 }
 
+/// Whether the command was given a [`key::Key`], or a file with keys.
+fn may_be_repeat(matches: &ArgMatches) -> bool {
+    match matches.subcommand() {
+        Some((_, inner)) => may_be_repeat(inner),
+        None => ["Key", "file"].into_iter().any(|id| matches.try_contains_id(id).unwrap_or(false)),
+    }
+}
+
 fn main() -> ExitCode {
-    let (last, code) = match Cli::parse().command.run() {
+    let mut matches = Cli::command().get_matches();
+    let may_be_repeat = may_be_repeat(&matches);
+    let cli = Cli::from_arg_matches_mut(&mut matches)
+        .unwrap_or_else(|error| error.format(&mut Cli::command()).exit());
+    let result =
+        cli.command.run().map_err(|error| if may_be_repeat { Exit::of_repeat(error) } else { error });
+    let (last, code) = match result {
         Ok(()) => (String::new(), ExitCode::SUCCESS),
         Err(error) => (format!("error: {}\n", format!("{error:#}").trim_end()), Exit::code(&error).into()),
     };
@@ -133,5 +147,12 @@ mod tests {
     #[test]
     fn no_two_options_clash() {
         Cli::command().debug_assert();
+    }
+
+    #[test]
+    fn only_a_command_with_a_key_may_be_a_repeat() {
+        let lines = ["pay --file rows.csv", "deposit 1 USD --key k", "deposit 1 USD", "payment k"];
+        let matches = |line| Cli::command().get_matches_from(format!("tallow {line}").split(' '));
+        assert_eq!(lines.map(|line| may_be_repeat(&matches(line))), [true, true, false, false]);
     }
 }

@@ -57,6 +57,11 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Such an answer says nothing of what an earlier try did.
+    pub fn is_unauthorized(&self) -> bool {
+        matches!(self, Self::Refused(Problem { code: Cause::Unauthorized, .. }))
+    }
+
     fn is_outage(&self) -> bool {
         matches!(self, Self::Network(_) | Self::Refused(Problem { code: Cause::Unavailable, .. }))
     }
@@ -293,13 +298,14 @@ impl Client {
         complete: impl Fn(RequestBuilder) -> Result<RequestBuilder, ClientError>,
         ask: impl Fn(RequestBuilder) -> F,
     ) -> Result<T, ClientError> {
-        let mut error = ClientError::Replaced;
+        let (mut error, mut may_have_acted) = (ClientError::Replaced, false);
         for _ in 0..MAX_TRIES {
             let turn = self.instances.turn();
             let request = complete(self.request(turn, verb.clone(), path))?;
             error = tokio::select! {
                 answer = ask(request) => match answer {
                     Err(error) if error.is_outage() && self.instances.are_several() => error,
+                    Err(refusal) if refusal.is_unauthorized() && may_have_acted => return Err(ClientError::Replaced),
                     answer => return answer,
                 },
                 () = self.replaced(turn, || true) => ClientError::Replaced,
@@ -311,6 +317,7 @@ impl Client {
                 }
             };
             let never_arrived = matches!(&error, ClientError::Network(cause) if cause.is_connect());
+            may_have_acted |= verb != Verb::GET && !never_arrived;
             if timeout(TAKEOVER_TIMEOUT, any_serves).await.is_err() || !(may_repeat || never_arrived) {
                 break;
             }

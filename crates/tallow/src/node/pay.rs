@@ -9,7 +9,7 @@ use tallow_engine::business::Id;
 use tallow_server::api::{Destination, Enquiry, NewPayment};
 
 use super::batch::{self, FileOptions};
-use super::remote::{Node, explain, explain_with_key};
+use super::remote::{Node, explain, explain_repeat};
 use super::sent::{EARLIER, report};
 use super::terms::{ModeFlags, Terms};
 use crate::key::Key;
@@ -173,7 +173,7 @@ impl Single {
         let waiting = spinner_with_key("Paying", &key);
         let sent = self.terms.send(node, payment).await;
         drop(waiting);
-        let sent = sent.map_err(|error| explain_with_key(error, &key))?;
+        let sent = sent.map_err(|error| explain_repeat(error, &key))?;
         if sent.is_earlier {
             crate::output::remark(format!("It was {EARLIER}."));
         }

@@ -8,7 +8,7 @@ use tallow_server::api::{Fee, Freeze, WriteOff};
 use tallow_wire::Endpoint;
 
 use super::closing;
-use super::remote::{Node, explain_with_key, is_refusal};
+use super::remote::{Node, explain_repeat, is_refusal};
 use crate::key::Key;
 use crate::setup::Invite;
 use crate::sum::{Currency, Sum, SumWords, typed};
@@ -111,7 +111,7 @@ impl PeerAction {
                     Err(error) if !is_refusal(&error) => node.client.post(&path, &write_off).await,
                     answer => answer,
                 };
-                answer.map_err(|error| explain_with_key(error, &key))?;
+                answer.map_err(|error| explain_repeat(error, &key))?;
                 node.say(format!("Wrote off {amount} {method} with {peer}"))
             }
             Self::Remove { peer } => {

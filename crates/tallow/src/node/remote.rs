@@ -278,12 +278,18 @@ pub fn is_refusal(error: &ClientError) -> bool {
 
 pub fn explain(error: ClientError) -> anyhow::Error {
     let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
-    exit.because(printable(&format!("{:#}", anyhow!(error))))
+    let (is_unheard, cause) = (error.is_unauthorized(), printable(&format!("{:#}", anyhow!(error))));
+    if is_unheard { Exit::unheard(cause) } else { exit.because(cause) }
 }
 
 /// For a request that moves money under `key`.
 pub fn explain_with_key(error: ClientError, key: &str) -> anyhow::Error {
     if is_refusal(&error) { explain(error) } else { Exit::unknown(explain(error), key) }
+}
+
+/// The same, where this run may have sent the request before.
+pub fn explain_repeat(error: ClientError, key: &str) -> anyhow::Error {
+    if error.is_unauthorized() { Exit::unknown(explain(error), key) } else { explain_with_key(error, key) }
 }
 
 #[cfg(test)]
@@ -299,5 +305,15 @@ mod tests {
             Exit::code(&explain_with_key(refusal, "rent"))
         };
         assert_eq!([Cause::Busy, Cause::Unavailable, Cause::InsufficientBalance].map(exit), [4, 4, 3]);
+    }
+
+    #[test]
+    fn nor_does_a_bad_token_on_a_repeat() {
+        let exits = |code| {
+            let refusal = || ClientError::Refused(Problem { code, message: String::new() });
+            [explain(refusal()), Exit::of_repeat(explain(refusal())), explain_repeat(refusal(), "rent")]
+                .map(|error| Exit::code(&error))
+        };
+        assert_eq!([Cause::Unauthorized, Cause::InsufficientBalance].map(exits), [[3, 4, 4], [3, 3, 3]]);
     }
 }

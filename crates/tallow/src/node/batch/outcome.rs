@@ -34,7 +34,12 @@ impl Outcome {
                 Self { line, earlier, exit: exit_for(payment.state), payment: Some(payment), error: None }
             }
             Err(error) => {
-                let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
+                // An earlier run may have paid the row.
+                let exit = if is_refusal(&error) && !error.is_unauthorized() {
+                    Exit::Refused
+                } else {
+                    Exit::Unknown
+                };
                 Self::unanswered(line, exit, error)
             }
         }
