@@ -4,7 +4,7 @@ It should go back to the paying customer, but becomes the paying node's own. Wit
 """
 
 from operators import Network, need, within
-from restores import has_hub, restore, save, start_accepting_loss
+from restores import has_hub, make_good, restore, save, start_accepting_loss
 from wire import CONTROL, run
 
 
@@ -21,9 +21,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     restore(hub, "latest" if CONTROL else "old")
     start_accepting_loss(hub)
     need("the nodes to rejoin", lambda: has_hub(a, b))
-    if not CONTROL:
-        hub.must("ledger", "withdraw", a.invite, "400", "USD")
-        hub.must("ledger", "deposit", b.invite, "400", "USD")
+    make_good(hub, a, b)
     b.must("review", "return", b.must("review", "list", "--json").json()[0]["id"], "--account", "eve")
     need("the money to be back", lambda: a.get("/v1/books")[0]["at_hub"] == "1000.00")
     is_right = within(5, lambda: a.balance() == 1000)

@@ -4,9 +4,10 @@ The payer's customer has paid and the payee's has nothing. With --control the pa
 """
 
 import time
+from decimal import Decimal
 
 from operators import Network, need, within
-from restores import has_hub, restore, save, start_accepting_loss
+from restores import has_hub, make_good, restore, save, start_accepting_loss
 from wire import CONTROL, run
 
 
@@ -26,12 +27,15 @@ def case(net: Network) -> tuple[bool, str, str]:
     if not CONTROL:
         b.start()
     need("the nodes to rejoin", lambda: has_hub(a, b))
-    need("the payer's sum", lambda: "399.00 USD@york more" in a.log.read_text())
-    hub.must("ledger", "withdraw", a.invite, "399", "USD")
+    make_good(hub, a, b)
     again = a.run(*order)
-    is_right = within(5, lambda: a.balance() + b.balance() == 2001)
-    seen = f"{a.balance()} and {b.balance()}, and the payout's repeat exits {again.code}"
-    return is_right, "customers' balances of 2001 in all", seen
+
+    def at_hub() -> list[Decimal]:
+        return [Decimal(node.get("/v1/books")[0]["at_hub"]) for node in (a, b)]
+
+    is_right = within(5, lambda: [a.balance(), b.balance()] == at_hub() == [601, 1400])
+    seen = f"{a.balance()} and {b.balance()}, at the hub {at_hub()}, and the payout's repeat exits {again.code}"
+    return is_right, "601 and 1400, for the customers and at the hub", seen
 
 
 run(case)

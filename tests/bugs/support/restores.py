@@ -1,7 +1,9 @@
 """Puts a hub and its mirrors back to a snapshot, as its operator would."""
 
+import re
 import shutil
 import signal
+import time
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -51,6 +53,16 @@ def start_accepting_loss(hub: Hub) -> None:
 
 def has_hub(*nodes: Node) -> bool:
     return all(node.get("/v1/status")["hub_accounts"][0]["hub_up"] for node in nodes)
+
+
+def make_good(hub: Hub, *nodes: Node) -> None:
+    """Deposits or withdraws, in no customer's name, the USD that each node's log gives last."""
+    time.sleep(2)
+    for node in nodes:
+        sums = re.findall(r"(\S+) USD@york (less|more) there|nothing is left to make good", node.log.read_text())
+        amount, way = sums[-1] if sums else ("", "")
+        if amount:
+            hub.must("ledger", "deposit" if way == "less" else "withdraw", node.invite, amount, "USD")
 
 
 def payout(node: Node, to: Node, key: str, amount: str = "10") -> Any:
