@@ -12,7 +12,7 @@ use crate::books::Load;
 use crate::history::Activity;
 
 /// Starts the hub and its mirrors on this data, and returns what they had. The node is not connected.
-fn restore(world: &mut World, data: &MemoryJournal, accepts_loss: bool) -> MemoryJournal {
+pub(super) fn restore(world: &mut World, data: &MemoryJournal, accepts_loss: bool) -> MemoryJournal {
     world.disconnect();
     let before = std::mem::replace(&mut world.hub.journal, data.clone());
     (world.hub.journal.has_restarted_copies, world.hub.journal.has_accepted_loss) = (true, accepts_loss);
@@ -26,7 +26,7 @@ fn accept(world: &mut World) {
     restore(world, &data, true);
 }
 
-fn join(world: &mut World) -> bool {
+pub(super) fn join(world: &mut World) -> bool {
     world.connect();
     world.run(6.0);
     world.views()[0].hub_up
@@ -110,7 +110,8 @@ fn p7_an_accepted_loss_stops_nothing_again_and_the_node_reads_on_from_what_is_le
             assert!(join(&mut world) && moves_money(&mut world));
             assert_eq!((world.customer_balance(), world.own_money()), (usd("875"), usd("995")));
         }
-        let rows = world.node.journal.entries.iter().map(|(_, entry)| entry.key).collect::<Vec<_>>();
+        let listed = world.node.journal.entries.iter().filter(|(_, entry)| !entry.owner.is_empty());
+        let rows = listed.map(|(_, entry)| entry.key).collect::<Vec<_>>();
         let keys =
             world.node.call(|_, cx| Vec::from_iter(rows.iter().filter_map(|row| Activity::find(cx, row))));
         assert_eq!(Vec::from_iter(keys.iter().map(Activity::reference)), ["hub/2", "hub/1/2", "hub/1/3"]);
