@@ -63,7 +63,8 @@ pub struct Positions {
     pub(crate) traded_since: BTreeMap<Method, WallTime>,
     pub(crate) is_paused: bool,
     /// What the operator has credited to customers and not yet paid in at a hub, by asset. That money covers no position.
-    pub(crate) unbanked: BTreeMap<Name, Total>,
+    /// Below zero, it is what was paid in for credits that have been reversed, and has yet to be taken out.
+    pub(crate) unbanked: BTreeMap<Name, i128>,
     /// The hub's totals of deposits and withdrawals, as far as the first release counted them. It had no `traded_since`.
     pub(crate) counted: BTreeMap<Method, (Total, Total)>,
 }
@@ -179,12 +180,13 @@ impl Risk {
         } else {
             return;
         }
-        if let Some(unbanked) = unbanked.get_mut(&method.asset()).filter(|_| change > 0) {
-            let banked = amount.min(*unbanked);
-            (*unbanked, amount) = (*unbanked - banked, amount - banked);
+        let mut change = signed(amount) * change.signum();
+        if let Some(unbanked) = unbanked.get_mut(&method.asset()) {
+            let banked = change.clamp((*unbanked).min(0), (*unbanked).max(0));
+            (*unbanked, change) = (*unbanked - banked, change - banked);
         }
         if let Some(held) = assets.get_mut(&method.asset()) {
-            held.work_off(signed(amount) * change.signum());
+            held.work_off(change);
         }
         self.unsaved = true;
     }
@@ -192,7 +194,7 @@ impl Risk {
     pub fn note_credit(&mut self, method: Method, change: i128) {
         if self.positions.traded_since.contains_key(&method) {
             let unbanked = self.positions.unbanked.entry(method.asset()).or_default();
-            (*unbanked, self.unsaved) = (positive(signed(*unbanked) + change), true);
+            (*unbanked, self.unsaved) = (unbanked.saturating_add(change), true);
         }
     }
 

@@ -108,6 +108,19 @@ fn quotes_stay_pulled_through_a_change_of_terms_and_a_restart() {
 }
 
 #[test]
+fn money_that_backed_a_reversed_credit_works_no_position_off() {
+    let mut mesh = short_of_euros();
+    let (long, whole) = (risk(&mesh).positions[1].long, i128::from(Amount::whole(1).0));
+    mesh.nodes[0].prices.note_credit(usd(), 40 * whole);
+    mesh.rebalance(0, usd(), 40);
+    mesh.nodes[0].prices.note_credit(usd(), -40 * whole);
+    for left in [long, long - Total::whole(40)] {
+        mesh.rebalance(0, usd(), -40);
+        assert_eq!(risk(&mesh).positions[1].long, left);
+    }
+}
+
+#[test]
 fn money_that_backs_the_operators_credits_works_no_position_off() {
     let mut mesh = short_of_euros();
     for credited in [80, -30] {
