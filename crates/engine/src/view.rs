@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Method, Name, Signed, Total};
 use tallow_wire::{NodeId, PublicKey};
 use utoipa::ToSchema;
 
@@ -60,6 +60,17 @@ pub struct HubAccountView {
     pub committed: Total,
     /// The part of that which peers have taken beyond their due, or do not release.
     pub stranded: Total,
+    /// What the account lacks by statement lines that the hub has lost. Below zero if it has too much.
+    #[serde(default)]
+    pub to_make_good: Signed,
+}
+
+impl HubAccountView {
+    /// In words, unless there is nothing to make good.
+    pub fn loss(&self) -> Option<String> {
+        (self.to_make_good != Signed::ZERO)
+            .then(|| crate::funding::describe_loss(self.method, self.to_make_good.0))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -265,9 +265,14 @@ impl Hub {
             Request::Holds { account, after } => {
                 Reply::Holds(self.ledger.holds_after(account, after).take(PAGE).collect())
             }
-            Request::Statement { account, after } => Reply::Statement(
-                self.page(account, after).map_while(|n| rows::find_line(cx.journal, account, n)).collect(),
-            ),
+            Request::Statement { account, after } => {
+                if account == caller && self.ledger.operators().len() > 1 {
+                    let keys = self.ledger.operators().iter().copied().collect();
+                    cx.net.send(conn, &FromHub::Operators(keys).to_bytes());
+                }
+                let lines = self.page(account, after).map_while(|n| rows::find_line(cx.journal, account, n));
+                Reply::Statement(lines.collect())
+            }
             Request::ActFor { key, .. } if key == caller => Reply::Done,
             Request::ActFor { key, signature } if key.verifies(PROXY_PURPOSE, &caller.0, &signature) => {
                 self.sessions.make_proxy(cx, conn, key, self.role(key));

@@ -364,6 +364,8 @@ pub enum FromHub {
     Unreadable(String),
     /// Follows the updates that it covers.
     Mark(Mark),
+    /// Every key that was ever the operator's. If there are several, it comes before each page of the caller's statement.
+    Operators(Vec<PublicKey>),
     /// Stands for any kind that only a newer hub knows.
     #[serde(other)]
     Unknown,

@@ -162,7 +162,11 @@ impl HubClient {
             match FromHub::from_bytes(&frame)? {
                 FromHub::Answer { id, reply } if id == self.last_id => return Ok(Some(reply)),
                 FromHub::Unreadable(cause) => return Err(HubError::Malformed(cause)),
-                FromHub::Answer { .. } | FromHub::Update(_) | FromHub::Mark(_) | FromHub::Unknown => {}
+                FromHub::Answer { .. }
+                | FromHub::Update(_)
+                | FromHub::Mark(_)
+                | FromHub::Operators(_)
+                | FromHub::Unknown => {}
             }
         }
         Ok(None)

@@ -79,12 +79,10 @@ impl Reviews {
 
     pub fn replay(&mut self, review: Review) {
         let held = |it: &Review| if it.state == ReviewState::Held { it.amount } else { Total::ZERO };
-        if let Some(deposit) = review.deposit.map(|it| (review.method.hub(), it.from, it.line, it.rewinds)) {
-            match review.state {
-                ReviewState::Held => self.deposits.insert(deposit),
-                _ => self.deposits.remove(&deposit),
-            };
-        }
+        // A deposit moves to another line if the hub loses it and it is made again.
+        let line = |it: &Review| it.deposit.map(|at| (it.method.hub(), at.from, at.line, at.rewinds));
+        self.open.get(&review.cursor()).and_then(line).inspect(|old| _ = self.deposits.remove(old));
+        self.deposits.extend(line(&review).filter(|_| review.state == ReviewState::Held));
         if let Some(refund) = review.deposit.map(|it| (review.method.hub(), it.key(review.method.hub()))) {
             match review.state {
                 ReviewState::Returning => self.returning.insert(refund, review.cursor()),

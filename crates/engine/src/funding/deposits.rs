@@ -14,10 +14,11 @@ use super::Parts;
 use super::crumbs::Crumbs;
 use super::outbox::{NoRoom, Outbox};
 use super::refunds::{Merge, key_of_line};
+use super::trail::Trail;
 use crate::accounts::Accounts;
 use crate::business::{HubDeposit, Id, Review, ReviewState};
 use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
-use crate::store::entry_key;
+use crate::store::{LostLine, Step, entry_key};
 
 /// The wait after the statement's end, so that a trickle of lines shares pages.
 const PACE: Duration = Duration::from_millis(50);
@@ -26,12 +27,16 @@ const FLOOD_PACE: Duration = Duration::from_secs(1);
 /// The wait after a line that could not be acted on.
 const REREAD_AFTER: Duration = Duration::from_secs(2);
 const MAX_SENT_BACK_AT_ONCE: usize = 256;
+const MAY_REPEAT: &str = "the hub has lost a deposit of this amount that the account had before the node's upgrade. \
+    Release this one if it is another. Return it if it is the same: nothing is then sent back";
 
 /// Whose money a transfer turned out to be.
 #[derive(PartialEq, Eq)]
 pub enum Owner {
     Customer,
     Sender,
+    /// The books have it from a line that the hub has lost.
+    Repeat,
     Node,
 }
 
@@ -40,8 +45,10 @@ pub enum Owner {
 pub struct Deposits {
     /// Whose deposits the hub wants a report on.
     pub operator: Option<PublicKey>,
-    pub rewinds: u32,
-    pub kept_lines: u64,
+    /// Every key that was ever the operator's, if there are several.
+    pub operators: Vec<PublicKey>,
+    /// See [`HubProgress::untraced_lines`](crate::store::HubProgress).
+    pub untraced_lines: u64,
     pub last_line: u64,
     pub owes_report: bool,
     pub next_request: Time,
@@ -62,11 +69,11 @@ impl Deposits {
         &mut self,
         read: u64,
         outboxes: impl Iterator<Item = &'a Outbox> + Clone,
-        (hub, accounts): (Name, &Accounts),
+        (hub, accounts, trail): (Name, &Accounts, &Trail),
     ) -> Option<DepositReport> {
         let operator = self.operator.filter(|_| std::mem::take(&mut self.owes_report))?;
         // The number of a line that the hub has lost is another's now.
-        let present = |(rewinds, line)| (rewinds == self.rewinds || line <= self.kept_lines).then_some(line);
+        let present = |(rewinds, line)| trail.is_kept((rewinds, line)).then_some(line);
         let mut returning: Vec<_> =
             outboxes.clone().flat_map(|outbox| outbox.lines_owed_to(operator)).filter_map(present).collect();
         returning.sort_unstable();
@@ -95,40 +102,70 @@ impl Deposits {
         self.next_request = now + REREAD_AFTER;
     }
 
+    fn is_operator(&self, key: PublicKey) -> bool {
+        Some(key) == self.operator || self.operators.contains(&key)
+    }
+
+    /// The operator's idempotency keys outlive its own key, so its movements are named without that.
+    pub fn name_of(&self, hub: Name, line: &Line) -> EntryKey {
+        Step::name_of(hub, line, line.posting.from.filter(|from| !self.is_operator(*from)))
+    }
+
+    /// Whether the books have this movement from a line that the hub has lost.
+    pub fn is_repeat(
+        &self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        (hub, trail): (Name, &Trail),
+        line: &Line,
+    ) -> bool {
+        // The node may have read it before it knew its sender for the operator.
+        let from = line.posting.from;
+        let keys = self.operators.iter().filter(|_| from.is_some_and(|from| self.is_operator(from)));
+        let senders = keys.map(|key| Some(*key)).chain([from]);
+        let names = senders.map(|sender| Step::name_of(hub, line, sender));
+        let lost = trail.lost(cx, std::iter::once_with(|| self.name_of(hub, line)).chain(names));
+        let Some(LostLine { rewinds, line: number }) = lost else { return false };
+        let review = line.memo.and_then(|account| {
+            let bytes = entry_key("deposit", account, &key_of_line(hub, rewinds, number));
+            Review::find(cx, account, Id { bytes }).ok()
+        });
+        match review {
+            Some(review) if review.state == ReviewState::Held => {
+                let deposit = Some(HubDeposit { line: line.number, from, rewinds: trail.rewinds() });
+                parts.accounts.reviews.write(cx, &Review { deposit, ..review });
+                true
+            }
+            // One that went back has left nothing in the books.
+            review => review.is_none_or(|review| review.state == ReviewState::Released),
+        }
+    }
+
     /// A transfer goes to the customer that its memo names, or back to its sender if that cannot be. Without a memo it
     /// is the node's own, unless it is a payout that has come back.
     pub fn book(
         &self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
-        (outbox, crumbs): (&mut Outbox, &mut Crumbs),
+        (outbox, crumbs, trail): (&mut Outbox, &mut Crumbs, &Trail),
         method: Method,
         line: &Line,
     ) -> Result<Owner, NoRoom> {
-        let (key, at) = (key_of_line(method.hub(), self.rewinds, line.number), cx.now.wall);
+        let (key, at) = (key_of_line(method.hub(), trail.rewinds(), line.number), cx.now.wall);
         let Posting { from, amount, .. } = line.posting;
-        let deposit = HubDeposit { line: line.number, from, rewinds: self.rewinds };
-        // A customer's is named after the transfer and not its line, since one that a hub has lost may be made again.
-        let (account, transfer) = (line.memo.unwrap_or_else(own_account), u128::from_le_bytes(line.key));
-        let sender = from.map(|from| from.to_string()).unwrap_or_default();
-        let named = line
-            .memo
-            .map(|_| entry_key("transfer", account, &format!("{}/{sender}/{transfer}", method.hub())));
-        let earlier = named.filter(|_| self.rewinds > 0).and_then(|entry| kept_under(cx, entry, account));
-        if earlier == Some((method, amount)) {
-            tracing::warn!(%method, %amount, "a transfer that the hub lost has been made again, and needs no making good");
-            return Ok(Owner::Customer);
-        }
-        // The name may belong to another sum, or to one that went back.
-        let entry =
-            named.filter(|_| earlier.is_none()).unwrap_or_else(|| entry_key("deposit", account, &key));
+        let deposit = HubDeposit { line: line.number, from, rewinds: trail.rewinds() };
+        let entry = entry_key("deposit", line.memo.unwrap_or_else(own_account), &key);
+        let may_repeat = line.memo.is_some_and(|account| {
+            parts.customers.get(&account).is_some()
+                && trail.take_untraced(cx, self.untraced_lines, account, (method, amount))
+        });
         let has_room = |name| {
             parts.customers.get(&name).is_some_and(|account| {
                 amount + crumbs.due_to(name, method) <= parts.accounts.room(name, account, method)
             }) && parts.accounts.has_room_for_review(name, method)
         };
         match (line.memo, line.trace) {
-            (Some(account), _) if has_room(account) => {}
+            (Some(account), _) if may_repeat || has_room(account) => {}
             (Some(_), trace) => {
                 let (account, state) = (own_account(), PayoutState::Pending);
                 let refund = Payout { account, key, method, amount, to: from, memo: None, at, state };
@@ -147,9 +184,14 @@ impl Deposits {
             }
             (None, _) => {}
         }
-        if let Some(account) = line.memo.filter(|account| parts.accounts.policies.is_screened(*account)) {
+        if let Some(account) = line.memo.filter(|it| may_repeat || parts.accounts.policies.is_screened(*it)) {
             parts.accounts.credit(cx, account, method, amount);
-            let review = Review::new(Id { bytes: entry }, account, method, amount, at);
+            let mut review = Review::new(Id { bytes: entry }, account, method, amount, at);
+            if may_repeat {
+                tracing::error!(%account, %method, %amount, "a deposit is held for review: {MAY_REPEAT}");
+                review.memo = MAY_REPEAT.into();
+                review.id.mark_as_possible_repeat(cx);
+            }
             parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });
             return Ok(Owner::Customer);
         }
@@ -162,26 +204,20 @@ impl Deposits {
 
     /// The refunds for a run of lines whose asset makes no method with this node's name for the hub. The books cannot
     /// even record them, so the statement is read no further until the hub has.
-    pub fn unnameable_refunds(&self, hub: Name, own: PublicKey, lines: &[Line]) -> Vec<Order> {
+    pub fn unnameable_refunds(
+        &self,
+        (hub, trail): (Name, &Trail),
+        own: PublicKey,
+        lines: &[Line],
+    ) -> Vec<Order> {
         let refund = |line: &Line| {
             let Posting { from, to, asset, amount } = line.posting;
             let is_due = to == Some(own) && line.memo.is_some() && !self.sent_back.contains(&line.number);
             let to = from.filter(|_| is_due && Method::new(asset.as_str(), hub.as_str()).is_err())?;
-            let key = Payout::refund_key(hub, self.rewinds, line.number);
+            let key = Payout::refund_key(hub, trail.rewinds(), line.number);
             Some(Order::Move { key, movement: Movement::Refund { to, asset, amount, line: line.number } })
         };
         lines.iter().filter_map(refund).take(MAX_SENT_BACK_AT_ONCE).collect()
-    }
-
-    /// The refund of a line that the hub has lost names none.
-    pub fn forget_lost_line(&self, hub: Name, order: &mut Order) {
-        if let Order::Move { key, movement: Movement::Refund { line, .. } } = order
-            && self.rewinds > 0
-            && *line > self.kept_lines
-            && *key != Payout::refund_key(hub, self.rewinds, *line)
-        {
-            *line = 0;
-        }
     }
 
     pub fn note_sent_back(&mut self, now: Time, line: u64) {
@@ -192,16 +228,6 @@ impl Deposits {
     pub fn take_sent_back(&mut self, line: u64) -> bool {
         self.sent_back.remove(&line)
     }
-}
-
-/// What the account has, or has held for it, of the deposit with this name.
-fn kept_under(cx: &mut Context<'_>, entry: EntryKey, account: Name) -> Option<(Method, Total)> {
-    if let Some(Activity::Credit(credit)) = Activity::find(cx, &entry) {
-        return Some((credit.method, credit.amount));
-    }
-    let review = Review::find(cx, account, Id { bytes: entry }).ok()?;
-    let went_back = matches!(review.state, ReviewState::Returning | ReviewState::Returned);
-    Some((review.method, if went_back { Total::ZERO } else { review.amount }))
 }
 
 /// For the customer that the memo names, or else the node.

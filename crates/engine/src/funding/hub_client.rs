@@ -8,7 +8,7 @@ use tallow_ledger::{
     Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement, Order,
     Outcome, PAGE, Posting, Refusal, Reply, Request, Standing, Subscription, Update,
 };
-use tallow_money::{Method, Name, SCALE};
+use tallow_money::{Method, Name, SCALE, Total};
 use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
 
 use super::connection::{Channel, HubConnection};
@@ -16,11 +16,12 @@ use super::crumbs::Crumbs;
 use super::deposits::{Deposits, Owner};
 use super::hub_account::HubAccount;
 use super::outbox::NoRoom;
+use super::trail::Trail;
 use super::{Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
-use crate::history::{Activity, Payout};
-use crate::store::HubProgress;
+use crate::history::Payout;
+use crate::store::{HubProgress, Step};
 
 /// The usual time between two batches. Each costs a commit here and at the hub, and wakes the peers that it funds.
 const PACE: Duration = Duration::from_millis(200);
@@ -68,6 +69,7 @@ pub struct HubClient {
     unchecked_mark: Option<Mark>,
     told_went_back: bool,
     pub deposits: Deposits,
+    pub trail: Trail,
     crumbs: Crumbs,
     /// Orders that did not fit the last batch.
     planned: VecDeque<Order>,
@@ -99,6 +101,7 @@ impl HubClient {
             unchecked_mark: None,
             told_went_back: false,
             deposits: Deposits::default(),
+            trail: Trail::new(hub),
             crumbs: Crumbs::default(),
             planned: VecDeque::new(),
             due: None,
@@ -218,6 +221,10 @@ impl HubClient {
                 *(if self.is_up() { &mut self.progress.mark } else { &mut self.unchecked_mark }) = Some(mark);
                 Ok(())
             }
+            Ok(FromHub::Operators(keys)) => {
+                self.deposits.operators = keys;
+                Ok(())
+            }
             Ok(FromHub::Unknown) => Ok(()),
             Err(error) => Err(error.to_string()),
         };
@@ -242,10 +249,24 @@ impl HubClient {
         }
     }
 
-    fn reconcile(&mut self, cx: &mut Context<'_>, parts: &Parts<'_>, has_news: impl Fn(Name) -> bool) {
-        if self.is_current() {
-            let accounts = self.accounts.iter_mut().filter(|(asset, _)| has_news(**asset));
-            accounts.for_each(|(_, account)| account.reconcile(cx, parts.books));
+    fn reconcile(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, has_news: impl Fn(Name) -> bool) {
+        if !self.is_current() {
+            return;
+        }
+        let is_counting = self.accounts.values().any(|account| account.outbox.loss.is_counting);
+        for payout in self.trail.take_unlisted(cx).into_iter().filter(|_| is_counting) {
+            if let Some(account) = self.accounts.get_mut(&payout.method.asset()) {
+                account.outbox.send_again(cx, &self.trail, payout);
+            }
+        }
+        for (_, account) in self.accounts.iter_mut().filter(|(asset, _)| is_counting || has_news(**asset)) {
+            account.outbox.drop_lost_refunds(cx, parts, &self.trail);
+            let own_money = account.reconcile(cx, parts.books);
+            self.own_money.extend((own_money != 0).then_some((account.method, own_money, cx.now.wall)));
+            if is_counting {
+                account.reconsider(cx.now.time);
+                self.due = earliest([self.due, account.due()]);
+            }
         }
     }
 
@@ -401,7 +422,7 @@ impl HubClient {
                 self.trust = Trust::WentBack;
                 return;
             };
-            let books = (&mut self.progress, &mut *parts.books);
+            let books = (&mut self.progress, &mut self.trail, &mut *parts.books);
             rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
             self.accounts.values_mut().for_each(|account| account.rewind(cx));
             self.progress.mark = self.unchecked_mark.or(self.progress.mark);
@@ -417,9 +438,8 @@ impl HubClient {
         if std::mem::replace(&mut self.progress, checked) != checked {
             Record::Progress(hub, checked).append(cx, Urgency::Soon);
         }
-        (self.deposits.operator, self.deposits.rewinds, self.deposits.owes_report) =
-            (Some(subscription.operator), self.progress.rewinds, self.progress.line > 0);
-        self.deposits.kept_lines = self.progress.kept_lines;
+        (self.deposits.operator, self.deposits.untraced_lines, self.deposits.owes_report) =
+            (Some(subscription.operator), self.progress.untraced_lines, self.progress.line > 0);
         reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
         parts.events.push(Event::HubUp { hub });
         self.reconcile(cx, parts, |_| true);
@@ -445,15 +465,20 @@ impl HubClient {
             return;
         };
         let lane = peer.and_then(|peer| parts.books.find(peer, method));
+        let mut has_paid = false;
         self.with_account(method, |account| match (order, order.movement(), lane) {
             (Order::Fund { .. }, _, Some(lane)) => account.topped_up(now, lane, lasting.is_some()),
             (_, Some((key, _)), _) => {
                 let paid = account.outbox.answered(cx, parts, key, outcome);
+                has_paid = paid > Total::ZERO;
                 account.post(cx, -paid.0.cast_signed());
                 account.reconsider(now);
             }
             _ => {}
         });
+        if let Some((key, movement)) = order.movement().filter(|_| has_paid) {
+            self.trail.set_unlisted(cx, key, !matches!(movement, Movement::Withdraw { .. }));
+        }
         lane.into_iter().for_each(|lane| parts.books.touch(lane));
     }
 
@@ -474,7 +499,10 @@ impl HubClient {
                 tracing::warn!(hub = %self.hub, line = line.number, "deposits wait behind one that the node has no room for");
                 self.deposits.pause(cx.now.time);
                 if self.planned.is_empty() {
-                    self.planned = self.deposits.unnameable_refunds(self.hub, own, &lines[index..]).into();
+                    self.planned = self
+                        .deposits
+                        .unnameable_refunds((self.hub, &self.trail), own, &lines[index..])
+                        .into();
                 }
                 break;
             }
@@ -482,6 +510,7 @@ impl HubClient {
             self.deposits.owes_report |= line.trace.is_some() && line.posting.to == Some(own);
         }
         let is_flood = self.crumbs.book(cx, parts);
+        self.trail.end_page(cx, &mut self.progress);
         self.deposits.page_ended(cx.now.time, lines.len(), is_flood);
         Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
         self.reconcile(cx, parts, |_| true);
@@ -502,22 +531,35 @@ impl HubClient {
         };
         let (now, Posting { to, amount, .. }) = (cx.now.time, line.posting);
         let change = if to == Some(own) { amount.0.cast_signed() } else { -amount.0.cast_signed() };
-        let payout = match (to != Some(own)).then(|| Activity::find(cx, &line.key)).flatten() {
-            Some(Activity::Payout(it)) if (it.method, it.amount, it.to) == (method, amount, to) => Some(it),
-            _ => None,
-        };
-        let owner = if is_receipt {
+        let payout = (to != Some(own)).then(|| Payout::find(cx, &line.key)).flatten();
+        let payout = payout.filter(|it| (it.method, it.amount, it.to) == (method, amount, to));
+        let owner = if self.deposits.is_repeat(cx, parts, (self.hub, &self.trail), line) {
+            Owner::Repeat
+        } else if is_receipt {
             self.open_account(method)?;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
-            self.deposits.book(cx, parts, (outbox, &mut self.crumbs), method, line)?
+            self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
         } else if payout.as_ref().is_none_or(Payout::is_capital) {
             Owner::Node
         } else {
             Owner::Customer
         };
-        if owner == Owner::Node {
-            self.own_money.push((method, change, line.at));
+        // A withdrawal is not ordered again, since the hub's operator may have handed the money out.
+        let sent = payout.as_ref().and_then(|payout| payout.to).map(|_| line.key);
+        if sent.is_some() || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node)) {
+            let name = self.deposits.name_of(self.hub, line);
+            self.trail
+                .note(cx, Step { rewinds: self.trail.rewinds(), line: line.number, name, payout: sent });
         }
+        let mut own_money = if owner == Owner::Node { change } else { 0 };
+        if let Some(account) = self.accounts.get_mut(&method.asset()).filter(|_| payout.is_none()) {
+            if owner == Owner::Repeat {
+                account.outbox.loss.add(cx, method, -change);
+            } else if line.posting.from.is_none() || to.is_none() {
+                own_money = account.outbox.loss.make_good(cx, method, change);
+            }
+        }
+        self.own_money.extend((own_money != 0).then_some((method, own_money, line.at)));
         if self.accounts.contains_key(&method.asset()) {
             self.with_account(method, |account| {
                 // The line is how the node hears of a payout whose answer was lost. Any other has been posted.
@@ -552,6 +594,7 @@ impl HubClient {
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
             self.read_on(cx, parts, identity.key);
         }
+        self.accounts.values_mut().for_each(HubAccount::tell_loss);
         if let Some(connection) = &mut self.connection {
             connection.end_round(cx);
         }
@@ -619,7 +662,7 @@ impl HubClient {
     fn read_on(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, account: PublicKey) {
         let (Some(connection), after) = (&mut self.connection, self.progress.line) else { return };
         let outboxes = self.accounts.values().map(|account| &account.outbox);
-        match self.deposits.take_report(after, outboxes, (self.hub, parts.accounts)) {
+        match self.deposits.take_report(after, outboxes, (self.hub, parts.accounts, &self.trail)) {
             Some(report) => {
                 connection.ask_when_durable(cx, parts.gate, Channel::Statement, Request::Report(report))
             }
@@ -634,10 +677,10 @@ impl HubClient {
                 if is_current {
                     account.return_withdrawals(cx, parts);
                 }
+                account.outbox.drop_lost_refunds(cx, parts, &self.trail);
                 account.plan(cx, parts, identity, &mut orders);
             }
         }
-        orders.iter_mut().for_each(|order| self.deposits.forget_lost_line(self.hub, order));
         // No number of payouts in one asset holds up the lanes in another.
         orders.sort_by_key(|order| order.movement().is_some());
         self.planned = orders.into();

@@ -13,6 +13,7 @@ mod crumbs;
 mod deposits;
 mod hub_account;
 mod hub_client;
+mod loss;
 pub mod need;
 mod outbox;
 mod refunds;
@@ -24,6 +25,7 @@ mod supply;
 mod targets;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +36,7 @@ use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest}
 
 use self::hub_account::HubAccount;
 use self::hub_client::{HubClient, Identity};
+pub(crate) use self::loss::describe_loss;
 pub(crate) use self::refunds::key_of_line;
 use crate::accounts::Accounts;
 use crate::books::{Books, Counters, Lane, LaneId};
@@ -96,6 +99,14 @@ impl Funding {
             Record::Posted(method, sum) => {
                 self.client(method.hub()).with_account(method, |account| account.posted = Some(sum));
             }
+            Record::Rewinds(hub, left) => self.client(hub).trail.rewinds = left,
+            Record::Unlisted(hub, key, is_unlisted) => {
+                _ = self.client(hub).trail.replay_unlisted(key, is_unlisted)
+            }
+            Record::Steps(hub, kept, steps) => self.client(hub).trail.replay_steps(kept, steps),
+            Record::Loss(method, loss) => {
+                self.client(method.hub()).with_account(method, |account| account.outbox.loss = loss);
+            }
             Record::Refund(refund) => {
                 self.client(refund.method.hub())
                     .with_account(refund.method, |account| account.outbox.refunds.replay(refund));
@@ -108,6 +119,7 @@ impl Funding {
         let posted =
             self.accounts().filter_map(|account| Some(Record::Posted(account.method, account.posted?)));
         progress
+            .chain(self.hubs.values().flat_map(|client| client.trail.checkpoint()))
             .chain(posted)
             .chain(self.accounts().flat_map(|account| account.outbox.checkpoint(account.method)))
     }

@@ -12,11 +12,12 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, Time};
 
 use super::refunds::{self, Refunds};
+use super::trail::Trail;
 use super::{Parts, Record};
 use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Payout, PayoutState};
 use crate::statement::Booking;
-use crate::store::{Spill, entry_key};
+use crate::store::{Loss, Spill, entry_key};
 use crate::view::PayoutWait;
 
 /// For one method. A customer may hold no more of these places than it leaves free.
@@ -46,6 +47,8 @@ pub struct Outbox {
     saving_until: Time,
     pub refunds: Refunds,
     pub spill: Spill,
+    /// It changes with what is sent again, or never will be.
+    pub loss: Loss,
 }
 
 /// The payouts that all the money within reach can pay.
@@ -120,6 +123,7 @@ impl Outbox {
             .map(Record::Payout)
             .chain(self.refunds.iter().cloned().map(Record::Refund))
             .chain(spill)
+            .chain((self.loss != Loss::default()).then_some(Record::Loss(method, self.loss)))
     }
 
     /// A payout enters while it is pending, and leaves in any other state.
@@ -142,9 +146,13 @@ impl Outbox {
     }
 
     pub fn write(&mut self, cx: &mut Context<'_>, payout: &Payout, booking: Option<Booking>) {
-        Record::Payout(payout.clone()).append(cx, Urgency::Now);
+        self.journal(cx, payout.clone());
         Activity::Payout(payout.clone()).book(cx, key_of(payout), booking);
-        self.replay(payout.clone());
+    }
+
+    fn journal(&mut self, cx: &mut Context<'_>, payout: Payout) {
+        Record::Payout(payout.clone()).append(cx, Urgency::Now);
+        self.replay(payout);
     }
 
     /// `refund` comes from [`Refunds::added_up`].
@@ -296,14 +304,54 @@ impl Outbox {
         }
     }
 
-    fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
-        let booking = if payout.state == PayoutState::Paid { None } else { give_back(cx, parts, &payout) };
-        self.write(cx, &payout, booking);
-        if payout.is_refund() && payout.state == PayoutState::Paid {
-            parts.accounts.reviews.note_paid(cx, &payout);
+    /// For a transfer that the hub had paid, and has lost. It stays `paid` in the history. Nothing is owed if it came
+    /// back, or sent back a line that is lost too.
+    pub fn send_again(&mut self, cx: &mut Context<'_>, trail: &Trail, payout: Payout) {
+        if !is_back(cx, &payout) && !is_for_lost_line(trail, &payout) {
+            self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
+            self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
         }
+    }
+
+    /// The money of a lost line is with its sender again. If it comes again, it is booked anew.
+    pub fn drop_lost_refunds(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, trail: &Trail) {
+        while trail.rewinds() > 0
+            && self.refunds.has_any_in_outbox()
+            && let Some((_, refund)) = self.pending.iter().rfind(|(_, it)| is_for_lost_line(trail, it))
+        {
+            let state = PayoutState::Returned("the hub has lost the deposit".into());
+            let refund = Payout { state, ..refund.clone() };
+            self.loss.add(cx, refund.method, -refund.amount.0.cast_signed());
+            self.write(cx, &refund, None);
+            parts.accounts.reviews.note_paid(cx, &refund);
+            self.fill_with_refunds(cx, refund.method);
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
+        let method = payout.method;
+        if is_sent_again(cx, &payout) {
+            // Its payee may have credited it, so its payer does not get it back.
+            if let PayoutState::Returned(cause) = &payout.state {
+                let Payout { account, key, amount, to, memo, .. } = &payout;
+                tracing::error!(%account, key, %method, %amount, ?to, ?memo, cause, "a lost payout cannot be made again");
+                self.loss.add(cx, method, -amount.0.cast_signed());
+            }
+            self.journal(cx, payout);
+        } else {
+            let booking =
+                if payout.state == PayoutState::Paid { None } else { give_back(cx, parts, &payout) };
+            self.write(cx, &payout, booking);
+            if payout.is_refund() && payout.state == PayoutState::Paid {
+                parts.accounts.reviews.note_paid(cx, &payout);
+            }
+        }
+        self.fill_with_refunds(cx, method);
+    }
+
+    fn fill_with_refunds(&mut self, cx: &mut Context<'_>, method: Method) {
         self.take_refund(cx);
-        while let Some(refund) = self.spill.pop_if(cx, payout.method, |it| self.refunds.has_room_apart(it)) {
+        while let Some(refund) = self.spill.pop_if(cx, method, |it| self.refunds.has_room_apart(it)) {
             self.refund(cx, refund);
         }
     }
@@ -318,12 +366,10 @@ impl Outbox {
         (method, amount): (Method, Total),
         deposit: HubDeposit,
     ) -> bool {
-        let Some(Activity::Payout(payout)) = Activity::find(cx, &key) else { return false };
+        let Some(payout) = Payout::find(cx, &key) else { return false };
         let (account, id) = (payout.account, Id { bytes: key });
         let fits = (payout.to, payout.method, payout.amount) == (deposit.from, method, amount);
-        let is_back =
-            matches!(payout.state, PayoutState::Returned(_)) || Review::find(cx, account, id).is_ok();
-        if !fits || payout.memo.is_none() || is_back {
+        if !fits || payout.memo.is_none() || is_back(cx, &payout) {
             return false;
         }
         let is_customers = !payout.is_capital();
@@ -349,6 +395,20 @@ impl Payout {
         let cause = "the payee sent it back: it has no account of that name, or none with room for it";
         Self { state: PayoutState::Returned(cause.into()), ..self }
     }
+}
+
+/// `payout` is as the history has it.
+fn is_back(cx: &mut Context<'_>, payout: &Payout) -> bool {
+    matches!(payout.state, PayoutState::Returned(_))
+        || Review::find(cx, payout.account, Id { bytes: key_of(payout) }).is_ok()
+}
+
+fn is_sent_again(cx: &mut Context<'_>, pending: &Payout) -> bool {
+    Payout::find(cx, &key_of(pending)).is_some_and(|it| it.state == PayoutState::Paid)
+}
+
+fn is_for_lost_line(trail: &Trail, payout: &Payout) -> bool {
+    payout.is_refund() && !trail.is_kept(refunds::place_of(payout))
 }
 
 /// Capital was taken from no balance, and is equity again as soon as it is not owed.

@@ -86,6 +86,13 @@ impl Funding {
         self.client(method.hub()).deposits.owes_report = true;
     }
 
+    /// A deposit that was held has turned out to be a lost one, made again. The caller takes it from the account.
+    pub fn count_as_repeat(&mut self, cx: &mut Context<'_>, method: Method, amount: Total) {
+        self.note_decision(method);
+        self.client(method.hub())
+            .with_account(method, |account| account.outbox.loss.add(cx, method, -amount.0.cast_signed()));
+    }
+
     /// For a deposit that screening has held. The caller takes it from the account.
     pub fn send_back(
         &mut self,
@@ -124,6 +131,10 @@ impl Refunds {
         self.total
     }
 
+    pub fn has_any_in_outbox(&self) -> bool {
+        self.in_outbox > 0
+    }
+
     pub fn has_room_apart(&self, refund: &Payout) -> bool {
         let queue = self.waiting.get(&refund.to);
         self.count < MAX_KEPT_APART
@@ -139,6 +150,10 @@ impl Refunds {
             Merge::Never => (queue.len() < MAX_PER_SENDER).then_some(refund),
             Merge::Freely => {
                 let last = queue.back()?;
+                // The hub may have lost the earlier one's line.
+                if place_of(last).0 != place_of(&refund).0 {
+                    return Some(refund);
+                }
                 let amount = last.amount + refund.amount;
                 (amount <= Total::MAX).then(|| Payout { amount, ..last.clone() })
             }

@@ -10,6 +10,7 @@ use tallow_ledger::{Hold, HoldId, Subscription};
 use tallow_money::Name;
 use tallow_wire::PublicKey;
 
+use super::trail::Trail;
 use crate::books::{Books, LaneId};
 use crate::store::HubProgress;
 
@@ -38,15 +39,15 @@ pub fn lost(
 pub fn rewind(
     cx: &mut Context<'_>,
     (hub, own): (Name, PublicKey),
-    (known, books): (&mut HubProgress, &mut Books),
+    (known, trail, books): (&mut HubProgress, &mut Trail, &mut Books),
     (subscription, shared_lines): (&Subscription, u64),
     holds: &BTreeMap<HoldId, Hold>,
 ) {
     known.confirmed = known.confirmed.min(subscription.sequence);
     if shared_lines < known.line {
         tracing::error!(%hub, "the hub has lost lines {} to {} of the node's statement", shared_lines + 1, known.line);
-        known.kept_lines = if known.rewinds == 0 { shared_lines } else { known.kept_lines.min(shared_lines) };
-        (known.line, known.line_at, known.rewinds) = (shared_lines, None, known.rewinds + 1);
+        trail.rewind(cx, known, shared_lines);
+        (known.line, known.line_at) = (shared_lines, None);
     }
     for (id, hold_out, hold_in) in Vec::from_iter(lanes_behind(hub, own, books, holds)) {
         let (lane, was) = (&books[id], books[id].counters());

@@ -75,9 +75,14 @@ impl Node {
                 );
             }
             if state == ReviewState::Held {
-                self.funding.send_back(cx, method, amount, deposit)?;
+                review.state = if id.is_possible_repeat(cx) {
+                    self.funding.count_as_repeat(cx, method, amount);
+                    ReviewState::Returned
+                } else {
+                    self.funding.send_back(cx, method, amount, deposit)?;
+                    ReviewState::Returning
+                };
                 self.accounts.debit(cx, account, method, amount);
-                review.state = ReviewState::Returning;
                 self.accounts.reviews.write(cx, &review);
             }
             return Ok(Some(Reply::Review(review.into())));

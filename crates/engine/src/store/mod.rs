@@ -19,6 +19,7 @@ mod spill;
 mod stakes;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod unpaid;
 
 pub(crate) use self::closed::ClosedAccounts;
@@ -27,11 +28,12 @@ pub(crate) use self::memo::Memo;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
 pub(crate) use self::record::{
-    Attempt, FundingRecord, HubProgress, KeptFulfill, LowFee, Party, Periods, Progress, Record, Spill,
+    Attempt, FundingRecord, HubProgress, KeptFulfill, Loss, LowFee, Party, Periods, Progress, Record, Spill,
     Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
 pub(crate) use self::stakes::{Listed, Pair, PairCounters, Stake, StakeRecord};
+pub(crate) use self::trail::{LostLine, Step, TrailPage, UntracedOf};
 pub(crate) use self::unpaid::{Unpaid, UnpaidList};

@@ -218,6 +218,26 @@ pub(crate) enum FundingRecord {
     Spill(Method, Spill),
     /// The sum of the statement lines that the books account for.
     Posted(Method, i128),
+    /// For each loss of lines that the node had read, how many the hub had left.
+    Rewinds(Name, Vec<u64>),
+    /// Whether a transfer that was paid is on no line that the node has read.
+    Unlisted(Name, EntryKey, bool),
+    Loss(Method, Loss),
+    /// The end of the trail that is in no row: how many of its steps stay, and those that follow.
+    Steps(Name, usize, Vec<super::Step>),
+}
+
+/// What the lines that a hub has lost mean for one account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Loss {
+    /// What the books have, and the hub has not.
+    pub missing: i128,
+    /// The statement has yet to be read to its end since the last loss.
+    pub is_counting: bool,
+    /// What the hub's operator has deposited and withdrawn on that part of it.
+    pub meanwhile: i128,
+    /// The last loss came before this release had caught up with the hub.
+    pub is_unknown: bool,
 }
 
 /// How far the node has got with one hub.
@@ -235,10 +255,9 @@ pub(crate) struct HubProgress {
     pub retired_key: Option<PublicKey>,
     /// The hub's latest, with which the node can prove to it that it has gone back.
     pub mark: Option<Mark>,
-    /// How often the hub has accepted the loss of lines that the node had read. It then gives their numbers again.
-    pub rewinds: u32,
-    /// The lines that outlived all of those losses.
-    pub kept_lines: u64,
+    /// The lines that were read by a release that kept no trail of them.
+    pub untraced_lines: u64,
+    pub trail_pages: u64,
     /// Every batch so far was empty, and the node had no account.
     pub is_guest: bool,
     /// The books may have gone back at a start, and this hub has not answered since.

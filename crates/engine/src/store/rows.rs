@@ -9,7 +9,7 @@ use tallow_wire::{Malformed, sha256, with_encoded};
 use super::codec::{is_version_1, read_whole, with_written};
 use crate::address::Address;
 use crate::business::{Action, Id};
-use crate::history::{Activity, Receipt};
+use crate::history::{Activity, Payout, Receipt};
 use crate::request::Refusal;
 use crate::statement::Booking;
 
@@ -91,6 +91,16 @@ impl Receipt {
                 stream_total: Total::ZERO,
             },
         )
+    }
+}
+
+impl Payout {
+    /// A hub may have chosen the key, so it may name a row that is no activity.
+    pub(crate) fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Self> {
+        match Activity::read(&cx.journal.find(key)?) {
+            Ok(Activity::Payout(payout)) => Some(payout),
+            _ => None,
+        }
     }
 }
 

@@ -168,7 +168,9 @@ impl Api {
         let feed =
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
         let problems = obstacle(&journal).into_iter().chain(disk).chain(mirrors).chain(standby).chain(hubs);
-        let problems: Vec<_> = problems.chain(self.draining()).chain(hung).chain(feed).collect();
+        let losses = status.hub_accounts.iter().filter_map(|account| account.loss());
+        let problems: Vec<_> =
+            problems.chain(losses).chain(self.draining()).chain(hung).chain(feed).collect();
         if self.signs.has_standbys && !is_durable {
             return Err(ApiError::new(
                 Cause::Unavailable,

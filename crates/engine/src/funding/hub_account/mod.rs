@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tallow_journal::Context;
 use tallow_ledger::{Balance, Order};
-use tallow_money::{Method, Round, Total};
+use tallow_money::{Method, Round, Signed, Total};
 use tallow_wire::{Time, earliest};
 
 use self::money::Claimant;
@@ -45,8 +45,8 @@ pub struct HubAccount {
     has_heard: bool,
     /// The sum of the statement lines that the books account for. Unknown until they first had them all.
     pub posted: Option<i128>,
-    /// What that would be with the lines that the hub has lost, until the difference has been told.
-    before_loss: Option<i128>,
+    /// The loss that the log last gave.
+    told_loss: i128,
     pub outbox: Outbox,
     /// A payout was left out of the last batch for want of money.
     payouts_wait: bool,
@@ -89,7 +89,7 @@ impl HubAccount {
             decimals,
             has_heard: false,
             posted: None,
-            before_loss: None,
+            told_loss: 0,
             outbox: Outbox::default(),
             payouts_wait: false,
             capital: None,
@@ -144,6 +144,7 @@ impl HubAccount {
             capital: self.capital,
             committed: self.committed(books),
             stranded: books.in_method(self.method).map(Lane::stranded).sum(),
+            to_make_good: Signed(self.outbox.loss.listed()),
         }
     }
 

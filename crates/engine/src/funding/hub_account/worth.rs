@@ -8,7 +8,8 @@ use tallow_money::{Round, Total};
 use super::HubAccount;
 use crate::accounts::Accounts;
 use crate::books::{Books, Lane};
-use crate::funding::Record;
+use crate::funding::{Record, describe_loss};
+use crate::store::Loss;
 
 /// Sums over a method's lanes. The first four are the balance sheet's.
 #[derive(Default)]
@@ -56,6 +57,9 @@ impl HubAccount {
     /// What the node could raise now, and `besides`, less all that it owes to others. It includes what the operator is
     /// waiting to withdraw.
     pub fn own_money(&self, books: &Books, accounts: &Accounts, besides: Total) -> Total {
+        if self.outbox.loss.is_counting {
+            return Total::ZERO;
+        }
         let Holds { releasable, capturable, debts, .. } = self.holds(books);
         let in_payouts = self.outbox.total() - self.outbox.withdrawing();
         let owed = accounts.owed_to_customers(self.method) + in_payouts + debts;
@@ -67,31 +71,35 @@ impl HubAccount {
 
     /// The books have accounted for a statement line of this amount.
     pub fn post(&mut self, cx: &mut Context<'_>, change: i128) {
-        if let Some(sum) = &mut self.before_loss {
-            *sum += change;
-        } else if let Some(posted) = self.posted {
+        if let Some(posted) = self.posted {
             self.set_posted(cx, posted + change);
         }
     }
 
-    /// Only while the books have every line and every hold that the hub's balance reflects.
-    pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books) {
+    /// Only while the books have every line and every hold that the hub's balance reflects. Returns the node's own
+    /// money among what came or went while a loss was being counted.
+    pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books) -> i128 {
         let sum = signed(self.balance.available) + self.put_into_holds(books);
+        let lost = self.posted.map_or(0, |posted| posted - sum);
         self.set_posted(cx, sum);
-        if let Some(before) = self.before_loss.take().filter(|before| *before != sum) {
-            let (amount, less) = (Total(before.abs_diff(sum)), if sum < before { "less" } else { "more" });
-            tracing::error!(
-                "by the lines that its hub lost, the node has {amount} {} {less} there than its books had. Customers' \
-                 balances stand, so its equity bears that until the hub's operator makes it good",
-                self.method
-            );
-        }
+        if self.outbox.loss.is_counting { self.outbox.loss.end_count(cx, self.method, lost) } else { 0 }
     }
 
     /// The hub has lost something for good. Nothing counts as the node's own until it has reconciled.
     pub fn rewind(&mut self, cx: &mut Context<'_>) {
-        (self.balance, self.before_loss) = (Default::default(), self.before_loss.or(self.posted));
-        self.set_posted(cx, -signed(Total::MAX));
+        self.balance = Default::default();
+        self.outbox.loss.begin_count(cx, self.method, self.posted.is_some());
+    }
+
+    pub fn tell_loss(&mut self) {
+        let Loss { missing, is_counting, .. } = self.outbox.loss;
+        if is_counting || std::mem::replace(&mut self.told_loss, missing) == missing {
+            return;
+        }
+        match missing {
+            0 => tracing::warn!(method = %self.method, "nothing is left to make good at the hub"),
+            _ => tracing::error!("{}", describe_loss(self.method, missing)),
+        }
     }
 
     fn set_posted(&mut self, cx: &mut Context<'_>, sum: i128) {

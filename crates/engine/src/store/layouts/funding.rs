@@ -2,7 +2,8 @@ use tallow_ledger::Mark;
 
 use super::*;
 use crate::history::{Payout, PayoutState};
-use crate::store::{HubProgress, Spill};
+use crate::store::trail::Untraced;
+use crate::store::{HubProgress, Loss, LostLine, Spill, Step, TrailPage};
 
 layout!(enum FundingRecord {
     0 => Progress(hub: Name, progress: HubProgress),
@@ -10,7 +11,43 @@ layout!(enum FundingRecord {
     2 => Refund(refund: Payout),
     3 => Spill(method: Method, spill: Spill),
     50 => Posted(method: Method, sum: i128),
+    51 => Rewinds(hub: Name, left: Vec<u64>),
+    52 => Unlisted(hub: Name, key: EntryKey, is_unlisted: bool),
+    53 => Loss(method: Method, loss: Loss),
+    54 => Steps(hub: Name, kept: usize, steps: Vec<Step>),
 });
+layout!(
+    struct Loss {
+        missing: i128,
+        is_counting: bool,
+        meanwhile: i128,
+        is_unknown: bool,
+    }
+);
+layout!(
+    struct TrailPage {
+        steps: Vec<Step>,
+    }
+);
+layout!(
+    struct Step {
+        rewinds: u32,
+        line: u64,
+        name: EntryKey,
+        payout: Option<EntryKey>,
+    }
+);
+layout!(
+    struct LostLine {
+        rewinds: u32,
+        line: u64,
+    }
+);
+layout!(
+    struct Untraced {
+        count: u64,
+    }
+);
 layout!(
     struct Spill {
         first: u64,
@@ -30,10 +67,10 @@ layout!(
         retired_key: Option<PublicKey>,
         #[since(3, None)]
         mark: Option<Mark>,
+        #[since(3, line)]
+        untraced_lines: u64,
         #[since(3, 0)]
-        rewinds: u32,
-        #[since(3, 0)]
-        kept_lines: u64,
+        trail_pages: u64,
         #[since(3, false)]
         is_guest: bool,
         #[since(3, false)]

@@ -1,0 +1,129 @@
+//! What becomes of the money on statement lines whose loss a hub has accepted.
+
+use tallow_ledger::{Movement, Order};
+use tallow_money::{Name, Signed, Total};
+
+use super::restores::{join, restore};
+use super::world::*;
+use crate::history::PayoutState;
+
+fn to_make_good(world: &World) -> Signed {
+    world.views()[0].to_make_good
+}
+
+fn transfer(number: u128, amount: &str, memo: Option<Name>) -> Order {
+    let movement = Movement::Transfer { to: key(NODE), asset: method().asset(), amount: usd(amount), memo };
+    Order::Move { key: (u128::MAX - number).to_le_bytes(), movement }
+}
+
+fn restart(world: &mut World) {
+    world.node.journal.commit();
+    world.node.checkpoint();
+    world.crash_node();
+}
+
+#[test]
+fn p7_a_lost_payout_is_paid_again_once_whether_or_not_its_line_was_read() {
+    for (is_read, is_lost) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut world = World::new(0, "1000");
+        world.credit_customer("1000");
+        let mut snapshot = world.hub.journal.clone();
+        // A page with a gap is not read.
+        world.forge = if is_read { |_| {} } else { |line| line.number = 0 };
+        world.payout("rent", "400", Some(WALLET)).unwrap();
+        world.run(1.0);
+        if !is_lost {
+            snapshot = world.hub.journal.clone();
+        }
+        world.payout("tip", "1", Some(WALLET)).unwrap();
+        world.run(1.0);
+        world.forge = |_| {};
+        for _ in 0..2 {
+            restart(&mut world);
+            restore(&mut world, &snapshot, true);
+            assert!(join(&mut world));
+            assert_eq!(world.payout("rent", "400", Some(WALLET)), Ok(PayoutState::Paid));
+            let money = [world.customer_balance(), world.available(NODE), world.available(WALLET)];
+            assert_eq!((money, to_make_good(&world)), (["599", "599", "10401"].map(usd), Signed::ZERO));
+            snapshot = world.hub.journal.clone();
+        }
+    }
+}
+
+#[test]
+fn p7_a_lost_payout_that_cannot_be_paid_again_is_listed_and_not_given_back() {
+    let mut world = World::new(0, "1000");
+    world.credit_customer("1000");
+    let snapshot = world.hub.journal.clone();
+    world.deposit(7, Total::ZERO);
+    world.payout("rent", "400", Some(7)).unwrap();
+    world.run(1.0);
+    restore(&mut world, &snapshot, true);
+    assert!(join(&mut world));
+    assert_eq!((world.customer_balance(), to_make_good(&world)), (usd("600"), -usd("400")));
+}
+
+#[test]
+fn p7_a_loss_stays_listed_until_it_is_made_good_and_so_does_making_it_good_twice() {
+    for (memo, is_early) in [(None, false), (None, true), (Some(customer()), false)] {
+        let mut world = World::new(0, "100");
+        let snapshot = world.hub.journal.clone();
+        world.order(WALLET, transfer(0, "50", memo)).unwrap();
+        world.run(1.0);
+        let balance = world.customer_balance();
+        world.node.machine.funding.take_own_money().for_each(drop);
+        restore(&mut world, &snapshot, true);
+        if !is_early {
+            assert!(join(&mut world));
+            restart(&mut world);
+            assert_eq!(to_make_good(&world), usd("50").into());
+        }
+        world.deposit(NODE, usd("50"));
+        assert!(join(&mut world));
+        assert_eq!(to_make_good(&world), Signed::ZERO);
+        assert_eq!(world.node.machine.funding.take_own_money().count(), 0, "it would work a position off");
+        world.order(WALLET, transfer(0, "50", memo)).unwrap();
+        world.run(1.0);
+        assert_eq!((world.customer_balance(), to_make_good(&world)), (balance, -usd("50")));
+    }
+}
+
+#[test]
+fn p7_lost_dust_that_was_added_up_is_credited_once() {
+    let mut world = World::new(0, "0");
+    let flood = |world: &mut World, numbers: std::ops::Range<u128>| {
+        for number in numbers {
+            world.order(WALLET, transfer(number, "0.01", Some(customer()))).unwrap();
+            world.run(0.01);
+        }
+        world.run(2.0);
+    };
+    flood(&mut world, 0..9_000);
+    let snapshot = world.hub.journal.clone();
+    flood(&mut world, 9_000..11_500);
+    restart(&mut world);
+    restore(&mut world, &snapshot, true);
+    assert!(join(&mut world));
+    flood(&mut world, 9_000..11_501);
+    assert_eq!((world.customer_balance(), to_make_good(&world)), (usd("115.01"), Signed::ZERO));
+}
+
+#[test]
+fn p7_a_refund_is_owed_just_if_the_hub_has_the_line_that_it_sends_back() {
+    for (is_kept, is_paid) in [(true, true), (false, true), (false, false)] {
+        let mut world = World::new(0, "100");
+        let mut snapshot = world.hub.journal.clone();
+        world.order(WALLET, transfer(0, "50", Some("nobody".parse().unwrap()))).unwrap();
+        if is_kept {
+            snapshot = world.hub.journal.clone();
+        }
+        world.node_disk_works = is_paid;
+        world.run(1.0);
+        assert_eq!(world.available(NODE), usd(if is_paid { "100" } else { "150" }));
+        restore(&mut world, &snapshot, true);
+        world.node_disk_works = true;
+        assert!(join(&mut world));
+        let money = [world.available(NODE), world.available(WALLET), world.own_money()];
+        assert_eq!((money, to_make_good(&world)), (["100", "10000", "100"].map(usd), Signed::ZERO));
+    }
+}

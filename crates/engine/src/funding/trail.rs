@@ -1,0 +1,152 @@
+//! Which lines of the node's statement a hub has lost for good.
+//!
+//! The node keeps a trail of the lines that it has acted on. A lost one changes no balance when it is made again, so
+//! whoever ordered it can simply order it again. The node does that for its own transfers.
+
+use std::collections::BTreeSet;
+
+use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_money::{Method, Name, Total};
+
+use super::Record;
+use super::refunds::key_of_line;
+use crate::business::{Id, Review, ReviewState};
+use crate::history::{Activity, Payout};
+use crate::store::{HubProgress, LostLine, Step, TrailPage, UntracedOf, entry_key};
+
+const STEPS_PER_ROW: usize = 1024;
+
+pub struct Trail {
+    hub: Name,
+    /// For each loss of lines that the node had read, how many were left. The hub gives the later numbers again.
+    pub rewinds: Vec<u64>,
+    /// Transfers that the hub has answered as paid, and that are on no line that the node has read of it.
+    pub unlisted: BTreeSet<EntryKey>,
+    /// The latest, which are in no row yet, and how many of them are journalled.
+    steps: Vec<Step>,
+    journalled: usize,
+}
+
+impl Trail {
+    pub fn new(hub: Name) -> Self {
+        Self { hub, rewinds: Vec::new(), unlisted: BTreeSet::new(), steps: Vec::new(), journalled: 0 }
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
+        let rewinds = (!self.rewinds.is_empty()).then(|| Record::Rewinds(self.hub, self.rewinds.clone()));
+        let steps = (!self.steps.is_empty()).then(|| Record::Steps(self.hub, 0, self.steps.clone()));
+        rewinds
+            .into_iter()
+            .chain(steps)
+            .chain(self.unlisted.iter().map(|key| Record::Unlisted(self.hub, *key, true)))
+    }
+
+    pub fn rewinds(&self) -> u32 {
+        self.rewinds.len() as u32
+    }
+
+    /// Whether the hub still has the line that had this number after so many rewinds.
+    pub fn is_kept(&self, (rewinds, line): (u32, u64)) -> bool {
+        self.rewinds.iter().skip(rewinds as usize).all(|left| line <= *left)
+    }
+
+    pub fn replay_steps(&mut self, kept: usize, steps: Vec<Step>) {
+        self.steps.splice(kept.., steps);
+        self.journalled = self.steps.len();
+    }
+
+    fn journal_steps(&mut self, cx: &mut Context<'_>, kept: usize) {
+        Record::Steps(self.hub, kept, self.steps[kept..].to_vec()).append(cx, Urgency::Soon);
+        self.journalled = self.steps.len();
+    }
+
+    /// Returns whether that is news.
+    pub fn replay_unlisted(&mut self, key: EntryKey, is_unlisted: bool) -> bool {
+        if is_unlisted { self.unlisted.insert(key) } else { self.unlisted.remove(&key) }
+    }
+
+    pub fn set_unlisted(&mut self, cx: &mut Context<'_>, key: EntryKey, is_unlisted: bool) {
+        if self.replay_unlisted(key, is_unlisted) {
+            Record::Unlisted(self.hub, key, is_unlisted).append(cx, Urgency::Soon);
+        }
+    }
+
+    /// Once the whole statement has been read, these are the transfers that the hub has lost. Oldest first.
+    pub fn take_unlisted(&mut self, cx: &mut Context<'_>) -> Vec<Payout> {
+        let mut payouts = Vec::new();
+        while let Some(&key) = self.unlisted.first() {
+            self.set_unlisted(cx, key, false);
+            payouts.extend(Payout::find(cx, &key));
+        }
+        payouts.sort_by_key(|payout| payout.at);
+        payouts
+    }
+
+    pub fn note(&mut self, cx: &mut Context<'_>, step: Step) {
+        step.payout.inspect(|key| self.set_unlisted(cx, *key, false));
+        self.steps.push(step);
+    }
+
+    /// The caller journals `progress`.
+    pub fn end_page(&mut self, cx: &mut Context<'_>, progress: &mut HubProgress) {
+        if self.steps.len() >= STEPS_PER_ROW {
+            TrailPage { steps: std::mem::take(&mut self.steps) }.write(cx, self.hub, progress.trail_pages);
+            progress.trail_pages += 1;
+            self.journal_steps(cx, 0);
+        } else if self.steps.len() > self.journalled {
+            self.journal_steps(cx, self.journalled);
+        }
+    }
+
+    /// The hub has only the first `left` of the lines that the node has read. The caller journals `progress`.
+    pub fn rewind(&mut self, cx: &mut Context<'_>, progress: &mut HubProgress, left: u64) {
+        self.rewinds.push(left);
+        Record::Rewinds(self.hub, self.rewinds.clone()).append(cx, Urgency::Now);
+        loop {
+            while let Some(Step { rewinds, line, name, payout }) = self.steps.pop_if(|step| step.line > left)
+            {
+                LostLine { rewinds, line }.write(cx, name);
+                payout.inspect(|key| self.set_unlisted(cx, *key, true));
+            }
+            if !self.steps.is_empty() || progress.trail_pages == 0 {
+                return self.journal_steps(cx, 0);
+            }
+            progress.trail_pages -= 1;
+            self.steps = TrailPage::read(cx, self.hub, progress.trail_pages).steps;
+        }
+    }
+
+    /// The lost line that had any of these names.
+    pub fn lost(&self, cx: &mut Context<'_>, mut names: impl Iterator<Item = EntryKey>) -> Option<LostLine> {
+        if self.rewinds.is_empty() { None } else { names.find_map(|name| LostLine::find(cx, name)) }
+    }
+
+    /// Whether an earlier release, which read the first `untraced` lines, booked this sum for the account by a line
+    /// that is lost. Each such line answers for one deposit.
+    pub fn take_untraced(
+        &self,
+        cx: &mut Context<'_>,
+        untraced: u64,
+        account: Name,
+        sum: (Method, Total),
+    ) -> bool {
+        let Some(&left) = self.rewinds.iter().min().filter(|left| **left < untraced) else { return false };
+        let lost = UntracedOf { hub: self.hub, rewinds: self.rewinds(), account };
+        if lost.begin_count(cx) {
+            for line in left + 1..=untraced {
+                let entry = entry_key("deposit", account, &key_of_line(self.hub, 0, line));
+                kept_under(cx, entry, account).inspect(|sum| _ = lost.add(cx, *sum, 1));
+            }
+        }
+        lost.add(cx, sum, -1)
+    }
+}
+
+/// What the account has, or has held for it, of the deposit with this name.
+fn kept_under(cx: &mut Context<'_>, entry: EntryKey, account: Name) -> Option<(Method, Total)> {
+    if let Some(Activity::Credit(credit)) = Activity::find(cx, &entry) {
+        return Some((credit.method, credit.amount));
+    }
+    let review = Review::find(cx, account, Id { bytes: entry }).ok()?;
+    (review.state == ReviewState::Held).then_some((review.method, review.amount))
+}

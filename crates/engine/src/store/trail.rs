@@ -1,0 +1,128 @@
+//! The rows by which a node knows, once a hub has lost lines of its statement, what those lines were.
+
+use tallow_journal::{Context, Entry, EntryKey};
+use tallow_ledger::{Line, Posting};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::{PublicKey, encode, sha256};
+
+use super::codec::{Stored, read_whole, with_written};
+use super::entry_key;
+use crate::business::Id;
+use crate::history::own_account;
+
+/// What is kept of a statement line.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// How often the hub had numbered its lines anew by then.
+    pub rewinds: u32,
+    pub line: u64,
+    /// See [`Step::name_of`].
+    pub name: EntryKey,
+    /// The key of the node's own transfer, if it was one.
+    pub payout: Option<EntryKey>,
+}
+
+/// Steps that have left the journal's records for a row.
+pub struct TrailPage {
+    pub steps: Vec<Step>,
+}
+
+/// A line that the node had read and the hub has lost.
+#[derive(Clone, Copy)]
+pub struct LostLine {
+    pub rewinds: u32,
+    pub line: u64,
+}
+
+/// How many lost deposits of one amount an account had from an earlier release, which kept no trail.
+#[derive(Default)]
+pub struct Untraced {
+    pub count: u64,
+}
+
+fn put(cx: &mut Context<'_>, key: EntryKey, row: &impl for<'a> Stored<'a>) {
+    let value = with_written(row, <[u8]>::to_vec);
+    cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value });
+}
+
+fn get<T: for<'a> Stored<'a>>(cx: &mut Context<'_>, key: EntryKey) -> Option<T> {
+    cx.journal.find(&key).map(|value| read_whole(&value).expect("the history holds what we wrote"))
+}
+
+impl Step {
+    /// The same for a movement that is made again, whatever its line. This hash is a stored format.
+    pub fn name_of(hub: Name, line: &Line, sender: Option<PublicKey>) -> EntryKey {
+        let Posting { to, asset, amount, .. } = line.posting;
+        let hash = sha256(&encode(&("line", hub, line.key, sender, to, line.memo, asset, amount.0)));
+        *hash.first_chunk().expect("a hash is longer than a key")
+    }
+}
+
+impl TrailPage {
+    fn key(hub: Name, number: u64) -> EntryKey {
+        entry_key("trail", own_account(), &format!("{hub} {number}"))
+    }
+
+    pub fn write(&self, cx: &mut Context<'_>, hub: Name, number: u64) {
+        put(cx, Self::key(hub, number), self);
+    }
+
+    pub fn read(cx: &mut Context<'_>, hub: Name, number: u64) -> Self {
+        get(cx, Self::key(hub, number)).expect("a row commits with its number")
+    }
+}
+
+impl LostLine {
+    pub fn write(&self, cx: &mut Context<'_>, name: EntryKey) {
+        put(cx, name, self);
+    }
+
+    pub fn find(cx: &mut Context<'_>, name: EntryKey) -> Option<Self> {
+        get(cx, name)
+    }
+}
+
+/// They are counted anew after each rewind.
+#[derive(Clone, Copy)]
+pub struct UntracedOf {
+    pub hub: Name,
+    pub rewinds: u32,
+    pub account: Name,
+}
+
+impl UntracedOf {
+    fn key(self, what: &str) -> EntryKey {
+        entry_key("untraced", self.account, &format!("{} {} {what}", self.hub, self.rewinds))
+    }
+
+    /// Returns false if that has been done.
+    pub fn begin_count(self, cx: &mut Context<'_>) -> bool {
+        let is_new = cx.journal.find(&self.key("counted")).is_none();
+        if is_new {
+            put(cx, self.key("counted"), &Untraced::default());
+        }
+        is_new
+    }
+
+    /// Returns false if that would leave less than none.
+    pub fn add(self, cx: &mut Context<'_>, (method, amount): (Method, Total), change: i64) -> bool {
+        let key = self.key(&format!("{method} {}", amount.0));
+        let count = get::<Untraced>(cx, key).unwrap_or_default().count.checked_add_signed(change);
+        count.inspect(|&count| put(cx, key, &Untraced { count })).is_some()
+    }
+}
+
+impl Id {
+    fn doubt_key(self) -> EntryKey {
+        entry_key("doubt", own_account(), &self.to_string())
+    }
+
+    /// For the review of a deposit that may repeat an untraced one.
+    pub(crate) fn mark_as_possible_repeat(self, cx: &mut Context<'_>) {
+        put(cx, self.doubt_key(), &Untraced { count: 1 });
+    }
+
+    pub(crate) fn is_possible_repeat(self, cx: &mut Context<'_>) -> bool {
+        cx.journal.find(&self.doubt_key()).is_some()
+    }
+}
