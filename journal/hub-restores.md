@@ -15,13 +15,28 @@ It outlasts a restart, and is gone when other data is put in its place.
 
 The shared lines are found by each line's place in the whole ledger, and not by its time: a node that dealt with a snapshot has read lines that are later than ones it has missed.
 
+## The money on lost lines
+
+Each node first logged a net sum, and knew a repeated deposit by the name of its row. That lost a payout which its payee had not read, and missed repeats in three ways.
+
+**The rule: a node keeps a trail of the lines that it has acted on, and a lost line that is made again changes no balance.** So whoever ordered a lost movement orders it again, and need not know who saw it.
+
+- The payer's node does that for its transfers. Those that were answered but are on no line yet are journalled apart, so it knows exactly which are lost.
+- A withdrawal is not ordered again: the hub's operator could hand the money out twice.
+- A refund goes with its line. If that is lost, the refund is dropped, and a repeat is booked anew. The other way, to pay it anyway, gives a sender that never repeats the node's money.
+- What is left is one signed sum for each method, journalled and listed. The operator's deposits and withdrawals in no customer's name go to it first, so they are not the maker's own money.
+
+The trail costs about 20 bytes a line, 36 for a payout, in one row for each 1,024. A row for each page broke the limit on rows under a flood of dust.
+
 ## Not built
 
-- **Sending lost payouts again.** The payer does not know which were lost. So books stand, and each node logs the sum to make good. One that does come again is credited once.
 - **Waiting for every node.** One that has left for good would stop the hub at each power cut.
 
 ## What it cannot do
 
+- Lines that an earlier release read have no trail, and their keys were never stored. A deposit that may repeat one is held for review. A payout of that time is not sent again, and is only in its payer's sum.
+  A node that is upgraded only after the loss has no sum either, and says so.
+- A deposit of the node's own capital looks like one that makes a loss good. The log says when nothing is left.
 - If every node that could prove a loss is down, the hub confirms orders on the old data. They are lost if the latest data comes back.
 - A mark names only its last doubtful start. If money moved on a snapshot through two such starts, its marks may stop the latest data too, until `accept_loss`.
   If the operator goes back and forth between two such histories and then accepts, a node may pass over a deposit that it never saw. The sum that it logs includes that.
