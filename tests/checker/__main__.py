@@ -109,8 +109,11 @@ def _drive_machines(options: argparse.Namespace, root: Path) -> list[Path]:
             multiprocessing.get_context("fork").Process(target=_drive, args=(own, folder, folder / "record"))
         )
         children[-1].start()
-    for child in children:
+    for index, child in enumerate(children):
         child.join()
+        if child.exitcode:
+            facts = {"code": child.exitcode, "log": "any traceback is above"}
+            Record(folders[0] / "record").add("exit", process=f"the driver of machine {index}", **facts)
     return [folder / "record" for folder in folders[: len(folders) - options.doomed]]
 
 

@@ -589,6 +589,11 @@ def a_sale_that_was_refunded_a_billionth_more(evidence: Evidence) -> Check:
     return check_business.a_refund_arrives_at_most_once
 
 
+def a_driver_that_failed_after_the_books_were_read(evidence: Evidence) -> Check:
+    evidence.of("exit").append({"process": "the driver of machine 1", "code": 1, "log": ""})
+    return check_orders.no_process_dies_of_itself
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -644,6 +649,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_wallet_that_was_paid_a_billionth_too_little,
     a_clients_statement_with_two_lines_that_cancel,
     a_clients_balance_with_a_billionth_from_nowhere,
+    a_driver_that_failed_after_the_books_were_read,
 ]
 OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,
