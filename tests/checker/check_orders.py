@@ -1,5 +1,6 @@
 """Checks of what customers were told. Each check yields one line for each broken promise."""
 
+import math
 from collections.abc import Iterator
 from decimal import Decimal
 
@@ -98,16 +99,32 @@ def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
                 yield f"{name} made {entry}, which nobody asked for"
 
 
+def clock_slack(evidence: Evidence) -> float:
+    return CLOCK_SLACK_S if len(set(evidence.plan.hosts)) > 1 else 0
+
+
+def invoices_paid_at(evidence: Evidence) -> dict[str, float]:
+    """When each shared invoice that is paid got its last piece."""
+    times: dict[str, float] = {}
+    for node in evidence.plan.honest:
+        paid = {it["id"] for it in evidence.history(node.name, "invoice", STORE) if it["state"] == "paid"}
+        invoices = {it["id"]: it["invoice"] for it in evidence.history(node.name, "received", STORE)}
+        for line in evidence.account(node.name, STORE)["statements"][node.home]["lines"]:
+            if line["kind"] == "received" and (invoice := invoices.get(line["reference"], "")) in paid:
+                times[invoice] = max(times.get(invoice, 0), line["at"] / 1000)
+    return times
+
+
 def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
-    """A part of an invoice costs less than its amount if other payers have left less to pay."""
-    invoices = (it for node in evidence.plan.honest for it in evidence.history(node.name, "invoice", STORE))
-    paid = {invoice["id"] for invoice in invoices if invoice["state"] == "paid"}
+    """A part of an invoice costs less than its amount only if the invoice was paid when that part ended."""
+    paid_at, slack = invoices_paid_at(evidence), clock_slack(evidence)
     for case, result in evidence.payments():
         amount, sent = Decimal(case.body["amount"]), Decimal(result["sent"])
         exact = (
             result["delivered"] == case.body["deliver"]
             if "deliver" in case.body
-            else case.order.get("pays_what_is_due") or case.order.get("invoice") in paid
+            else case.order.get("pays_what_is_due")
+            or paid_at.get(case.order.get("invoice", ""), math.inf) < case.ended_at + slack
         )
         sound = {
             "complete": sent <= amount if exact else sent == amount and "deliver" not in case.body,

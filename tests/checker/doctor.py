@@ -49,6 +49,8 @@ from takeovers import TAKEOVER_S
 from trials import DUST_ALLOWANCE
 from verdict import Check
 
+MILLISECOND = 0.001
+
 
 def _swap(evidence: Evidence) -> Case:
     """A completed conversion between honest nodes, with a stated minimum."""
@@ -594,6 +596,20 @@ def a_driver_that_failed_after_the_books_were_read(evidence: Evidence) -> Check:
     return check_orders.no_process_dies_of_itself
 
 
+def a_part_that_was_a_billionth_short_just_before_its_invoice_was_paid(evidence: Evidence) -> Check:
+    paid_at = check_orders.invoices_paid_at(evidence)
+    case = next(
+        case
+        for case, result in evidence.payments()
+        if result["state"] == "complete" and case.order.get("invoice") in paid_at
+    )
+    case.order["pays_what_is_due"] = False
+    case.order["body"]["amount"] = str(Decimal(case.entries[0]["sent"]) + BILLIONTH)
+    for event in case.answers:
+        event["t"] = paid_at[case.order["invoice"]] - check_orders.clock_slack(evidence) - MILLISECOND
+    return check_orders.states_mean_what_they_say
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -658,6 +674,7 @@ OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     a_billionth_that_a_relays_fees_covered,
     an_incoming_payment_that_was_paid_a_rounding_unit_short,
     a_sale_that_was_refunded_a_billionth_more,
+    a_part_that_was_a_billionth_short_just_before_its_invoice_was_paid,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     *OF_THIS_RELEASE,

@@ -1,5 +1,6 @@
 """The merged records of a run, indexed for the checks."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -41,6 +42,11 @@ class Case:
         """How the order ended: as its customer first heard, or else as the history has it."""
         told = [e["answer"] for e in self.accepted if is_final(e["answer"])]
         return next(iter(told + self.entries), None)
+
+    @property
+    def ended_at(self) -> float:
+        """When its customer first heard the result."""
+        return min((float(e["t"]) for e in self.accepted if is_final(e["answer"])), default=math.inf)
 
     @property
     def was_returned(self) -> bool:

@@ -106,7 +106,7 @@ async def history(node: Node, account: str = ACCOUNT) -> AsyncIterator[Any]:
 
 async def _statement(node: Node, account: str, method: str) -> Event:
     pages = [page async for page in _pages(node, f"{path_of(account)}/statement?limit={PAGE}&method={method}")]
-    fields = ("kind", "reference", "amount", "balance")
+    fields = ("kind", "reference", "amount", "balance", "at")
     lines = [{field: line[field] for field in fields} for page in pages for line in page["lines"]]
     return {"opening": pages[0]["opening"], "closing": pages[0]["closing"], "lines": lines}
 
