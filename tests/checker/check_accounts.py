@@ -5,7 +5,7 @@ from decimal import Decimal
 
 from check_lanes import CLOCK_SLACK_S
 from evidence import Case, Evidence
-from plan import LEAVER
+from plan import LEAVER, SCREENED
 from record import Event
 
 
@@ -34,3 +34,36 @@ def a_closed_or_frozen_account_moves_no_money(evidence: Evidence) -> Iterator[st
             early = [event for event in case.accepted if since < case.order["t"] and event["t"] < until]
             if any(_moved(case, event["answer"], shut) for event in early):
                 yield f"{case.label} went through while an account at {shut['node']} was shut: {early}"
+
+
+def _may_be_closed(evidence: Evidence, node: str, account: str, at: float) -> bool:
+    """From the request that closes it to the answer that it is open again."""
+    closings, openings = (
+        [event["t"] for event in evidence.of(kind) if (event["node"], event["account"]) == (node, account)]
+        for kind in ("closing", "reopened")
+    )
+    return any(
+        since - CLOCK_SLACK_S < at and not any(since < until < at - CLOCK_SLACK_S for until in openings)
+        for since in closings
+    )
+
+
+def only_a_returned_payout_is_held_without_screening(evidence: Evidence) -> Iterator[str]:
+    """Once, whole, and only if its account was closed. The account with a ceiling makes no payout that can return."""
+    reviews = {(event["node"], event["review"]["id"]): event["review"] for event in evidence.of("unscreened")}
+    for node, account in evidence.accounts():
+        reviews |= {(node, it["id"]): it for it in evidence.history(node, "review", account) if account != SCREENED}
+    returned = [case for case in evidence.cases_of("payout") if "memo" in case.body and case.last_state == "returned"]
+    for (node, _), review in reviews.items():
+        held = node, review["account"], review["method"], Decimal(review["amount"])
+        payouts = [
+            case
+            for case in returned
+            if (case.node.name, case.order["account"], case.body["method"], Decimal(case.body["amount"])) == held
+            if f'"{case.body["key"]}"' in review["memo"]
+        ]
+        if not payouts:
+            yield f"{node} held {review}, which is no payout that came back"
+        elif not _may_be_closed(evidence, node, review["account"], review["at"] / 1000):
+            yield f"{node} held {review}, though the account was open"
+        returned = [case for case in returned if case not in payouts]

@@ -610,6 +610,29 @@ def a_part_that_was_a_billionth_short_just_before_its_invoice_was_paid(evidence:
     return check_orders.states_mean_what_they_say
 
 
+def _hold_returned_payout(evidence: Evidence, extra: Decimal, open_for_s: float) -> Check:
+    case = next(case for case in evidence.cases_of("payout") if case.body.get("memo") == NOBODY and case.entries)
+    where, opened = {"node": case.node.name, "account": case.order["account"]}, case.order["t"]
+    evidence.of("closing")[:] = [where | {"t": opened - 1}]
+    evidence.of("reopened")[:] = [where | {"t": opened}]
+    evidence.of("unscreened").clear()
+    for node in evidence.books:
+        history = evidence.account(node, LEAVER)["history"]
+        history[:] = [entry for entry in history if "review" not in entry]
+    review = case.body | where | {"id": "0" * 32, "amount": str(Decimal(case.body["amount"]) + extra)}
+    review |= {"memo": f'payout "{case.body["key"]}" came back', "at": (opened + open_for_s) * 1000}
+    evidence.of("unscreened").append(where | {"review": review})
+    return check_accounts.only_a_returned_payout_is_held_without_screening
+
+
+def a_billionth_that_was_held_with_a_returned_payout(evidence: Evidence) -> Check:
+    return _hold_returned_payout(evidence, BILLIONTH, open_for_s=0)
+
+
+def a_payout_that_was_held_just_after_its_account_had_opened(evidence: Evidence) -> Check:
+    return _hold_returned_payout(evidence, Decimal(0), check_lanes.CLOCK_SLACK_S + MILLISECOND)
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -666,6 +689,8 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_clients_statement_with_two_lines_that_cancel,
     a_clients_balance_with_a_billionth_from_nowhere,
     a_driver_that_failed_after_the_books_were_read,
+    a_billionth_that_was_held_with_a_returned_payout,
+    a_payout_that_was_held_just_after_its_account_had_opened,
 ]
 OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,

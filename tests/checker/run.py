@@ -223,10 +223,10 @@ class Run:
 
     async def _change_terms_once(self) -> None:
         await self._changing_terms(asyncio.sleep(BUSY_S))
-        await _each(self._machine.honest, terms.reopen)
+        await _each(self._machine.honest, lambda node: terms.reopen(self._machine, node))
 
     async def _last_answers(self) -> None:
-        await _each(self._machine.honest, terms.reopen)
+        await _each(self._machine.honest, lambda node: terms.reopen(self._machine, node))
         await _each(self._machine.honest, lambda n: self._add_capital(n, "closing"))
         await self._customers.finish()
         await _each(self._machine.honest, _wait_until_idle)

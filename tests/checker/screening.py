@@ -30,7 +30,8 @@ async def review(machine: Machine, node: Node) -> None:
 async def _decide(machine: Machine, node: Node, review: Event, is_new: bool) -> None:
     name, rng = review["id"], random.Random(review["id"])
     if review["account"] != SCREENED:
-        # A payout came back while its account was closed. It is refused until that has opened again.
+        machine.record.add("unscreened", node=node.name, review=review)
+        # The release is refused until the account has opened again.
         await call(node, f"POST {path_of(review['account'])}/reviews/{name}/{RELEASE}")
         return
     if is_new:

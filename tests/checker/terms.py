@@ -42,14 +42,17 @@ async def shut_and_reopen(machine: Machine, node: Node) -> None:
         if frozen := rng.random() < 0.4:
             await insist(node, FREEZE, {"frozen": True})
         else:
+            machine.record.add("closing", node=node.name, account=LEAVER)
+            await machine.record.sync()
             await insist(node, f"DELETE {path_of(LEAVER)}", b"")
         since = time.time()
         await asyncio.sleep(rng.uniform(*SHUT_S))
         machine.record.add("shut", node=node.name, frozen=frozen, since=since)
-        await reopen(node)
+        await reopen(machine, node)
 
 
-async def reopen(node: Node) -> None:
+async def reopen(machine: Machine, node: Node) -> None:
     terms = {"method": node.home, "token": node.token(LEAVER), "reopen": True}
     await insist(node, f"PUT {path_of(LEAVER)}", terms)
+    machine.record.add("reopened", node=node.name, account=LEAVER)
     await insist(node, FREEZE, {"frozen": False})

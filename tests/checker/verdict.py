@@ -62,6 +62,7 @@ CHECKS: dict[Check, str] = {
     check_money.customers_have_what_they_are_due: "API",
     check_accounts.a_ceiling_is_never_passed: "API",
     check_accounts.a_closed_or_frozen_account_moves_no_money: "API",
+    check_accounts.only_a_returned_payout_is_held_without_screening: "API",
     check_orders.an_outside_receiver_gets_no_more_than_was_charged: "API",
     check_money.the_books_agree_with_the_hub: "API",
     check_business.a_fee_is_as_set_and_paid_once: "API",
