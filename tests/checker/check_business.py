@@ -47,7 +47,7 @@ def an_invoice_takes_one_payment(evidence: Evidence) -> Iterator[str]:
 
 
 def a_refund_arrives_at_most_once(evidence: Evidence) -> Iterator[str]:
-    """A try that falls short leaves the rest to the next. Together they give the payer back just what arrived."""
+    """A try that falls short leaves the rest to the next, and the last comes after the faults. They add up exactly."""
     receipts: dict[str, list[tuple[str, str]]] = defaultdict(list)
     for name, account in evidence.accounts():
         for receipt in evidence.history(name, "received", account):
@@ -60,8 +60,7 @@ def a_refund_arrives_at_most_once(evidence: Evidence) -> Iterator[str]:
         for refund in refunds:
             tries[refund["order"]["to"], refund["order"]["memo"]].append(refund)
         for sale, made in tries.items():
-            left = due.get(sale, ZERO) - total(made, "sent")
-            if left < 0 or (left and any(refund["state"] == "complete" for refund in made)):
+            if total(made, "sent") != due.get(sale, ZERO):
                 yield f"{name} sent {total(made, 'sent')} for {sale}, which had brought {due.get(sale)}"
         for refund in refunds:
             told = [(refund["order"]["to"], refund["delivered"])] if Decimal(refund["sent"]) else []

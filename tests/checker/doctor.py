@@ -633,6 +633,13 @@ def a_payout_that_was_held_just_after_its_account_had_opened(evidence: Evidence)
     return _hold_returned_payout(evidence, Decimal(0), check_lanes.CLOCK_SLACK_S + MILLISECOND)
 
 
+def a_refund_whose_last_billionth_never_went(evidence: Evidence) -> Check:
+    refunds = (refund for node in evidence.books for refund in evidence.history(node, "sent", BILLER))
+    refund = next(refund for refund in refunds if refund["state"] == "complete")
+    refund |= {"state": "partial", "sent": str(Decimal(refund["sent"]) - BILLIONTH)}
+    return check_business.a_refund_arrives_at_most_once
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -699,6 +706,7 @@ OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     a_billionth_that_a_relays_fees_covered,
     an_incoming_payment_that_was_paid_a_rounding_unit_short,
     a_sale_that_was_refunded_a_billionth_more,
+    a_refund_whose_last_billionth_never_went,
     a_part_that_was_a_billionth_short_just_before_its_invoice_was_paid,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [

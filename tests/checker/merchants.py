@@ -7,6 +7,7 @@ import time
 import wallet
 from customers import Customers
 from machine import Machine
+from observer import history
 from orders import Orders
 from plan import BILLER, SCREENED, SHOP, STORE, WALLET, Node, worth
 from record import Event
@@ -75,3 +76,13 @@ class Merchants:
         if invoice["state"] == "paid" and self._rng.random() < 0.6:
             for _ in range(2):
                 await asyncio.gather(*(call(node, request, holder=BILLER, patience=SALE_EVERY_S) for _ in range(2)))
+
+
+async def finish_refunds(node: Node) -> None:
+    """Asks again for each refund that has failed or fallen short."""
+    tries = [entry["sent"] async for entry in history(node, BILLER) if "sent" in entry]
+    ended = {refund["order"]["memo"] for refund in tries if refund["state"] == "complete"}
+    for memo in {refund["order"]["memo"] for refund in tries} - ended:
+        request = f"POST {path_of(BILLER)}/receipts/{memo.removeprefix('refund of ')}/refund"
+        while (await insist(node, request, b""))["state"] == "pending":
+            await asyncio.sleep(RETRY_S)

@@ -19,7 +19,7 @@ from customers import Customers
 from faults import Faults
 from machine import Machine
 from market import Market
-from merchants import Merchants
+from merchants import Merchants, finish_refunds
 from orders import Orders, order_id
 from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPGRADE, UPGRADE_STEP, Node, worth
 from steps import Steps
@@ -240,6 +240,7 @@ class Run:
         ]
         await self._customers.place(probes)
         await self._connectors.probe()
+        await _each(self._machine.honest, finish_refunds)
         await _each(self._machine.honest, screening.wait_until_decided)
         await self._customers.finish()
 
