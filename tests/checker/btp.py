@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 
 from ilp import FULFILL, Prepare, Reader, octets, varuint
 from plan import Node
+from record import Record
 from web import PATIENCE_S, RETRY_S, path_of
 
 RESPONSE, MESSAGE = 1, 6
@@ -18,6 +19,8 @@ BINARY, CLOSE, PING, PONG = 2, 8, 9, 10
 SILENCE_S = 25
 # How long a node that has restarted still takes a Fulfill.
 RESEND_S = 15
+# A node that is up has read a message by then.
+READ_S = 1
 
 Handler = Callable[["Btp", Prepare], Awaitable[bytes]]
 
@@ -52,8 +55,8 @@ async def _receive(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -
 
 
 class Btp:
-    def __init__(self, node: Node, account: str, handler: Handler) -> None:
-        self.node, self._account, self._handler = node, account, handler
+    def __init__(self, node: Node, account: str, handler: Handler, record: Record) -> None:
+        self.node, self._account, self._handler, self._record = node, account, handler, record
         self._api = node.api
         self._writer: asyncio.StreamWriter | None = None
         self._asked: dict[int, asyncio.Future[bytes]] = {}
@@ -126,8 +129,13 @@ class Btp:
         writer.write(b"".join(_frame(message) for _, message in self._fulfills))
 
     async def _answer(self, request: int, prepare: Prepare) -> None:
-        answer = await self._handler(self, prepare)
+        since, answer = time.time(), await self._handler(self, prepare)
         message = _message(RESPONSE, request, {"ilp": answer})
         await self._send(message)
         if answer[0] == FULFILL:
             self._fulfills.append((time.time(), message))
+            writer = self._writer
+            await asyncio.sleep(READ_S)
+            if writer is self._writer and time.time() < prepare.expiry:
+                facts = {"condition": prepare.condition.hex(), "since": since, "expiry": prepare.expiry}
+                self._record.add("timely", node=self.node.name, account=self._account, **facts)

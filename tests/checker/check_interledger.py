@@ -1,6 +1,6 @@
 """Checks of BTP clients, of a wallet outside Tallow, and of Open Payments."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import ROUND_UP, Decimal
 
@@ -37,6 +37,15 @@ def _unpaid(evidence: Evidence, node: Node, account: str, taken: list[Event]) ->
     return [packet for packet in listed if packet["account"] == account and packet["condition"] in conditions]
 
 
+def _listed_for_no_cause(evidence: Evidence, node: Node, account: str, taken: list[Event]) -> Iterator[str]:
+    """Only a late answer, a broken connection or a fault at that node, in the packet's life, can lose a Fulfill."""
+    for condition, listed in Counter(it["condition"] for it in _unpaid(evidence, node, account, taken)).items():
+        timely = [it for it in evidence.of("timely") if it["condition"] == condition]
+        heard = [it for it in timely if not evidence.was_disturbed(node.committers, it["since"], it["expiry"])]
+        if listed + len(heard) > sum(delivery["condition"] == condition for delivery in taken):
+            yield f"{node.name} lists a packet as unpaid, though it had the Fulfill in time: {heard}"
+
+
 def _is_a_sum_of(amount: Decimal, packets: list[Event]) -> bool:
     """Whether some of them come to just that. They are in whole cents, and bit N of `sums` stands for N cents."""
     sums = 1
@@ -69,6 +78,7 @@ def a_client_is_paid_for_what_it_took(evidence: Evidence) -> Iterator[str]:
             yield f"{ANSWERER} at {node.name} took {total(taken)} and was paid {paid}, with {total(unpaid)} listed"
         for packet in _unpaid(evidence, node, ANSWERER, [it for it in taken if it["outcome"] == FULFILLED]):
             yield f"{node.name} passed on the Fulfill of {packet}, and did not pay for it"
+        yield from _listed_for_no_cause(evidence, node, ANSWERER, taken)
 
 
 def a_client_pays_for_what_was_fulfilled(evidence: Evidence) -> Iterator[str]:
@@ -106,6 +116,7 @@ def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
         unpaid = total(_unpaid(evidence, node, WALLET, took))
         if (paid := moved_by_packets(evidence, node, WALLET)) != total(took) - unpaid:
             yield f"{WALLET} at {node.name} took {total(took)} and was paid {paid}, with {unpaid} listed"
+        yield from _listed_for_no_cause(evidence, node, WALLET, took)
 
 
 def rounding_unit(method: str) -> Decimal:

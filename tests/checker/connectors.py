@@ -34,11 +34,13 @@ class Connectors:
         self._machine, self._rng = machine, machine.draws("connectors")
         self._names = (f"{machine.life}-{number}" for number in itertools.count())
         self._trades_until = 0.0
-        self._askers = [Btp(node, ASKER, self._answer) for node in machine.honest]
+        self._askers = [Btp(node, ASKER, self._answer, machine.record) for node in machine.honest]
         handlers: dict[str, Handler] = {ANSWERER: self._answer, WALLET: Wallet(machine).answer}
         if dawdles:
             handlers = {name: partial(self._dawdle, handler) for name, handler in handlers.items()}
-        self.links = self._askers + [Btp(node, *role) for node in machine.honest for role in handlers.items()]
+        self.links = self._askers + [
+            Btp(node, *role, machine.record) for node in machine.honest for role in handlers.items()
+        ]
 
     async def trade(self, until: float) -> None:
         self._trades_until = until

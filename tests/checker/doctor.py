@@ -3,6 +3,7 @@
 import gc
 import multiprocessing
 import sys
+from collections import Counter
 from collections.abc import Callable
 from decimal import Decimal
 
@@ -640,6 +641,20 @@ def a_refund_whose_last_billionth_never_went(evidence: Evidence) -> Check:
     return check_business.a_refund_arrives_at_most_once
 
 
+def a_billionth_that_was_listed_though_its_wallet_answered_in_time(evidence: Evidence) -> Check:
+    """Faults are in force at another node, and one begins at its own just after the packet's life."""
+    deliveries = Counter(event["condition"] for event in evidence.of("wallet"))
+    packet = next(event for event in evidence.of("timely") if deliveries[event["condition"]] == 1)
+    evidence.of("restart").clear()
+    evidence.of("fault")[:] = [
+        {"target": evidence.plan.hostile[0].name, "t": packet["since"]},
+        {"target": packet["node"], "t": packet["expiry"] + MILLISECOND},
+    ]
+    _pay(evidence, packet["node"], WALLET, -BILLIONTH)
+    evidence.books[packet["node"]]["unpaid"].append(packet | {"amount": str(BILLIONTH)})
+    return check_interledger.a_wallet_has_what_its_payer_was_told
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -693,6 +708,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_statement_with_two_lines_that_cancel,
     a_wallet_that_was_paid_a_billionth_too_much,
     a_wallet_that_was_paid_a_billionth_too_little,
+    a_billionth_that_was_listed_though_its_wallet_answered_in_time,
     a_clients_statement_with_two_lines_that_cancel,
     a_clients_balance_with_a_billionth_from_nowhere,
     a_driver_that_failed_after_the_books_were_read,

@@ -2,16 +2,31 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
 
 from customers import is_final, state_of
 from orders import order_id
-from plan import ACCOUNTS, FEE_PPM, FIXED_FEE, SCREENED, SHOP, UPGRADE_STEP, Node, Plan, asset_of, hub_of, worth
+from plan import (
+    ACCOUNTS,
+    FEE_PPM,
+    FIXED_FEE,
+    SCREENED,
+    SHOP,
+    UPGRADE_STEP,
+    Node,
+    Plan,
+    Process,
+    asset_of,
+    hub_of,
+    worth,
+)
 from record import Event
 
 ZERO = Decimal(0)
+# For links to open again after a fault. A blackout is shorter too.
+AFTERMATH_S = 2
 
 
 @dataclass
@@ -84,6 +99,15 @@ class Evidence:
 
     def events(self) -> list[Event]:
         return [event | {"kind": kind} for kind, events in self._by_kind.items() for event in events]
+
+    def was_disturbed(self, processes: Iterable[Process], since: float, until: float) -> bool:
+        """Whether one of them was under a fault, had just come out of one, or was being restarted."""
+        names, since = {process.name for process in processes}, since - AFTERMATH_S
+        ends = [event for event in self.of("fault over") if event["target"] in names and event["t"] < since]
+        faults = (event for event in self.of("fault") if event["target"] in names and event["t"] < until)
+        return any(
+            not any(end["target"] == fault["target"] and fault["t"] <= end["t"] for end in ends) for fault in faults
+        ) or any(event["process"] in names and since < event["t"] < until + AFTERMATH_S for event in self.of("restart"))
 
     def _cases(self) -> dict[str, Case]:
         cases = {

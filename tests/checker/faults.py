@@ -131,6 +131,7 @@ class Faults:
                     "fault", fault=f"{disk} disk mirror in a takeover", target=mirror.name, seconds=0
                 )
                 await self._bad_disk(disk, mirror, self._rng.random())
+                self._machine.record.add("fault over", target=mirror.name)
 
         async with self._alone(first.pair), asyncio.TaskGroup() as group:
             group.create_task(spoil())
@@ -138,6 +139,7 @@ class Faults:
             await asyncio.sleep(self._rng.random() + (OLD_S - 0.5 if disk == "old" else 0))
             self._machine.record.add("fault", fault=f"{name} {first.role}", target=first.name, seconds=0)
             await lose(first, 0)
+            self._machine.record.add("fault over", target=first.name)
 
     async def deal(self, gap_s: float, until: float) -> None:
         """Starts a fault about every `gap_s`. They overlap, and all end soon after `until`."""
@@ -173,6 +175,7 @@ class Faults:
 
         async def play() -> None:
             await card.act(target, seconds)
+            self._machine.record.add("fault over", target=target.name)
             self._busy -= card.taken(target)
             self._spoilt -= spoilt
 

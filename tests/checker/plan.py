@@ -88,6 +88,12 @@ class Process:
         return self.pair or [self]
 
     @property
+    def committers(self) -> list["Process"]:
+        """All that its commits may need."""
+        gateways = [instance.gateway for instance in self.instances if instance.gateway]
+        return [*self.instances, *self.mirrors, *self.spares, *gateways]
+
+    @property
     def command(self) -> str:
         return "mirror" if self.role == "gateway" else self.role
 

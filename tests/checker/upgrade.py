@@ -21,6 +21,7 @@ async def upgrade(machine: Machine) -> None:
         await machine.processes.stop(process, rng.choice([signal.SIGKILL, signal.SIGTERM]))
         programs.moved.add(process)
         machine.processes.start(process)
+        machine.record.add("fault over", target=process.name)
 
     await asyncio.gather(*map(move, machine.own))
     programs.old = None
