@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from evidence import Evidence
+from plan import Process
 from record import Event
 from takeovers import TAKEOVER_S, UNWITNESSED_S, WITNESSED_S
 
@@ -16,10 +17,27 @@ def _unserved(evidence: Evidence, kind: str) -> Iterator[str]:
             yield f"nothing served for {event['seconds']:.0f} s without {event['lost']}"
 
 
-def _follows_a_restart(evidence: Evidence, loss: Event) -> bool:
-    mirrors = {mirror.name for it in evidence.plan.processes if it.name == loss["lost"] for mirror in it.mirrors}
+def lost_instance(evidence: Evidence, loss: Event) -> Process:
+    return next(process for process in evidence.plan.processes if process.name == loss["lost"])
+
+
+def _restarted(evidence: Evidence, loss: Event) -> set[Process]:
+    """The mirrors that may not be witnesses."""
+    lost = lost_instance(evidence, loss)
     since = loss["since"] - (WITNESSED_S if loss["steady"] else UNWITNESSED_S)
-    return any(event["process"] in mirrors and since < event["t"] < loss["t"] for event in evidence.of("restart"))
+    names = {event["process"] for event in evidence.of("restart") if since < event["t"] < loss["t"]}
+    return {mirror for mirror in lost.mirrors if mirror.name in names}
+
+
+def _absent(evidence: Evidence, loss: Event) -> set[Process]:
+    """The mirrors that were down or cut off."""
+    lost, doomed = lost_instance(evidence, loss), evidence.plan.doomed
+    return {
+        mirror
+        for mirror in lost.mirrors + lost.spares
+        if evidence.was_disturbed([mirror], loss["since"], loss["t"])
+        or (mirror.machine == doomed and destruction(evidence) < loss["t"])
+    }
 
 
 def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
@@ -29,8 +47,11 @@ def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
         yield "no instance was lost without a wait for it"
     for place, wait in enumerate(losses):
         again = (loss for loss in losses[place:] if loss["lost"] == wait["lost"] and loss["steady"])
-        if wait["waited"] and not _follows_a_restart(evidence, wait):
+        restarted = _restarted(evidence, wait)
+        if wait["waited"] and not restarted:
             yield f"its standby waited for {wait['lost']}, though no mirror had just restarted"
+        elif wait["for_third"] and not any(_absent(evidence, wait) - {mirror} for mirror in restarted):
+            yield f"the standby of {wait['lost']} waited for a third mirror, though none was down or cut off"
         if wait["waited"] and not any(not loss["waited"] for loss in again):
             yield f"its standby waited for {wait['lost']}, and took over no later"
     yield from _unserved(evidence, "takeover")

@@ -41,6 +41,7 @@ from plan import (
     UPGRADE,
     WALLET,
     Node,
+    Process,
     asset_of,
     hub_of,
 )
@@ -655,6 +656,24 @@ def a_billionth_that_was_listed_though_its_wallet_answered_in_time(evidence: Evi
     return check_interledger.a_wallet_has_what_its_payer_was_told
 
 
+def _wait_after_restart(evidence: Evidence, restarted_s: float, for_third: bool) -> tuple[Event, Process]:
+    """The run's only fault is a mirror's restart so long before its only wait, and a takeover follows."""
+    last = evidence.of("takeover")[-1] | {"waited": False, "for_third": False, "steady": True}
+    wait = last | {"waited": True, "for_third": for_third, "steady": False}
+    lost = check_outages.lost_instance(evidence, wait)
+    evidence.of("takeover")[:] = [wait, last]
+    evidence.of("restart")[:] = [{"process": lost.mirrors[0].name, "t": wait["since"] - restarted_s}]
+    evidence.of("fault").clear()
+    return wait, lost
+
+
+def a_wait_for_a_third_mirror_that_was_up(evidence: Evidence) -> Check:
+    wait, lost = _wait_after_restart(evidence, 1, for_third=True)
+    evidence.of("fault").append({"target": lost.mirrors[1].name, "t": wait["t"] + MILLISECOND})
+    evidence.of("doomed").append({"alive": True, "t": wait["t"] + MILLISECOND})
+    return check_outages.a_standby_takes_over
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -730,6 +749,7 @@ OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     a_standby_that_stayed_one,
     a_standby_that_only_waited,
     a_standby_that_waited_with_no_cause,
+    a_wait_for_a_third_mirror_that_was_up,
     a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {

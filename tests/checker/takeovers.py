@@ -18,7 +18,9 @@ UNWITNESSED_S = 30
 # For a primary to dial such a mirror again and bring it up to date.
 WITNESSED_S = 10
 STEADY_TRIES = 3
-WAITS = "the last primary: a mirror has restarted"
+WAITS, FOR_THIRD = "the last primary: a mirror has restarted", "the third mirror"
+# A wait that ends by itself within this is none.
+PASSING_S = 5
 Act = Callable[[Process, float], Awaitable[None]]
 # Keeps other faults off some processes.
 Alone = Callable[[list[Process]], contextlib.AbstractAsyncContextManager[None]]
@@ -65,17 +67,20 @@ class Takeovers:
         other = next(instance for instance in first.pair if instance is not lost)
         since, logged = time.time(), len(self._processes.log(other))
 
-        def may_wait() -> bool:
-            return WAITS in self._processes.log(other)[logged:]
+        def wait() -> str:
+            lines = self._processes.log(other)[logged:].splitlines()
+            return next((line for line in reversed(lines) if WAITS in line), "")
 
         serving = asyncio.create_task(self._served(first, lost))
         async with loss(lost):
-            while not serving.done() and not may_wait() and time.time() < since + TAKEOVER_S:
+            while not serving.done() and not wait() and time.time() < since + TAKEOVER_S:
                 await asyncio.wait([serving], timeout=RETRY_S)
-            waited = not serving.done() and may_wait()
+            await asyncio.wait([serving], timeout=min(PASSING_S, since + TAKEOVER_S - time.time()))
+            waited, for_third = not serving.done() and bool(wait()), FOR_THIRD in wait()
         if waited:
             await asyncio.wait([serving], timeout=since + TAKEOVER_S - time.time())
         facts = {"served": serving.done() and not serving.exception(), "waited": waited, "steady": steady}
+        facts |= {"for_third": waited and for_third}
         serving.cancel()
         self._machine.record.add("takeover", lost=lost.name, since=since, seconds=time.time() - since, **facts)
         return waited
