@@ -22,9 +22,17 @@ def lost_instance(evidence: Evidence, loss: Event) -> Process:
 
 
 def _restarted(evidence: Evidence, loss: Event) -> set[Process]:
-    """The mirrors that may not be witnesses."""
+    """The mirrors that have just restarted, and were not shown as caught up between that and the loss."""
     lost = lost_instance(evidence, loss)
     since = loss["since"] - (WITNESSED_S if loss["steady"] else UNWITNESSED_S)
+    # Under a fault, a primary may still speak of a mirror's last run.
+    shown = [
+        event["asked"]
+        for event in evidence.of("caught up")
+        if event["process"] == lost.pair[0].name and since < event["asked"] and event["t"] < loss["since"]
+        if not evidence.was_disturbed(lost.committers, event["asked"], event["t"])
+    ]
+    since = max([since, *shown])
     names = {event["process"] for event in evidence.of("restart") if since < event["t"] < loss["t"]}
     return {mirror for mirror in lost.mirrors if mirror.name in names}
 
@@ -49,7 +57,7 @@ def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
         again = (loss for loss in losses[place:] if loss["lost"] == wait["lost"] and loss["steady"])
         restarted = _restarted(evidence, wait)
         if wait["waited"] and not restarted:
-            yield f"its standby waited for {wait['lost']}, though no mirror had just restarted"
+            yield f"its standby waited for {wait['lost']}, though no mirror was behind after a restart"
         elif wait["for_third"] and not any(_absent(evidence, wait) - {mirror} for mirror in restarted):
             yield f"the standby of {wait['lost']} waited for a third mirror, though none was down or cut off"
         if wait["waited"] and not any(not loss["waited"] for loss in again):

@@ -18,7 +18,7 @@ import check_prices
 import check_statements
 import check_streams
 import check_trials
-from evidence import Case, Evidence
+from evidence import AFTERMATH_S, Case, Evidence
 from hostile import SPEND_TWICE
 from ilp import FULFILLED
 from orders import BILLIONTH
@@ -664,6 +664,7 @@ def _wait_after_restart(evidence: Evidence, restarted_s: float, for_third: bool)
     evidence.of("takeover")[:] = [wait, last]
     evidence.of("restart")[:] = [{"process": lost.mirrors[0].name, "t": wait["since"] - restarted_s}]
     evidence.of("fault").clear()
+    evidence.of("caught up").clear()
     return wait, lost
 
 
@@ -671,6 +672,14 @@ def a_wait_for_a_third_mirror_that_was_up(evidence: Evidence) -> Check:
     wait, lost = _wait_after_restart(evidence, 1, for_third=True)
     evidence.of("fault").append({"target": lost.mirrors[1].name, "t": wait["t"] + MILLISECOND})
     evidence.of("doomed").append({"alive": True, "t": wait["t"] + MILLISECOND})
+    return check_outages.a_standby_takes_over
+
+
+def a_wait_for_a_mirror_that_had_just_caught_up(evidence: Evidence) -> Check:
+    shown = evidence.of("caught up")[0]
+    wait, lost = _wait_after_restart(evidence, AFTERMATH_S + 2 * MILLISECOND, for_third=False)
+    times = dict.fromkeys(("asked", "t"), wait["since"] - MILLISECOND)
+    evidence.of("caught up").append(shown | times | {"process": lost.pair[0].name})
     return check_outages.a_standby_takes_over
 
 
@@ -750,6 +759,7 @@ OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     a_standby_that_only_waited,
     a_standby_that_waited_with_no_cause,
     a_wait_for_a_third_mirror_that_was_up,
+    a_wait_for_a_mirror_that_had_just_caught_up,
     a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {

@@ -52,6 +52,13 @@ async def sample_node(machine: Machine, node: Node) -> None:
         machine.record.add("prices", node=node.name, asked=asked, snapshots=snapshots)
         asked, journal = time.time(), await get(node, "/v1/journal")
         machine.record.add("epoch", node=node.name, asked=asked, epoch=journal["epoch"])
+        _note_mirrors(machine, node.name, asked, journal)
+
+
+def _note_mirrors(machine: Machine, name: str, asked: float, journal: Event) -> None:
+    is_primary = machine.plan.has_standbys and not journal["standby"]["is_standby"]
+    if is_primary and all(mirror["connected"] and mirror["caught_up"] for mirror in journal["mirrors"]):
+        machine.record.add("caught up", process=name, asked=asked)
 
 
 async def sample_hub(machine: Machine, hub: str) -> None:
@@ -59,6 +66,9 @@ async def sample_hub(machine: Machine, hub: str) -> None:
         await asyncio.sleep(HUB_SAMPLE_S)
         holds = await machine.ledger.insist(hub, "holds")
         machine.record.add("holds", hub=hub, holds=holds)
+        if machine.plan.has_standbys:
+            asked, status = time.time(), await machine.ledger.insist(hub, "status")
+            _note_mirrors(machine, hub, asked, status["journal"])
 
 
 async def sample_own_lag(machine: Machine) -> None:
