@@ -225,10 +225,14 @@ class Sender:
             self._send(amount, int(amount * self.rate * 99 / 100))
         return amount > 0
 
-    def _send(self, amount, least, is_probe=False):
+    def close(self) -> None:
+        self._send(0, 0, is_probe=True, frame=b"\1" + octets(b"\1" + octets(b"")))
+
+    def _send(self, amount, least, is_probe=False, frame=None):
         self.sequence += 1
         cipher, nonce = AESGCM(hmac.digest(self.secret, b"ilp_stream_encryption", "sha256")), os.urandom(12)
-        plain = b"\1\x0c" + varuint(self.sequence) + varuint(least) + varuint(1) + b"\x11" + octets(varuint(1) * 2)
+        frame = frame or b"\x11" + octets(varuint(1) * 2)
+        plain = b"\1\x0c" + varuint(self.sequence) + varuint(least) + varuint(1) + frame
         sealed = cipher.encrypt(nonce, plain, None)
         data = nonce + sealed[-16:] + sealed[:-16]
         preimage = hmac.digest(hmac.digest(self.secret, b"ilp_stream_fulfillment", "sha256"), data, "sha256")
