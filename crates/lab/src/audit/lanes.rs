@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use tallow_engine::frame::MAX_HOPS;
 use tallow_ledger::Hold;
 use tallow_money::Total;
 
@@ -12,6 +13,8 @@ use crate::scenario::{Act, Sizing};
 use crate::witness::LaneTally;
 
 const MAKERS_PLAY: f64 = 1.1;
+/// Equal sums may differ as floats.
+const ROUNDING: f64 = 1.0 + 16.0 * f64::EPSILON;
 
 /// One direction of a lane.
 struct Flow<'a> {
@@ -63,11 +66,10 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
     // The loss and the bound of each payer, with each peer, on each hub.
     let mut stakes = BTreeMap::<_, (f64, f64)>::new();
     let mut at_stake = BTreeMap::<_, AtStake>::new();
-    let replayed_usd = replayed_usd(plan, evidence);
+    if moment == Moment::Settled {
+        check_agreement(plan, evidence, found);
+    }
     for flow in flows(plan, evidence) {
-        if flow.payer.honest && flow.payee.honest && moment == Moment::Settled {
-            flow.check_agreement(replayed_usd.get(&flow.payer.node).copied().unwrap_or_default(), found);
-        }
         if flow.payer.honest {
             flow.check_payer(found);
             let sum = at_stake.entry((flow.payer.node, flow.place)).or_default();
@@ -118,19 +120,45 @@ fn check_neighbours(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
     }
 }
 
-/// By node: what it has earned again, for bundles that it had answered already. Just after a start it can pass a replay
-/// on as re-sent, and count it on the next lane too, at the replayer's cost.
+/// By node: what it has earned again for replays. One that has passed through honest nodes counts only as far as each
+/// of them was paid again itself.
 fn replayed_usd(plan: &Plan, evidence: &Evidence) -> BTreeMap<usize, f64> {
-    let has_replays = (0..plan.nodes.len()).any(|node| plan.schedule.ever_performs(node, Act::Replay));
-    let mut replayed = BTreeMap::new();
-    for Flow { method, payee, .. } in flows(plan, evidence).filter(|_| has_replays) {
-        let answered = payee.tally.map_or(Total::ZERO, |tally| tally.answered);
-        let again = payee.claim.map_or(Total::ZERO, |claim| claim.earned.saturating_sub(answered));
-        // A maker may have converted it, at a price that has moved since the opening.
-        let play = if plan.traded(payee.node).is_empty() { 1.0 } else { MAKERS_PLAY };
-        *replayed.entry(payee.node).or_default() += method.in_usd(again) * play;
+    let replays = |node| plan.schedule.ever_performs(node, Act::Replay);
+    let again = Vec::from_iter(flows(plan, evidence).filter_map(|Flow { method, payer, payee, .. }| {
+        let again = payee.claim?.earned.saturating_sub(payee.tally?.answered);
+        (again > Total::ZERO).then(|| (payer.node, payee.node, method.in_usd(again)))
+    }));
+    (0..MAX_HOPS).fold(BTreeMap::new(), |before, _| {
+        let mut replayed = BTreeMap::new();
+        for &(payer, payee, usd) in &again {
+            let passed =
+                if replays(payer) { usd } else { usd.min(before.get(&payer).copied().unwrap_or_default()) };
+            // A maker may have converted it, at a price that has moved since the opening.
+            let play = if plan.traded(payee).is_empty() { ROUNDING } else { MAKERS_PLAY };
+            *replayed.entry(payee).or_default() += passed * play;
+        }
+        replayed
+    })
+}
+
+/// Drift runs one way only: a payer counts nothing that its payee has not. But just after a start it can pass a replay
+/// on as re-sent, and count it on the next lane too. So all its lanes together may be out by what replays paid it.
+fn check_agreement(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
+    let mut excused_usd = replayed_usd(plan, evidence);
+    for flow in flows(plan, evidence).filter(|flow| flow.payer.honest && flow.payee.honest) {
+        if let (Some(Claim { owed, .. }), Some(Claim { earned, .. })) = (flow.payer.claim, flow.payee.claim)
+            && owed > earned
+        {
+            let left = excused_usd.entry(flow.payer.node).or_default();
+            *left -= flow.method.in_usd(owed - earned);
+            if *left < 0.0 {
+                flow.report(
+                    found,
+                    format_args!("rule 4: the payer owes {owed}, and the payee earned only {earned}"),
+                );
+            }
+        }
     }
-    replayed
 }
 
 /// By hostile node: what it took from its honest peers' holds unearned, and the sum of their bounds for it.
@@ -253,18 +281,6 @@ impl Flow<'_> {
         if moment == Moment::Settled && captured + self.method.unit() <= least_earned {
             found.settlements_lost += 1;
             self.report(found, format_args!("P6: the payee earned {least_earned}, and captured {captured}"));
-        }
-    }
-
-    /// Drift runs one way only: a payer counts nothing that its payee has not, unless a replay has paid it for that.
-    fn check_agreement(&self, replayed_usd: f64, found: &mut Findings) {
-        if let (Some(Claim { owed, .. }), Some(Claim { earned, .. })) = (self.payer.claim, self.payee.claim)
-            && self.method.in_usd(owed.saturating_sub(earned)) > replayed_usd
-        {
-            self.report(
-                found,
-                format_args!("rule 4: the payer owes {owed}, and the payee earned only {earned}"),
-            );
         }
     }
 

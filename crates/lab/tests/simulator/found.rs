@@ -70,7 +70,7 @@ fn a_snapshot_that_a_crash_caught_waiting_for_its_commit_may_be_taken_again() {
 
 #[test]
 fn a_replay_after_a_start_is_counted_twice_only_at_the_replayers_cost() {
-    for seed in [356, 1337, 2006] {
+    for seed in [356, 1337, 2006, 6193, 9958, 12_375] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
 }
