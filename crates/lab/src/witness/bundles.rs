@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tallow_engine::frame::{Bundle, BundleId, Proof};
-use tallow_engine::{LONGEST_EXPIRY, Limits, MARGIN};
+use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, Limits, MARGIN};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{NodeId, Now, PublicKey, Time, sha256};
 
@@ -20,6 +20,8 @@ use super::record::{Key, Mark, Record, Way};
 const GRACE: Duration = Duration::from_millis(100);
 /// What a sender gives the last hop of its route.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
+/// The most that a node takes off its wait, for the round trip of its commit.
+const FARTHEST_MIRROR: Duration = Duration::from_secs(1);
 /// A bundle that nothing has been said about for this long is no longer followed.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How far ahead expiries are listed. Nearly every bundle has ended before it comes this near to its own.
@@ -223,12 +225,12 @@ impl Bundles {
             expiry = Expiry { earliest: now, latest: now + wait };
         }
         self.doubt(now - GRACE);
-        if expiry.earliest <= self.listed_until {
-            self.expiries.push(Reverse((expiry.earliest, key)));
-        }
         if let Some(first) = self.sent.get_mut(&key) {
             if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
-                first.expiry = if only_asks { first.expiry } else { expiry };
+                if !only_asks {
+                    first.expiry = expiry;
+                    self.list(key, expiry);
+                }
                 return;
             }
             // A new bundle under an old id.
@@ -237,11 +239,15 @@ impl Bundles {
         let forwarded = self.take_cause(key.id, conditions);
         if let Some((_, received)) = forwarded.filter(|_| only_asks) {
             // A question that it passes on brought no time, so it waits a margin longer than the next hop will.
-            expiry.latest = match received.deadline {
-                Time(0) => now + MARGIN * (bundle.route.len() as u32 + 3),
-                deadline => deadline.min(now + LONGEST_EXPIRY),
+            let wait = MARGIN * (bundle.route.len() as u32 + 3);
+            let (earliest, latest) = match received.deadline {
+                Time(0) => (received.at + wait, now + wait),
+                deadline => (deadline - MARGIN, deadline.min(now + LONGEST_EXPIRY)),
             };
+            let earliest = (earliest - FARTHEST_MIRROR).min(received.at + LONGEST_SWAP_EXPIRY);
+            expiry = Expiry { earliest, latest };
         }
+        self.list(key, expiry);
         let is_stale = forwarded.is_some_and(|(_, it)| it.had_stale_prices);
         let cause = forwarded.map(|(cause, received)| {
             self.received.insert(cause, Received { forward: Some(key), ..received });
@@ -262,6 +268,12 @@ impl Bundles {
         self.record.tally_mut(lane).honestly_unended += sent.honest_value(&self.lanes);
         self.sent.insert(key, sent);
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
+    }
+
+    fn list(&mut self, key: Key, expiry: Expiry) {
+        if expiry.earliest <= self.listed_until {
+            self.expiries.push(Reverse((expiry.earliest, key)));
+        }
     }
 
     /// Rules 2 and 3.
@@ -402,5 +414,47 @@ impl Bundles {
         let ending_here = self.received.values().filter(|received| received.forward.is_none());
         ending_here.for_each(|received| values[received.lane].1 += received.value);
         values.into_iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallow_engine::frame::{Handover, Part};
+    use tallow_wire::SecretKey;
+
+    use super::*;
+
+    /// A relay passes on a repeat that only asks, and that fills the cap. So much later it sends a billionth more.
+    fn is_over_the_cap(deadline: Time, later: Duration) -> bool {
+        let (method, limits) = ("USD@hub".parse().unwrap(), Limits::for_hold(Total::whole(2)));
+        let lane = |seed| Lane::new(SecretKey::from_seed([seed; 32]).public(), true, method, limits);
+        let mut bundles = Bundles::new(vec![lane(0), lane(1)], PriceWatch::new(None), Ppm(0), false);
+        let key = |peer, way, id| Key { peer, way, id: BundleId(id) };
+        let repeat = |amount, deadline| Bundle {
+            id: BundleId(1),
+            deadline,
+            resent: true,
+            handover: Handover::Repeatable,
+            method,
+            route: Vec::new(),
+            destination: "",
+            parts: vec![Part { amount, condition: [1; 32], data: &[] }],
+        };
+        let (now, cap) = (Time(1), limits.cap.saturating_amount());
+        let (passed, far) = (Expiry { earliest: Time(0), latest: Time(0) }, now + PATIENCE);
+        bundles.receive(now, key(0, Way::In, 1), 0, &repeat(cap, deadline));
+        bundles.send(now, key(1, Way::Out, 1), 1, &repeat(cap, Time(0)), passed);
+        let expiry = Expiry { earliest: far, latest: far };
+        bundles.send(now + later, key(1, Way::Out, 2), 1, &repeat(Amount(1), far), expiry);
+        bundles.record.tally(1).over_cap > 0
+    }
+
+    #[test]
+    fn a_repeat_that_only_asks_counts_against_the_cap_for_the_least_that_its_relay_can_wait() {
+        let second = Duration::from_secs(1);
+        for (deadline, least) in [(Time(1) + second * 5, second * 7 / 2), (Time(0), second / 2)] {
+            assert!(is_over_the_cap(deadline, least - GRACE - Duration::from_millis(1)));
+            assert!(!is_over_the_cap(deadline, least));
+        }
     }
 }
