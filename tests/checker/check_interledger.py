@@ -15,7 +15,6 @@ from record import Event
 CODE_LENGTH = 3
 # The share of its amount that an invoice takes too much from any sender at all.
 MAX_SURPLUS = Decimal("0.1")
-MAX_FORGIVEN, MAX_FORGIVEN_SHARE = Decimal("0.001"), Decimal("0.00001")
 
 
 def _packets(evidence: Evidence) -> list[Event]:
@@ -141,21 +140,15 @@ def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Ite
         amount, received, unit = Decimal(invoice["amount"]), Decimal(invoice["received"]), rounding_unit(node.home)
         receipts = evidence.history(node.name, "received", STORE)
         credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
-        is_as_shown = (
-            amount - received < min(MAX_FORGIVEN, amount * MAX_FORGIVEN_SHARE)
-            if invoice["state"] == "paid"
-            else received < amount
-        )
+        is_as_shown = invoice["state"] == "paid" or received < amount
         is_fair = told == received or (received == amount and 0 < told - received <= unit)
         if not (credited == received <= amount * (1 + MAX_SURPLUS) and is_as_shown and is_fair):
             yield f"{node.name} shows {invoice}, credited {credited}, and its payers were told of {told}"
 
 
 def an_incoming_payment_is_not_underpaid(evidence: Evidence) -> Iterator[str]:
-    """Only a rest that no packet could carry is forgiven."""
     for node, invoice, _ in _invoices(evidence):
-        rest = Decimal(invoice["amount"]) - Decimal(invoice["received"])
-        if invoice["state"] == "paid" and rest >= rounding_unit(node.home):
+        if invoice["state"] == "paid" and Decimal(invoice["received"]) < Decimal(invoice["amount"]):
             yield f"{node.name} shows {invoice}"
 
 

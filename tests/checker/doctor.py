@@ -579,9 +579,9 @@ def a_billionth_that_a_relays_fees_covered(evidence: Evidence) -> Check:
     return _overpay(evidence, evidence.plan.honest[MAKERS])
 
 
-def an_incoming_payment_that_was_paid_a_rounding_unit_short(evidence: Evidence) -> Check:
-    node, invoice = next((n, it) for n in evidence.plan.honest for it in evidence.history(n.name, "invoice", STORE))
-    amount = Decimal(invoice["received"]) + check_interledger.rounding_unit(node.home)
+def an_incoming_payment_that_was_paid_a_billionth_short(evidence: Evidence) -> Check:
+    invoice = next(invoice for node in evidence.books for invoice in evidence.history(node, "invoice", STORE))
+    amount = Decimal(invoice["received"]) + BILLIONTH
     invoice |= {"amount": str(amount), "state": "paid"}
     return check_interledger.an_incoming_payment_is_not_underpaid
 
@@ -748,7 +748,7 @@ OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     commits_that_waited_for_their_gateway,
     a_billionth_that_a_makers_spread_covered,
     a_billionth_that_a_relays_fees_covered,
-    an_incoming_payment_that_was_paid_a_rounding_unit_short,
+    an_incoming_payment_that_was_paid_a_billionth_short,
     a_sale_that_was_refunded_a_billionth_more,
     a_refund_whose_last_billionth_never_went,
     a_part_that_was_a_billionth_short_just_before_its_invoice_was_paid,

@@ -91,7 +91,7 @@ CHECKS: dict[Check, str] = {
     check_money.hubs_conserve_money: "hub",
 }
 # Checks that are expected to fail in some runs, each with its open bug.
-OPEN: dict[Check, str] = {check_interledger.an_incoming_payment_is_not_underpaid: "shared-invoice-is-paid-a-hair-short"}
+OPEN: dict[Check, str] = {}
 SHOWN = 5
 
 
